@@ -1,0 +1,111 @@
+//! The parsed form of one event.
+
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// Microseconds: since the Unix epoch for a time, or the length of a duration.
+pub type Micros = i64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Level {
+    Trace,
+    Debug,
+    Info,
+    Warn,
+    Error,
+    Fatal,
+}
+
+impl Level {
+    pub fn as_str(self) -> &'static str {
+        ["trace", "debug", "info", "warn", "error", "fatal"][self as usize]
+    }
+
+    /// Maps any logger's level name (`WARNING`, `dpanic`, `INFO+2`), ignoring letter case.
+    pub fn parse(_name: &[u8]) -> Option<Level> {
+        todo!()
+    }
+}
+
+/// A timestamp stands for the interval `[time, time + resolution)`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Resolution {
+    #[default]
+    Microsecond,
+    Millisecond,
+    Second,
+}
+
+impl Resolution {
+    pub fn as_micros(self) -> Micros {
+        [1, 1_000, 1_000_000][self as usize]
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimeSource {
+    /// The event has a timestamp.
+    Own,
+    /// The event takes the time of the previous event.
+    Previous,
+    /// No event so far has a timestamp, so the time is the file's modification time, which can change.
+    Modified,
+}
+
+/// The canonical field that a logged value supplies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Role {
+    Time,
+    Level,
+    Message,
+    Service,
+    TraceId,
+    SpanId,
+    ParentSpanId,
+    Other,
+}
+
+/// One value of an event as logged, after unescaping and without colour codes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Field<'a> {
+    /// The name in the log, dotted if nested. Empty for the columns of a text line.
+    pub name: &'a [u8],
+    pub value: &'a [u8],
+    pub role: Role,
+    /// The value is cut at word boundaries from another field's value, like `key=value` in a message,
+    /// so it adds no word to the event.
+    pub is_derived: bool,
+}
+
+/// One line, or one multi-line record. It borrows the input and the reader's buffers.
+pub struct Event<'a> {
+    /// The event's frame within the bytes given to the reader, with its final newline.
+    pub frame: Range<usize>,
+    /// 0, unless the frame holds several events.
+    pub index_in_frame: u32,
+    /// The event's bytes within the bytes given to the reader, without the final newline of the last range.
+    /// There are several ranges only if the event's lines are not adjacent.
+    pub parts: &'a [Range<usize>],
+    /// The concatenation of `parts`.
+    pub raw: &'a [u8],
+    pub time: Micros,
+    pub time_source: TimeSource,
+    pub resolution: Resolution,
+    pub level: Option<Level>,
+    /// With its continuation lines.
+    pub message: &'a [u8],
+    pub service: Option<&'a [u8]>,
+    /// As logged, cut from its carrier (`traceparent`, X-Ray) and with hex digits in lower case.
+    pub trace_id: Option<&'a [u8]>,
+    pub span_id: Option<&'a [u8]>,
+    pub parent_span_id: Option<&'a [u8]>,
+}
+
+impl<'a> Event<'a> {
+    /// Every value of the event, the message and the timestamp text included. A bare word matches the
+    /// event exactly if it occurs in one of these values.
+    pub fn fields(&self) -> impl Iterator<Item = Field<'a>> + '_ {
+        std::iter::empty()
+    }
+}

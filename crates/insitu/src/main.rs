@@ -1,0 +1,3 @@
+//! The `insitu` binary: commands, config files and output.
+
+fn main() {}

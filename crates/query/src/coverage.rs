@@ -1,0 +1,70 @@
+//! Which nodes and time ranges a result covers.
+
+use crate::time::Window;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Coverage {
+    pub window: Window,
+    /// The range that timelines were collected from.
+    pub timeline_window: Option<Window>,
+    /// Every inventory node, once.
+    pub nodes: Vec<NodeCoverage>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeCoverage {
+    pub node: String,
+    pub status: NodeStatus,
+    pub reason: Option<GapReason>,
+    pub ranges: Vec<Window>,
+    pub gaps: Vec<Gap>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeStatus {
+    Complete,
+    Partial,
+    Missing,
+    Excluded,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gap {
+    pub window: Window,
+    pub reason: GapReason,
+    /// Set if the gap is in one stream.
+    pub path: Option<String>,
+    /// Set if the node was lost after it had answered an earlier round.
+    pub round: Option<Round>,
+    /// The cause in words, such as an I/O error.
+    pub detail: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GapReason {
+    Stalled,
+    Unreachable,
+    Overloaded,
+    Version,
+    Unauthorized,
+    Retired,
+    Deadline,
+    Budget,
+    Failed,
+    Unreadable,
+    Damaged,
+    Gone,
+    /// The only reason that leaves a node complete.
+    BeforeOldestLog,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Round {
+    Count,
+    Join,
+    Fetch,
+}

@@ -1,0 +1,55 @@
+//! Patterns: what one trace must satisfy.
+
+use crate::Micros;
+use crate::filter::Filter;
+
+/// Bit `i` stands for step `i`.
+pub type StepMask = u16;
+pub const MAX_STEPS: usize = StepMask::BITS as usize;
+
+#[derive(Clone, Debug)]
+pub struct Pattern {
+    /// One per `{…}`, in the order of the text.
+    pub steps: Vec<Step>,
+    pub root: Expression,
+}
+
+#[derive(Clone, Debug)]
+pub struct Step {
+    pub filter: Filter,
+    /// The text between the braces.
+    pub text: String,
+    /// The step is inside the right operand of an `and not`.
+    pub is_negated: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Expression {
+    Sequence(Sequence),
+    And(Box<Expression>, Box<Expression>),
+    AndNot(Box<Expression>, Box<Expression>),
+    Or(Box<Expression>, Box<Expression>),
+}
+
+/// A flattened chain of `times`, `then` and `within`. All its events are distinct, and every event of a
+/// group precedes every event of the next group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sequence {
+    pub groups: Vec<Group>,
+    pub limits: Vec<Within>,
+}
+
+/// `{step} times count`. A plain step has a `count` of 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Group {
+    pub step: usize,
+    pub count: usize,
+}
+
+/// Every event of `first_group` is at most `duration` from every event of `last_group`, which may be the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Within {
+    pub first_group: usize,
+    pub last_group: usize,
+    pub duration: Micros,
+}

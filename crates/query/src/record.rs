@@ -1,0 +1,196 @@
+//! The records of a result, in the form that agents exchange.
+
+use crate::aggregate::Row;
+use crate::coverage::{Coverage, GapReason, Round};
+use crate::pattern::StepMask;
+use crate::store::StoreStatus;
+use crate::{Level, Micros, Resolution};
+use serde::{Deserialize, Serialize};
+
+/// A result is a stream of records that ends with one `Summary`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    Line(Line),
+    Trace(Trace),
+    Row(Row),
+    Node(NodeReport),
+    Query(RunningQuery),
+    Progress(Progress),
+    Summary(Box<Summary>),
+}
+
+/// An event's identity on its node. It survives rotation, compression and an index rebuild.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EventId {
+    pub generation: u64,
+    /// The offset of the event's first byte in the uncompressed content.
+    pub offset: u64,
+}
+
+/// Results are in descending order of this key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LineKey {
+    pub time: Micros,
+    pub node: String,
+    pub id: EventId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Line {
+    pub key: LineKey,
+    /// The stream's index in the node's snapshot.
+    pub stream: u32,
+    /// Increases in file order across the stream's generations, within one snapshot.
+    pub position: u64,
+    pub resolution: Resolution,
+    pub service: String,
+    pub path: String,
+    pub level: Option<Level>,
+    pub trace_id: Option<String>,
+    pub span_id: Option<String>,
+    pub parent_span_id: Option<String>,
+    /// The exact bytes, without the final newline.
+    pub text: Vec<u8>,
+    /// Empty unless the event's lines are not adjacent.
+    pub parts: Vec<Part>,
+    pub is_unterminated: bool,
+    /// The steps of the query's pattern that the event matches, each within its own window.
+    pub steps: StepMask,
+    /// The event is part of the match that its timeline reports.
+    pub is_matched: bool,
+    /// The event is returned only as a neighbour of a matching line.
+    pub is_context: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub path: String,
+    pub offset: u64,
+    pub length: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Certainty {
+    Possible,
+    Certain,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trace {
+    pub trace_id: String,
+    pub certainty: Certainty,
+    /// Why the match is only possible.
+    pub reason: Option<String>,
+    pub match_time: Micros,
+    pub is_truncated: bool,
+    /// In pre-order.
+    pub spans: Vec<Span>,
+    pub events: Vec<Line>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub span_id: Option<String>,
+    pub parent_span_id: Option<String>,
+    pub service: String,
+    pub node: String,
+    pub depth: u32,
+    pub start: Micros,
+    pub end: Micros,
+    /// The logs name no parent, so the span's position comes from timestamps.
+    pub is_inferred: bool,
+}
+
+/// One node's row of `insitu status`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub node: String,
+    pub health: Result<NodeHealth, GapReason>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeHealth {
+    pub version: String,
+    pub inventory_serial: u64,
+    pub certificate_expiry: Micros,
+    /// The node's clock minus the coordinator's, once measured.
+    pub clock_offset: Option<Micros>,
+    pub store: StoreStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunningQuery {
+    pub query_id: u64,
+    pub user: String,
+    pub coordinator: String,
+    pub started: Micros,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub round: Round,
+    pub finished_node_count: u32,
+    pub node_count: u32,
+    /// The first few nodes that are still working.
+    pub waiting_for: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub status: Status,
+    pub reason: Option<String>,
+    pub retry_after_ms: Option<u64>,
+    pub count: Count,
+    pub returned: u64,
+    pub notices: Vec<String>,
+    /// The number of traced events that match each step of a pattern.
+    pub step_counts: Vec<u64>,
+    /// The time of the oldest match, for pattern queries and aggregates.
+    pub first_seen: Option<Micros>,
+    pub coverage: Coverage,
+    pub stats: Stats,
+    pub plan: Option<Plan>,
+}
+
+/// In increasing order of rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Complete,
+    Partial,
+    Truncated,
+    Refused,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Count {
+    pub total: u64,
+    pub certain: u64,
+    pub possible: u64,
+    pub exact: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stats {
+    pub elapsed_ms: f64,
+    pub network_bytes: u64,
+    pub coordinator_bytes: u64,
+    pub max_node_bytes: u64,
+    pub log_bytes_read: u64,
+    pub index_bytes_read: u64,
+}
+
+/// What `--explain` prints.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub description: String,
+    pub rounds: Vec<RoundStats>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RoundStats {
+    pub round: Round,
+    pub stats: Stats,
+}

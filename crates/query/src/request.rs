@@ -1,0 +1,99 @@
+//! What a client asks. Filters and patterns travel as text, and each agent parses them.
+
+use crate::Micros;
+use crate::aggregate::AggregateSpec;
+use crate::record::LineKey;
+use crate::time::{SECOND, Window};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    pub operation: Operation,
+    pub window: Window,
+    pub options: Options,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operation {
+    /// `context` is the number of events to return before and after each line.
+    Search {
+        filter: String,
+        context: u32,
+    },
+    /// `aggregate` groups all matching traces, by match time and by one field of a matched step.
+    Traces {
+        pattern: String,
+        aggregate: Option<AggregateSpec>,
+    },
+    Trace {
+        trace_id: String,
+    },
+    Stats {
+        filter: String,
+        aggregate: AggregateSpec,
+    },
+    /// The `count` events before and after one line of an earlier result.
+    Context {
+        key: LineKey,
+        count: u32,
+    },
+    Status,
+    ListQueries,
+    Cancel {
+        query_id: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Options {
+    /// `None` streams every result.
+    pub limit: Option<u64>,
+    pub lookback: Micros,
+    /// `Micros::MAX` for `all`.
+    pub margin: Micros,
+    pub settle: Micros,
+    pub timeout: Micros,
+    /// `None` takes the coordinator's default.
+    pub stall_timeout: Option<Micros>,
+    /// Overrides the configured bound and the measured offsets.
+    pub clock_skew: Option<Micros>,
+    pub max_timeline_events: u32,
+    pub explain: bool,
+    /// Overrides of the planner's choices, for tests and benchmarks.
+    pub plan: PlanOverrides,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options {
+            limit: Some(100),
+            lookback: 60 * SECOND,
+            margin: 3_600 * SECOND,
+            settle: 30 * SECOND,
+            timeout: 60 * SECOND,
+            stall_timeout: None,
+            clock_skew: None,
+            max_timeline_events: 100_000,
+            explain: false,
+            plan: PlanOverrides::default(),
+        }
+    }
+}
+
+/// `None` leaves the choice to the planner. No choice changes the answer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PlanOverrides {
+    pub owner_count: Option<u32>,
+    pub semi_join: Option<SemiJoin>,
+    /// Whether the coordinator asks every node itself instead of through relays.
+    pub flat_fan_out: Option<bool>,
+    /// Whether tuples go straight to their owner instead of through the grid.
+    pub direct_shuffle: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SemiJoin {
+    Off,
+    SortedSet,
+    Bloom,
+}

@@ -1,0 +1,134 @@
+//! What the cluster asks of one node's logs. All calls block, and none fails: content that cannot be read
+//! becomes a gap in [`Snapshot::get_report`].
+
+use crate::aggregate::{Aggregate, AggregateSpec};
+use crate::coverage::Gap;
+use crate::filter::Filter;
+use crate::pattern::StepMask;
+use crate::record::{Line, LineKey};
+use crate::time::Window;
+use crate::{Micros, Resolution};
+use serde::{Deserialize, Serialize};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+pub trait LogStore: Send + Sync {
+    /// Fixes the files and their lengths. Every line on disk before this call is in the snapshot.
+    fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot>;
+
+    fn get_status(&self) -> StoreStatus;
+}
+
+/// One query's view of a node. Repeating a call gives the same answer, unless content is lost meanwhile.
+pub trait Snapshot: Send + Sync {
+    /// For each step, the number of events that match it and have a trace ID.
+    fn count_steps(&self, steps: &[StepScan]) -> Vec<u64>;
+
+    /// Emits one tuple for each event that has a trace ID and matches a step. Runs come in any order, and
+    /// from several threads. `group_by` names a field whose value each tuple carries.
+    fn read_tuples(
+        &self,
+        steps: &[StepScan],
+        group_by: Option<&str>,
+        emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
+    );
+
+    /// Emits the events in `window` of the traces with these fingerprints, each with its fingerprint, in
+    /// batches and in any order. [`Line::steps`] is set from `steps`.
+    fn read_traces(
+        &self,
+        fingerprints: &[u64],
+        window: Window,
+        steps: &[StepScan],
+        emit: &(dyn Fn(Vec<(u64, Line)>) -> ControlFlow<()> + Sync),
+    );
+
+    /// The keys of the newest matching events, without reading the events where the index decides.
+    fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines;
+
+    /// The events with these keys, in the same order, each with up to `context` neighbours in its stream on
+    /// either side, newest first. A key that cannot be read any more is left out and reported as a gap.
+    fn read_lines(&self, keys: &[LineKey], context: u32) -> Vec<Line>;
+
+    fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate;
+
+    /// What the calls so far could not cover within `window`.
+    fn get_report(&self, window: Window) -> SnapshotReport;
+}
+
+#[derive(Clone, Debug)]
+pub struct StepScan {
+    pub filter: Filter,
+    pub window: Window,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tuple {
+    pub fingerprint: u64,
+    pub time: Micros,
+    pub steps: StepMask,
+    pub resolution: Resolution,
+}
+
+/// Tuples of one stream in file order, at most [`MAX_RUN_TUPLES`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TupleRun {
+    /// The stream's index in the snapshot.
+    pub stream: u32,
+    /// `position + i` orders tuple `i` among all tuples of the stream: the ranges of two runs do not overlap.
+    pub position: u64,
+    pub tuples: Vec<Tuple>,
+    /// Empty, or with `group_by` one value per tuple.
+    pub groups: Vec<Option<Arc<[u8]>>>,
+}
+
+pub const MAX_RUN_TUPLES: usize = 1 << 16;
+
+pub struct LineSearch<'a> {
+    pub filter: &'a Filter,
+    pub window: Window,
+    pub limit: usize,
+    /// Returns only keys less than this one, which continues an earlier page.
+    pub before: Option<&'a LineKey>,
+    /// Without a count, the search ends as soon as the newest `limit` keys are known.
+    pub needs_count: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FoundLines {
+    /// All matches in the window, whatever `before` is. 0 without `needs_count`.
+    pub count: u64,
+    /// In descending order.
+    pub keys: Vec<LineKey>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SnapshotReport {
+    pub snapshot_time: Micros,
+    pub gaps: Vec<Gap>,
+    pub notices: Vec<String>,
+}
+
+/// Shared between a query and the store that works for it.
+#[derive(Debug, Default)]
+pub struct Work {
+    /// Once set, calls return soon, with answers that must be discarded.
+    pub is_cancelled: AtomicBool,
+    /// Increases after each read or small unit of work, so it stands still when the disk hangs.
+    pub progress: AtomicU64,
+    pub log_bytes_read: AtomicU64,
+    pub index_bytes_read: AtomicU64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoreStatus {
+    pub file_count: u64,
+    /// Bytes on disk that the indexer still has to read. 0 if the index is disabled or at its budget.
+    pub index_lag_bytes: u64,
+    pub log_bytes: u64,
+    pub index_bytes: u64,
+    pub oldest_time: Option<Micros>,
+    pub newest_time: Option<Micros>,
+    pub notices: Vec<String>,
+}

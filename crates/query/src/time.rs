@@ -1,0 +1,34 @@
+//! Time ranges.
+
+use crate::Micros;
+use serde::{Deserialize, Serialize};
+
+pub const MILLISECOND: Micros = 1_000;
+pub const SECOND: Micros = 1_000_000;
+
+/// The half-open range `[since, until)`. `Micros::MIN` and `Micros::MAX` mean "no bound".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Window {
+    pub since: Micros,
+    pub until: Micros,
+}
+
+impl Window {
+    pub const ALL: Window = Window { since: Micros::MIN, until: Micros::MAX };
+
+    pub fn contains(self, time: Micros) -> bool {
+        self.since <= time && time < self.until
+    }
+
+    pub fn overlaps(self, other: Window) -> bool {
+        self.since < other.until && other.since < self.until
+    }
+
+    /// Moves each bound outward. `Micros::MAX` as a distance removes the bound.
+    pub fn widen(self, before: Micros, after: Micros) -> Window {
+        Window {
+            since: if before == Micros::MAX { Micros::MIN } else { self.since.saturating_sub(before) },
+            until: if after == Micros::MAX { Micros::MAX } else { self.until.saturating_add(after) },
+        }
+    }
+}
