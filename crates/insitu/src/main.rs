@@ -1,3 +1,5 @@
-//! The `insitu` binary: commands, config files and output.
+//! The `insitu` binary.
 
-fn main() {}
+fn main() -> std::process::ExitCode {
+    insitu::run_command_line().into()
+}

@@ -1,0 +1,28 @@
+//! One module per subcommand, each with its `Arguments` and a `run` function.
+
+mod agent;
+
+use crate::ExitStatus;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run the daemon that indexes this server's logs and answers queries
+    Agent(agent::Arguments),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitStatus> {
+        match self {
+            Command::Agent(arguments) => block_on(agent::run(arguments)),
+        }
+    }
+}
+
+/// Runs `command` on a single-threaded runtime, which starts faster than a thread pool.
+fn block_on(command: impl Future<Output = anyhow::Result<ExitStatus>>) -> anyhow::Result<ExitStatus> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(command);
+    // A blocking task, such as a name lookup or a read of a hung disk, must not delay the exit.
+    runtime.shutdown_background();
+    result
+}

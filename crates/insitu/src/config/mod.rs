@@ -1,0 +1,5 @@
+//! The config files.
+
+mod client;
+
+pub use client::load_client;

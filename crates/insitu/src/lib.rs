@@ -1,0 +1,30 @@
+//! The commands, config files and output of the `insitu` binary.
+//!
+//! [`run_command_line`] parses the arguments and runs one module of `commands`. [`config`] reads the agent's
+//! and the client's config files. [`load_client`] turns a client config into a client of the cluster, for the
+//! commands, the tests and the benchmarks alike.
+
+mod commands;
+pub mod config;
+mod exit_status;
+
+use clap::Parser;
+
+pub use config::load_client;
+pub use exit_status::ExitStatus;
+
+/// Searches logs on the servers where they are written.
+#[derive(Parser)]
+#[command(name = "insitu", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+/// Runs the command in the process's arguments, and prints its error on stderr if it fails.
+pub fn run_command_line() -> ExitStatus {
+    CommandLine::parse().command.run().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitStatus::Failure
+    })
+}
