@@ -1,1 +1,34 @@
-//! The data path of a pattern query: tuple batches, ID sets, and pattern evaluation under clock skew. No I/O.
+//! The data path of a pattern query. No I/O.
+//!
+//! 1. [`get_step_scans`] says what each node must scan, and [`choose_source_steps`] which steps a semi-join
+//!    can start from. An [`IdFilter`] carries those steps' fingerprints to the other nodes.
+//! 2. Each node's [`BatchWriter`] encodes its tuples into one stream of batches per hash partition.
+//! 3. Each partition's owner passes the batches to [`join_batches`], which groups them by trace, evaluates
+//!    the pattern under clock skew, and returns counts and the newest matches.
+//! 4. [`find_match`] marks the events of one match in a fetched timeline, with the same evaluator.
+
+mod batch;
+mod clocks;
+mod evaluator;
+mod id_filter;
+mod owner;
+mod pruning;
+mod sequence;
+mod steps;
+
+pub use batch::{BatchWriter, get_partition};
+pub use clocks::{ClockOffset, Clocks, TraceEvent};
+pub use evaluator::{Match, MatchContext, Verdict, find_match};
+pub use id_filter::IdFilter;
+pub use owner::{JoinRequest, JoinResult, Winner, join_batches, read_fingerprints};
+pub use steps::{choose_source_steps, get_existence_steps, get_negated_window, get_step_scans};
+
+/// A batch or filter that its encoder cannot have produced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed {0}")]
+pub struct DecodeError(&'static str);
+
+/// Maps `hash` evenly to `0..length` by its high bits.
+fn scale_hash(hash: u64, length: usize) -> usize {
+    ((u128::from(hash) * length as u128) >> 64) as usize
+}

@@ -1,0 +1,205 @@
+//! The wire format of tuples: about 10 to 12 bytes each.
+//!
+//! A batch is a list of tuples and decodes without any other batch. Integers in brackets are LEB128.
+//!
+//! ```text
+//! tuple  = fingerprint (8 bytes, little-endian)  [zigzag(time - previous time) << 1 | has_change]  change?
+//! change = [steps << 1 | has_run]  run?
+//! run    = [stream]  [position]  [resolution]  [group length + 1, or 0]  group
+//! ```
+//!
+//! A tuple's position is its run's plus the number of tuples since, so file order costs no bytes.
+
+use crate::{DecodeError, scale_hash};
+use insitu_query::pattern::StepMask;
+use insitu_query::store::{MAX_RUN_TUPLES, Tuple, TupleRun};
+use insitu_query::{Micros, Resolution};
+
+/// The slots of the table that finds repeated tuples. A trace's events are near each other in a file.
+const RECENT_TRACE_SLOTS: usize = 1 << 12;
+
+/// The partition of a trace, from the high bits of its fingerprint.
+pub fn get_partition(fingerprint: u64, partition_count: usize) -> usize {
+    scale_hash(fingerprint, partition_count)
+}
+
+/// Encodes one node's tuples into one open batch per partition.
+pub struct BatchWriter {
+    batches: Vec<OpenBatch>,
+    existence_steps: StepMask,
+    run_count: u64,
+}
+
+#[derive(Clone, Default)]
+struct OpenBatch {
+    bytes: Vec<u8>,
+    /// The writer's `run_count` at the last tuple, or 0 in an empty batch.
+    run_number: u64,
+    time: Micros,
+    steps: StepMask,
+    resolution: Resolution,
+}
+
+impl BatchWriter {
+    /// A tuple that has only `existence_steps` is left out if a later one of its run says the same. Pass
+    /// [`crate::get_existence_steps`] for that.
+    pub fn new(partition_count: usize, existence_steps: StepMask) -> BatchWriter {
+        BatchWriter { batches: vec![OpenBatch::default(); partition_count], existence_steps, run_count: 0 }
+    }
+
+    /// Appends the tuples of `run` that `is_included` accepts, and returns their number.
+    pub fn push_run(&mut self, run: &TupleRun, is_included: impl Fn(&Tuple) -> bool) -> u64 {
+        self.run_count += 1;
+        let is_redundant = self.find_redundant_tuples(run);
+        let partition_count = self.batches.len();
+        let mut tuple_count = 0;
+        for (index, tuple) in run.tuples.iter().enumerate() {
+            if is_redundant.get(index) != Some(&true) && is_included(tuple) {
+                let batch = &mut self.batches[get_partition(tuple.fingerprint, partition_count)];
+                batch.push_tuple(run, self.run_count, index);
+                tuple_count += 1;
+            }
+        }
+        tuple_count
+    }
+
+    /// Removes the batches of at least `min_bytes`, each with its partition. 0 takes all but the empty ones.
+    pub fn take_batches(&mut self, min_bytes: usize) -> Vec<(usize, Vec<u8>)> {
+        let batches = self.batches.iter_mut().enumerate();
+        batches
+            .filter(|(_, batch)| batch.bytes.len() >= min_bytes.max(1))
+            .map(|(partition, batch)| (partition, std::mem::take(batch).bytes))
+            .collect()
+    }
+
+    /// One flag per tuple, or none if no tuple can be redundant.
+    fn find_redundant_tuples(&self, run: &TupleRun) -> Vec<bool> {
+        if self.existence_steps == 0 || !run.groups.is_empty() {
+            return Vec::new();
+        }
+        let mut is_redundant = vec![false; run.tuples.len()];
+        let mut recent: Vec<Option<&Tuple>> = vec![None; RECENT_TRACE_SLOTS];
+        for (index, tuple) in run.tuples.iter().enumerate().rev() {
+            let slot = &mut recent[tuple.fingerprint as usize % RECENT_TRACE_SLOTS];
+            is_redundant[index] = slot.is_some_and(|later| {
+                later.fingerprint == tuple.fingerprint
+                    && later.time >= tuple.time
+                    && tuple.steps & !(later.steps & self.existence_steps) == 0
+            });
+            if !is_redundant[index] {
+                *slot = Some(tuple);
+            }
+        }
+        is_redundant
+    }
+}
+
+impl OpenBatch {
+    #[inline]
+    fn push_tuple(&mut self, run: &TupleRun, run_number: u64, index: usize) {
+        let tuple = &run.tuples[index];
+        let has_run =
+            self.run_number != run_number || self.resolution != tuple.resolution || !run.groups.is_empty();
+        let has_change = has_run || self.steps != tuple.steps;
+        let delta = tuple.time.wrapping_sub(self.time);
+        self.bytes.extend_from_slice(&tuple.fingerprint.to_le_bytes());
+        self.push_integer(((delta << 1) ^ (delta >> 63)).cast_unsigned() << 1 | u64::from(has_change));
+        self.time = tuple.time;
+        if has_change {
+            self.push_integer(u64::from(tuple.steps) << 1 | u64::from(has_run));
+            self.steps = tuple.steps;
+        }
+        if has_run {
+            let group = run.groups.get(index).and_then(Option::as_deref);
+            self.push_integer(run.stream.into());
+            self.push_integer(run.position + index as u64);
+            self.push_integer(tuple.resolution as u64);
+            self.push_integer(group.map_or(0, |value| value.len() as u64 + 1));
+            self.bytes.extend_from_slice(group.unwrap_or_default());
+            (self.run_number, self.resolution) = (run_number, tuple.resolution);
+        }
+    }
+
+    #[inline]
+    fn push_integer(&mut self, mut value: u64) {
+        while value >= 0x80 {
+            self.bytes.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        self.bytes.push(value as u8);
+    }
+}
+
+/// What consecutive tuples of a batch share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Run<'a> {
+    pub stream: u32,
+    pub position: u64,
+    pub resolution: Resolution,
+    pub group: Option<&'a [u8]>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct DecodedTuple {
+    pub fingerprint: u64,
+    pub time: Micros,
+    pub steps: StepMask,
+    pub index_in_run: u16,
+}
+
+const MALFORMED: DecodeError = DecodeError("tuple batch");
+
+/// Visits each tuple with its run.
+#[inline]
+pub(crate) fn read_batch<'a>(
+    mut bytes: &'a [u8],
+    mut visit: impl FnMut(&Run<'a>, DecodedTuple),
+) -> Result<(), DecodeError> {
+    let mut run = Run { stream: 0, position: 0, resolution: Resolution::default(), group: None };
+    // The first tuple is rejected unless it starts a run.
+    let mut index_in_run = MAX_RUN_TUPLES;
+    let (mut time, mut steps): (Micros, StepMask) = (0, 0);
+    while !bytes.is_empty() {
+        let (fingerprint, rest) = bytes.split_first_chunk().ok_or(MALFORMED)?;
+        bytes = rest;
+        let head = read_integer(&mut bytes)?;
+        time = time.wrapping_add((head >> 2).cast_signed() ^ -(head >> 1 & 1).cast_signed());
+        if head & 1 == 1 {
+            let change = read_integer(&mut bytes)?;
+            steps = StepMask::try_from(change >> 1).map_err(|_| MALFORMED)?;
+            if change & 1 == 1 {
+                (run, index_in_run) = (read_run(&mut bytes)?, 0);
+            }
+        }
+        let fingerprint = u64::from_le_bytes(*fingerprint);
+        let index = u16::try_from(index_in_run).map_err(|_| MALFORMED)?;
+        visit(&run, DecodedTuple { fingerprint, time, steps, index_in_run: index });
+        index_in_run += 1;
+    }
+    Ok(())
+}
+
+fn read_run<'a>(bytes: &mut &'a [u8]) -> Result<Run<'a>, DecodeError> {
+    let stream = u32::try_from(read_integer(bytes)?).map_err(|_| MALFORMED)?;
+    let position = read_integer(bytes)?;
+    let resolutions = [Resolution::Microsecond, Resolution::Millisecond, Resolution::Second];
+    let resolution = *resolutions.get(read_integer(bytes)? as usize).ok_or(MALFORMED)?;
+    let group = match read_integer(bytes)? {
+        0 => None,
+        length => Some(bytes.split_off(..length as usize - 1).ok_or(MALFORMED)?),
+    };
+    Ok(Run { stream, position, resolution, group })
+}
+
+#[inline]
+fn read_integer(bytes: &mut &[u8]) -> Result<u64, DecodeError> {
+    let mut value = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = *bytes.split_off_first().ok_or(MALFORMED)?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(value);
+        }
+    }
+    Err(MALFORMED)
+}

@@ -1,0 +1,204 @@
+//! Decides whether one trace matches a pattern, and how certainly.
+
+use crate::clocks::{Clocks, TraceEvent};
+use crate::sequence::{Found, Searcher};
+use insitu_query::Micros;
+use insitu_query::pattern::{Expression, Pattern, StepMask};
+use insitu_query::record::Certainty;
+use insitu_query::time::Window;
+use serde::{Deserialize, Serialize};
+
+/// In increasing order of certainty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Verdict {
+    Possible,
+    /// The match rests on an absence, and only the coordinator knows whether every node was searched.
+    CertainIfCovered,
+    Certain,
+}
+
+impl Verdict {
+    /// `is_covered`: no node is missing or partial in the range of the negated steps.
+    pub fn get_certainty(self, is_covered: bool) -> Certainty {
+        let is_certain = self == Verdict::Certain || (self == Verdict::CertainIfCovered && is_covered);
+        if is_certain { Certainty::Certain } else { Certainty::Possible }
+    }
+}
+
+/// What a verdict depends on besides the trace.
+#[derive(Clone, Copy)]
+pub struct MatchContext<'a> {
+    pub pattern: &'a Pattern,
+    /// The range of a result's match time.
+    pub window: Window,
+    /// An absence is not certain in a trace with a later match time, since the request may still be running.
+    pub settled_until: Micros,
+    pub clocks: &'a Clocks,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Match {
+    pub verdict: Verdict,
+    pub match_time: Micros,
+    /// The indexes of the events of one match.
+    pub events: Vec<usize>,
+    /// What keeps the verdict from being [`Verdict::Certain`].
+    pub reason: Option<String>,
+}
+
+/// Evaluates the pattern on one trace's events, which may be in any order and may include events of no step.
+pub fn find_match(context: MatchContext<'_>, events: &[TraceEvent]) -> Option<Match> {
+    let mut order: Vec<usize> = (0..events.len()).filter(|&index| events[index].steps != 0).collect();
+    order.sort_unstable_by_key(|&index| events[index]);
+    let sorted: Vec<TraceEvent> = order.iter().map(|&index| events[index]).collect();
+    let mut evaluator = Evaluator::new(context);
+    let (outcome, match_time) = evaluator.evaluate(&sorted)?;
+    let mut matched: Vec<usize> = evaluator.witness.iter().map(|&index| order[index as usize]).collect();
+    matched.sort_unstable();
+    matched.dedup();
+    let reason = outcome.describe(&sorted, context.clocks);
+    Some(Match { verdict: outcome.get_verdict(), match_time, events: matched, reason })
+}
+
+/// A match, named by what limits its certainty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    Certain,
+    Absence,
+    UnsettledAbsence,
+    PossibleNegatedMatch,
+    UncertainPair(u32, u32),
+    /// The search reached its step limit, so the trace may not match at all.
+    Undecided,
+}
+
+impl Outcome {
+    pub fn get_verdict(self) -> Verdict {
+        match self {
+            Outcome::Certain => Verdict::Certain,
+            Outcome::Absence => Verdict::CertainIfCovered,
+            _ => Verdict::Possible,
+        }
+    }
+
+    fn get_rank(&self) -> (bool, Verdict) {
+        (*self != Outcome::Undecided, self.get_verdict())
+    }
+
+    fn describe(self, events: &[TraceEvent], clocks: &Clocks) -> Option<String> {
+        Some(match self {
+            Outcome::Certain => return None,
+            Outcome::Absence => "a node is missing or partial in the range of a negated step".into(),
+            Outcome::UnsettledAbsence => "newer than --settle, so a negated step may still occur".into(),
+            Outcome::PossibleNegatedMatch => "the negated pattern has a possible match".into(),
+            Outcome::Undecided => "too many combinations of events to test them all".into(),
+            Outcome::UncertainPair(first, second) => {
+                describe_pair(&events[first as usize], &events[second as usize], clocks)
+            }
+        })
+    }
+}
+
+fn describe_pair(first: &TraceEvent, second: &TraceEvent, clocks: &Clocks) -> String {
+    let to_milliseconds = |micros: Micros| micros as f64 / 1e3;
+    let distance = to_milliseconds(first.time.saturating_sub(second.time).saturating_abs());
+    let resolution = first.resolution.max(second.resolution).as_micros();
+    let mut reason = format!("{distance} ms apart on ");
+    reason += &match (first.node == second.node, clocks.get_offset(first), clocks.get_offset(second)) {
+        (true, ..) => "one node".into(),
+        (_, Some(from), Some(to)) => {
+            let (low, high) = (to.low.saturating_sub(from.high), to.high.saturating_sub(from.low));
+            format!(
+                "two nodes, clock offset measured as {} to {} ms",
+                to_milliseconds(low),
+                to_milliseconds(high)
+            )
+        }
+        _ => format!("two nodes, clocks within {} ms", to_milliseconds(clocks.skew)),
+    };
+    if resolution > 1 {
+        reason += &format!(", timestamp resolution {} ms", to_milliseconds(resolution));
+    }
+    reason
+}
+
+pub(crate) struct Evaluator<'a> {
+    context: MatchContext<'a>,
+    /// The steps that are not negated.
+    pub positive_steps: StepMask,
+    searcher: Searcher,
+    /// The events of the last match.
+    witness: Vec<u32>,
+}
+
+impl<'a> Evaluator<'a> {
+    pub fn new(context: MatchContext<'a>) -> Evaluator<'a> {
+        let steps = context.pattern.steps.iter().enumerate();
+        let positive_steps = steps.filter(|(_, step)| !step.is_negated).map(|(index, _)| 1 << index).sum();
+        Evaluator { context, positive_steps, searcher: Searcher::default(), witness: Vec::new() }
+    }
+
+    /// The outcome and the match time, if the trace is a result. `events` are in time order.
+    #[inline]
+    pub fn evaluate(&mut self, events: &[TraceEvent]) -> Option<(Outcome, Micros)> {
+        let match_time = events.iter().rfind(|event| event.steps & self.positive_steps != 0)?.time;
+        if !self.context.window.contains(match_time) {
+            return None;
+        }
+        self.witness.clear();
+        let is_settled = match_time <= self.context.settled_until;
+        Some((self.evaluate_expression(&self.context.pattern.root, events, is_settled)?, match_time))
+    }
+
+    /// Appends the events of a match to the witness. Without a match, what it appends is to be discarded.
+    fn evaluate_expression(
+        &mut self,
+        expression: &Expression,
+        events: &[TraceEvent],
+        is_settled: bool,
+    ) -> Option<Outcome> {
+        match expression {
+            Expression::Sequence(sequence) => {
+                match self.searcher.find(sequence, events, self.context.clocks, &mut self.witness) {
+                    Found::Nothing => None,
+                    Found::Certain => Some(Outcome::Certain),
+                    Found::Possible(first, second) => Some(Outcome::UncertainPair(first, second)),
+                    Found::Undecided => Some(Outcome::Undecided),
+                }
+            }
+            Expression::And(left, right) => {
+                let left = self.evaluate_expression(left, events, is_settled)?;
+                let right = self.evaluate_expression(right, events, is_settled)?;
+                Some(std::cmp::min_by_key(left, right, Outcome::get_rank))
+            }
+            Expression::AndNot(left, right) => {
+                let left = self.evaluate_expression(left, events, is_settled)?;
+                let witness_length = self.witness.len();
+                let absence = match self.evaluate_expression(right, events, is_settled) {
+                    None if is_settled => Outcome::Absence,
+                    None => Outcome::UnsettledAbsence,
+                    Some(Outcome::Certain | Outcome::Absence) => return None,
+                    Some(Outcome::Undecided) => Outcome::Undecided,
+                    Some(_) => Outcome::PossibleNegatedMatch,
+                };
+                self.witness.truncate(witness_length);
+                Some(std::cmp::min_by_key(left, absence, Outcome::get_rank))
+            }
+            Expression::Or(left, right) => {
+                let start = self.witness.len();
+                let left = self.evaluate_expression(left, events, is_settled);
+                if left == Some(Outcome::Certain) {
+                    return left;
+                }
+                let middle = self.witness.len();
+                let right = self.evaluate_expression(right, events, is_settled);
+                if right.as_ref().map(Outcome::get_rank) > left.as_ref().map(Outcome::get_rank) {
+                    self.witness.drain(start..middle);
+                    return right;
+                }
+                self.witness.truncate(middle);
+                left
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! The semi-join's set of fingerprints. It has false positives and no false negatives.
+//!
+//! Both encodings start with a tag byte. `journal/id-filter.md` compares them.
+
+use crate::{DecodeError, scale_hash};
+
+const SORTED_SET_TAG: u8 = 0;
+const BLOOM_TAG: u8 = 1;
+const BLOOM_BITS_PER_KEY: usize = 12;
+const MALFORMED: DecodeError = DecodeError("ID filter");
+
+pub struct IdFilter(Set);
+
+enum Set {
+    /// A key is a bucket and a low byte, with one bucket per key: 0.4% false positives.
+    Sorted { bucket_starts: Vec<u32>, low_bytes: Vec<u8> },
+    /// A key sets five bits of one word: 1% false positives.
+    Bloom(Vec<u64>),
+}
+
+impl IdFilter {
+    /// The Rice-coded gaps between the sorted keys, at 1.2 bytes per key: the key count (4 bytes), each
+    /// gap's low byte, then each gap's quotient in unary.
+    pub fn encode_sorted_set(fingerprints: &[u64]) -> Vec<u8> {
+        let key_count = fingerprints.len();
+        let mut keys: Vec<usize> = fingerprints.iter().map(|&id| get_sorted_key(id, key_count)).collect();
+        keys.sort_unstable();
+        let mut bytes = vec![SORTED_SET_TAG];
+        bytes.extend(u32::try_from(key_count).expect("a filter has under 2^32 keys").to_le_bytes());
+        let mut quotient_bits: Vec<u8> = Vec::new();
+        let (mut previous_key, mut bit_index) = (0, 0);
+        for key in keys {
+            let gap = key - std::mem::replace(&mut previous_key, key);
+            bytes.push(gap as u8);
+            bit_index += gap >> 8;
+            quotient_bits.resize(bit_index / 8 + 1, 0);
+            quotient_bits[bit_index / 8] |= 1 << (bit_index % 8);
+            bit_index += 1;
+        }
+        bytes.extend(quotient_bits);
+        bytes
+    }
+
+    /// A blocked Bloom filter as little-endian words, at 1.5 bytes per key.
+    pub fn encode_bloom(fingerprints: &[u64]) -> Vec<u8> {
+        let mut words = vec![0u64; fingerprints.len() * BLOOM_BITS_PER_KEY / 64 + 1];
+        for &fingerprint in fingerprints {
+            let (index, bits) = get_bloom_bits(fingerprint, words.len());
+            words[index] |= bits;
+        }
+        std::iter::once(BLOOM_TAG).chain(words.into_iter().flat_map(u64::to_le_bytes)).collect()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<IdFilter, DecodeError> {
+        match bytes.split_first() {
+            Some((&SORTED_SET_TAG, rest)) => decode_sorted_set(rest).map(IdFilter),
+            Some((&BLOOM_TAG, rest)) => match rest.as_chunks() {
+                (words @ [_, ..], []) => {
+                    Ok(IdFilter(Set::Bloom(words.iter().copied().map(u64::from_le_bytes).collect())))
+                }
+                _ => Err(MALFORMED),
+            },
+            _ => Err(MALFORMED),
+        }
+    }
+
+    #[inline]
+    pub fn contains(&self, fingerprint: u64) -> bool {
+        match &self.0 {
+            Set::Sorted { bucket_starts, low_bytes } => {
+                let key = get_sorted_key(fingerprint, low_bytes.len());
+                let Some(&[start, end]) = bucket_starts.get(key >> 8..(key >> 8) + 2) else { return false };
+                low_bytes[start as usize..end as usize].contains(&(key as u8))
+            }
+            Set::Bloom(words) => {
+                let (index, bits) = get_bloom_bits(fingerprint, words.len());
+                words[index] & bits == bits
+            }
+        }
+    }
+}
+
+/// Uses the low half of the fingerprint, since the keys of one partition share their high bits.
+fn get_sorted_key(fingerprint: u64, key_count: usize) -> usize {
+    scale_hash(fingerprint.rotate_left(32), key_count << 8)
+}
+
+fn get_bloom_bits(fingerprint: u64, word_count: usize) -> (usize, u64) {
+    let rotated = fingerprint.rotate_left(32);
+    let mixed = fingerprint.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 34;
+    (scale_hash(rotated, word_count), (0..5).fold(0, |bits, probe| bits | 1 << (mixed >> (6 * probe) & 63)))
+}
+
+fn decode_sorted_set(bytes: &[u8]) -> Result<Set, DecodeError> {
+    let (key_count, rest) = bytes.split_first_chunk().ok_or(MALFORMED)?;
+    let key_count = u32::from_le_bytes(*key_count) as usize;
+    let (remainders, quotient_bits) = rest.split_at_checked(key_count).ok_or(MALFORMED)?;
+    let mut bits = quotient_bits.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1));
+    let mut bucket_starts = Vec::with_capacity(key_count + 1);
+    let mut low_bytes = Vec::with_capacity(key_count);
+    let mut key = 0;
+    for &remainder in remainders {
+        key += bits.position(|is_set| is_set).ok_or(MALFORMED)? << 8 | usize::from(remainder);
+        if key >> 8 >= key_count {
+            return Err(MALFORMED);
+        }
+        bucket_starts.resize((key >> 8) + 1, low_bytes.len() as u32);
+        low_bytes.push(key as u8);
+    }
+    bucket_starts.push(key_count as u32);
+    Ok(Set::Sorted { bucket_starts, low_bytes })
+}

@@ -1,0 +1,281 @@
+//! An owner's work: groups its partition's tuples by trace, and counts and ranks the matches.
+//!
+//! Batches stay encoded until all have arrived. They are then decoded into buckets that fit the CPU cache,
+//! and each bucket is grouped with a small hash table.
+
+use crate::batch::{Run, read_batch};
+use crate::clocks::TraceEvent;
+use crate::evaluator::{Evaluator, MatchContext, Outcome, Verdict};
+use crate::steps::could_match;
+use crate::{DecodeError, scale_hash};
+use insitu_query::Micros;
+use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
+use insitu_query::pattern::StepMask;
+use insitu_query::record::Count;
+use insitu_query::store::Work;
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// The encoded bytes that one pass decodes, which bounds its memory to about 40 MB. Larger inputs are read
+/// once per hash range.
+const PASS_BYTES: usize = 16 << 20;
+const BUCKET_BYTES: usize = 64 << 10;
+const MIN_TUPLE_BYTES: usize = 9;
+
+pub struct JoinRequest<'a> {
+    pub context: MatchContext<'a>,
+    /// How many of the newest matches to return. All that tie with the last one are returned too.
+    pub limit: usize,
+    /// Newer matches are counted but not returned, which continues an earlier page.
+    pub max_match_time: Micros,
+    /// A trace's group is the value on its latest event that has one and matches a step that is not negated.
+    pub aggregate: Option<&'a AggregateSpec>,
+    pub work: &'a Work,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Winner {
+    pub match_time: Micros,
+    pub fingerprint: u64,
+    pub verdict: Verdict,
+}
+
+/// The result of one partition, or of several after [`JoinResult::merge`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JoinResult {
+    /// The number of matches by [`Verdict`].
+    match_counts: [u64; 3],
+    /// The possible matches whose search reached its step limit. They make the count inexact.
+    pub undecided_count: u64,
+    pub first_match_time: Option<Micros>,
+    /// Newest first.
+    pub winners: Vec<Winner>,
+    pub aggregate: Aggregate,
+}
+
+impl JoinResult {
+    /// `is_covered` is as in [`Verdict::get_certainty`]. The caller clears `exact` if a gap affected the count.
+    pub fn get_count(&self, is_covered: bool) -> Count {
+        let [possible, certain_if_covered, certain] = self.match_counts;
+        let total = possible + certain_if_covered + certain;
+        let certain = certain + if is_covered { certain_if_covered } else { 0 };
+        Count { total, certain, possible: total - certain, exact: self.undecided_count == 0 }
+    }
+
+    /// Adds the result of another partition, and keeps the newest `limit` winners with their ties.
+    pub fn merge(&mut self, other: JoinResult, limit: usize) {
+        for (count, other_count) in self.match_counts.iter_mut().zip(other.match_counts) {
+            *count += other_count;
+        }
+        self.undecided_count += other.undecided_count;
+        self.first_match_time = self.first_match_time.into_iter().chain(other.first_match_time).min();
+        self.aggregate.merge(other.aggregate);
+        self.winners.extend(other.winners);
+        self.truncate_winners(limit);
+    }
+
+    /// Sorts the winners and drops those behind `limit`. Returns the match time that a new winner needs.
+    fn truncate_winners(&mut self, limit: usize) -> Micros {
+        self.winners.sort_by_key(|&winner| Reverse(winner));
+        let min_match_time = match limit.checked_sub(1) {
+            Some(last) => self.winners.get(last).map_or(Micros::MIN, |winner| winner.match_time),
+            None => Micros::MAX,
+        };
+        self.winners.truncate(self.winners.partition_point(|winner| winner.match_time >= min_match_time));
+        min_match_time
+    }
+}
+
+/// The distinct fingerprints of the tuples that have one of `steps`, to build an [`crate::IdFilter`] from.
+pub fn read_fingerprints(batches: &[(u32, &[u8])], steps: StepMask) -> Result<Vec<u64>, DecodeError> {
+    let mut fingerprints = Vec::new();
+    for (_, batch) in batches {
+        read_batch(batch, |_, tuple| {
+            fingerprints.extend((tuple.steps & steps != 0).then_some(tuple.fingerprint))
+        })?;
+    }
+    fingerprints.sort_unstable();
+    fingerprints.dedup();
+    Ok(fingerprints)
+}
+
+/// Evaluates the pattern on `batches`, each with the index of its node. No tuple may occur twice.
+pub fn join_batches(request: &JoinRequest<'_>, batches: &[(u32, &[u8])]) -> Result<JoinResult, DecodeError> {
+    let byte_count: usize = batches.iter().map(|(_, batch)| batch.len()).sum();
+    let pass_count = byte_count.div_ceil(PASS_BYTES);
+    let bucket_count = byte_count.div_ceil(pass_count.max(1) * BUCKET_BYTES);
+    let mut buckets: Vec<Vec<Record>> = Vec::new();
+    buckets.resize_with(bucket_count, || Vec::with_capacity(byte_count.min(BUCKET_BYTES) / MIN_TUPLE_BYTES));
+    let mut runs = Vec::new();
+    let mut table = TraceTable::default();
+    let mut collector = Collector::new(request);
+    for pass in 0..pass_count {
+        runs.clear();
+        for &(node, batch) in batches {
+            let mut is_run_stored = false;
+            read_batch(batch, |run, tuple| {
+                is_run_stored &= tuple.index_in_run > 0;
+                // The high half of the fingerprint chose the partition.
+                let index = scale_hash(tuple.fingerprint << 32, pass_count * bucket_count);
+                let Some(bucket) = buckets.get_mut(index.wrapping_sub(pass * bucket_count)) else { return };
+                if !std::mem::replace(&mut is_run_stored, true) {
+                    runs.push((node, *run));
+                }
+                bucket.push(Record {
+                    fingerprint: tuple.fingerprint,
+                    time: tuple.time,
+                    run: runs.len() as u32 - 1,
+                    index_in_run: tuple.index_in_run,
+                    steps: tuple.steps,
+                });
+            })?;
+            request.work.progress.fetch_add(1, Relaxed);
+        }
+        for bucket in &mut buckets {
+            if request.work.is_cancelled.load(Relaxed) {
+                return Ok(JoinResult::default());
+            }
+            table.group(bucket);
+            for trace in &table.traces {
+                if could_match(&request.context.pattern.root, trace.steps) {
+                    collector.add_trace(table.get_records(bucket, trace), &runs);
+                }
+            }
+            bucket.clear();
+            request.work.progress.fetch_add(1, Relaxed);
+        }
+    }
+    collector.result.truncate_winners(request.limit);
+    Ok(collector.result)
+}
+
+/// A decoded tuple, in 24 bytes.
+struct Record {
+    fingerprint: u64,
+    time: Micros,
+    run: u32,
+    index_in_run: u16,
+    steps: StepMask,
+}
+
+const NONE: u32 = u32::MAX;
+
+/// Links the records of one bucket by trace.
+#[derive(Default)]
+struct TraceTable {
+    /// Open addressing. Holds indexes into `traces`.
+    slots: Vec<u32>,
+    traces: Vec<TraceHead>,
+    /// By record: the previous record of the same trace.
+    previous: Vec<u32>,
+}
+
+struct TraceHead {
+    fingerprint: u64,
+    last_record: u32,
+    steps: StepMask,
+}
+
+impl TraceTable {
+    fn group(&mut self, records: &[Record]) {
+        let slot_mask = (records.len() * 2).next_power_of_two() - 1;
+        self.slots.clear();
+        self.slots.resize(slot_mask + 1, NONE);
+        self.traces.clear();
+        self.previous.clear();
+        for (index, record) in records.iter().enumerate() {
+            let mut slot = record.fingerprint as usize & slot_mask;
+            while self.slots[slot] != NONE
+                && self.traces[self.slots[slot] as usize].fingerprint != record.fingerprint
+            {
+                slot = (slot + 1) & slot_mask;
+            }
+            if self.slots[slot] == NONE {
+                self.slots[slot] = self.traces.len() as u32;
+                self.traces.push(TraceHead { fingerprint: record.fingerprint, last_record: NONE, steps: 0 });
+            }
+            let trace = &mut self.traces[self.slots[slot] as usize];
+            self.previous.push(std::mem::replace(&mut trace.last_record, index as u32));
+            trace.steps |= record.steps;
+        }
+    }
+
+    fn get_records<'a>(
+        &'a self,
+        records: &'a [Record],
+        trace: &TraceHead,
+    ) -> impl Iterator<Item = &'a Record> + Clone {
+        let get_previous = |&index: &u32| Some(self.previous[index as usize]).filter(|&index| index != NONE);
+        std::iter::successors(Some(trace.last_record), get_previous).map(|index| &records[index as usize])
+    }
+}
+
+/// Evaluates traces one by one and keeps the result.
+struct Collector<'a> {
+    request: &'a JoinRequest<'a>,
+    evaluator: Evaluator<'a>,
+    events: Vec<TraceEvent>,
+    result: JoinResult,
+    min_match_time: Micros,
+    /// The number of winners at which they are truncated again.
+    winner_capacity: usize,
+}
+
+impl<'a> Collector<'a> {
+    fn new(request: &'a JoinRequest<'a>) -> Collector<'a> {
+        Collector {
+            request,
+            evaluator: Evaluator::new(request.context),
+            events: Vec::new(),
+            result: JoinResult::default(),
+            min_match_time: Micros::MIN,
+            winner_capacity: request.limit,
+        }
+    }
+
+    #[inline]
+    fn add_trace<'r>(&mut self, records: impl Iterator<Item = &'r Record> + Clone, runs: &[(u32, Run<'_>)]) {
+        let mut fingerprint = 0;
+        self.events.clear();
+        for record in records.clone() {
+            fingerprint = record.fingerprint;
+            self.events.push(get_event(record, runs));
+        }
+        self.events.sort_unstable();
+        let Some((outcome, match_time)) = self.evaluator.evaluate(&self.events) else { return };
+        let (verdict, result) = (outcome.get_verdict(), &mut self.result);
+        result.match_counts[verdict as usize] += 1;
+        result.undecided_count += u64::from(outcome == Outcome::Undecided);
+        result.first_match_time =
+            Some(result.first_match_time.map_or(match_time, |first| first.min(match_time)));
+        if let Some(spec) = self.request.aggregate {
+            let positive_records = records.filter(|record| record.steps & self.evaluator.positive_steps != 0);
+            let groups =
+                positive_records.filter_map(|it| Some((get_event(it, runs), runs[it.run as usize].1.group?)));
+            let key = [groups.max().map(|(_, group)| group)];
+            let key_length = usize::from(spec.by != GroupBy::Nothing);
+            result.aggregate.add(spec, match_time, &key[..key_length], 1, None);
+        }
+        if (self.min_match_time..=self.request.max_match_time).contains(&match_time) {
+            result.winners.push(Winner { match_time, fingerprint, verdict });
+            if result.winners.len() > self.winner_capacity {
+                self.min_match_time = result.truncate_winners(self.request.limit);
+                self.winner_capacity = 2 * result.winners.len();
+            }
+        }
+    }
+}
+
+#[inline]
+fn get_event(record: &Record, runs: &[(u32, Run<'_>)]) -> TraceEvent {
+    let (node, run) = &runs[record.run as usize];
+    TraceEvent {
+        time: record.time,
+        node: *node,
+        stream: run.stream,
+        position: run.position.wrapping_add(record.index_in_run.into()),
+        steps: record.steps,
+        resolution: run.resolution,
+    }
+}

@@ -1,0 +1,65 @@
+//! Linear passes that keep the search in a large trace from trying every pair of events.
+
+use crate::clocks::TraceEvent;
+use foldhash::HashMap;
+use insitu_query::Micros;
+
+/// The two latest ends that have different owners, so that one is left when an owner is excluded.
+#[derive(Clone, Copy, Default)]
+struct LatestTwo([Option<(Micros, u32)>; 2]);
+
+impl LatestTwo {
+    fn add(&mut self, end: Micros, owner: u32) {
+        let slot = usize::from(self.0[0].is_some_and(|first| first.1 != owner));
+        self.0[slot] = self.0[slot].max(Some((end, owner)));
+        self.0.sort_by(|left, right| right.cmp(left));
+    }
+
+    fn reaches(&self, time: Micros, excluded_owner: u32) -> bool {
+        self.0.iter().flatten().any(|&(end, owner)| owner != excluded_owner && end >= time)
+    }
+}
+
+/// Removes from `earlier` the events that can precede no event of `later`. Both hold indexes into `events`.
+pub(crate) fn retain_predecessors(
+    events: &[TraceEvent],
+    earlier: &mut Vec<u32>,
+    later: &[u32],
+    max_skew: Micros,
+) {
+    let mut last_position_by_stream: HashMap<(u32, u32), u64> = HashMap::default();
+    let mut streams_by_node: HashMap<u32, LatestTwo> = HashMap::default();
+    let mut nodes = LatestTwo::default();
+    for event in later.iter().map(|&index| &events[index as usize]) {
+        let last_position = last_position_by_stream.entry((event.node, event.stream)).or_default();
+        *last_position = event.position.max(*last_position);
+        streams_by_node.entry(event.node).or_default().add(event.get_end(), event.stream);
+        nodes.add(event.get_end(), event.node);
+    }
+    earlier.retain(|&index| {
+        let event = &events[index as usize];
+        nodes.reaches(event.time.saturating_sub(max_skew), event.node)
+            || streams_by_node
+                .get(&event.node)
+                .is_some_and(|streams| streams.reaches(event.time, event.stream))
+            || last_position_by_stream
+                .get(&(event.node, event.stream))
+                .is_some_and(|&last| last > event.position)
+    });
+}
+
+/// The most by which an event's timestamp is below that of an earlier event of its stream.
+pub(crate) fn measure_disorder(events: &[TraceEvent]) -> Micros {
+    let mut in_file_order: Vec<_> =
+        events.iter().map(|event| ((event.node, event.stream), event.position, event.time)).collect();
+    in_file_order.sort_unstable();
+    let mut disorder = 0;
+    for stream in in_file_order.chunk_by(|left, right| left.0 == right.0) {
+        let mut latest_time = Micros::MIN;
+        for &(_, _, time) in stream {
+            latest_time = latest_time.max(time);
+            disorder = disorder.max(latest_time.saturating_sub(time));
+        }
+    }
+    disorder
+}

@@ -1,0 +1,62 @@
+//! What a pattern needs of each of its steps.
+
+use insitu_query::pattern::{Expression, Pattern, StepMask};
+use insitu_query::request::Options;
+use insitu_query::store::StepScan;
+use insitu_query::time::Window;
+
+/// The range in which a negated step must have no match.
+pub fn get_negated_window(window: Window, options: &Options) -> Window {
+    window.widen(options.margin.max(options.lookback), options.margin)
+}
+
+/// Each step's filter with the range that it is searched in, for a query over `window`.
+pub fn get_step_scans(pattern: &Pattern, window: Window, options: &Options) -> Vec<StepScan> {
+    let get_window = |is_negated| match is_negated {
+        true => get_negated_window(window, options),
+        false => window.widen(options.lookback, 0),
+    };
+    let steps = pattern.steps.iter();
+    steps.map(|step| StepScan { filter: step.filter.clone(), window: get_window(step.is_negated) }).collect()
+}
+
+/// The steps with the fewest tuples such that every match has an event of one of them, and that number of
+/// tuples. If it is 0, nothing matches. `tuple_counts` has one entry per step.
+pub fn choose_source_steps(expression: &Expression, tuple_counts: &[u64]) -> (StepMask, u64) {
+    let choose = |operand| choose_source_steps(operand, tuple_counts);
+    match expression {
+        Expression::Sequence(sequence) => {
+            let sources = sequence.groups.iter().map(|group| (1 << group.step, tuple_counts[group.step]));
+            sources.min_by_key(|source| source.1).expect("a sequence has at least one group")
+        }
+        Expression::And(left, right) => std::cmp::min_by_key(choose(left), choose(right), |source| source.1),
+        Expression::AndNot(left, _) => choose(left),
+        Expression::Or(left, right) => {
+            let (left, right) = (choose(left), choose(right));
+            (left.0 | right.0, left.1.saturating_add(right.1))
+        }
+    }
+}
+
+/// The steps outside any `times` and `then`, of which only each trace's latest event matters.
+pub fn get_existence_steps(expression: &Expression) -> StepMask {
+    match expression {
+        Expression::Sequence(sequence) => match sequence.groups[..] {
+            [group] if group.count == 1 => 1 << group.step,
+            _ => 0,
+        },
+        Expression::And(left, right) | Expression::AndNot(left, right) | Expression::Or(left, right) => {
+            get_existence_steps(left) | get_existence_steps(right)
+        }
+    }
+}
+
+/// Whether a trace with events of exactly these steps could match.
+pub(crate) fn could_match(expression: &Expression, steps: StepMask) -> bool {
+    match expression {
+        Expression::Sequence(sequence) => sequence.groups.iter().all(|group| steps >> group.step & 1 == 1),
+        Expression::And(left, right) => could_match(left, steps) && could_match(right, steps),
+        Expression::AndNot(left, _) => could_match(left, steps),
+        Expression::Or(left, right) => could_match(left, steps) || could_match(right, steps),
+    }
+}
