@@ -1,7 +1,15 @@
 //! Filters: what one event must satisfy.
 
-use insitu_formats::Event;
-use std::collections::BTreeMap;
+mod literals;
+mod target;
+mod text;
+
+pub use literals::Alternatives;
+pub use target::{CANONICAL_FIELDS, SourceFields, Target};
+pub use text::{Equals, Phrase, RequiredWord, WordKind};
+
+use crate::number::Number;
+use insitu_formats::{Event, fingerprint_trace_id, normalize_trace_id};
 
 #[derive(Clone, Debug)]
 pub enum Filter {
@@ -19,66 +27,142 @@ pub struct Predicate {
     pub test: Test,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Target {
-    /// Every value of [`Event::fields`].
-    AnyValue,
-    /// The event's bytes.
-    Raw,
-    Time,
-    Level,
-    Message,
-    Service,
-    TraceId,
-    SpanId,
-    ParentSpanId,
-    Node,
-    Path,
-    /// The event's own fields of this name or, if it has none, the source's.
-    Named(String),
-}
-
 #[derive(Clone, Debug)]
 pub enum Test {
     Present,
     /// A word or phrase at word boundaries, a prefix or a substring.
     Phrase(Phrase),
-    /// The whole value, with wildcards.
+    /// The whole value, with wildcards. Comparisons of levels also parse to these.
     Equals(Equals),
     Compare(Compare),
     Regex(regex::bytes::Regex),
+    /// Any spelling of one trace ID. Its target is always [`Target::TraceId`].
+    SameTraceId(SameTraceId),
 }
 
-#[derive(Clone, Debug)]
-pub struct Phrase {}
-#[derive(Clone, Debug)]
-pub struct Equals {}
-#[derive(Clone, Debug)]
-pub struct Compare {}
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operator {
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
 
-impl Test {
-    pub fn matches(&self, _value: &[u8]) -> bool {
-        todo!()
+impl Operator {
+    #[inline]
+    pub fn compare<T: PartialOrd>(self, left: T, right: T) -> bool {
+        match self {
+            Operator::Less => left < right,
+            Operator::LessOrEqual => left <= right,
+            Operator::Greater => left > right,
+            Operator::GreaterOrEqual => left >= right,
+        }
     }
 }
 
-/// The fields that every event of one file has, unless the event has its own.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct SourceFields {
-    pub node: String,
-    pub path: String,
-    pub service: String,
-    /// The node's labels and the groups of `path_pattern`.
-    pub labels: BTreeMap<String, String>,
+/// `value operator bound`. False for a value that is not a number.
+#[derive(Clone, Copy, Debug)]
+pub struct Compare {
+    pub operator: Operator,
+    pub bound: Number,
+}
+
+impl Compare {
+    #[inline]
+    pub fn matches_number(&self, value: Number) -> bool {
+        self.operator.compare(value, self.bound)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct SameTraceId {
+    /// As the query spells it.
+    id: String,
+    normalized: Vec<u8>,
+    unseeded_fingerprint: u64,
+}
+
+impl SameTraceId {
+    /// `None` if `id` means "no trace".
+    pub(crate) fn new(id: &str) -> Option<SameTraceId> {
+        let normalized = normalize_trace_id(id.as_bytes())?;
+        let unseeded_fingerprint = fingerprint_trace_id(0, id.as_bytes())?;
+        Some(SameTraceId { id: id.to_owned(), normalized, unseeded_fingerprint })
+    }
+
+    /// The fingerprint under `seed` of every event that matches.
+    pub fn get_fingerprint(&self, seed: u64) -> Option<u64> {
+        fingerprint_trace_id(seed, self.id.as_bytes())
+    }
+
+    /// The fingerprint rejects other IDs without allocating.
+    fn matches(&self, value: &[u8]) -> bool {
+        fingerprint_trace_id(0, value) == Some(self.unseeded_fingerprint)
+            && normalize_trace_id(value).is_some_and(|normalized| normalized == self.normalized)
+    }
+}
+
+impl Test {
+    pub fn matches(&self, value: &[u8]) -> bool {
+        match self {
+            Test::Present => true,
+            Test::Phrase(phrase) => phrase.matches(value),
+            Test::Equals(equals) => equals.matches(value),
+            Test::Compare(compare) => Number::parse(value).is_some_and(|value| compare.matches_number(value)),
+            Test::Regex(regex) => regex.is_match(value),
+            Test::SameTraceId(id) => id.matches(value),
+        }
+    }
+
+    /// The words that all occur in every value that passes. Empty if nothing is known.
+    pub fn get_required_words(&self) -> Vec<RequiredWord> {
+        match self {
+            Test::Phrase(Phrase { segments }) | Test::Equals(Equals { segments }) => {
+                segments.get_required_words()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl Predicate {
+    pub fn matches(&self, event: &Event<'_>, source: &SourceFields) -> bool {
+        self.target.find_value(event, source, |value| self.test.matches(value)).is_some()
+    }
 }
 
 impl Filter {
-    pub fn matches(&self, _event: &Event<'_>, _source: &SourceFields) -> bool {
-        todo!()
+    pub fn matches(&self, event: &Event<'_>, source: &SourceFields) -> bool {
+        self.evaluate(&mut |predicate| Some(predicate.matches(event, source))) == Some(true)
     }
 
-    /// Three-valued evaluation, where `None` is unknown.
-    pub fn evaluate(&self, _decide: &mut impl FnMut(&Predicate) -> Option<bool>) -> Option<bool> {
-        todo!()
+    /// Three-valued evaluation, where `None` is unknown. Skips predicates that cannot change the result.
+    pub fn evaluate(&self, decide: &mut impl FnMut(&Predicate) -> Option<bool>) -> Option<bool> {
+        let (operands, deciding_value) = match self {
+            Filter::Predicate(predicate) => return decide(predicate),
+            Filter::Not(operand) => return operand.evaluate(decide).map(|value| !value),
+            Filter::And(operands) => (operands, false),
+            Filter::Or(operands) => (operands, true),
+        };
+        let mut result = Some(!deciding_value);
+        for operand in operands {
+            match operand.evaluate(decide) {
+                Some(value) if value == deciding_value => return Some(value),
+                Some(_) => {}
+                None => result = None,
+            }
+        }
+        result
+    }
+
+    /// Every predicate, in the order of the text.
+    pub fn get_predicates(&self) -> Vec<&Predicate> {
+        match self {
+            Filter::Predicate(predicate) => vec![predicate],
+            Filter::Not(operand) => operand.get_predicates(),
+            Filter::And(operands) | Filter::Or(operands) => {
+                operands.iter().flat_map(Filter::get_predicates).collect()
+            }
+        }
     }
 }

@@ -3,6 +3,7 @@
 pub mod aggregate;
 pub mod coverage;
 pub mod filter;
+pub mod number;
 pub mod pattern;
 pub mod record;
 pub mod request;
@@ -10,5 +11,6 @@ pub mod store;
 pub mod syntax;
 pub mod time;
 pub mod timeline;
+pub mod words;
 
 pub use insitu_formats::{Level, Micros, Resolution, fingerprint_trace_id, normalize_trace_id};

@@ -1,19 +1,73 @@
-//! Query text to filters and patterns.
+//! Query text to filters and patterns, by recursive descent. docs/query-language.md has the grammar.
+
+mod cursor;
+mod filter;
+mod pattern;
+mod predicate;
 
 use crate::filter::Filter;
 use crate::pattern::Pattern;
+use cursor::Cursor;
+
+pub const MAX_QUERY_BYTES: usize = 64 * 1024;
+/// The deepest nesting of parentheses and `not`.
+pub const MAX_DEPTH: usize = 64;
+/// The largest count after `times`.
+pub const MAX_TIMES: usize = 1_000;
+pub const MAX_REGEX_COUNT: usize = 16;
+/// The largest size of one compiled regex.
+pub const MAX_REGEX_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message} at byte {position}")]
 pub struct SyntaxError {
+    /// A byte offset in the query text.
     pub position: usize,
     pub message: String,
 }
 
-pub fn parse_filter(_text: &str) -> Result<Filter, SyntaxError> {
-    todo!()
+impl SyntaxError {
+    fn new(position: usize, message: impl Into<String>) -> SyntaxError {
+        SyntaxError { position, message: message.into() }
+    }
+
+    /// The message with its column, an excerpt of the query `text`, and a caret under the position.
+    pub fn render(&self, text: &str) -> String {
+        const EXCERPT_RADIUS: usize = 100;
+        let index = text.char_indices().take_while(|(offset, _)| *offset < self.position).count();
+        let first_index = index.saturating_sub(EXCERPT_RADIUS);
+        let excerpt = text.chars().skip(first_index).take(2 * EXCERPT_RADIUS);
+        let excerpt: String = excerpt.map(|c| if c.is_control() { ' ' } else { c }).collect();
+        let indent = " ".repeat(index - first_index);
+        format!("syntax error at column {}: {}\n  {excerpt}\n  {indent}^", index + 1, self.message)
+    }
 }
 
-pub fn parse_pattern(_text: &str) -> Result<Pattern, SyntaxError> {
-    todo!()
+pub fn parse_filter(text: &str) -> Result<Filter, SyntaxError> {
+    let mut cursor = Cursor::new(text)?;
+    if text.trim_start_matches(['(', ' ']).starts_with('{') {
+        return Err(
+            cursor.fail("expected a filter, found a pattern: remove the braces, or use `insitu traces`")
+        );
+    }
+    let filter = filter::parse_disjunction(&mut cursor, None)?;
+    cursor.expect_end("a filter, `and`, `or` or the end of the query")?;
+    Ok(filter)
+}
+
+pub fn parse_pattern(text: &str) -> Result<Pattern, SyntaxError> {
+    let mut cursor = Cursor::new(text)?;
+    if !text.contains('{') && parse_filter(text).is_ok() {
+        let message =
+            format!("expected `{{`: a pattern has its filters in braces, as in {{{}}}", text.trim());
+        return Err(cursor.fail(message));
+    }
+    let pattern = pattern::parse_pattern(&mut cursor)?;
+    cursor.expect_end("`then`, `within`, `times`, `and`, `or` or the end of the query")?;
+    Ok(pattern)
+}
+
+/// The spelling of `value` in a query that stands for exactly that text.
+pub fn quote_value(value: &str) -> String {
+    format!("\"{}\"", value.replace('\\', "\\\\").replace('"', "\\\""))
 }

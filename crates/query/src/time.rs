@@ -1,10 +1,17 @@
-//! Time ranges.
+//! Time ranges, and times and durations as text.
+
+mod parse;
+
+pub use parse::{TimeError, parse_duration};
 
 use crate::Micros;
 use serde::{Deserialize, Serialize};
 
 pub const MILLISECOND: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
+pub const MINUTE: Micros = 60 * SECOND;
+pub const HOUR: Micros = 60 * MINUTE;
+pub const DAY: Micros = 24 * HOUR;
 
 /// The half-open range `[since, until)`. `Micros::MIN` and `Micros::MAX` mean "no bound".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

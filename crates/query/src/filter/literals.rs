@@ -1,0 +1,109 @@
+//! Byte strings that the raw bytes of a matching event must contain, so that a scan can skip the rest.
+
+use super::{Filter, Predicate, SourceFields, Target, Test};
+use regex_syntax::hir::{Class, Hir, HirKind};
+
+/// At least one of these lower-case strings occurs, ignoring ASCII letter case.
+pub type Alternatives = Vec<Vec<u8>>;
+
+const MAX_ALTERNATIVES: usize = 64;
+
+impl Filter {
+    /// Conditions that all hold for the raw bytes of each matching event of `source`, the most selective
+    /// first. Empty if nothing is known.
+    ///
+    /// Predicates on [`Target::Raw`] aside, they assume that the log spells letters, digits and ` _-.:,=` as
+    /// themselves. So the caller must still parse an event that has a `\u` or `\x` escape or a colour code,
+    /// or that a container runtime split into pieces.
+    pub fn get_required_literals(&self, source: &SourceFields) -> Vec<Alternatives> {
+        let conditions = match self {
+            Filter::And(operands) => {
+                operands.iter().flat_map(|operand| operand.get_required_literals(source)).collect()
+            }
+            Filter::Or(operands) => {
+                unite(operands.iter().map(|operand| operand.get_required_literals(source)))
+            }
+            Filter::Not(_) => Vec::new(),
+            Filter::Predicate(predicate) => get_predicate_literals(predicate, source),
+        };
+        sort_by_selectivity(conditions)
+    }
+}
+
+fn sort_by_selectivity(mut conditions: Vec<Alternatives>) -> Vec<Alternatives> {
+    conditions.sort_by_key(|literals| std::cmp::Reverse(literals.iter().map(Vec::len).min()));
+    conditions
+}
+
+/// The condition that holds if any of `branches` holds.
+fn unite(branches: impl Iterator<Item = Vec<Alternatives>>) -> Vec<Alternatives> {
+    let best: Option<Vec<Alternatives>> =
+        branches.map(|conditions| sort_by_selectivity(conditions).into_iter().next()).collect();
+    let union = best.map(|best| best.concat());
+    union.filter(|union| (1..=MAX_ALTERNATIVES).contains(&union.len())).into_iter().collect()
+}
+
+fn get_predicate_literals(
+    Predicate { target, test }: &Predicate,
+    source: &SourceFields,
+) -> Vec<Alternatives> {
+    let is_rewritten = matches!(target, Target::Level | Target::TraceId | Target::Node | Target::Path);
+    if is_rewritten || target.get_source_value(source).is_some_and(|value| test.matches(value)) {
+        return Vec::new();
+    }
+    let is_raw = *target == Target::Raw;
+    match test {
+        Test::Phrase(super::Phrase { segments }) | Test::Equals(super::Equals { segments }) => {
+            segments.iter().flat_map(|segment| split_verbatim(segment, is_raw)).collect()
+        }
+        Test::Regex(regex) => {
+            let hir = regex_syntax::ParserBuilder::new().utf8(false).build().parse(regex.as_str());
+            hir.map_or(Vec::new(), |hir| get_regex_literals(&hir, is_raw))
+        }
+        Test::Present | Test::Compare(_) | Test::SameTraceId(_) => Vec::new(),
+    }
+}
+
+/// One condition for each run of `text` that no log format escapes.
+fn split_verbatim(text: &[u8], is_raw: bool) -> Vec<Alternatives> {
+    text.split(|byte| !(is_raw || byte.is_ascii_alphanumeric() || b" _-.:,=".contains(byte)))
+        .filter(|run| !run.is_empty())
+        .map(|run| vec![run.to_ascii_lowercase()])
+        .collect()
+}
+
+/// The only text that `hir` matches, up to ASCII letter case.
+fn get_fixed_text(hir: &Hir) -> Option<Vec<u8>> {
+    let class = match hir.kind() {
+        HirKind::Literal(literal) => return Some(literal.0.to_vec()),
+        HirKind::Class(Class::Bytes(class)) => class.clone(),
+        HirKind::Class(Class::Unicode(class)) => class.to_byte_class()?,
+        _ => return None,
+    };
+    let mut bytes = class.iter().flat_map(|range| range.start()..=range.end());
+    let first = bytes.next()?;
+    bytes.all(|byte| byte.eq_ignore_ascii_case(&first)).then(|| vec![first])
+}
+
+/// The regex parser's nesting limit bounds the recursion.
+fn get_regex_literals(hir: &Hir, is_raw: bool) -> Vec<Alternatives> {
+    match hir.kind() {
+        HirKind::Capture(capture) => get_regex_literals(&capture.sub, is_raw),
+        HirKind::Repetition(repetition) if repetition.min > 0 => get_regex_literals(&repetition.sub, is_raw),
+        HirKind::Alternation(branches) => unite(branches.iter().map(|hir| get_regex_literals(hir, is_raw))),
+        HirKind::Concat(items) => {
+            let (mut conditions, mut run) = (Vec::new(), Vec::new());
+            for item in items {
+                if let Some(text) = get_fixed_text(item) {
+                    run.extend(text);
+                } else {
+                    conditions.extend(split_verbatim(&std::mem::take(&mut run), is_raw));
+                    conditions.extend(get_regex_literals(item, is_raw));
+                }
+            }
+            conditions.extend(split_verbatim(&run, is_raw));
+            conditions
+        }
+        _ => get_fixed_text(hir).map_or(Vec::new(), |text| split_verbatim(&text, is_raw)),
+    }
+}

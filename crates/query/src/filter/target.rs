@@ -1,0 +1,107 @@
+//! The values of an event that a field name stands for.
+
+use insitu_formats::{Event, Role};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// Every value of [`Event::fields`], and none of the source's.
+    AnyValue,
+    /// The event's bytes.
+    Raw,
+    /// The timestamp as logged.
+    Time,
+    /// The canonical name of the level.
+    Level,
+    Message,
+    Service,
+    TraceId,
+    SpanId,
+    ParentSpanId,
+    Node,
+    Path,
+    /// The event's own fields of this name or, if it has none, the source's.
+    Named(String),
+}
+
+/// The fields that every event of one file has, unless the event has its own.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SourceFields {
+    pub node: String,
+    pub path: String,
+    pub service: String,
+    /// The node's labels and the groups of `path_pattern`.
+    pub labels: BTreeMap<String, String>,
+}
+
+pub const CANONICAL_FIELDS: [(&str, Target); 9] = [
+    ("time", Target::Time),
+    ("level", Target::Level),
+    ("message", Target::Message),
+    ("service", Target::Service),
+    ("trace_id", Target::TraceId),
+    ("span_id", Target::SpanId),
+    ("parent_span_id", Target::ParentSpanId),
+    ("node", Target::Node),
+    ("path", Target::Path),
+];
+
+impl Target {
+    /// The target of a field name in a query. A leading dot selects the logged field that a canonical name
+    /// hides: `.path` is the event's own `path`.
+    pub fn from_name(name: &str) -> Target {
+        match CANONICAL_FIELDS.into_iter().find(|(canonical, _)| *canonical == name) {
+            Some((_, target)) => target,
+            None => Target::Named(name.strip_prefix('.').unwrap_or(name).to_owned()),
+        }
+    }
+
+    /// The value for an event that has none of its own.
+    pub fn get_source_value<'a>(&self, source: &'a SourceFields) -> Option<&'a [u8]> {
+        match self {
+            Target::Service => Some(source.service.as_bytes()),
+            Target::Node => Some(source.node.as_bytes()),
+            Target::Path => Some(source.path.as_bytes()),
+            Target::Named(name) => source.labels.get(name).map(String::as_bytes),
+            _ => None,
+        }
+    }
+
+    /// Passes each value of the target to `accept`, and returns the first that it accepts.
+    #[inline]
+    pub fn find_value<'a>(
+        &self,
+        event: &Event<'a>,
+        source: &'a SourceFields,
+        mut accept: impl FnMut(&'a [u8]) -> bool,
+    ) -> Option<&'a [u8]> {
+        let own_value = match self {
+            Target::AnyValue => {
+                let fields = event.fields().filter(|field| !field.is_derived);
+                return fields.map(|field| field.value).find(|value| accept(value));
+            }
+            Target::Named(name) => {
+                let mut fields = event.fields().filter(|field| field.name == name.as_bytes()).peekable();
+                if fields.peek().is_some() {
+                    return fields.map(|field| field.value).find(|value| accept(value));
+                }
+                None
+            }
+            Target::Raw => Some(event.raw),
+            Target::Time => event.fields().find(|field| field.role == Role::Time).map(|field| field.value),
+            Target::Level => event.level.map(|level| level.as_str().as_bytes()),
+            Target::Message => Some(event.message).filter(|message| !message.is_empty()),
+            Target::Service => event.service,
+            Target::TraceId => event.trace_id,
+            Target::SpanId => event.span_id,
+            Target::ParentSpanId => event.parent_span_id,
+            Target::Node | Target::Path => None,
+        };
+        own_value.or_else(|| self.get_source_value(source)).filter(|value| accept(value))
+    }
+
+    /// The first value of the target, which is the one that aggregates use.
+    pub fn get_value<'a>(&self, event: &Event<'a>, source: &'a SourceFields) -> Option<&'a [u8]> {
+        self.find_value(event, source, |_| true)
+    }
+}

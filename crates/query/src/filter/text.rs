@@ -1,0 +1,146 @@
+//! Tests on text that ignore letter case: phrases and whole values, both with wildcards.
+
+use crate::words::{ends_with_word, find_words, fold_case, starts_with_word, with_folded_case};
+use memchr::memmem::Finder;
+
+/// A case-folded word, or part of a word, that occurs in every value that passes a test.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RequiredWord {
+    pub text: Vec<u8>,
+    pub kind: WordKind,
+}
+
+/// Which part of a word of the value a [`RequiredWord`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WordKind {
+    Whole,
+    Prefix,
+    Suffix,
+    Infix,
+}
+
+impl RequiredWord {
+    /// Whether `folded_word`, one case-folded word of a value, satisfies the requirement.
+    pub fn matches(&self, folded_word: &[u8]) -> bool {
+        match self.kind {
+            WordKind::Whole => folded_word == self.text,
+            WordKind::Prefix => folded_word.starts_with(&self.text),
+            WordKind::Suffix => folded_word.ends_with(&self.text),
+            WordKind::Infix => memchr::memmem::find(folded_word, &self.text).is_some(),
+        }
+    }
+}
+
+/// The case-folded text between wildcards. There is at least one segment, and the first and the last are
+/// empty if the text starts or ends with a wildcard.
+#[derive(Clone, Debug)]
+pub(super) struct Segments(Vec<Finder<'static>>);
+
+impl Segments {
+    fn new(segments: &[String]) -> Segments {
+        Segments(segments.iter().map(|text| Finder::new(&fold_case(text.as_bytes())).into_owned()).collect())
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.iter().map(Finder::needle)
+    }
+
+    pub(super) fn get_required_words(&self) -> Vec<RequiredWord> {
+        let mut words = Vec::new();
+        for (index, segment) in self.iter().enumerate() {
+            for range in find_words(segment) {
+                let has_start = index == 0 || range.start > 0;
+                let has_end = index + 1 == self.0.len() || range.end < segment.len();
+                let kind = match (has_start, has_end) {
+                    (true, true) => WordKind::Whole,
+                    (true, false) => WordKind::Prefix,
+                    (false, true) => WordKind::Suffix,
+                    (false, false) => WordKind::Infix,
+                };
+                words.push(RequiredWord { text: segment[range].to_vec(), kind });
+            }
+        }
+        words
+    }
+}
+
+/// Text that occurs in a value and neither starts nor ends inside a word, except at a wildcard.
+#[derive(Clone, Debug)]
+pub struct Phrase {
+    pub(super) segments: Segments,
+}
+
+impl Phrase {
+    /// `segments` is the text between wildcards, and is not empty.
+    pub(crate) fn new(segments: &[String]) -> Phrase {
+        Phrase { segments: Segments::new(segments) }
+    }
+
+    /// Set if the phrase matches a value exactly when one of the value's words matches the result, as for
+    /// `timeout`, `time*` and `*exception*`.
+    pub fn as_single_word(&self) -> Option<RequiredWord> {
+        let length: usize = self.segments.iter().map(<[u8]>::len).sum();
+        self.segments.get_required_words().pop().filter(|word| word.text.len() == length)
+    }
+
+    pub fn matches(&self, value: &[u8]) -> bool {
+        with_folded_case(value, |value| self.find_end(value).is_some())
+    }
+
+    /// Takes the leftmost occurrence of each segment, which leaves the most text for the later ones.
+    fn find_end(&self, value: &[u8]) -> Option<usize> {
+        let finders = &self.segments.0;
+        let mut offset = 0;
+        for (index, finder) in finders.iter().enumerate() {
+            let needle = finder.needle();
+            let needs_start = index == 0 && starts_with_word(needle);
+            let needs_end = index + 1 == finders.len() && ends_with_word(needle);
+            offset = loop {
+                let start = offset + finder.find(&value[offset..])?;
+                let end = start + needle.len();
+                let splits_word = needs_start && ends_with_word(&value[..start])
+                    || needs_end && starts_with_word(&value[end..]);
+                if !splits_word {
+                    break end;
+                }
+                offset = start + 1;
+            };
+        }
+        Some(offset)
+    }
+}
+
+/// A whole value.
+#[derive(Clone, Debug)]
+pub struct Equals {
+    pub(super) segments: Segments,
+}
+
+impl Equals {
+    /// `segments` is the text between wildcards, and is not empty.
+    pub(crate) fn new(segments: &[String]) -> Equals {
+        Equals { segments: Segments::new(segments) }
+    }
+
+    /// The case-folded value, unless it has a wildcard.
+    pub fn as_exact(&self) -> Option<&[u8]> {
+        match self.segments.0.as_slice() {
+            [only] => Some(only.needle()),
+            _ => None,
+        }
+    }
+
+    pub fn matches(&self, value: &[u8]) -> bool {
+        match self.segments.0.as_slice() {
+            [first, middle @ .., last] => with_folded_case(value, |value| {
+                let inner = value.strip_prefix(first.needle())?.strip_suffix(last.needle())?;
+                middle.iter().try_fold(0, |offset, finder| {
+                    Some(offset + finder.find(&inner[offset..])? + finder.needle().len())
+                })
+            })
+            .is_some(),
+            [only] if only.needle().is_ascii() => value.eq_ignore_ascii_case(only.needle()),
+            _ => with_folded_case(value, |value| Some(value) == self.as_exact()),
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! A position in the query text, and the tokens that filters and patterns share.
+
+use super::{MAX_DEPTH, MAX_QUERY_BYTES, SyntaxError};
+
+pub(super) type Parsed<T> = Result<T, SyntaxError>;
+
+/// Between calls, the position is never at white space.
+pub(super) struct Cursor<'a> {
+    pub text: &'a str,
+    pub position: usize,
+    pub regex_count: usize,
+    depth: usize,
+}
+
+/// Whether `character` ends unquoted text.
+pub(super) fn is_delimiter(character: char) -> bool {
+    character.is_whitespace() || "(){}".contains(character)
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(text: &'a str) -> Parsed<Cursor<'a>> {
+        if text.len() > MAX_QUERY_BYTES {
+            let message = format!("the query has {} bytes, and the limit is {MAX_QUERY_BYTES}", text.len());
+            return Err(SyntaxError::new(MAX_QUERY_BYTES, message));
+        }
+        let mut cursor = Cursor { text, position: 0, regex_count: 0, depth: 0 };
+        cursor.advance(0);
+        Ok(cursor)
+    }
+
+    pub fn get_rest(&self) -> &'a str {
+        &self.text[self.position..]
+    }
+
+    /// Skips `length` bytes and the white space after them.
+    pub fn advance(&mut self, length: usize) {
+        self.position = self.text.len() - self.get_rest()[length..].trim_start().len();
+    }
+
+    /// One bracket, or the text up to the next delimiter. Empty at the end of the query.
+    pub fn peek_token(&self) -> &'a str {
+        let rest = self.get_rest();
+        &rest[..rest.find(is_delimiter).map_or(rest.len(), |length| length.max(1))]
+    }
+
+    /// Whether the next token is one of `tokens`, ignoring letter case.
+    pub fn is_at(&self, tokens: &[&str]) -> bool {
+        let next = self.peek_token();
+        tokens.iter().any(|token| next.eq_ignore_ascii_case(token))
+    }
+
+    /// Skips the next token if it is `token`.
+    pub fn accept(&mut self, token: &str) -> bool {
+        let is_next = self.is_at(&[token]);
+        if is_next {
+            self.advance(token.len());
+        }
+        is_next
+    }
+
+    pub fn expect(&mut self, token: &str, expected: &str) -> Parsed<()> {
+        if self.accept(token) { Ok(()) } else { Err(self.fail_expecting(expected)) }
+    }
+
+    pub fn expect_end(&self, expected: &str) -> Parsed<()> {
+        if self.get_rest().is_empty() { Ok(()) } else { Err(self.fail_expecting(expected)) }
+    }
+
+    pub fn fail(&self, message: impl Into<String>) -> SyntaxError {
+        SyntaxError::new(self.position, message)
+    }
+
+    pub fn fail_expecting(&self, expected: &str) -> SyntaxError {
+        match self.peek_token() {
+            "" => self.fail(format!("expected {expected}, found the end of the query")),
+            token => self.fail(format!("expected {expected}, found `{token:.40}`")),
+        }
+    }
+
+    /// Runs `parse` one nesting level deeper.
+    pub fn nest<T>(&mut self, parse: impl FnOnce(&mut Self) -> Parsed<T>) -> Parsed<T> {
+        if self.depth == MAX_DEPTH {
+            return Err(self.fail(format!("the query is nested more than {MAX_DEPTH} levels deep")));
+        }
+        self.depth += 1;
+        let result = parse(self);
+        self.depth -= 1;
+        result
+    }
+
+    /// The unescaped content of the quoted string that starts at byte `start`, and the offset after it.
+    pub fn read_quoted(&self, start: usize) -> Parsed<(String, usize)> {
+        let mut content = String::new();
+        let mut characters = self.text[start..].char_indices().skip(1).peekable();
+        while let Some((offset, character)) = characters.next() {
+            match character {
+                '"' => return Ok((content, start + offset + 1)),
+                '\\' => {
+                    content.push(characters.next_if(|(_, c)| "\"\\".contains(*c)).map_or('\\', |(_, c)| c))
+                }
+                _ => content.push(character),
+            }
+        }
+        Err(SyntaxError::new(start, "expected a closing `\"` for the string that starts here"))
+    }
+
+    /// Reads adjacent quoted and unquoted text, split at each unquoted `*`.
+    pub fn read_segments(&mut self) -> Parsed<Vec<String>> {
+        let (mut segments, mut segment) = (Vec::new(), String::new());
+        while let Some(character) = self.get_rest().chars().next().filter(|c| !is_delimiter(*c)) {
+            match character {
+                '"' => {
+                    let (content, end) = self.read_quoted(self.position)?;
+                    segment.push_str(&content);
+                    self.position = end;
+                    continue;
+                }
+                '*' => segments.push(std::mem::take(&mut segment)),
+                _ => segment.push(character),
+            }
+            self.position += character.len_utf8();
+        }
+        segments.push(segment);
+        self.advance(0);
+        Ok(segments)
+    }
+}
