@@ -1,32 +1,11 @@
 //! The parsed form of one event.
 
+use crate::Level;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// Microseconds: since the Unix epoch for a time, or the length of a duration.
 pub type Micros = i64;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Level {
-    Trace,
-    Debug,
-    Info,
-    Warn,
-    Error,
-    Fatal,
-}
-
-impl Level {
-    pub fn as_str(self) -> &'static str {
-        ["trace", "debug", "info", "warn", "error", "fatal"][self as usize]
-    }
-
-    /// Maps any logger's level name (`WARNING`, `dpanic`, `INFO+2`), ignoring letter case.
-    pub fn parse(_name: &[u8]) -> Option<Level> {
-        todo!()
-    }
-}
 
 /// A timestamp stands for the interval `[time, time + resolution)`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -100,12 +79,15 @@ pub struct Event<'a> {
     pub trace_id: Option<&'a [u8]>,
     pub span_id: Option<&'a [u8]>,
     pub parent_span_id: Option<&'a [u8]>,
+    /// See [`Event::fields`].
+    pub fields: &'a [Field<'a>],
 }
 
 impl<'a> Event<'a> {
     /// Every value of the event, the message and the timestamp text included. A bare word matches the
-    /// event exactly if it occurs in one of these values.
+    /// event exactly if it occurs in one of these values. A name can repeat, as for the elements of an
+    /// array. At most one field has each role other than [`Role::Other`].
     pub fn fields(&self) -> impl Iterator<Item = Field<'a>> + '_ {
-        std::iter::empty()
+        self.fields.iter().copied()
     }
 }

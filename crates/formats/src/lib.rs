@@ -5,10 +5,24 @@
 //! a container runtime's stdout and stderr interleave. Reading a frame alone gives the same events as
 //! reading it inside its file, except for their time and resolution, which may depend on earlier frames.
 
+mod clock;
+mod escape;
 mod event;
+mod format;
+mod json;
+mod level;
+pub mod limits;
+mod names;
 mod reader;
+mod record;
+mod scan;
+mod timestamp;
 mod trace_id;
+mod zone;
 
-pub use event::{Event, Field, Level, Micros, Resolution, Role, TimeSource};
-pub use reader::{EventReader, Format, FormatConfig, FormatError, PARSER_VERSION, ReadState};
+pub use clock::ReadState;
+pub use event::{Event, Field, Micros, Resolution, Role, TimeSource};
+pub use format::{Format, FormatConfig, FormatError, PARSER_VERSION};
+pub use level::Level;
+pub use reader::EventReader;
 pub use trace_id::{fingerprint_trace_id, normalize_trace_id};

@@ -1,12 +1,165 @@
 //! One key for all spellings of a trace ID.
 
+use crate::scan::parse_decimal;
+use bumpalo::Bump;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Longer values are not IDs.
+const MAX_ID_BYTES: usize = 256;
+
 /// The key under which all spellings of `id` (letter case, dashes, a zero high half, a carrier such as
-/// `traceparent`) are equal, or `None` if `id` means "no trace".
-pub fn normalize_trace_id(_id: &[u8]) -> Option<Vec<u8>> {
-    todo!()
+/// `traceparent`, Datadog's decimal) are equal, or `None` if `id` means "no trace".
+pub fn normalize_trace_id(id: &[u8]) -> Option<Vec<u8>> {
+    with_key(id, <[u8]>::to_vec)
 }
 
-/// The 64-bit hash of the normalized `id` under the cluster's `seed`. Does not allocate for usual IDs.
-pub fn fingerprint_trace_id(_seed: u64, _id: &[u8]) -> Option<u64> {
-    todo!()
+/// The 64-bit hash of the normalized `id` under the cluster's `seed`. Does not allocate.
+pub fn fingerprint_trace_id(seed: u64, id: &[u8]) -> Option<u64> {
+    with_key(id, |key| xxh3_64_with_seed(key, seed))
+}
+
+#[inline]
+fn with_key<T>(id: &[u8], consume: impl FnOnce(&[u8]) -> T) -> Option<T> {
+    if is_canonical(id) {
+        return Some(consume(id));
+    }
+    let id = split_carrier(id)?.trace_id;
+    if let Some(number) = parse_decimal(id).filter(|_| id.len() > 16 && id.len() <= 20) {
+        return Some(consume(&format_hex(number)));
+    }
+    let body = strip_hex_prefix(id);
+    if !is_hex_with_dashes(body) {
+        return Some(consume(id));
+    }
+    // The digits are right-aligned, which restores leading zeros that a tracer trimmed.
+    let mut buffer = [b'0'; MAX_ID_BYTES];
+    let digits = body.iter().rev().filter(|&&byte| byte != b'-');
+    let digit_count = buffer.iter_mut().rev().zip(digits).map(|(slot, byte)| *slot = byte | 0x20).count();
+    let key_length = match digit_count {
+        28..=32 if buffer[MAX_ID_BYTES - 32..][..16] == [b'0'; 16] => 16,
+        28..=32 => 32,
+        13..=16 if digit_count == body.len() => 16,
+        // In a short ID, dashes and prefixes are significant: `1-23` is not `12-3`.
+        _ => {
+            buffer[MAX_ID_BYTES - id.len()..].copy_from_slice(id);
+            buffer.make_ascii_lowercase();
+            id.len()
+        }
+    };
+    Some(consume(&buffer[MAX_ID_BYTES - key_length..]))
+}
+
+/// Whether `id` is 16 or 32 lower-case hex digits, of which the first 16 are not all zero.
+#[inline]
+fn is_canonical(id: &[u8]) -> bool {
+    let is_hex = |block: &[u8; 16]| {
+        block.iter().fold(true, |all, byte| all & (byte.is_ascii_digit() | (b'a'..=b'f').contains(byte)))
+    };
+    match id.as_chunks() {
+        ([low], []) => is_hex(low) && *low != [b'0'; 16],
+        ([high, low], []) => is_hex(high) && is_hex(low) && *high != [b'0'; 16],
+        _ => false,
+    }
+}
+
+/// Removes OpenStack's `req-`, X-Ray's version and `0x`.
+fn strip_hex_prefix(id: &[u8]) -> &[u8] {
+    match id {
+        [b'r' | b'R', b'e' | b'E', b'q' | b'Q', b'-', uuid @ ..] if uuid.len() == 36 => uuid,
+        [b'1', b'-', rest @ ..] if rest.len() == 33 && rest[8] == b'-' => rest,
+        [b'0', b'x', rest @ ..] => rest,
+        _ => id,
+    }
+}
+
+fn is_hex_with_dashes(id: &[u8]) -> bool {
+    id.iter().all(|&byte| byte.is_ascii_hexdigit() || byte == b'-')
+}
+
+pub(crate) fn format_hex(number: u64) -> [u8; 16] {
+    std::array::from_fn(|index| b"0123456789abcdef"[(number >> (60 - 4 * index)) as usize & 15])
+}
+
+/// The IDs in a field's value, which is a bare trace ID or a propagation header.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Carrier<'a> {
+    pub trace_id: &'a [u8],
+    pub span_id: Option<&'a [u8]>,
+    pub parent_span_id: Option<&'a [u8]>,
+}
+
+/// Cuts the IDs from `value`. Returns `None` if it means "no trace".
+#[inline]
+pub(crate) fn split_carrier(value: &[u8]) -> Option<Carrier<'_>> {
+    if is_canonical(value) {
+        return Some(Carrier { trace_id: value, ..Carrier::default() });
+    }
+    let value = value.trim_ascii();
+    let carrier = split_header(value).unwrap_or(Carrier { trace_id: value, ..Carrier::default() });
+    is_present(carrier.trace_id).then_some(carrier)
+}
+
+fn split_header(value: &[u8]) -> Option<Carrier<'_>> {
+    if value.len() < 32 || value.len() > 4 * MAX_ID_BYTES {
+        return None;
+    }
+    let find_member = |name| value.split(|&byte| byte == b';').find_map(|part| part.strip_prefix(name));
+    if let Some(trace_id) = find_member(b"Root=".as_slice()) {
+        return Some(Carrier { trace_id, span_id: None, parent_span_id: find_member(b"Parent=") });
+    }
+    let is_id = |part: &[u8]| matches!(part.len(), 16 | 32) && part.iter().all(u8::is_ascii_hexdigit);
+    if value.starts_with(b"projects/") {
+        let trace_id = value.rsplit(|&byte| byte == b'/').next()?;
+        return Some(Carrier { trace_id, ..Carrier::default() });
+    }
+    let mut parts = value.split(|byte| matches!(byte, b'-' | b':' | b'/'));
+    let (trace_id, span_id, parent_span_id) = match std::array::from_fn(|_| parts.next().unwrap_or(b"")) {
+        // W3C: the span is the caller's.
+        [[_, _], trace, caller, [_, _]] if is_id(trace) && is_id(caller) => (trace, None, Some(caller)),
+        // B3 has the sampling flag before the parent, Jaeger after it.
+        [trace, span, third, fourth] if is_id(trace) && span.len() == 16 && is_id(span) => {
+            (trace, Some(span), [third, fourth].into_iter().find(|part| is_id(part)))
+        }
+        // Google's `X-Cloud-Trace-Context`.
+        [trace, ..] if is_id(trace) && value.get(32) == Some(&b'/') => (trace, None, None),
+        _ => return None,
+    };
+    Some(Carrier { trace_id, span_id, parent_span_id })
+}
+
+/// Whether `id` is a real ID, and not one of the placeholders that loggers write when there is none.
+pub(crate) fn is_present(id: &[u8]) -> bool {
+    const PLACEHOLDERS: [&str; 12] = [
+        "null",
+        "nil",
+        "<nil>",
+        "(null)",
+        "none",
+        "<none>",
+        "undefined",
+        "unknown",
+        "n/a",
+        "na",
+        "false",
+        "ignored_trace",
+    ];
+    id.len() <= MAX_ID_BYTES
+        && strip_hex_prefix(id).iter().any(|&byte| byte != b'0' && !byte.is_ascii_punctuation())
+        && !matches!(id, [b'%' | b'$', ..])
+        && !PLACEHOLDERS.iter().any(|placeholder| id.eq_ignore_ascii_case(placeholder.as_bytes()))
+}
+
+/// The display spelling of a trace or span ID: hex digits in lower case. `None` for a placeholder.
+#[inline]
+pub(crate) fn spell_id<'a>(id: &'a [u8], arena: &'a Bump) -> Option<&'a [u8]> {
+    if is_canonical(id) {
+        return Some(id);
+    }
+    if !is_present(id) {
+        return None;
+    }
+    if !id.iter().any(u8::is_ascii_uppercase) || !is_hex_with_dashes(strip_hex_prefix(id)) {
+        return Some(id);
+    }
+    Some(arena.alloc_slice_fill_iter(id.iter().map(u8::to_ascii_lowercase)))
 }

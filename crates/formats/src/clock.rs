@@ -1,0 +1,138 @@
+//! Turns written timestamps into UTC, supplying the year, date or zone that they leave out.
+
+use crate::timestamp::{Date, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp, Zone, count_days};
+use crate::zone::ABBREVIATIONS;
+use crate::{Micros, Resolution, TimeSource};
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
+use serde::{Deserialize, Serialize};
+
+/// How far after its file's modification time an event may be: time zones and clock errors.
+const FUTURE_TOLERANCE_DAYS: i32 = 7;
+/// In the hour that daylight saving repeats, a larger step back starts the second pass. A smaller one is
+/// taken for threads that wrote out of order.
+const REORDER_TOLERANCE: Micros = 5 * MICROS_PER_SECOND;
+const MICROS_PER_MINUTE: Micros = 60 * MICROS_PER_SECOND;
+
+/// What a frame's time can depend on. The default is the state at the start of a file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadState {
+    previous: Option<PreviousTime>,
+}
+
+/// The last event with a timestamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct PreviousTime {
+    time: Micros,
+    written_resolution: Resolution,
+    resolution: Resolution,
+}
+
+pub struct Clock {
+    zone: TimeZone,
+    modified: Micros,
+    modified_year: u32,
+    pub state: ReadState,
+    /// A local minute, and the zone's offsets for its first and second occurrence.
+    cached_offsets: (Micros, [Micros; 2]),
+}
+
+impl Clock {
+    pub fn new(zone: TimeZone, modified: Micros, state: ReadState) -> Clock {
+        let modified_year = Offset::UTC.to_datetime(to_instant(modified)).year().max(1970) as u32;
+        Clock { zone, modified, modified_year, state, cached_offsets: (Micros::MIN, [0; 2]) }
+    }
+
+    /// The time of the next event, which has `timestamp`.
+    #[inline]
+    pub fn advance(&mut self, timestamp: Option<Timestamp>) -> (Micros, Resolution, TimeSource) {
+        let own =
+            timestamp.and_then(|timestamp| Some((self.convert_to_utc(timestamp)?, timestamp.resolution)));
+        match (own, self.state.previous) {
+            (Some((time, written_resolution)), previous) => {
+                // Loggers trim trailing zeros, so one timestamp alone can understate the resolution.
+                let resolution = previous
+                    .map_or(written_resolution, |other| other.written_resolution.min(written_resolution));
+                self.state.previous = Some(PreviousTime { time, written_resolution, resolution });
+                (time, resolution, TimeSource::Own)
+            }
+            (None, Some(previous)) => (previous.time, previous.resolution, TimeSource::Previous),
+            (None, None) => (self.modified, Resolution::Second, TimeSource::Modified),
+        }
+    }
+
+    #[inline]
+    fn convert_to_utc(&mut self, timestamp: Timestamp) -> Option<Micros> {
+        let days = match timestamp.date {
+            Date::Days(days) => days,
+            date => self.infer_days(date, timestamp.time_of_day)?,
+        };
+        let local = Micros::from(days) * MICROS_PER_DAY + timestamp.time_of_day;
+        Some(match timestamp.zone {
+            Zone::Offset(seconds) => local - Micros::from(seconds) * MICROS_PER_SECOND,
+            Zone::Abbreviation(index) => self.apply_abbreviation(local, usize::from(index)),
+            Zone::Absent => self.apply_zone(local),
+        })
+    }
+
+    fn infer_days(&self, date: Date, time_of_day: Micros) -> Option<i32> {
+        let previous = self.state.previous.map(|previous| previous.time);
+        let last_day = (self.modified / MICROS_PER_DAY) as i32 + FUTURE_TOLERANCE_DAYS;
+        match date {
+            Date::Days(days) => Some(days),
+            // Eight years back reach a 29 February.
+            Date::WithoutYear { month, day } => (self.modified_year - 8..=self.modified_year + 1)
+                .rev()
+                .filter_map(|year| count_days(year, month.into(), day.into()))
+                .find(|&days| days <= last_day),
+            Date::Either(first, second) => {
+                let reference = (previous.unwrap_or(self.modified) / MICROS_PER_DAY) as i32;
+                [first, second].into_iter().min_by_key(|&days| (days > last_day, days.abs_diff(reference)))
+            }
+            Date::Absent => {
+                let offset = Micros::from(self.zone.to_offset(to_instant(previous?)).seconds());
+                let previous_local = previous? + offset * MICROS_PER_SECOND;
+                // Up to an hour back is reordering; more is the next day.
+                Some(((previous_local - time_of_day + MICROS_PER_DAY * 23 / 24) / MICROS_PER_DAY) as i32)
+            }
+        }
+    }
+
+    fn apply_zone(&mut self, local: Micros) -> Micros {
+        let [first, second] = self.get_offsets(local).map(|offset| local - offset);
+        let second_pass = first + REORDER_TOLERANCE..second + (second - first);
+        match self.state.previous {
+            Some(previous) if second_pass.contains(&previous.time) => second,
+            _ => first,
+        }
+    }
+
+    fn apply_abbreviation(&mut self, local: Micros, index: usize) -> Micros {
+        let (name, usual_minutes) = ABBREVIATIONS[index];
+        let candidates = self.get_offsets(local).map(|offset| local - offset);
+        let is_named = |&time: &Micros| self.zone.to_offset_info(to_instant(time)).abbreviation() == name;
+        candidates
+            .into_iter()
+            .find(is_named)
+            .unwrap_or(local - Micros::from(usual_minutes) * MICROS_PER_MINUTE)
+    }
+
+    fn get_offsets(&mut self, local: Micros) -> [Micros; 2] {
+        let minute = local / MICROS_PER_MINUTE;
+        if self.cached_offsets.0 != minute {
+            let datetime = Offset::UTC.to_datetime(to_instant(local));
+            let offsets = match self.zone.to_ambiguous_timestamp(datetime).offset() {
+                AmbiguousOffset::Unambiguous { offset } | AmbiguousOffset::Gap { before: offset, .. } => {
+                    [offset; 2]
+                }
+                AmbiguousOffset::Fold { before, after } => [before, after],
+            };
+            self.cached_offsets =
+                (minute, offsets.map(|offset| Micros::from(offset.seconds()) * MICROS_PER_SECOND));
+        }
+        self.cached_offsets.1
+    }
+}
+
+fn to_instant(time: Micros) -> jiff::Timestamp {
+    jiff::Timestamp::from_microsecond(time).unwrap_or_default()
+}

@@ -1,0 +1,137 @@
+//! The parsing options of one source.
+
+use crate::Role;
+use jiff::tz::TimeZone;
+use regex::bytes::Regex;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Changes whenever the same bytes would give other events. An index of another version counts as absent.
+pub const PARSER_VERSION: u32 = 1;
+
+/// Formats that `auto` recognises line by line, so naming one changes nothing.
+const RECOGNISED_FORMATS: [&str; 12] = [
+    "auto", "json", "logfmt", "docker", "cri", "syslog", "klog", "nginx", "apache", "envoy", "postgres",
+    "otlp",
+];
+
+const CANONICAL_NAMES: [(&str, Role); 7] = [
+    ("time", Role::Time),
+    ("level", Role::Level),
+    ("message", Role::Message),
+    ("service", Role::Service),
+    ("trace_id", Role::TraceId),
+    ("span_id", Role::SpanId),
+    ("parent_span_id", Role::ParentSpanId),
+];
+
+/// The keys of a `[[source]]` table that say how to parse it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FormatConfig {
+    /// `auto` if absent.
+    pub format: Option<String>,
+    pub pattern: Option<String>,
+    /// Canonical name to name in the log.
+    pub fields: BTreeMap<String, String>,
+    /// The host's zone if absent.
+    pub timezone: Option<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("invalid {key}: {cause}")]
+pub struct FormatError {
+    pub key: &'static str,
+    pub cause: String,
+}
+
+#[derive(Debug)]
+pub(crate) enum Syntax {
+    Auto,
+    /// Lines are text even if they look like JSON or logfmt.
+    Text,
+    Regex(Regex),
+}
+
+/// A validated and compiled [`FormatConfig`].
+#[derive(Debug)]
+pub struct Format {
+    pub(crate) syntax: Syntax,
+    pub(crate) configured_names: Vec<(Vec<u8>, Role)>,
+    pub(crate) zone: TimeZone,
+    digest: u64,
+}
+
+impl Format {
+    pub fn new(config: &FormatConfig) -> Result<Format, FormatError> {
+        let syntax = compile_syntax(config)?;
+        let configured_names = config
+            .fields
+            .iter()
+            .map(|(canonical, logged)| Ok((logged.clone().into_bytes(), find_role(canonical)?)))
+            .collect::<Result<_, _>>()?;
+        let zone = config.timezone.as_deref().map_or_else(|| Ok(TimeZone::system()), parse_time_zone)?;
+        let identity = (PARSER_VERSION, &syntax, &config.fields, describe_zone(&zone));
+        let digest = xxh3_64(format!("{identity:?}").as_bytes());
+        Ok(Format { syntax, configured_names, zone, digest })
+    }
+
+    /// A hash of everything that decides the parse: parser version, config and effective time zone.
+    pub fn get_digest(&self) -> u64 {
+        self.digest
+    }
+
+    /// The name of the zone of timestamps that state none.
+    pub fn get_zone_name(&self) -> String {
+        describe_zone(&self.zone)
+    }
+}
+
+fn compile_syntax(config: &FormatConfig) -> Result<Syntax, FormatError> {
+    let pattern_error = |cause: String| FormatError { key: "pattern", cause };
+    let name = config.format.as_deref().map(str::to_ascii_lowercase);
+    match (name.as_deref(), &config.pattern) {
+        (Some("regex") | None, Some(pattern)) => {
+            let regex = Regex::new(pattern).map_err(|error| pattern_error(error.to_string()))?;
+            if regex.capture_names().flatten().next().is_none() {
+                return Err(pattern_error("it has no named group, such as (?<message>.*)".into()));
+            }
+            Ok(Syntax::Regex(regex))
+        }
+        (Some("regex"), None) => Err(pattern_error("format = \"regex\" needs a pattern".into())),
+        (Some(name), Some(_)) => Err(pattern_error(format!("it needs format = \"regex\", not \"{name}\""))),
+        (Some("text" | "plain"), None) => Ok(Syntax::Text),
+        (Some(name), None) if !RECOGNISED_FORMATS.contains(&name) => Err(FormatError {
+            key: "format",
+            cause: format!(
+                "unknown format \"{name}\"; expected {}, text or regex",
+                RECOGNISED_FORMATS.join(", ")
+            ),
+        }),
+        _ => Ok(Syntax::Auto),
+    }
+}
+
+pub(crate) fn find_role(canonical_name: &str) -> Result<Role, FormatError> {
+    let found = CANONICAL_NAMES.iter().find(|(name, _)| name.eq_ignore_ascii_case(canonical_name));
+    found.map(|&(_, role)| role).ok_or_else(|| {
+        let expected = CANONICAL_NAMES.map(|(name, _)| name).join(", ");
+        FormatError { key: "fields", cause: format!("\"{canonical_name}\" is not one of {expected}") }
+    })
+}
+
+fn parse_time_zone(name: &str) -> Result<TimeZone, FormatError> {
+    jiff::fmt::temporal::DateTimeParser::new().parse_time_zone(name.trim()).map_err(|_| FormatError {
+        key: "timezone",
+        cause: format!("unknown time zone \"{name}\"; expected a name such as Europe/Amsterdam, or +08:00"),
+    })
+}
+
+/// The IANA name, or else the offsets in January and July.
+fn describe_zone(zone: &TimeZone) -> String {
+    zone.iana_name().map(str::to_owned).unwrap_or_else(|| {
+        let [january, july] =
+            [1_705_000_000, 1_721_000_000].map(|second| zone.to_offset(jiff::Timestamp::constant(second, 0)));
+        if january == july { format!("UTC{january}") } else { format!("UTC{january}/{july}") }
+    })
+}

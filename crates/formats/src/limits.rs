@@ -1,0 +1,18 @@
+//! The limits of the parsers. Content past a limit stays searchable, and its neighbours are unaffected.
+
+/// The largest frame. A longer line is cut into several events, and a longer multi-line record goes on
+/// in a new event.
+pub const MAX_FRAME_BYTES: usize = 16 << 20;
+
+/// The most lines in one frame.
+pub const MAX_FRAME_LINES: usize = 20_000;
+
+/// The most named fields of one event. Later ones are searched as unnamed text, though they still supply
+/// canonical fields.
+pub const MAX_FIELD_COUNT: usize = 10_000;
+
+/// A JSON value that is nested deeper is one field, whose value is its JSON text.
+pub const MAX_JSON_DEPTH: usize = 64;
+
+/// A JSON object whose dotted name is longer is one field, whose value is its JSON text.
+pub const MAX_NAME_BYTES: usize = 1024;

@@ -1,0 +1,213 @@
+//! What the field names of common loggers mean.
+
+use crate::Role;
+
+/// How a field's value supplies a canonical field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Encoding {
+    Plain,
+    /// The nanoseconds of a time whose seconds are another field.
+    Nanoseconds,
+    /// OpenTelemetry's level number.
+    SeverityNumber,
+    /// Datadog's decimal ID.
+    Decimal,
+    /// A name that is also used for per-process counters, so only a long value is an ID.
+    LongId,
+}
+
+/// Among the fields that could supply one canonical field, the first with the highest priority does.
+pub mod priority {
+    pub const CONFIGURED: u8 = 9;
+    pub const ENVELOPE: u8 = 8;
+    pub const HEADER: u8 = 7;
+    pub const USUAL: u8 = 6;
+    pub const ALTERNATIVE: u8 = 5;
+    pub const NESTED: u8 = 4;
+    pub const CARRIER: u8 = 3;
+    pub const FALLBACK: u8 = 2;
+    pub const LAST_RESORT: u8 = 1;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Meaning {
+    pub role: Role,
+    pub priority: u8,
+    pub encoding: Encoding,
+}
+
+impl Meaning {
+    pub const NONE: Meaning = Meaning::new(Role::Other, 0);
+
+    pub const fn new(role: Role, priority: u8) -> Meaning {
+        Meaning { role, priority, encoding: Encoding::Plain }
+    }
+
+    const fn with(self, encoding: Encoding) -> Meaning {
+        Meaning { encoding, ..self }
+    }
+}
+
+const MAX_KNOWN_NAME_BYTES: usize = 96;
+
+/// The default meaning of `name`, ignoring letter case and separators.
+fn find_default_meaning(name: &[u8]) -> Meaning {
+    if name.len() > MAX_KNOWN_NAME_BYTES {
+        return Meaning::NONE;
+    }
+    let fold = |name: &[u8]| -> String {
+        let kept = name.iter().filter(|byte| !b"_-. ".contains(byte));
+        kept.map(|byte| char::from(byte.to_ascii_lowercase())).collect()
+    };
+    let folded = fold(name);
+    if let Some(meaning) = match_id_name(&folded).or_else(|| match_other_name(&folded)) {
+        return meaning;
+    }
+    // IDs are often nested in a context object: `contextMap.traceId`, `req.headers.traceparent`.
+    let dots = name.iter().enumerate().filter(|&(_, &byte)| byte == b'.');
+    if let Some(meaning) = dots.into_iter().find_map(|(index, _)| match_id_name(&fold(&name[index..]))) {
+        return Meaning { priority: meaning.priority.min(priority::NESTED), ..meaning };
+    }
+    if folded.ends_with("timestamp") || folded.ends_with("time") || folded.starts_with("time") {
+        return Meaning::new(Role::Time, priority::LAST_RESORT);
+    }
+    Meaning::NONE
+}
+
+fn match_id_name(folded: &str) -> Option<Meaning> {
+    use priority::*;
+    let trace = |priority| Meaning::new(Role::TraceId, priority);
+    Some(match folded {
+        "traceid" | "@tr" | "oteltraceid" | "logginggoogleapiscom/trace" => trace(USUAL),
+        "xb3traceid" | "xtraceid" | "xraytraceid" => trace(ALTERNATIVE),
+        "ddtraceid" | "xdatadogtraceid" => trace(ALTERNATIVE).with(Encoding::Decimal),
+        "traceparent" | "httptraceparent" | "b3" | "xamzntraceid" | "httpxamzntraceid" | "ubertraceid"
+        | "xcloudtracecontext" => trace(CARRIER),
+        "trace" => trace(CARRIER).with(Encoding::LongId),
+        "requestid" | "xrequestid" | "httpxrequestid" | "httprequestid" | "correlationid"
+        | "xcorrelationid" | "awsrequestid" => trace(FALLBACK),
+        "reqid" | "httpreqid" => trace(LAST_RESORT).with(Encoding::LongId),
+        "spanid" | "@sp" | "otelspanid" | "xb3spanid" | "logginggoogleapiscom/spanid" => {
+            Meaning::new(Role::SpanId, USUAL)
+        }
+        "ddspanid" => Meaning::new(Role::SpanId, ALTERNATIVE).with(Encoding::Decimal),
+        "span" => Meaning::new(Role::SpanId, CARRIER).with(Encoding::LongId),
+        "parentspanid" | "parentspan" | "@ps" | "xb3parentspanid" => Meaning::new(Role::ParentSpanId, USUAL),
+        "parentid" => Meaning::new(Role::ParentSpanId, FALLBACK).with(Encoding::LongId),
+        _ => return None,
+    })
+}
+
+fn match_other_name(folded: &str) -> Option<Meaning> {
+    use priority::*;
+    let (role, priority) = match folded {
+        "time" | "timestamp" | "@timestamp" | "ts" | "@t" | "timeunixnano" => (Role::Time, USUAL),
+        "t"
+        | "t$date"
+        | "datetime"
+        | "asctime"
+        | "eventtime"
+        | "logtime"
+        | "timelocal"
+        | "timeiso8601"
+        | "timemillis"
+        | "instantepochsecond"
+        | "timestampseconds"
+        | "realtimetimestamp"
+        | "@time"
+        | "recordtimetimestamp" => (Role::Time, ALTERNATIVE),
+        "date"
+        | "created"
+        | "createdat"
+        | "loggedat"
+        | "when"
+        | "at"
+        | "dt"
+        | "epoch"
+        | "starttime"
+        | "startutc"
+        | "observedtimeunixnano" => (Role::Time, FALLBACK),
+        "instantnanoofsecond" | "timestampnanos" => {
+            return Some(Meaning::new(Role::Time, ALTERNATIVE).with(Encoding::Nanoseconds));
+        }
+        "level" | "loglevel" | "severity" | "severitytext" | "levelname" | "@l" | "@level" => {
+            (Role::Level, USUAL)
+        }
+        "lvl" | "sev" | "errorseverity" | "recordlevelname" => (Role::Level, ALTERNATIVE),
+        "severitynumber" => return Some(Meaning::new(Role::Level, FALLBACK).with(Encoding::SeverityNumber)),
+        "message" | "msg" | "@m" | "@message" => (Role::Message, USUAL),
+        "@mt" | "fieldsmessage" | "shortmessage" | "renderedmessage" | "textpayload"
+        | "jsonpayloadmessage" | "recordmessage" | "logmessage" => (Role::Message, ALTERNATIVE),
+        "event" | "messagetemplate" => (Role::Message, NESTED),
+        "body" | "log" | "text" => (Role::Message, FALLBACK),
+        "service" | "servicename" => (Role::Service, USUAL),
+        "ddservice"
+        | "servicecontextservice"
+        | "resourceservicename"
+        | "otelservicename"
+        | "svc"
+        | "resourceattributesservicename"
+        | "syslogidentifier" => (Role::Service, ALTERNATIVE),
+        "transactionid" => return Some(Meaning::new(Role::SpanId, LAST_RESORT).with(Encoding::LongId)),
+        _ => return None,
+    };
+    Some(Meaning::new(role, priority))
+}
+
+#[derive(Clone)]
+struct CacheEntry {
+    /// The name's first and last bytes, which with its length identify a name of up to 16 bytes.
+    ends: (u64, u64),
+    name: Vec<u8>,
+    meaning: Meaning,
+}
+
+/// Looks up names through a direct-mapped cache, since a file repeats a few names.
+pub struct NameTable {
+    configured: Vec<(Vec<u8>, Role)>,
+    cache: Box<[CacheEntry; NameTable::CACHE_SIZE]>,
+}
+
+impl NameTable {
+    const CACHE_SIZE: usize = 512;
+
+    pub fn new(configured: Vec<(Vec<u8>, Role)>) -> NameTable {
+        let empty = |_| CacheEntry { ends: (0, 0), name: Vec::new(), meaning: Meaning::NONE };
+        NameTable { configured, cache: Box::new(std::array::from_fn(empty)) }
+    }
+
+    #[inline(always)]
+    pub fn get_meaning(&mut self, name: &[u8]) -> Meaning {
+        let ends = load_ends(name);
+        let hash = (ends.0 ^ ends.1.rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let slot = (hash >> (64 - NameTable::CACHE_SIZE.ilog2())) as usize;
+        let entry = &self.cache[slot];
+        if entry.ends == ends && entry.name.len() == name.len() && (name.len() <= 16 || entry.name == name) {
+            return entry.meaning;
+        }
+        self.fill_slot(slot, name)
+    }
+
+    #[cold]
+    fn fill_slot(&mut self, slot: usize, name: &[u8]) -> Meaning {
+        let meaning = match self.configured.iter().find(|(configured, _)| configured == name) {
+            Some(&(_, role)) => Meaning::new(role, priority::CONFIGURED),
+            None => find_default_meaning(name),
+        };
+        if name.len() <= MAX_KNOWN_NAME_BYTES {
+            self.cache[slot] = CacheEntry { ends: load_ends(name), name: name.to_vec(), meaning };
+        }
+        meaning
+    }
+}
+
+#[inline(always)]
+fn load_ends(name: &[u8]) -> (u64, u64) {
+    if let (Some(first), Some(last)) = (name.first_chunk(), name.last_chunk()) {
+        (u64::from_le_bytes(*first), u64::from_le_bytes(*last))
+    } else if let (Some(first), Some(last)) = (name.first_chunk(), name.last_chunk()) {
+        (u32::from_le_bytes(*first).into(), u32::from_le_bytes(*last).into())
+    } else {
+        (name.iter().fold(0, |packed, &byte| packed << 8 | u64::from(byte)), 0)
+    }
+}
