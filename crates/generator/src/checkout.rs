@@ -49,7 +49,10 @@ impl Scenario {
             add_fan_out(&mut builder, checkout, count_node_groups(config.node_count));
         }
         if self.has_early_error {
-            builder.add_line(checkout, Template::new(Error, "address validation failed, using the saved address"));
+            builder.add_line(
+                checkout,
+                Template::new(Error, "address validation failed, using the saved address"),
+            );
             builder.backoff_count += 1;
         }
         let is_rejected = self.incident == Some(Incident::RejectedOrder);
@@ -87,10 +90,11 @@ impl Scenario {
             builder.add_detail_line(span, detail.with_field("sku", Value::Count(50_000)));
         }
         let result = match self.incident {
-            Some(Incident::RejectedOrder) => {
-                Template::new(Error, "reservation rejected: lithium batteries need a dangerous goods declaration")
-                    .with_status(422)
-            }
+            Some(Incident::RejectedOrder) => Template::new(
+                Error,
+                "reservation rejected: lithium batteries need a dangerous goods declaration",
+            )
+            .with_status(422),
             _ => Template::new(Info, "stock reserved").with_status(200),
         };
         builder.add_line(span, result.with_field("version", Value::Version));
@@ -104,9 +108,11 @@ impl Scenario {
         };
         for attempt in 1..=self.retry_count + 1 {
             let span = builder.open_span(PoolId::Service(PAYMENT), Some(checkout));
-            let opening = Template::new(Info, "charging card").with_field("amount_cents", Value::Count(900_000));
+            let opening =
+                Template::new(Info, "charging card").with_field("amount_cents", Value::Count(900_000));
             builder.add_opening_line(span, opening.with_field("currency", Value::Text("EUR")));
-            let detail = Template::new(Debug, "calling the payment provider").with_field("provider", provider);
+            let detail =
+                Template::new(Debug, "calling the payment provider").with_field("provider", provider);
             builder.add_detail_line(span, detail);
             builder.work += PROVIDER_LATENCY;
             if attempt <= self.retry_count {
@@ -133,7 +139,10 @@ fn add_fan_out(builder: &mut FlowBuilder, checkout: usize, group_count: usize) {
         builder.work = start + group as Micros * CALL_INTERVAL;
         let span = builder.open_span(PoolId::NodeGroup(group), Some(checkout));
         builder.add_opening_line(span, Template::new(Info, "consolidation hold requested"));
-        builder.add_detail_line(span, Template::new(Debug, "holding ").with_argument(Value::Count(30), " slots"));
+        builder.add_detail_line(
+            span,
+            Template::new(Debug, "holding ").with_argument(Value::Count(30), " slots"),
+        );
         builder.add_line(span, Template::new(Info, "consolidation hold placed").with_status(200));
     }
 }

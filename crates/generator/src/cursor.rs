@@ -36,7 +36,15 @@ impl<'a> StreamCursor<'a> {
                 }
             }
         }
-        StreamCursor { fleet, stream, subscriptions, since, next_second, pending: Vec::new(), renderer: Renderer::new(fleet) }
+        StreamCursor {
+            fleet,
+            stream,
+            subscriptions,
+            since,
+            next_second,
+            pending: Vec::new(),
+            renderer: Renderer::new(fleet),
+        }
     }
 
     /// Appends the events from the cursor up to the clock time `until` to `output`, and moves the cursor.
@@ -64,11 +72,15 @@ impl<'a> StreamCursor<'a> {
             }
             let span = &self.fleet.flows[subscription.flow].spans[subscription.span];
             let pool = &self.fleet.pools[span.pool.get_index()];
-            let assignment = Assignment::new(pool, batch.get_assignment_key(subscription.span), batch.request_count);
+            let assignment =
+                Assignment::new(pool, batch.get_assignment_key(subscription.span), batch.request_count);
             for index in assignment.list_requests(subscription.replica) {
                 let request = batch.get_request(index);
                 let timing = request.get_timing();
-                let events = span.lines.iter().map(|&line| self.fleet.create_event(&request, &timing, line, self.stream));
+                let events = span
+                    .lines
+                    .iter()
+                    .map(|&line| self.fleet.create_event(&request, &timing, line, self.stream));
                 self.pending.extend(events);
             }
         }

@@ -65,14 +65,17 @@ impl<'a> LogWriter<'a> {
             fs::create_dir_all(&node_directory).map_err(GeneratorError::at(&node_directory))?;
         }
         let periods = self.get_period(window.start)..=self.get_period(window.end - 1);
-        let files: Vec<(usize, i64)> =
-            self.list_streams().flat_map(|stream| periods.clone().map(move |period| (stream, period))).collect();
+        let files: Vec<(usize, i64)> = self
+            .list_streams()
+            .flat_map(|stream| periods.clone().map(move |period| (stream, period)))
+            .collect();
         let byte_count = files
             .into_par_iter()
             .with_max_len(1)
             .map(|(stream, period)| self.write_history_file(stream, period, &window))
             .sum::<Result<u64, GeneratorError>>()?;
-        Manifest { config: self.fleet.config.clone(), since: window.start, until: window.end }.save(self.directory)?;
+        Manifest { config: self.fleet.config.clone(), since: window.start, until: window.end }
+            .save(self.directory)?;
         Ok(byte_count)
     }
 
@@ -83,21 +86,30 @@ impl<'a> LogWriter<'a> {
         let open_stream = |stream| {
             let path = self.get_path(stream, None, false);
             let file = File::options().append(true).open(&path).map_err(GeneratorError::at(&path))?;
-            Ok(LiveStream { stream, cursor: StreamCursor::new(self.fleet, stream, since), file, position: since })
+            Ok(LiveStream {
+                stream,
+                cursor: StreamCursor::new(self.fleet, stream, since),
+                file,
+                position: since,
+            })
         };
         let mut streams = self.list_streams().map(open_stream).collect::<Result<Vec<_>, GeneratorError>>()?;
         let (rotation_sender, rotations) = std::sync::mpsc::channel();
         std::thread::scope(|scope| {
-            let compressor = scope.spawn(|| rotations.into_iter().try_for_each(|(stream, period)| self.compress(stream, period)));
+            let compressor = scope.spawn(|| {
+                rotations.into_iter().try_for_each(|(stream, period)| self.compress(stream, period))
+            });
             let rotation_sender = rotation_sender;
             let mut buffer = Vec::new();
             while !is_stopped.load(Ordering::Relaxed) && !compressor.is_finished() {
                 let mut has_backlog = false;
                 for live in &mut streams {
-                    let clock_time = get_current_time() + self.fleet.nodes[self.fleet.streams[live.stream].node].clock_offset;
+                    let clock_time = get_current_time()
+                        + self.fleet.nodes[self.fleet.streams[live.stream].node].clock_offset;
                     if let Some(period) = self.advance(live, clock_time, &mut buffer)? {
                         // A failed send means that the compressor has ended, and `join` returns its error.
-                        let _ = rotation_sender.send((live.stream, period - i64::from(self.rotation.plain_file_count)));
+                        let _ = rotation_sender
+                            .send((live.stream, period - i64::from(self.rotation.plain_file_count)));
                     }
                     has_backlog |= live.position < clock_time;
                 }
@@ -142,12 +154,20 @@ impl<'a> LogWriter<'a> {
     /// The path of the rotated file of `period`, or else of the current file.
     fn get_path(&self, stream: usize, period: Option<i64>, is_compressed: bool) -> PathBuf {
         let stream = &self.fleet.streams[stream];
-        let suffix = period.map_or(String::new(), |period| format!("-{}", self.get_period_start(period + 1) / SECOND));
+        let suffix =
+            period.map_or(String::new(), |period| format!("-{}", self.get_period_start(period + 1) / SECOND));
         let extension = if is_compressed { ".gz" } else { "" };
-        self.directory.join(&self.fleet.nodes[stream.node].name).join(format!("{}.log{suffix}{extension}", stream.service))
+        self.directory
+            .join(&self.fleet.nodes[stream.node].name)
+            .join(format!("{}.log{suffix}{extension}", stream.service))
     }
 
-    fn write_history_file(&self, stream: usize, period: i64, window: &Range<Micros>) -> Result<u64, GeneratorError> {
+    fn write_history_file(
+        &self,
+        stream: usize,
+        period: i64,
+        window: &Range<Micros>,
+    ) -> Result<u64, GeneratorError> {
         let age = self.get_period(window.end - 1) - period;
         let is_compressed = age > i64::from(self.rotation.plain_file_count);
         let path = self.get_path(stream, (age > 0).then_some(period), is_compressed);
@@ -188,7 +208,12 @@ impl<'a> LogWriter<'a> {
     }
 
     /// Writes up to one second of events before `clock_time`. Returns the period that it rotated, if any.
-    fn advance(&self, live: &mut LiveStream, clock_time: Micros, buffer: &mut Vec<u8>) -> Result<Option<i64>, GeneratorError> {
+    fn advance(
+        &self,
+        live: &mut LiveStream,
+        clock_time: Micros,
+        buffer: &mut Vec<u8>,
+    ) -> Result<Option<i64>, GeneratorError> {
         if clock_time <= live.position {
             return Ok(None);
         }
@@ -215,8 +240,10 @@ impl<'a> LogWriter<'a> {
             result => result.map_err(GeneratorError::at(&plain_path))?,
         };
         let path = self.get_path(stream, Some(period), true);
-        self.create_file(&path, true, self.get_period_start(period + 1), |output| io::copy(&mut plain_file, output).map(drop))
-            .map_err(GeneratorError::at(&path))?;
+        self.create_file(&path, true, self.get_period_start(period + 1), |output| {
+            io::copy(&mut plain_file, output).map(drop)
+        })
+        .map_err(GeneratorError::at(&path))?;
         fs::remove_file(&plain_path).map_err(GeneratorError::at(&plain_path))
     }
 }

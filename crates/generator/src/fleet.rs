@@ -42,7 +42,8 @@ impl Fleet {
         let mut order_offsets = vec![0];
         for (index, flow) in flows.iter().enumerate() {
             let has_order = flow.lines.iter().any(|line| line.template.has_value(Value::Order));
-            order_offsets.push(order_offsets[index] + if has_order { flow.schedule.get_max_batch_size() } else { 0 });
+            order_offsets
+                .push(order_offsets[index] + if has_order { flow.schedule.get_max_batch_size() } else { 0 });
         }
         Ok(Fleet { config, nodes, streams, flows, pools, order_offsets })
     }
@@ -76,7 +77,8 @@ impl Fleet {
     /// The digits after `o-`. At 1,000 full-size nodes, a number recurs after about 60 days.
     pub fn get_order_number(&self, request: &Request) -> u64 {
         let orders_per_second = self.order_offsets[self.flows.len()];
-        let serial = (request.second as u64).wrapping_mul(orders_per_second)
+        let serial = (request.second as u64)
+            .wrapping_mul(orders_per_second)
             .wrapping_add(self.order_offsets[request.flow as usize] + u64::from(request.index));
         FIRST_ORDER_NUMBER + (serial.wrapping_mul(0x9_e377_9b97) & ORDER_NUMBER_MASK)
     }
@@ -94,7 +96,8 @@ impl Fleet {
         let span = flow.lines[line].span;
         let batch = self.get_batch(request.flow as usize, request.second);
         let pool = &self.pools[flow.spans[span].pool.get_index()];
-        let stream = Assignment::new(pool, batch.get_assignment_key(span), batch.request_count).find_stream(request.index);
+        let stream = Assignment::new(pool, batch.get_assignment_key(span), batch.request_count)
+            .find_stream(request.index);
         self.create_event(request, &request.get_timing(), line, stream)
     }
 
@@ -103,7 +106,13 @@ impl Fleet {
         (0..self.get_flow(request).lines.len()).map(move |line| self.get_event(request, line))
     }
 
-    pub(crate) fn create_event(&self, request: &Request, timing: &Timing, line: usize, stream: usize) -> Event {
+    pub(crate) fn create_event(
+        &self,
+        request: &Request,
+        timing: &Timing,
+        line: usize,
+        stream: usize,
+    ) -> Event {
         let clock_offset = self.nodes[self.streams[stream].node].clock_offset;
         let clock_time = timing.get_true_time(self.get_flow(request), line) + clock_offset;
         Event { clock_time, request: *request, line: line as u32, stream: stream as u32 }

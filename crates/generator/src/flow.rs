@@ -151,9 +151,15 @@ impl FlowBuilder<'_> {
         self.add_opening_line(span, opening);
         self.add_callees(service, span);
         if is_failing {
-            self.add_line(span, Template::new(Level::Warn, format!("retrying {subject} query after connection reset")));
+            self.add_line(
+                span,
+                Template::new(Level::Warn, format!("retrying {subject} query after connection reset")),
+            );
             self.backoff_count += 1;
-            self.add_line(span, Template::new(Level::Error, format!("{subject} unavailable")).with_status(503));
+            self.add_line(
+                span,
+                Template::new(Level::Error, format!("{subject} unavailable")).with_status(503),
+            );
         } else {
             let detail = Template::new(Level::Debug, format!("{subject} query returned "))
                 .with_argument(Value::Count(200), " rows")

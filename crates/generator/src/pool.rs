@@ -45,7 +45,8 @@ pub fn build_pools(seed: u64, nodes: &[Node], streams: &[Stream]) -> Vec<Pool> {
     let select = |is_member: &dyn Fn(&Stream) -> bool| {
         Pool::new(seed, (0..streams.len()).filter(|&index| is_member(&streams[index])).collect())
     };
-    let mut pools: Vec<Pool> = SERVICES.iter().map(|service| select(&|stream| stream.service == service.name)).collect();
+    let mut pools: Vec<Pool> =
+        SERVICES.iter().map(|service| select(&|stream| stream.service == service.name)).collect();
     pools.push(select(&|stream| stream.is_canary));
     let group_count = count_node_groups(nodes.len());
     pools.extend((0..group_count).map(|group| {
@@ -90,7 +91,14 @@ impl Assignment<'_> {
             .find_map(|multiplier| Some((multiplier, invert_modulo(multiplier, request_count)?)))
             .expect("1 is invertible");
         let increment = scale_to_range(mix(key, 1), request_count);
-        Assignment { pool, request_count, multiplier, inverse, increment, phase: mix(key, 2) >> (64 - SHARE_BITS) }
+        Assignment {
+            pool,
+            request_count,
+            multiplier,
+            inverse,
+            increment,
+            phase: mix(key, 2) >> (64 - SHARE_BITS),
+        }
     }
 
     fn get_position(&self, bound: u64) -> u64 {
@@ -99,7 +107,8 @@ impl Assignment<'_> {
 
     /// The indexes of the requests that go to the pool's `replica`.
     pub fn list_requests(&self, replica: usize) -> impl Iterator<Item = u32> {
-        let positions = self.get_position(self.pool.bounds[replica])..self.get_position(self.pool.bounds[replica + 1]);
+        let positions =
+            self.get_position(self.pool.bounds[replica])..self.get_position(self.pool.bounds[replica + 1]);
         positions.map(|position| ((position * self.multiplier + self.increment) % self.request_count) as u32)
     }
 

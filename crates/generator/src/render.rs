@@ -96,7 +96,10 @@ impl<'a> Renderer<'a> {
     fn append_text_event(&mut self, event: &Event, output: &mut Vec<u8>) {
         let level = self.get_template(event).level;
         self.append_time("", event, output);
-        append_texts([" ", ["DEBUG", " INFO", " WARN", "ERROR"][level as usize], " [http-nio-8080-exec-"], output);
+        append_texts(
+            [" ", ["DEBUG", " INFO", " WARN", "ERROR"][level as usize], " [http-nio-8080-exec-"],
+            output,
+        );
         append_number(1 + event.request.index % 32, output);
         append_texts(["] com.freight.rpc.Handler - "], output);
         self.append_message(event, output);
@@ -117,11 +120,21 @@ impl<'a> Renderer<'a> {
         // The leading 1 pads the fraction with zeros.
         let padded: Micros = SECOND + event.clock_time.rem_euclid(SECOND);
         let digit_count = if self.fleet.get_stream(event).format.get_resolution() == 1 { 6 } else { 3 };
-        append_texts([prefix, &self.cached_prefix, &itoa::Buffer::new().format(padded)[1..=digit_count], "Z"], output);
+        append_texts(
+            [prefix, &self.cached_prefix, &itoa::Buffer::new().format(padded)[1..=digit_count], "Z"],
+            output,
+        );
     }
 
     #[inline(always)] // Turns the copies of the constant `syntax` and `keys` into fixed-size moves.
-    fn append_pairs(&self, event: &Event, syntax: &Syntax, keys: &ContextKeys, message_key: &str, output: &mut Vec<u8>) {
+    fn append_pairs(
+        &self,
+        event: &Event,
+        syntax: &Syntax,
+        keys: &ContextKeys,
+        message_key: &str,
+        output: &mut Vec<u8>,
+    ) {
         self.append_context(event, syntax, keys, output);
         append_texts([syntax.separator, message_key, syntax.assignment, syntax.quote], output);
         self.append_message(event, output);
@@ -145,7 +158,10 @@ impl<'a> Renderer<'a> {
         let Some(trace_id) = self.fleet.get_trace_id(&event.request) else { return };
         let flow = self.fleet.get_flow(&event.request);
         let span = flow.lines[event.line as usize].span;
-        append_pair(trace_key, [encode_hex((trace_id >> 64) as u64), encode_hex(trace_id as u64)].as_flattened());
+        append_pair(
+            trace_key,
+            [encode_hex((trace_id >> 64) as u64), encode_hex(trace_id as u64)].as_flattened(),
+        );
         append_pair(span_key, &encode_hex(event.request.get_span_id(span)));
         if let Some(parent) = flow.spans[span].parent {
             append_pair(parent_key, &encode_hex(event.request.get_span_id(parent)));

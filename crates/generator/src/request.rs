@@ -61,7 +61,8 @@ impl Batch {
         let vary = |per_second: f64| {
             let by_minute = scale_to_signed_unit(mix(!flow_key, second.div_euclid(60) as u64));
             let by_second = scale_to_signed_unit(mix(!key, 0));
-            let mean = per_second * (1.0 + MINUTE_VARIATION * by_minute) * (1.0 + SECOND_VARIATION * by_second);
+            let mean =
+                per_second * (1.0 + MINUTE_VARIATION * by_minute) * (1.0 + SECOND_VARIATION * by_second);
             (mean + 0.5 + 0.5 * scale_to_signed_unit(mix(!key, 1))) as u32
         };
         let request_count = match schedule {
@@ -95,7 +96,9 @@ impl Batch {
 impl Schedule {
     pub(crate) fn get_max_batch_size(self) -> u64 {
         match self {
-            Schedule::Steady { per_second } | Schedule::Since { per_second, .. } | Schedule::Hourly { per_second, .. } => {
+            Schedule::Steady { per_second }
+            | Schedule::Since { per_second, .. }
+            | Schedule::Hourly { per_second, .. } => {
                 (per_second * (1.0 + MINUTE_VARIATION) * (1.0 + SECOND_VARIATION)) as u64 + 2
             }
             Schedule::Once { .. } => 1,
@@ -106,7 +109,8 @@ impl Schedule {
 impl Flow {
     /// An upper bound on the time from a request's start to its last line.
     pub fn get_max_duration(&self) -> Micros {
-        let get_max_offset = |line: &Line| line.work * MAX_SLOWDOWN / SLOWDOWN_UNIT + line.backoff_count * MAX_BACKOFF;
+        let get_max_offset =
+            |line: &Line| line.work * MAX_SLOWDOWN / SLOWDOWN_UNIT + line.backoff_count * MAX_BACKOFF;
         self.lines.iter().map(get_max_offset).max().unwrap_or(0) + MAX_JITTER
     }
 }
@@ -146,7 +150,10 @@ impl Request {
             Tracing::Shared => self.flow_key.rotate_left(32),
             Tracing::Untraced => return None,
         };
-        Some(u128::from(mix(key, Attribute::TraceHigh as u64)) << 64 | u128::from(mix(key, Attribute::TraceLow as u64)))
+        Some(
+            u128::from(mix(key, Attribute::TraceHigh as u64)) << 64
+                | u128::from(mix(key, Attribute::TraceLow as u64)),
+        )
     }
 
     pub(crate) fn get_span_id(&self, span: usize) -> u64 {
@@ -155,14 +162,16 @@ impl Request {
 
     /// One request in 64 has a heavy-tailed processing time.
     pub(crate) fn get_timing(&self) -> Timing {
-        let arrival = u64::from(self.index) * SECOND as u64 + scale_to_range(self.draw(Attribute::Arrival), SECOND as u64);
+        let arrival = u64::from(self.index) * SECOND as u64
+            + scale_to_range(self.draw(Attribute::Arrival), SECOND as u64);
         let hash = self.draw(Attribute::Slowdown);
         let min_slowdown = SLOWDOWN_UNIT / 2;
         let spread = if hash.is_multiple_of(64) { MAX_SLOWDOWN - min_slowdown } else { SLOWDOWN_UNIT };
         Timing {
             start: self.second * SECOND + (arrival / u64::from(self.batch_size)) as Micros,
             slowdown: min_slowdown + scale_to_range(hash, spread as u64) as i64,
-            backoff: MIN_BACKOFF + scale_to_range(self.draw(Attribute::Backoff), (MAX_BACKOFF - MIN_BACKOFF) as u64) as Micros,
+            backoff: MIN_BACKOFF
+                + scale_to_range(self.draw(Attribute::Backoff), (MAX_BACKOFF - MIN_BACKOFF) as u64) as Micros,
             line_key: self.draw(Attribute::Line),
         }
     }

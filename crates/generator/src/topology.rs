@@ -59,7 +59,8 @@ pub fn place_replicas(config: &FleetConfig, flows: &[Flow]) -> (Vec<Node>, Vec<S
     let get_replica_load = |service: usize| loads[service] / replica_counts[service] as f64;
     let mut services: Vec<usize> = (0..loads.len()).collect();
     // The core services stay in front, so that nodes are named after them.
-    services[CORE_SERVICE_COUNT..].sort_by(|&left, &right| get_replica_load(right).total_cmp(&get_replica_load(left)));
+    services[CORE_SERVICE_COUNT..]
+        .sort_by(|&left, &right| get_replica_load(right).total_cmp(&get_replica_load(left)));
 
     let mut nodes: Vec<Node> = (0..config.node_count).map(|index| create_node(config, index)).collect();
     let mut node_loads = vec![0.0_f64; nodes.len()];
@@ -84,7 +85,8 @@ pub fn place_replicas(config: &FleetConfig, flows: &[Flow]) -> (Vec<Node>, Vec<S
 /// Most clocks are close to the true time, and a few are near the bound.
 fn create_node(config: &FleetConfig, index: usize) -> Node {
     let deviation = scale_to_signed_unit(mix(mix(config.seed, u64::MAX), index as u64));
-    let clock_offset = (deviation * deviation * deviation * f64::from(config.clock_skew_ms) * 500.0) as Micros;
+    let clock_offset =
+        (deviation * deviation * deviation * f64::from(config.clock_skew_ms) * 500.0) as Micros;
     Node { name: String::new(), clock_offset, streams: Vec::new() }
 }
 
@@ -129,7 +131,8 @@ fn count_replicas(config: &FleetConfig, loads: &[f64]) -> Vec<usize> {
         .collect();
     for _ in counts.iter().sum::<usize>()..config.node_count {
         let get_replica_load = |service: usize| loads[service] / counts[service] as f64;
-        let busiest = (0..loads.len()).max_by(|&left, &right| get_replica_load(left).total_cmp(&get_replica_load(right)));
+        let busiest = (0..loads.len())
+            .max_by(|&left, &right| get_replica_load(left).total_cmp(&get_replica_load(right)));
         counts[busiest.expect("a fleet has services")] += 1;
     }
     counts

@@ -8,17 +8,44 @@ const PROVIDERS: [&str; 4] = ["harborpay", "cargocard", "eurogiro", INCIDENT_PRO
 const PAYLOAD_LENGTH: usize = 4_720;
 
 const ADJECTIVES: [&str; 16] = [
-    "stale", "pending", "inbound", "outbound", "bonded", "chilled", "oversize", "partial", "sealed", "overdue",
-    "domestic", "priority", "returned", "unsigned", "draft", "archived",
+    "stale", "pending", "inbound", "outbound", "bonded", "chilled", "oversize", "partial", "sealed",
+    "overdue", "domestic", "priority", "returned", "unsigned", "draft", "archived",
 ];
 const NOUNS: [&str; 16] = [
-    "manifest", "waybill", "pallet", "consignment", "trailer", "berth", "voucher", "lane", "permit", "parcel",
-    "crate", "convoy", "seal", "tender", "rebate", "wagon",
+    "manifest",
+    "waybill",
+    "pallet",
+    "consignment",
+    "trailer",
+    "berth",
+    "voucher",
+    "lane",
+    "permit",
+    "parcel",
+    "crate",
+    "convoy",
+    "seal",
+    "tender",
+    "rebate",
+    "wagon",
 ];
 const VERBS: [&str; 16] = [
-    "merged into", "moved to", "copied from", "matched with", "split from", "queued behind", "linked to",
-    "evicted from", "loaded into", "checked against", "released from", "assigned to", "detached from",
-    "reconciled with", "promoted to", "replayed from",
+    "merged into",
+    "moved to",
+    "copied from",
+    "matched with",
+    "split from",
+    "queued behind",
+    "linked to",
+    "evicted from",
+    "loaded into",
+    "checked against",
+    "released from",
+    "assigned to",
+    "detached from",
+    "reconciled with",
+    "promoted to",
+    "replayed from",
 ];
 
 pub fn append_number(number: impl itoa::Integer, output: &mut Vec<u8>) {
@@ -33,7 +60,8 @@ pub fn append_texts<const N: usize>(texts: [&str; N], output: &mut Vec<u8>) {
 
 pub fn append_value(fleet: &Fleet, event: &Event, value: Value, output: &mut Vec<u8>) {
     let request = &event.request;
-    let draw_for_line = |salt: u32| mix(request.draw(Attribute::Line), u64::from(event.line) << 32 | u64::from(salt));
+    let draw_for_line =
+        |salt: u32| mix(request.draw(Attribute::Line), u64::from(event.line) << 32 | u64::from(salt));
     match value {
         Value::Order => {
             output.extend_from_slice(b"o-");
@@ -49,16 +77,23 @@ pub fn append_value(fleet: &Fleet, event: &Event, value: Value, output: &mut Vec
             output.extend_from_slice(b"u-");
             append_number(1_000_000 + (hash >> (42 + hash % 16)), output);
         }
-        Value::Provider => append_texts([PROVIDERS[request.draw(Attribute::Provider) as usize % PROVIDERS.len()]], output),
-        Value::Version => append_texts([if fleet.get_stream(event).is_canary { "2.4.0" } else { "2.3.1" }], output),
+        Value::Provider => {
+            append_texts([PROVIDERS[request.draw(Attribute::Provider) as usize % PROVIDERS.len()]], output)
+        }
+        Value::Version => {
+            append_texts([if fleet.get_stream(event).is_canary { "2.4.0" } else { "2.3.1" }], output)
+        }
         Value::Duration => {
             let flow = fleet.get_flow(request);
             let first_line = flow.spans[flow.lines[event.line as usize].span].lines[0];
             let timing = request.get_timing();
-            let duration = timing.get_true_time(flow, event.line as usize) - timing.get_true_time(flow, first_line);
+            let duration =
+                timing.get_true_time(flow, event.line as usize) - timing.get_true_time(flow, first_line);
             append_number(duration / 1_000, output);
         }
-        Value::Count(bound) => append_number(1 + scale_to_range(draw_for_line(bound), u64::from(bound)), output),
+        Value::Count(bound) => {
+            append_number(1 + scale_to_range(draw_for_line(bound), u64::from(bound)), output)
+        }
         Value::Number(number) => append_number(number, output),
         Value::Text(text) => append_texts([text], output),
         Value::Sentence => append_sentence(draw_for_line(0), output),

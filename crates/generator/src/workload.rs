@@ -19,6 +19,8 @@ const PAYMENT_FAILURES: [(u32, bool, f64); 6] = [
     (3, true, 1_000.0),
 ];
 const EARLY_ERRORS_PER_HOUR: f64 = 800.0;
+const DEFAULT_LINE_LENGTH: f64 = 270.0;
+const FULL_SIZE_LINES_PER_HOUR: f64 = FULL_SIZE_GIGABYTES_PER_DAY * 1e9 / 24.0 / DEFAULT_LINE_LENGTH;
 const WIDE_SHARE: f64 = 0.1;
 const ROUTE_FAILURE_SHARE: f64 = 0.0005;
 
@@ -41,9 +43,17 @@ pub fn build_flows(config: &FleetConfig) -> Vec<Flow> {
     flows
 }
 
-/// Converts a count per full-size hour to a rate at the fleet's volume.
+/// Converts a count per full-size hour of default lines to a rate at the fleet's volume and line length.
 fn scale_hourly_count(config: &FleetConfig, count: f64) -> f64 {
-    count / 3_600.0 * config.gigabytes_per_day / FULL_SIZE_GIGABYTES_PER_DAY
+    let line_length = if config.has_variant(Variant::LongLines) {
+        5_000.0
+    } else if config.has_variant(Variant::ShortLines) {
+        150.0
+    } else {
+        DEFAULT_LINE_LENGTH
+    };
+    count / 3_600.0 * config.gigabytes_per_day / FULL_SIZE_GIGABYTES_PER_DAY * DEFAULT_LINE_LENGTH
+        / line_length
 }
 
 /// The routes get Zipf shares of the traffic that yields the configured volume.
@@ -60,15 +70,9 @@ fn build_route_flows(config: &FleetConfig) -> Vec<Flow> {
             weighted_flows.push((builder.finish(idle, Tracing::PerRequest), share / (index + 2) as f64));
         }
     }
-    let line_length = if config.has_variant(Variant::LongLines) {
-        5_000.0
-    } else if config.has_variant(Variant::ShortLines) {
-        150.0
-    } else {
-        270.0
-    };
-    let line_rate = config.node_count as f64 * config.gigabytes_per_day * 1e9 / 86_400.0 / line_length;
-    let weighted_lines: f64 = weighted_flows.iter().map(|(flow, weight)| flow.lines.len() as f64 * weight).sum();
+    let line_rate = scale_hourly_count(config, config.node_count as f64 * FULL_SIZE_LINES_PER_HOUR);
+    let weighted_lines: f64 =
+        weighted_flows.iter().map(|(flow, weight)| flow.lines.len() as f64 * weight).sum();
     let apply_rate = |(flow, weight): (Flow, f64)| Flow {
         schedule: Schedule::Steady { per_second: line_rate * weight / weighted_lines },
         ..flow
@@ -90,7 +94,10 @@ fn add_failure_flows(config: &FleetConfig, flows: &mut Vec<Flow>) {
             add_flow(scenario, hourly_count);
         }
     }
-    add_flow(Scenario { retry_count: 2, has_early_error: true, ..Scenario::default() }, EARLY_ERRORS_PER_HOUR);
+    add_flow(
+        Scenario { retry_count: 2, has_early_error: true, ..Scenario::default() },
+        EARLY_ERRORS_PER_HOUR,
+    );
 }
 
 fn build_untraced_flow(config: &FleetConfig, pool: PoolId, template: Template, schedule: Schedule) -> Flow {
@@ -107,7 +114,12 @@ fn add_background_flows(config: &FleetConfig, flows: &mut Vec<Flow>) {
         let template = Template::new(Level::Info, "garbage collection finished")
             .with_field("pause_ms", Value::Count(80))
             .with_field("heap_mb", Value::Count(2_048));
-        flows.push(build_untraced_flow(config, PoolId::Service(service), template, Schedule::Steady { per_second }));
+        flows.push(build_untraced_flow(
+            config,
+            PoolId::Service(service),
+            template,
+            Schedule::Steady { per_second },
+        ));
     }
 }
 
@@ -115,17 +127,27 @@ fn add_background_flows(config: &FleetConfig, flows: &mut Vec<Flow>) {
 fn build_hot_trace_flow(config: &FleetConfig) -> Flow {
     let mut builder = FlowBuilder::new(config);
     let span = builder.open_span(PoolId::Service(PAYMENT), None);
-    builder.add_line(span, Template::new(Level::Warn, "retrying settlement").with_field("batch", Value::Count(9_999)));
+    builder.add_line(
+        span,
+        Template::new(Level::Warn, "retrying settlement").with_field("batch", Value::Count(9_999)),
+    );
     builder.finish(Schedule::Steady { per_second: scale_hourly_count(config, 500_000.0) }, Tracing::Shared)
 }
 
 fn build_burst_flow(config: &FleetConfig, checkout_rate: f64) -> Flow {
     let mut builder = FlowBuilder::new(config);
     let span = builder.open_span(PoolId::Service(PAYMENT), None);
-    builder.add_opening_line(span, Template::new(Level::Info, "refund requested").with_field("tenant", Value::Tenant));
-    builder.add_detail_line(span, Template::new(Level::Debug, "refund queued").with_field("user", Value::User));
+    builder.add_opening_line(
+        span,
+        Template::new(Level::Info, "refund requested").with_field("tenant", Value::Tenant),
+    );
+    builder
+        .add_detail_line(span, Template::new(Level::Debug, "refund queued").with_field("user", Value::User));
     builder.add_line(span, Template::new(Level::Info, "refund issued").with_status(200));
-    builder.finish(Schedule::Hourly { per_second: 9.0 * checkout_rate, active_seconds: 360 }, Tracing::PerRequest)
+    builder.finish(
+        Schedule::Hourly { per_second: 9.0 * checkout_rate, active_seconds: 360 },
+        Tracing::PerRequest,
+    )
 }
 
 /// The provider outage starts at `start_second`, the order fails 20 s later, and the release follows at 60 s.
@@ -135,17 +157,25 @@ fn add_incident_flows(config: &FleetConfig, start_second: i64, checkout_rate: f6
     let outage = Scenario { retry_count: 2, is_charge_failing: true, ..describe(Incident::ProviderOutage) };
     let per_second = scale_hourly_count(config, 160_000.0 * config.failure_scale);
     flows.push(outage.build_flow(config, Schedule::Since { per_second, start_second }));
-    let cause = Template::new(Level::Warn, "connection pool exhausted: TLS handshakes with the provider time out")
-        .with_field("provider", Value::Text(INCIDENT_PROVIDER));
+    let cause =
+        Template::new(Level::Warn, "connection pool exhausted: TLS handshakes with the provider time out")
+            .with_field("provider", Value::Text(INCIDENT_PROVIDER));
     let schedule = Schedule::Since { per_second: 2.0, start_second };
     flows.push(build_untraced_flow(config, PoolId::Service(PAYMENT), cause, schedule));
 
-    flows.push(describe(Incident::RejectedOrder).build_flow(config, Schedule::Once { second: start_second + 20 }));
+    flows.push(
+        describe(Incident::RejectedOrder).build_flow(config, Schedule::Once { second: start_second + 20 }),
+    );
 
     let release_second = start_second + 60;
     let release = Template::new(Level::Info, "schema migration 87 dropped index stock_by_depot")
         .with_field("version", Value::Version);
-    flows.push(build_untraced_flow(config, PoolId::Canary, release, Schedule::Once { second: release_second - 1 }));
+    flows.push(build_untraced_flow(
+        config,
+        PoolId::Canary,
+        release,
+        Schedule::Once { second: release_second - 1 },
+    ));
     let schedule = Schedule::Since { per_second: checkout_rate * 0.15, start_second: release_second };
     flows.push(describe(Incident::SlowRelease).build_flow(config, schedule));
 }

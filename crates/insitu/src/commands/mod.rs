@@ -1,6 +1,7 @@
 //! One module per subcommand, each with its `Arguments` and a `run` function.
 
 mod agent;
+mod generate;
 
 use crate::ExitStatus;
 
@@ -8,12 +9,15 @@ use crate::ExitStatus;
 pub enum Command {
     /// Run the daemon that indexes this server's logs and answers queries
     Agent(agent::Arguments),
+    /// Write the logs of a seeded synthetic fleet, or of some of its nodes
+    Generate(generate::Arguments),
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitStatus> {
         match self {
             Command::Agent(arguments) => block_on(agent::run(arguments)),
+            Command::Generate(arguments) => generate::run(arguments),
         }
     }
 }
