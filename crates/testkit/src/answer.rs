@@ -1,0 +1,208 @@
+//! The NDJSON records of a result, declared from the documented format and not from the engine's types.
+
+use crate::time::{Micros, rfc3339};
+use anyhow::{Context, Result, bail, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+#[derive(Clone, Debug, Default)]
+pub struct Answer {
+    pub exit_code: i32,
+    pub lines: Vec<Line>,
+    pub traces: Vec<Trace>,
+    /// Records of any other type.
+    pub other_records: Vec<Value>,
+    pub summary: Summary,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Line {
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub id: String,
+    pub node: String,
+    pub service: String,
+    pub path: String,
+    pub offset: u64,
+    #[serde(with = "rfc3339")]
+    pub time: Micros,
+    pub level: Option<String>,
+    pub trace_id: Option<String>,
+    pub span_id: Option<String>,
+    pub parent_span_id: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text_base64: Option<String>,
+    #[serde(default, skip_serializing)]
+    pub unterminated: bool,
+    #[serde(default, skip_serializing)]
+    pub matched: bool,
+    #[serde(default, skip_serializing)]
+    pub context: bool,
+}
+
+impl Line {
+    pub fn set_bytes(&mut self, bytes: &[u8]) {
+        self.text = str::from_utf8(bytes).ok().map(String::from);
+        self.text_base64 = self.text.is_none().then(|| BASE64_STANDARD.encode(bytes));
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Certainty {
+    Possible,
+    #[default]
+    Certain,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Trace {
+    pub trace_id: String,
+    #[serde(rename = "match", default)]
+    pub certainty: Certainty,
+    pub reason: Option<String>,
+    pub truncated: bool,
+    pub spans: Vec<Span>,
+    pub events: Vec<Line>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Span {
+    pub span_id: Option<String>,
+    pub parent_span_id: Option<String>,
+    pub depth: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Status {
+    #[default]
+    Complete,
+    Partial,
+    Truncated,
+    Refused,
+}
+
+impl Status {
+    pub fn get_exit_code(self) -> i32 {
+        match self {
+            Status::Complete => 0,
+            Status::Partial | Status::Truncated => 3,
+            Status::Refused => 4,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Summary {
+    pub status: Status,
+    pub reason: Option<String>,
+    pub retry_after_ms: Option<u64>,
+    pub count: Count,
+    pub returned: u64,
+    pub notices: Vec<String>,
+    pub coverage: Coverage,
+    pub stats: Stats,
+    /// Present with `--explain`.
+    pub plan: Option<Value>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Count {
+    pub total: u64,
+    #[serde(default)]
+    pub certain: u64,
+    #[serde(default)]
+    pub possible: u64,
+    pub exact: bool,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Coverage {
+    pub nodes: Vec<NodeCoverage>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeStatus {
+    #[default]
+    Complete,
+    Partial,
+    Missing,
+    Excluded,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct NodeCoverage {
+    pub node: String,
+    pub status: NodeStatus,
+    pub reason: Option<String>,
+    pub ranges: Vec<TimeRange>,
+    pub gaps: Vec<TimeRange>,
+}
+
+/// A searched range or, with a `reason`, a gap. An absent bound is no bound.
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct TimeRange {
+    #[serde(default, deserialize_with = "rfc3339::deserialize_option")]
+    pub from: Option<Micros>,
+    #[serde(default, deserialize_with = "rfc3339::deserialize_option")]
+    pub to: Option<Micros>,
+    pub reason: Option<String>,
+    pub path: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Stats {
+    pub elapsed_ms: f64,
+    pub network_bytes: u64,
+    pub coordinator_bytes: u64,
+    pub max_node_bytes: u64,
+    pub log_bytes_read: u64,
+    pub index_bytes_read: u64,
+}
+
+impl Answer {
+    pub fn parse(ndjson: &str, exit_code: i32) -> Result<Answer> {
+        let mut answer = Answer { exit_code, ..Answer::default() };
+        let mut has_summary = false;
+        for text in ndjson.lines() {
+            ensure!(!has_summary, "a record follows the summary: {text:.300}");
+            has_summary = answer.add_record(text).with_context(|| format!("invalid record: {text:.600}"))?;
+        }
+        ensure!(has_summary, "the output has no summary");
+        Ok(answer)
+    }
+
+    /// Returns whether the record is the summary.
+    fn add_record(&mut self, text: &str) -> Result<bool> {
+        let record: Value = serde_json::from_str(text)?;
+        match record["type"].as_str() {
+            Some("line") => self.lines.push(Line::deserialize(record)?),
+            Some("trace") => self.traces.push(Trace::deserialize(record)?),
+            Some("summary") => {
+                self.summary = Summary::deserialize(record)?;
+                return Ok(true);
+            }
+            Some(_) => self.other_records.push(record),
+            None => bail!("the record has no type"),
+        }
+        Ok(false)
+    }
+
+    /// The sorted names of the nodes that are `missing` or `partial`.
+    pub fn get_uncovered_nodes(&self) -> Vec<&str> {
+        let nodes = self.summary.coverage.nodes.iter();
+        let uncovered = nodes.filter(|node| matches!(node.status, NodeStatus::Missing | NodeStatus::Partial));
+        let mut names: Vec<&str> = uncovered.map(|node| node.node.as_str()).collect();
+        names.sort_unstable();
+        names
+    }
+
+    /// The lines of a search and the events of all timelines.
+    pub fn get_all_lines(&self) -> impl Iterator<Item = &Line> {
+        self.lines.iter().chain(self.traces.iter().flat_map(|trace| &trace.events))
+    }
+}

@@ -1,0 +1,21 @@
+//! Checks insitu from outside, through its command line and NDJSON output alone.
+//!
+//! - [`LocalCluster`] runs `insitu local` and kills, pauses and restarts its agents.
+//! - [`Client`] sends a [`Query`] with the CLI and parses the [`Answer`].
+//! - [`Reference`] answers the same query by reading every file in one process. It shares only the line
+//!   parser with the engine. [`Expected::check`] compares the two results.
+
+pub mod answer;
+mod client;
+mod cluster;
+mod compare;
+mod query;
+pub mod reference;
+pub mod time;
+mod timeline;
+
+pub use answer::Answer;
+pub use client::{Client, Output};
+pub use cluster::{LocalCluster, wait_until};
+pub use query::{Operation, Query};
+pub use reference::{Expected, Reference};

@@ -1,0 +1,170 @@
+//! Patterns, evaluated by trying every choice of one trace's events.
+
+use super::filter::Filter;
+use crate::answer::Certainty;
+use crate::time::Micros;
+
+#[derive(Clone, Debug)]
+pub struct Pattern {
+    pub steps: Vec<Step>,
+    pub root: Expression,
+}
+
+#[derive(Clone, Debug)]
+pub struct Step {
+    pub filter: Filter,
+    pub is_negated: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum Expression {
+    Sequence(Sequence),
+    And(Box<Expression>, Box<Expression>),
+    AndNot(Box<Expression>, Box<Expression>),
+    Or(Box<Expression>, Box<Expression>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Sequence {
+    pub groups: Vec<Group>,
+    pub limits: Vec<Within>,
+}
+
+/// `{step} times count`.
+#[derive(Clone, Copy, Debug)]
+pub struct Group {
+    pub step: usize,
+    pub count: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Within {
+    pub first_group: usize,
+    pub last_group: usize,
+    pub duration: Micros,
+}
+
+/// What a pattern needs to know about one event.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Occurrence {
+    pub node: u32,
+    /// Unique in the cluster.
+    pub stream: u32,
+    /// Increases in file order within the stream.
+    pub position: u64,
+    pub time: Micros,
+    pub resolution: Micros,
+    /// Bit `i` is set if the event matches step `i` within that step's window.
+    pub steps: u32,
+}
+
+/// The assumptions under which a trace is evaluated.
+#[derive(Clone, Copy, Debug)]
+pub struct Assumptions {
+    pub clock_skew: Micros,
+    /// The certainty of an `and not` whose operand has no match.
+    pub absence: Certainty,
+}
+
+impl Pattern {
+    pub fn get_positive_steps(&self) -> u32 {
+        self.steps.iter().enumerate().filter(|(_, step)| !step.is_negated).map(|(index, _)| 1 << index).sum()
+    }
+
+    /// The time of the latest event that matches a step that is not negated.
+    pub fn get_match_time(&self, events: &[Occurrence]) -> Option<Micros> {
+        let positive_steps = self.get_positive_steps();
+        events.iter().filter(|event| event.steps & positive_steps != 0).map(|event| event.time).max()
+    }
+}
+
+impl Expression {
+    /// `None` is no match, and orders below both certainties.
+    pub fn evaluate(&self, events: &[Occurrence], assumptions: Assumptions) -> Option<Certainty> {
+        let evaluate = |operand: &Expression| operand.evaluate(events, assumptions);
+        match self {
+            Expression::Sequence(sequence) => {
+                [Certainty::Certain, Certainty::Possible].into_iter().find(|&goal| {
+                    Search { sequence, events, goal, clock_skew: assumptions.clock_skew }
+                        .extend_choice(&mut Vec::new())
+                })
+            }
+            Expression::And(left, right) => evaluate(left).min(evaluate(right)),
+            Expression::Or(left, right) => evaluate(left).max(evaluate(right)),
+            Expression::AndNot(left, right) => evaluate(left).min(match evaluate(right) {
+                Some(Certainty::Certain) => None,
+                Some(Certainty::Possible) => Some(Certainty::Possible),
+                None => Some(assumptions.absence),
+            }),
+        }
+    }
+}
+
+impl Sequence {
+    pub fn append(&mut self, other: Sequence) {
+        let shift = self.groups.len();
+        self.groups.extend(other.groups);
+        self.limits.extend(other.limits.into_iter().map(|limit| Within {
+            first_group: limit.first_group + shift,
+            last_group: limit.last_group + shift,
+            ..limit
+        }));
+    }
+}
+
+/// A backtracking search for events that pass every test with the certainty `goal`.
+struct Search<'a> {
+    sequence: &'a Sequence,
+    events: &'a [Occurrence],
+    goal: Certainty,
+    clock_skew: Micros,
+}
+
+#[derive(Clone, Copy)]
+struct Choice {
+    group: usize,
+    event: usize,
+}
+
+impl Search<'_> {
+    fn extend_choice(&self, chosen: &mut Vec<Choice>) -> bool {
+        let groups = self.sequence.groups.iter().enumerate();
+        let mut slots = groups.flat_map(|(index, group)| std::iter::repeat_n(index, group.count));
+        let Some(group) = slots.nth(chosen.len()) else { return true };
+        // The events of one group are interchangeable, so only ascending choices are tried.
+        let first_event = chosen.last().filter(|last| last.group == group).map_or(0, |last| last.event + 1);
+        for event in first_event..self.events.len() {
+            let next = Choice { group, event };
+            let matches_step = self.events[event].steps & (1 << self.sequence.groups[group].step) != 0;
+            if matches_step && chosen.iter().all(|&earlier| self.passes_tests(earlier, next)) {
+                chosen.push(next);
+                if self.extend_choice(chosen) {
+                    return true;
+                }
+                chosen.pop();
+            }
+        }
+        false
+    }
+
+    fn passes_tests(&self, earlier: Choice, later: Choice) -> bool {
+        let (first, second) = (&self.events[earlier.event], &self.events[later.event]);
+        let skew = if first.node == second.node { 0 } else { self.clock_skew };
+        // The bounds of the second event's true time minus the first one's.
+        let lowest = second.time - (first.time + first.resolution - 1) - skew;
+        let highest = (second.time + second.resolution - 1) - first.time + skew;
+        let is_ordered = match self.goal {
+            _ if first.stream == second.stream => first.position < second.position,
+            Certainty::Certain => lowest >= 0,
+            Certainty::Possible => highest >= 0,
+        };
+        let is_within = |limit: &Within| match self.goal {
+            _ if (limit.first_group, limit.last_group) != (earlier.group, later.group) => true,
+            Certainty::Certain => -limit.duration <= lowest && highest <= limit.duration,
+            Certainty::Possible => -limit.duration <= highest && lowest <= limit.duration,
+        };
+        earlier.event != later.event
+            && (later.group != earlier.group + 1 || is_ordered)
+            && self.sequence.limits.iter().all(is_within)
+    }
+}

@@ -1,0 +1,72 @@
+//! The order promise: within one trace, streams keep file order and parent spans precede their children.
+
+use crate::answer::Trace;
+use anyhow::{Result, ensure};
+use std::collections::{HashMap, HashSet};
+
+/// `positions[i]` is the stream of `trace.events[i]` and its position in that stream's file order.
+pub fn check_order(trace: &Trace, positions: &[(u32, u64)]) -> Result<()> {
+    // An edge says that one event must precede another.
+    let mut edges: Vec<Vec<usize>> = vec![Vec::new(); trace.events.len()];
+    let mut last_events = HashMap::new();
+    for (index, (stream, position)) in positions.iter().enumerate() {
+        if let Some(previous) = last_events.insert(stream, index) {
+            ensure!(positions[previous].1 < *position, "events {previous} and {index} are not in file order");
+            edges[previous].push(index);
+        }
+    }
+    let parent_edges = find_parent_edges(trace);
+    for &(parent, child) in &parent_edges {
+        edges[parent].push(child);
+    }
+    for (parent, child) in parent_edges {
+        // A path back to the parent means that no order satisfies all constraints.
+        ensure!(
+            parent <= child || has_path(&edges, child, parent),
+            "event {child} precedes event {parent}, the first of its parent span, although file order allows both"
+        );
+    }
+    check_spans(trace)
+}
+
+/// The indexes of the first event of each parent span and the first event of its child.
+fn find_parent_edges(trace: &Trace) -> Vec<(usize, usize)> {
+    let mut first_events = HashMap::new();
+    for (index, event) in trace.events.iter().enumerate().filter(|(_, event)| event.span_id.is_some()) {
+        first_events.entry(&event.span_id).or_insert(index);
+    }
+    let edges = trace.events.iter().filter_map(|event| {
+        Some((*first_events.get(&event.parent_span_id)?, *first_events.get(&event.span_id)?))
+    });
+    edges.collect()
+}
+
+fn has_path(edges: &[Vec<usize>], start: usize, end: usize) -> bool {
+    let mut visited = HashSet::from([start]);
+    let mut pending = vec![start];
+    while let Some(index) = pending.pop() {
+        pending.extend(edges[index].iter().filter(|&&next| visited.insert(next)));
+    }
+    visited.contains(&end)
+}
+
+fn check_spans(trace: &Trace) -> Result<()> {
+    let logged: HashSet<&String> = trace.events.iter().filter_map(|event| event.span_id.as_ref()).collect();
+    let mut ancestors: Vec<Option<&String>> = Vec::new();
+    for span in &trace.spans {
+        ensure!(span.depth as usize <= ancestors.len(), "span {:?} skips a depth", span.span_id);
+        ancestors.truncate(span.depth as usize);
+        let parent = span.parent_span_id.as_ref();
+        if parent.is_some_and(|parent| logged.contains(parent)) && span.span_id != span.parent_span_id {
+            ensure!(
+                ancestors.contains(&parent),
+                "span {:?} is not below its parent {parent:?}",
+                span.span_id
+            );
+        }
+        ancestors.push(span.span_id.as_ref());
+    }
+    let listed: HashSet<&String> = trace.spans.iter().filter_map(|span| span.span_id.as_ref()).collect();
+    ensure!(logged.is_subset(&listed), "spans lacks {:?}", logged.difference(&listed));
+    Ok(())
+}
