@@ -1,9 +1,39 @@
 //! Message channels between processes, multiplexed over persistent mutual TLS connections.
+//!
+//! A [`TlsNetwork`] keeps one connection to each peer that it has opened a [`Channel`] to, and a [`Listener`]
+//! accepts connections and hands their channels over as [`Incoming`]. Only the side that connected opens
+//! channels, so it can close an idle connection without a race.
+//!
+//! From the bottom up: `socket` buffers and counts bytes, `tls` authenticates both ends and agrees on the
+//! protocol version, `frame` is the wire format, `multiplexer` holds the channels' queues and flow control
+//! without doing I/O, and `connection` moves frames between the two. `inventory` is a separate protocol of one
+//! exchange, with which an operator delivers a new inventory.
+
+mod connection;
+mod frame;
+mod inventory;
+mod listener;
+mod multiplexer;
+mod network;
+mod socket;
+mod tls;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 
+pub use listener::Listener;
+pub use network::TlsNetwork;
+pub use socket::TrafficCounters;
+
+/// Covers the frames and the messages in them: increase it when either changes incompatibly. Peers with different
+/// versions do not connect.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// The limit on a message from a node.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+/// The limit on a message from a user, who only sends requests.
+pub const MAX_USER_MESSAGE_BYTES: usize = 1 << 20;
 
 /// The cluster protocol's only way to other processes. The simulation has its own implementation.
 #[async_trait]
@@ -35,6 +65,7 @@ pub struct Channel {
 #[async_trait]
 pub trait Sender: Send {
     /// Waits while the peer has not read this channel's earlier messages. Other channels are unaffected.
+    /// Safe to cancel: the message is then not sent.
     async fn send(&mut self, message: Bytes) -> Result<(), TransportError>;
 }
 

@@ -1,28 +1,28 @@
-//! Who belongs to the cluster and who may query it: the signed inventory, credentials and signed requests.
+//! Who belongs to the cluster and who may query it.
+//!
+//! One Ed25519 key, the [`Authority`], signs three things: the certificate in each [`Credential`], which TLS
+//! checks; the [`SignedInventory`], which lists the nodes and the revoked users; and each user's *grant*, a
+//! compact form of the certificate that travels with every request that a [`UserSigner`] signs. An agent keeps
+//! its credential and the newest inventory in a [`TrustStore`], which is the cluster protocol's [`Verifier`].
+//!
+//! Times are microseconds since the Unix epoch.
 
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+mod authority;
+mod credential;
+mod files;
+mod inventory;
+mod request;
+mod signature;
+mod store;
+
 use std::sync::Arc;
 
-/// The nodes that should exist. Times are microseconds since the Unix epoch.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Inventory {
-    /// The highest serial number wins.
-    pub serial: u64,
-    pub fingerprint_seed: u64,
-    /// Nodes are only appended, so an index names the same node under every serial number.
-    pub nodes: Vec<Node>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Node {
-    pub name: String,
-    /// `host:port`
-    pub address: String,
-    pub labels: BTreeMap<String, String>,
-    pub joined: Option<i64>,
-    pub retired: Option<i64>,
-}
+pub use authority::Authority;
+pub use credential::{Credential, Identity, NODE_DNS_NAME, Role};
+pub use files::{Visibility, write_atomically};
+pub use inventory::{Inventory, Node, Revocations, SignedInventory};
+pub use request::UserSigner;
+pub use store::{TrustPaths, TrustStore};
 
 /// An agent's view of the cluster's trust. The simulation has its own implementation.
 pub trait Verifier: Send + Sync {
@@ -40,6 +40,7 @@ pub trait Verifier: Send + Sync {
     fn get_certificate_expiry(&self) -> i64;
 }
 
+#[derive(Debug)]
 pub struct VerifiedRequest {
     pub user: String,
     pub payload: Vec<u8>,
@@ -54,3 +55,19 @@ pub trait Signer: Send + Sync {
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct TrustError(pub String);
+
+impl TrustError {
+    fn with_cause(context: impl std::fmt::Display, cause: impl std::fmt::Display) -> TrustError {
+        TrustError(format!("{context}: {cause}"))
+    }
+}
+
+/// The system clock.
+pub fn get_current_time() -> i64 {
+    jiff::Timestamp::now().as_microsecond()
+}
+
+/// Formats `time` as RFC 3339 in whole seconds, for messages.
+pub fn format_time(time: i64) -> String {
+    jiff::Timestamp::from_microsecond(time).map_or_else(|_| time.to_string(), |time| format!("{time:.0}"))
+}

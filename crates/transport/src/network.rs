@@ -1,0 +1,148 @@
+//! The pool of outgoing connections.
+
+use crate::connection::{Connection, NoChannels};
+use crate::tls::{Endpoint, Protocol};
+use crate::{Channel, Network, TrafficCounters, TransportError, inventory};
+use async_trait::async_trait;
+use foldhash::HashMap;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use insitu_trust::{Credential, SignedInventory, TrustStore, get_current_time};
+use parking_lot::Mutex;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+const EVICTION_INTERVAL: Duration = Duration::from_secs(30);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
+/// Beyond this many connections, which is more than a node has grid peers, `SURPLUS_IDLE_TIMEOUT` applies.
+const MAX_IDLE_CONNECTIONS: usize = 256;
+const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+type Pool = Mutex<HashMap<String, PoolEntry>>;
+
+/// The [`Network`] over mutual TLS. Create and use it inside a Tokio runtime.
+pub struct TlsNetwork {
+    pub(crate) endpoint: Arc<Endpoint>,
+    pool: Arc<Pool>,
+}
+
+struct PoolEntry {
+    address: String,
+    credential: Arc<Credential>,
+    attempt: Shared<BoxFuture<'static, Result<Arc<Link>, TransportError>>>,
+    last_use: Instant,
+}
+
+/// The pool's hold on a connection. Without it, the connection closes after its last channel.
+struct Link {
+    connection: Connection,
+    peer_expiry: i64,
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.connection.multiplexer.lock().drain();
+    }
+}
+
+impl PoolEntry {
+    fn connect(endpoint: Arc<Endpoint>, node: String, address: String) -> PoolEntry {
+        let (credential, entry_address) = ((endpoint.get_credential)(), address.clone());
+        let attempt = async move {
+            let session = endpoint.connect(&node, &address, Protocol::Channels).await?;
+            let connection = Connection::default();
+            let link = Link { connection: connection.clone(), peer_expiry: session.peer.expiry };
+            tokio::spawn(async move {
+                let cause = connection.run(session.stream, NoChannels).await;
+                tracing::debug!(node, %cause, "an outgoing connection ended");
+            });
+            Ok(Arc::new(link))
+        };
+        // A task drives the attempt, so that it goes on when all who wait for it are cancelled.
+        let attempt = attempt.boxed().shared();
+        tokio::spawn(attempt.clone());
+        PoolEntry { address: entry_address, credential, attempt, last_use: Instant::now() }
+    }
+
+    /// Whether the connection works or is still being made.
+    fn is_alive(&self) -> bool {
+        match self.attempt.peek() {
+            None => true,
+            Some(Err(_)) => false,
+            Some(Ok(link)) => {
+                get_current_time() <= link.peer_expiry
+                    && link.connection.multiplexer.lock().check_health().is_ok()
+            }
+        }
+    }
+}
+
+impl TlsNetwork {
+    pub fn for_user(credential: Credential) -> Result<TlsNetwork, TransportError> {
+        let credential = Arc::new(credential);
+        Ok(TlsNetwork::new(Endpoint::new(move || credential.clone())?))
+    }
+
+    /// After a renewal of the credential in `trust`, new channels use new connections.
+    pub fn for_node(trust: Arc<TrustStore>) -> Result<TlsNetwork, TransportError> {
+        Ok(TlsNetwork::new(Endpoint::new(move || trust.get_credential())?))
+    }
+
+    fn new(endpoint: Endpoint) -> TlsNetwork {
+        let pool = Arc::default();
+        tokio::spawn(evict_idle_connections(Arc::downgrade(&pool)));
+        TlsNetwork { endpoint: Arc::new(endpoint), pool }
+    }
+
+    pub fn get_counters(&self) -> Arc<TrafficCounters> {
+        self.endpoint.counters.clone()
+    }
+
+    /// Sends `signed` to `node` on a connection of its own, and returns the serial number that it then enforces.
+    pub async fn deliver_inventory(
+        &self,
+        node: &str,
+        address: &str,
+        signed: &SignedInventory,
+    ) -> Result<u64, TransportError> {
+        let session = self.endpoint.connect(node, address, Protocol::Inventory).await?;
+        inventory::send_inventory(session.stream, signed).await
+    }
+}
+
+#[async_trait]
+impl Network for TlsNetwork {
+    async fn open(&self, node: &str, address: &str) -> Result<Channel, TransportError> {
+        let credential = (self.endpoint.get_credential)();
+        let attempt = {
+            let mut pool = self.pool.lock();
+            match pool.get_mut(node) {
+                Some(entry)
+                    if entry.address == address
+                        && Arc::ptr_eq(&entry.credential, &credential)
+                        && entry.is_alive() =>
+                {
+                    entry.last_use = Instant::now();
+                    entry.attempt.clone()
+                }
+                _ => {
+                    let entry =
+                        PoolEntry::connect(self.endpoint.clone(), node.to_owned(), address.to_owned());
+                    pool.entry(node.to_owned()).insert_entry(entry).get().attempt.clone()
+                }
+            }
+        };
+        attempt.await?.connection.open_channel()
+    }
+}
+
+async fn evict_idle_connections(pool: Weak<Pool>) {
+    loop {
+        tokio::time::sleep(EVICTION_INTERVAL).await;
+        let Some(pool) = pool.upgrade() else { return };
+        let mut pool = pool.lock();
+        let idle_timeout =
+            if pool.len() > MAX_IDLE_CONNECTIONS { SURPLUS_IDLE_TIMEOUT } else { IDLE_TIMEOUT };
+        pool.retain(|_, entry| entry.is_alive() && entry.last_use.elapsed() < idle_timeout);
+    }
+}

@@ -1,0 +1,106 @@
+//! Signed, expiring requests. Every agent checks them, so a node cannot start a query in a user's name.
+
+use crate::signature::{PublicKey, Purpose, decode_value, parse_private_key, sign_value, verify_signature};
+use crate::{Credential, Revocations, Signer, TrustError, VerifiedRequest, format_time};
+use ring::signature::Ed25519KeyPair;
+use serde::{Deserialize, Serialize};
+
+/// The authority's statement that a key belongs to a user, in a third of a certificate's bytes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Grant<'a> {
+    pub user: &'a str,
+    pub public_key: PublicKey,
+    pub expiry: i64,
+    /// The inventory's serial number when the grant was issued.
+    pub inventory_serial: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Request<'a> {
+    signed_grant: &'a [u8],
+    expiry: i64,
+    payload: &'a [u8],
+}
+
+pub struct UserSigner {
+    key: Ed25519KeyPair,
+    signed_grant: Vec<u8>,
+}
+
+impl UserSigner {
+    pub fn new(credential: &Credential) -> Result<UserSigner, TrustError> {
+        let signed_grant = credential.grant.clone().ok_or_else(|| {
+            TrustError(format!(
+                "the credential of {} has no user grant to sign requests",
+                credential.identity
+            ))
+        })?;
+        Ok(UserSigner { key: parse_private_key(&credential.private_key)?, signed_grant })
+    }
+}
+
+impl Signer for UserSigner {
+    fn sign_request(&self, payload: &[u8], expiry: i64) -> Vec<u8> {
+        sign_value(
+            Purpose::Request,
+            &Request { signed_grant: &self.signed_grant, expiry, payload },
+            &self.key,
+        )
+    }
+}
+
+/// `verify_grant` checks the authority's signature on a grant, which its caller can cache.
+pub(crate) fn verify_request(
+    signed_request: &[u8],
+    revocations: &Revocations,
+    now: i64,
+    verify_grant: impl FnOnce(&[u8]) -> Result<(), TrustError>,
+) -> Result<VerifiedRequest, TrustError> {
+    let request: Request<'_> = decode_value(Purpose::Request, signed_request)?;
+    verify_grant(request.signed_grant)?;
+    let grant: Grant<'_> = decode_value(Purpose::Grant, request.signed_grant)?;
+    verify_signature(Purpose::Request, signed_request, &grant.public_key)?;
+
+    let user = grant.user;
+    if revocations.get(user).is_some_and(|&revocation_serial| grant.inventory_serial < revocation_serial) {
+        return Err(TrustError(format!("the credential of user {user:?} is revoked")));
+    }
+    if now > grant.expiry {
+        return Err(TrustError(format!(
+            "the credential of user {user:?} expired at {}",
+            format_time(grant.expiry)
+        )));
+    }
+    if now > request.expiry {
+        let (expiry, now) = (format_time(request.expiry), format_time(now));
+        return Err(TrustError(format!(
+            "the request of user {user:?} expired at {expiry}, and the agent's clock reads {now}"
+        )));
+    }
+    Ok(VerifiedRequest { user: user.to_owned(), payload: request.payload.to_vec() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Authority;
+
+    fn verify(signed_request: &[u8], credential: &Credential) -> Result<VerifiedRequest, TrustError> {
+        verify_request(signed_request, &Revocations::new(), 0, |grant| {
+            verify_signature(Purpose::Grant, grant, &credential.authority_key)
+        })
+    }
+
+    #[test]
+    fn node_key_cannot_sign_with_a_grant_that_it_has_seen() {
+        let authority = Authority::generate().unwrap();
+        let node = authority.issue_node_credential("a", i64::MAX).unwrap();
+        let user = authority.issue_user_credential("alice", i64::MAX, 1).unwrap();
+        let signer = UserSigner {
+            key: parse_private_key(&node.private_key).unwrap(),
+            signed_grant: user.grant.unwrap(),
+        };
+        let error = verify(&signer.sign_request(b"query", 10), &node).unwrap_err();
+        assert!(error.0.contains("invalid request: the signature is wrong"), "{error}");
+    }
+}

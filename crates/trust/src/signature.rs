@@ -1,0 +1,73 @@
+//! The envelope of everything signed outside TLS: a format version, a postcard value and an Ed25519 signature.
+
+use crate::TrustError;
+use ring::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u8 = 1;
+const SIGNATURE_BYTES: usize = 64;
+
+pub(crate) type PublicKey = [u8; 32];
+
+/// What a signature is for. It is part of the signed bytes, so a signature is valid for one purpose only.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Inventory,
+    Grant,
+    Request,
+}
+
+impl Purpose {
+    fn get_name(self) -> &'static str {
+        match self {
+            Purpose::Inventory => "inventory",
+            Purpose::Grant => "user grant",
+            Purpose::Request => "request",
+        }
+    }
+
+    fn build_message(self, body: &[u8]) -> Vec<u8> {
+        [b"insitu ", self.get_name().as_bytes(), b"\0", body].concat()
+    }
+
+    fn build_error(self, cause: impl std::fmt::Display) -> TrustError {
+        TrustError::with_cause(format!("invalid {}", self.get_name()), cause)
+    }
+}
+
+pub(crate) fn sign_value(purpose: Purpose, value: &impl Serialize, key: &Ed25519KeyPair) -> Vec<u8> {
+    let mut signed = vec![FORMAT_VERSION];
+    postcard::to_extend(value, &mut signed).expect("writing to a Vec cannot fail");
+    let signature = key.sign(&purpose.build_message(&signed));
+    signed.extend_from_slice(signature.as_ref());
+    signed
+}
+
+pub(crate) fn verify_signature(purpose: Purpose, signed: &[u8], key: &PublicKey) -> Result<(), TrustError> {
+    let (body, signature) = split_signature(purpose, signed)?;
+    UnparsedPublicKey::new(&ED25519, key).verify(&purpose.build_message(body), signature).map_err(|_| {
+        purpose.build_error("the signature is wrong: it was altered, or is from another cluster")
+    })
+}
+
+/// Decodes the value without checking its signature.
+pub(crate) fn decode_value<'a, T: Deserialize<'a>>(
+    purpose: Purpose,
+    signed: &'a [u8],
+) -> Result<T, TrustError> {
+    match split_signature(purpose, signed)?.0 {
+        [FORMAT_VERSION, value @ ..] => {
+            postcard::from_bytes(value).map_err(|error| purpose.build_error(error))
+        }
+        _ => Err(purpose.build_error(format!("expected format version {FORMAT_VERSION}"))),
+    }
+}
+
+fn split_signature(purpose: Purpose, signed: &[u8]) -> Result<(&[u8], &[u8; SIGNATURE_BYTES]), TrustError> {
+    signed.split_last_chunk().ok_or_else(|| purpose.build_error("it is shorter than a signature"))
+}
+
+pub(crate) fn parse_private_key(pkcs8: &[u8]) -> Result<Ed25519KeyPair, TrustError> {
+    Ed25519KeyPair::from_pkcs8_maybe_unchecked(pkcs8)
+        .map_err(|error| TrustError::with_cause("invalid Ed25519 private key", error))
+}

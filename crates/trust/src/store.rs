@@ -1,0 +1,178 @@
+//! An agent's credential and inventory, both of which change while it runs.
+
+use crate::signature::{Purpose, verify_signature};
+use crate::{
+    Credential, Identity, Inventory, Role, SignedInventory, TrustError, VerifiedRequest, Verifier,
+    Visibility, request, write_atomically,
+};
+use parking_lot::{Mutex, RwLock};
+use std::collections::HashSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+const MAX_CACHED_GRANTS: usize = 1024;
+
+#[derive(Clone, Debug)]
+pub struct TrustPaths {
+    pub credential: PathBuf,
+    /// The inventory that the operator installed. It is only read.
+    pub installed_inventory: PathBuf,
+    /// Where the agent stores a newer inventory that it got from a peer.
+    pub adopted_inventory: PathBuf,
+}
+
+pub struct TrustStore {
+    paths: TrustPaths,
+    credential: RwLock<Arc<Credential>>,
+    membership: RwLock<Arc<Membership>>,
+    /// Grants whose signature was checked, which halves the cost of a user's later requests.
+    verified_grants: Mutex<HashSet<Vec<u8>>>,
+    /// The highest serial number in either inventory file.
+    stored_serial: Mutex<u64>,
+    /// The inode number and change time of the installed inventory when it was last read.
+    installed_version: Mutex<Option<(u64, i64, i64)>>,
+}
+
+struct Membership {
+    signed: SignedInventory,
+    retired_nodes: HashSet<String>,
+}
+
+impl Membership {
+    fn new(signed: SignedInventory) -> Arc<Membership> {
+        let retired = signed.inventory.nodes.iter().filter(|node| node.retired.is_some());
+        Arc::new(Membership { retired_nodes: retired.map(|node| node.name.clone()).collect(), signed })
+    }
+}
+
+impl TrustStore {
+    /// Loads a node's credential and the newer of the two inventories. An adopted inventory that is absent or
+    /// invalid is ignored, since peers send it again.
+    pub fn open(paths: TrustPaths) -> Result<TrustStore, TrustError> {
+        let credential = Credential::load(&paths.credential, Role::Node)?;
+        let installed = SignedInventory::load(&paths.installed_inventory, &credential)?;
+        let newest = match SignedInventory::load(&paths.adopted_inventory, &credential) {
+            Ok(adopted) if adopted.inventory.serial > installed.inventory.serial => adopted,
+            _ => installed,
+        };
+        Ok(TrustStore {
+            paths,
+            credential: RwLock::new(Arc::new(credential)),
+            stored_serial: Mutex::new(newest.inventory.serial),
+            installed_version: Mutex::default(),
+            membership: RwLock::new(Membership::new(newest)),
+            verified_grants: Mutex::default(),
+        })
+    }
+
+    pub fn get_credential(&self) -> Arc<Credential> {
+        self.credential.read().clone()
+    }
+
+    /// Checks what a TLS handshake does not: that neither end is retired, and that the peer's certificate is
+    /// still valid on an old connection. A node that the inventory lacks is accepted, as it may have a newer one.
+    pub fn authorize_peer(&self, peer: &Identity, now: i64) -> Result<(), TrustError> {
+        peer.check_expiry(now)?;
+        let (credential, membership) = (self.get_credential(), self.membership.read());
+        let is_retired =
+            |end: &&Identity| end.role == Role::Node && membership.retired_nodes.contains(&end.name);
+        match [peer, &credential.identity].into_iter().find(is_retired) {
+            Some(node) => Err(TrustError(format!("{node} is retired"))),
+            None => Ok(()),
+        }
+    }
+
+    /// Reads the credential file, and returns whether it was renewed. On an error the old credential stays.
+    pub fn reload_credential(&self) -> Result<bool, TrustError> {
+        let (old, new) = (self.get_credential(), Credential::load(&self.paths.credential, Role::Node)?);
+        if new.identity.name != old.identity.name || new.authority_key != old.authority_key {
+            let path = self.paths.credential.display();
+            return Err(TrustError(format!(
+                "{path} now belongs to another node or cluster; that needs a restart"
+            )));
+        }
+        let is_renewed = new != *old;
+        if is_renewed {
+            *self.credential.write() = Arc::new(new);
+        }
+        Ok(is_renewed)
+    }
+
+    /// Adopts the installed inventory if its file was replaced with a newer one.
+    pub fn reload_inventory(&self) -> Result<(), TrustError> {
+        let metadata = self.paths.installed_inventory.metadata().ok();
+        let version = metadata.map(|metadata| (metadata.ino(), metadata.ctime(), metadata.ctime_nsec()));
+        if std::mem::replace(&mut *self.installed_version.lock(), version) != version {
+            self.adopt_inventory(SignedInventory::load(
+                &self.paths.installed_inventory,
+                &self.get_credential(),
+            )?);
+        }
+        Ok(())
+    }
+
+    /// Writes the current inventory unless it is on disk. This is apart from [`Verifier::import_inventory`] so
+    /// that a hung disk cannot block the network's threads.
+    pub fn store_inventory(&self) -> Result<(), TrustError> {
+        let mut stored_serial = self.stored_serial.lock();
+        let membership = self.membership.read().clone();
+        if membership.signed.inventory.serial > *stored_serial {
+            write_atomically(
+                &self.paths.adopted_inventory,
+                membership.signed.as_bytes(),
+                Visibility::Public,
+                true,
+            )?;
+            *stored_serial = membership.signed.inventory.serial;
+        }
+        Ok(())
+    }
+
+    fn adopt_inventory(&self, signed: SignedInventory) {
+        let mut membership = self.membership.write();
+        if signed.inventory.serial > membership.signed.inventory.serial {
+            tracing::info!(serial = signed.inventory.serial, "adopted a newer inventory");
+            *membership = Membership::new(signed);
+        }
+    }
+
+    fn verify_grant(&self, signed_grant: &[u8]) -> Result<(), TrustError> {
+        if self.verified_grants.lock().contains(signed_grant) {
+            return Ok(());
+        }
+        verify_signature(Purpose::Grant, signed_grant, &self.get_credential().authority_key)?;
+        let mut verified_grants = self.verified_grants.lock();
+        if verified_grants.len() == MAX_CACHED_GRANTS {
+            verified_grants.clear();
+        }
+        verified_grants.insert(signed_grant.to_vec());
+        Ok(())
+    }
+}
+
+impl Verifier for TrustStore {
+    fn get_inventory(&self) -> Arc<Inventory> {
+        self.membership.read().signed.inventory.clone()
+    }
+
+    fn export_inventory(&self) -> Vec<u8> {
+        self.membership.read().signed.as_bytes().to_vec()
+    }
+
+    fn import_inventory(&self, signed_inventory: &[u8]) -> Result<(), TrustError> {
+        self.adopt_inventory(SignedInventory::parse(signed_inventory, &self.get_credential())?);
+        Ok(())
+    }
+
+    fn verify_request(&self, signed_request: &[u8], now: i64) -> Result<VerifiedRequest, TrustError> {
+        let membership = self.membership.read().clone();
+        request::verify_request(signed_request, &membership.signed.revocations, now, |grant| {
+            self.verify_grant(grant)
+        })
+    }
+
+    fn get_certificate_expiry(&self) -> i64 {
+        self.credential.read().identity.expiry
+    }
+}
