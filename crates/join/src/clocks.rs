@@ -20,6 +20,10 @@ pub struct TraceEvent {
 }
 
 impl TraceEvent {
+    pub(crate) fn has_step(&self, step: usize) -> bool {
+        self.steps >> step & 1 == 1
+    }
+
     /// The last microsecond that the timestamp can stand for.
     pub(crate) fn get_end(&self) -> Micros {
         self.time.saturating_add(self.resolution.as_micros() - 1)

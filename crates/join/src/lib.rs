@@ -14,6 +14,7 @@ mod id_filter;
 mod owner;
 mod pruning;
 mod sequence;
+mod slack;
 mod steps;
 
 pub use batch::{BatchWriter, get_partition};

@@ -1,4 +1,4 @@
-//! Linear passes that keep the search in a large trace from trying every pair of events.
+//! A linear pass that keeps the search in a large trace from trying every pair of events.
 
 use crate::clocks::TraceEvent;
 use foldhash::HashMap;
@@ -46,20 +46,4 @@ pub(crate) fn retain_predecessors(
                 .get(&(event.node, event.stream))
                 .is_some_and(|&last| last > event.position)
     });
-}
-
-/// The most by which an event's timestamp is below that of an earlier event of its stream.
-pub(crate) fn measure_disorder(events: &[TraceEvent]) -> Micros {
-    let mut in_file_order: Vec<_> =
-        events.iter().map(|event| ((event.node, event.stream), event.position, event.time)).collect();
-    in_file_order.sort_unstable();
-    let mut disorder = 0;
-    for stream in in_file_order.chunk_by(|left, right| left.0 == right.0) {
-        let mut latest_time = Micros::MIN;
-        for &(_, _, time) in stream {
-            latest_time = latest_time.max(time);
-            disorder = disorder.max(latest_time.saturating_sub(time));
-        }
-    }
-    disorder
 }

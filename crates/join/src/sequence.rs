@@ -2,16 +2,17 @@
 //!
 //! Under clock skew "precedes" is not transitive, so no greedy pass is exact. This is a backtracking search
 //! that fills the groups in order, each in time order. In a large trace it first drops events that have no
-//! successor, and looks only at the time range that the chosen events leave open.
+//! successor, looks only at the time range that the chosen events leave open, and remembers failed ranges.
 
 use crate::clocks::{Clocks, TraceEvent};
-use crate::pruning::{measure_disorder, retain_predecessors};
+use crate::pruning::retain_predecessors;
+use crate::slack::{Slack, TraceSlack};
 use insitu_query::Micros;
 use insitu_query::pattern::Sequence;
 use insitu_query::record::Certainty;
 use std::ops::Range;
 
-/// Up to this many events, pruning costs more than it saves.
+/// Up to this many events, pruning and time ranges cost more than they save.
 const SMALL_TRACE_EVENTS: usize = 8;
 /// A search gives up after this many steps, plus [`SEARCH_STEPS_PER_EVENT`].
 const SEARCH_STEPS: usize = 4_000_000;
@@ -38,16 +39,23 @@ struct Slot {
     list_length: usize,
 }
 
+#[derive(Default)]
+struct GroupState {
+    /// The events of the group's step, in time order.
+    candidates: Vec<u32>,
+    /// The group's part of `Searcher::chosen`.
+    chosen: Range<usize>,
+    /// The candidates from this index on are known not to complete a match, whatever precedes them.
+    failed_from: usize,
+}
+
 /// Buffers that are reused from trace to trace. Events are named by index.
 #[derive(Default)]
 pub(crate) struct Searcher {
-    /// By group: the events of its step, in time order.
-    candidates: Vec<Vec<u32>>,
+    groups: Vec<GroupState>,
     lists: Vec<u32>,
     slots: Vec<Slot>,
     chosen: Vec<u32>,
-    /// By group: where its events start in `chosen`. One more entry ends the last group.
-    group_starts: Vec<usize>,
     is_chosen: Vec<bool>,
 }
 
@@ -56,10 +64,8 @@ struct Search<'a> {
     events: &'a [TraceEvent],
     clocks: &'a Clocks,
     required: Certainty,
-    /// How far a `within` can reach beyond its duration, by timestamps.
-    distance_slack: Micros,
-    /// How far a `then` can go back, by timestamps.
-    order_slack: Micros,
+    /// `None` in a small trace.
+    slack: Option<Box<TraceSlack>>,
     remaining_steps: usize,
 }
 
@@ -72,68 +78,60 @@ impl Searcher {
         clocks: &Clocks,
         witness: &mut Vec<u32>,
     ) -> Found {
-        let Some(mut search) = self.prepare(sequence, events, clocks) else { return Found::Nothing };
-        if !self.run(&mut search) {
+        let max_skew = (events.len() > SMALL_TRACE_EVENTS).then(|| clocks.get_max_skew());
+        let Some(has_choice) = self.list_candidates(sequence, events, max_skew) else {
+            return Found::Nothing;
+        };
+        let search = &mut Search {
+            sequence,
+            events,
+            clocks,
+            required: Certainty::Possible,
+            slack: max_skew.map(|max_skew| Box::new(TraceSlack::new(sequence, events, max_skew))),
+            remaining_steps: SEARCH_STEPS + SEARCH_STEPS_PER_EVENT * events.len(),
+        };
+        if !self.run(search) {
             return if search.remaining_steps == 0 { Found::Undecided } else { Found::Nothing };
         }
         let witness_start = witness.len();
         witness.extend(&self.chosen);
-        let Some((first, second)) = self.find_uncertain_pair(&search) else { return Found::Certain };
-        let candidate_count: usize = self.candidates[..sequence.groups.len()].iter().map(Vec::len).sum();
+        let Some((first, second)) = self.find_uncertain_pair(search) else { return Found::Certain };
         search.required = Certainty::Certain;
-        if candidate_count > self.chosen.len() && self.run(&mut search) {
+        if has_choice && self.run(search) {
             witness[witness_start..].copy_from_slice(&self.chosen);
             return Found::Certain;
         }
         Found::Possible(first, second)
     }
 
-    /// Lists each group's candidates. `None` if a group has too few.
-    fn prepare<'a>(
+    /// Returns whether a group has more candidates than it needs, or `None` if one has too few. Prunes the
+    /// candidates if `max_skew` is given.
+    fn list_candidates(
         &mut self,
-        sequence: &'a Sequence,
-        events: &'a [TraceEvent],
-        clocks: &'a Clocks,
-    ) -> Option<Search<'a>> {
-        let mut search = Search {
-            sequence,
-            events,
-            clocks,
-            required: Certainty::Possible,
-            distance_slack: Micros::MAX,
-            order_slack: Micros::MAX,
-            remaining_steps: SEARCH_STEPS + SEARCH_STEPS_PER_EVENT * events.len(),
-        };
+        sequence: &Sequence,
+        events: &[TraceEvent],
+        max_skew: Option<Micros>,
+    ) -> Option<bool> {
         let group_count = sequence.groups.len();
-        if self.candidates.len() < group_count {
-            self.candidates.resize_with(group_count, Vec::new);
+        if self.groups.len() < group_count {
+            self.groups.resize_with(group_count, GroupState::default);
         }
-        let is_large = events.len() > SMALL_TRACE_EVENTS;
-        let max_skew = if is_large { clocks.get_max_skew() } else { 0 };
+        let mut chosen_end: usize = sequence.groups.iter().map(|group| group.count).sum();
+        let mut has_choice = false;
         for (index, group) in sequence.groups.iter().enumerate().rev() {
-            let (candidates, later) = self.candidates[index..group_count].split_first_mut()?;
-            candidates.clear();
-            candidates.extend(
-                (0..events.len() as u32).filter(|&i| events[i as usize].steps >> group.step & 1 == 1),
-            );
-            if is_large && let Some(next) = later.first() {
-                retain_predecessors(events, candidates, next, max_skew);
+            let (state, later) = self.groups[index..group_count].split_first_mut()?;
+            state.candidates.clear();
+            state
+                .candidates
+                .extend((0..).zip(events).filter(|(_, event)| event.has_step(group.step)).map(|it| it.0));
+            if let (Some(max_skew), Some(next)) = (max_skew, later.first()) {
+                retain_predecessors(events, &mut state.candidates, &next.candidates, max_skew);
             }
-            if candidates.len() < group.count {
-                return None;
-            }
+            has_choice |= state.candidates.len().checked_sub(group.count)? > 0;
+            state.chosen = chosen_end - group.count..chosen_end;
+            chosen_end = state.chosen.start;
         }
-        if is_large {
-            let max_resolution = events.iter().map(|event| event.resolution).max()?;
-            search.distance_slack = max_skew.saturating_add(max_resolution.as_micros() - 1);
-            search.order_slack = search.distance_slack.max(measure_disorder(events));
-        }
-        self.group_starts.clear();
-        self.group_starts.push(0);
-        for (index, group) in sequence.groups.iter().enumerate() {
-            self.group_starts.push(self.group_starts[index] + group.count);
-        }
-        Some(search)
+        Some(has_choice)
     }
 
     /// Leaves a match of the required certainty in `chosen`, or returns false.
@@ -143,6 +141,12 @@ impl Searcher {
         self.chosen.clear();
         self.is_chosen.clear();
         self.is_chosen.resize(search.events.len(), false);
+        self.groups.iter_mut().for_each(|group| group.failed_from = usize::MAX);
+        if let Some(slack) = search.slack.as_ref().map(|slack| slack.across_nodes.order)
+            && search.sequence.groups.iter().any(|group| group.count > 1)
+        {
+            self.retain_followed_candidates(search, slack);
+        }
         self.open_group(search, 0);
         while search.spend(1)
             && let Some(slot) = self.slots.last_mut()
@@ -158,16 +162,12 @@ impl Searcher {
             slot.options.start += 1;
             let (group, needed_count, rest) = (slot.group, slot.needed_count - 1, slot.options.clone());
             self.lists.truncate(slot.list_length);
-            let is_last_group = group + 1 == search.sequence.groups.len();
-            if needed_count > 0 && !is_last_group && !self.has_successors(search, group + 1, event) {
-                continue;
-            }
             self.chosen.push(event);
             self.is_chosen[event as usize] = true;
             if needed_count > 0 {
                 let options = self.narrow_options(search, group, event, rest);
                 self.slots.push(Slot { group, needed_count, options, list_length: self.lists.len() });
-            } else if is_last_group {
+            } else if group + 1 == search.sequence.groups.len() {
                 return true;
             } else {
                 self.open_group(search, group + 1);
@@ -181,23 +181,32 @@ impl Searcher {
         let start = self.lists.len();
         let needed_count = search.sequence.groups[group].count;
         let is_final_slot = needed_count == 1 && group + 1 == search.sequence.groups.len();
-        let candidates = &self.candidates[group];
-        for &event in &candidates[self.find_open_range(search, group)] {
-            let mut test_count = 1;
+        let range = self.find_open_range(search, group);
+        let mut accepted_from = range.start;
+        for index in range {
+            let state = &self.groups[group];
+            if index >= state.failed_from && self.lists.len() == start {
+                break;
+            }
+            let (event, mut test_count) = (state.candidates[index], 1);
             let passes = !self.is_chosen[event as usize]
                 && self.test_earlier_groups(search, group, event, |_, certainty| {
                     test_count += 1;
                     certainty >= Some(search.required)
                 });
-            if !search.spend(test_count) {
-                break;
-            }
             if passes {
                 self.lists.push(event);
-                if is_final_slot {
-                    break;
-                }
+            } else {
+                accepted_from = index + 1;
             }
+            if !search.spend(test_count) || (passes && is_final_slot) {
+                break;
+            }
+        }
+        if search.slack.is_some() && self.is_independent_of_earlier_groups(search, group) {
+            // The group is opened again only if these options fail.
+            let failed_from = &mut self.groups[group].failed_from;
+            *failed_from = accepted_from.min(*failed_from);
         }
         self.slots.push(Slot {
             group,
@@ -207,25 +216,34 @@ impl Searcher {
         });
     }
 
-    /// The candidates of `group` whose timestamps the chosen events allow.
+    /// Whether the chosen events restrict the rest of the search only through the options of `group`.
+    fn is_independent_of_earlier_groups(&self, search: &Search<'_>, group: usize) -> bool {
+        let Sequence { groups, limits } = search.sequence;
+        let is_needed_later = |&event: &u32| {
+            groups[group + 1..].iter().any(|it| search.events[event as usize].has_step(it.step))
+        };
+        !limits.iter().any(|limit| limit.first_group < group && group <= limit.last_group)
+            && !self.chosen.iter().any(is_needed_later)
+    }
+
+    /// The indexes of the candidates of `group` whose timestamps the chosen events allow.
     fn find_open_range(&self, search: &Search<'_>, group: usize) -> Range<usize> {
-        let candidates = &self.candidates[group];
-        let Some(&previous) = self.chosen.last().filter(|_| search.order_slack < Micros::MAX) else {
+        let candidates = &self.groups[group].candidates;
+        let (Some(trace_slack), Some(&previous)) = (&search.slack, self.chosen.last()) else {
             return 0..candidates.len();
         };
-        let mut latest = Micros::MAX;
-        for limit in search.sequence.limits.iter().filter(|limit| limit.first_group < group) {
-            // A group in the middle of the `within` ends no later than the last one, but for each `then`'s slack.
-            if let Some(then_count) = limit.last_group.checked_sub(group) {
-                let first_time = search.get_time(self.chosen[self.group_starts[limit.first_group]]);
-                let slack = search
-                    .order_slack
-                    .saturating_mul(then_count as i64)
-                    .saturating_add(search.distance_slack);
-                latest = latest.min(first_time.saturating_add(limit.duration).saturating_add(slack));
+        let (mut order_slack, mut latest) = (trace_slack.across_nodes.order, Micros::MAX);
+        for (index, limit) in search.sequence.limits.iter().enumerate() {
+            if limit.first_group < group && group <= limit.last_group {
+                let first_time = search.get_time(self.chosen[self.groups[limit.first_group].chosen.start]);
+                let slack = trace_slack.get_near(search.sequence, index, first_time);
+                order_slack = order_slack.min(slack.order);
+                latest = latest.min(
+                    first_time.saturating_add(slack.get_reach(limit.duration, limit.last_group - group)),
+                );
             }
         }
-        let earliest = search.get_time(previous).saturating_sub(search.order_slack);
+        let earliest = search.get_time(previous).saturating_sub(order_slack);
         let start = candidates.partition_point(|&event| search.get_time(event) < earliest);
         start..start + candidates[start..].partition_point(|&event| search.get_time(event) <= latest)
     }
@@ -240,32 +258,48 @@ impl Searcher {
         event: u32,
         mut accept: impl FnMut(u32, Option<Certainty>) -> bool,
     ) -> bool {
+        let Some(previous_group) = group.checked_sub(1) else { return true };
         let mut limits =
             search.sequence.limits.iter().filter(|it| it.last_group == group && it.first_group < group);
-        (group == 0
-            || self
-                .get_chosen(group - 1)
-                .iter()
-                .rev()
-                .all(|&earlier| accept(earlier, search.test_order(earlier, event))))
+        self.get_chosen(previous_group)
+            .iter()
+            .rev()
+            .all(|&earlier| accept(earlier, search.test_order(earlier, event)))
             && limits.all(|limit| {
                 let mut first_events = self.get_chosen(limit.first_group).iter();
                 first_events.all(|&first| accept(first, search.test_distance(first, event, limit.duration)))
             })
     }
 
-    /// Whether enough candidates of `group` follow `event`. Without this test, a `times` before a failing
-    /// `then` would try every subset of its events.
-    fn has_successors(&self, search: &mut Search<'_>, group: usize, event: u32) -> bool {
-        let earliest = search.get_time(event).saturating_sub(search.order_slack);
-        let mut needed_count = search.sequence.groups[group].count;
-        for &next in self.candidates[group].iter().rev() {
-            if needed_count == 0 || search.get_time(next) < earliest || !search.spend(1) {
-                break;
-            }
-            needed_count -= usize::from(search.test_order(event, next) >= Some(search.required));
+    /// Drops the candidates that too few candidates of the next group follow. Otherwise a `times` before a
+    /// failing `then` would try every subset of its events.
+    fn retain_followed_candidates(&mut self, search: &mut Search<'_>, slack: Micros) {
+        let group_count = search.sequence.groups.len();
+        for index in (1..group_count).rev() {
+            let (earlier, later) = self.groups.split_at_mut(index);
+            let (successors, needed_count) = (&later[0].candidates, search.sequence.groups[index].count);
+            let Some(&last_needed) = successors.iter().rev().nth(needed_count - 1) else {
+                earlier[index - 1].candidates.clear();
+                continue;
+            };
+            earlier[index - 1].candidates.retain(|&event| {
+                let time = search.get_time(event);
+                if time.saturating_add(slack) < search.get_time(last_needed) {
+                    return true;
+                }
+                let mut missing_count = needed_count;
+                for &next in successors.iter().rev() {
+                    if missing_count == 0
+                        || search.get_time(next) < time.saturating_sub(slack)
+                        || !search.spend(1)
+                    {
+                        break;
+                    }
+                    missing_count -= usize::from(search.test_order(event, next) >= Some(search.required));
+                }
+                missing_count == 0
+            });
         }
-        needed_count == 0
     }
 
     /// The events of `options` that are near enough to `event`, which precedes them in the same group.
@@ -276,20 +310,18 @@ impl Searcher {
         event: u32,
         options: Range<usize>,
     ) -> Range<usize> {
-        let Some(duration) = search.get_inner_duration(group) else { return options };
-        let latest = search.get_time(event).saturating_add(duration);
-        let slack = if search.required == Certainty::Certain { search.distance_slack } else { 0 };
-        if self.lists[options.clone()]
-            .last()
-            .is_none_or(|&last| search.get_time(last).saturating_add(slack) <= latest)
-            && (slack == 0 || search.distance_slack < Micros::MAX)
-        {
+        let Some((duration, slack)) = search.get_inner_limit(group, event) else { return options };
+        let time = search.get_time(event);
+        let last_time = search.get_time(self.lists[options.end - 1]);
+        let error = if search.required == Certainty::Certain { slack } else { Some(0) };
+        if error.is_some_and(|error| last_time.saturating_sub(time) <= duration - error) {
             return options;
         }
+        let latest = slack.map_or(Micros::MAX, |slack| time.saturating_add(duration).saturating_add(slack));
         let start = self.lists.len();
         for index in options {
             let option = self.lists[index];
-            if search.get_time(option) > latest.saturating_add(search.distance_slack) || !search.spend(1) {
+            if search.get_time(option) > latest || !search.spend(1) {
                 break;
             }
             if search.test_distance(event, option, duration) >= Some(search.required) {
@@ -301,30 +333,26 @@ impl Searcher {
 
     /// A pair of chosen events on which a test is not certain.
     fn find_uncertain_pair(&self, search: &Search<'_>) -> Option<(u32, u32)> {
-        let mut pair = None;
         for group in 0..search.sequence.groups.len() {
             let events = self.get_chosen(group);
-            let inner_duration = search.get_inner_duration(group);
             for (index, &event) in events.iter().enumerate() {
+                let mut uncertain = None;
                 let mut accept = |earlier, certainty| {
-                    pair = (certainty != Some(Certainty::Certain)).then_some((earlier, event));
-                    pair.is_none()
+                    uncertain = (certainty != Some(Certainty::Certain)).then_some(earlier);
+                    uncertain.is_none()
                 };
-                let is_certain = self.test_earlier_groups(search, group, event, &mut accept)
-                    && inner_duration.is_none_or(|duration| {
-                        // Only the oldest events of the group are near enough to the limit to need a test.
-                        let safe_time = search
-                            .get_time(event)
-                            .saturating_sub(duration)
-                            .saturating_add(search.distance_slack);
-                        let is_small = search.distance_slack == Micros::MAX;
-                        let mut oldest = events[..index]
-                            .iter()
-                            .take_while(|&&it| is_small || search.get_time(it) < safe_time);
-                        oldest.all(|&earlier| accept(earlier, search.test_distance(earlier, event, duration)))
-                    });
-                if !is_certain {
-                    return pair;
+                if self.test_earlier_groups(search, group, event, &mut accept)
+                    && let Some((duration, slack)) = search.get_inner_limit(group, event)
+                {
+                    let get_distance =
+                        |earlier| search.get_time(event).saturating_sub(search.get_time(earlier));
+                    let needs_test =
+                        |&&earlier: &&u32| slack.is_none_or(|slack| get_distance(earlier) > duration - slack);
+                    let mut farthest = events[..index].iter().take_while(needs_test);
+                    farthest.all(|&earlier| accept(earlier, search.test_distance(earlier, event, duration)));
+                }
+                if let Some(earlier) = uncertain {
+                    return Some((earlier, event));
                 }
             }
         }
@@ -332,7 +360,7 @@ impl Searcher {
     }
 
     fn get_chosen(&self, group: usize) -> &[u32] {
-        &self.chosen[self.group_starts[group]..self.group_starts[group + 1]]
+        &self.chosen[self.groups[group].chosen.clone()]
     }
 }
 
@@ -347,13 +375,15 @@ impl Search<'_> {
         self.events[event as usize].time
     }
 
-    /// The limit on the distance between two events of `group`.
-    fn get_inner_duration(&self, group: usize) -> Option<Micros> {
-        let limits = self.sequence.limits.iter();
-        limits
-            .filter(|limit| (limit.first_group, limit.last_group) == (group, group))
-            .map(|limit| limit.duration)
-            .min()
+    /// The limit on the distance from `event` to another event of `group`, and [`Slack::distance`] if known.
+    fn get_inner_limit(&self, group: usize, event: u32) -> Option<(Micros, Option<Micros>)> {
+        let limits = self.sequence.limits.iter().enumerate();
+        let inner_limits =
+            limits.filter(|(_, limit)| (limit.first_group, limit.last_group) == (group, group));
+        let (index, limit) = inner_limits.min_by_key(|(_, limit)| limit.duration)?;
+        let slack: Option<Slack> =
+            self.slack.as_ref().map(|it| it.get_near(self.sequence, index, self.get_time(event)));
+        Some((limit.duration, slack.map(|slack| slack.distance)))
     }
 
     fn test_order(&self, first: u32, second: u32) -> Option<Certainty> {

@@ -1,0 +1,101 @@
+//! Times the join's CPU work on one core: `cargo bench -p insitu-join`.
+
+use insitu_join::{BatchWriter, Clocks, IdFilter, JoinRequest, MatchContext, join_batches};
+use insitu_query::store::{MAX_RUN_TUPLES, Tuple, TupleRun, Work};
+use insitu_query::syntax::parse_pattern;
+use insitu_query::time::Window;
+use insitu_query::{Micros, Resolution};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use std::hint::black_box;
+use std::time::Instant;
+
+/// The fastest of five runs, in nanoseconds per item, and the last result.
+fn measure<T>(item_count: usize, mut run: impl FnMut() -> T) -> (f64, T) {
+    let mut run_once = || {
+        let start = Instant::now();
+        let result = black_box(run());
+        (start.elapsed().as_secs_f64() * 1e9 / item_count as f64, result)
+    };
+    let fastest = (0..4).map(|_| run_once().0).fold(f64::MAX, f64::min);
+    let (last, result) = run_once();
+    (fastest.min(last), result)
+}
+
+/// One hour in which each trace has one event of each step, each step on its own node, 20 ms apart on average.
+fn measure_join(pattern_text: &str, trace_count: usize, random: &mut StdRng) {
+    let pattern = parse_pattern(pattern_text).unwrap();
+    let fingerprints: Vec<u64> = (0..trace_count).map(|_| random.random()).collect();
+    let mut runs = Vec::new();
+    for step in 0..pattern.steps.len() as u32 {
+        let tuples: Vec<Tuple> = (0..)
+            .zip(&fingerprints)
+            .map(|(index, &fingerprint)| Tuple {
+                fingerprint,
+                time: index * 3_600_000_000 / trace_count as Micros
+                    + Micros::from(step) * random.random_range(0..40_000),
+                steps: 1 << step,
+                resolution: Resolution::Microsecond,
+            })
+            .collect();
+        for (position, chunk) in (0..).step_by(MAX_RUN_TUPLES).zip(tuples.chunks(MAX_RUN_TUPLES)) {
+            runs.push((step, TupleRun { stream: 0, position, tuples: chunk.to_vec(), groups: Vec::new() }));
+        }
+    }
+    let tuple_count = trace_count * pattern.steps.len();
+    let (encode_time, batches) = measure(tuple_count, || {
+        let mut writer = BatchWriter::new(8, 0);
+        let mut batches = Vec::new();
+        for (node, run) in &runs {
+            writer.push_run(run, |_| true);
+            batches.extend(
+                writer.take_batches(0).into_iter().map(|(partition, bytes)| (partition, *node, bytes)),
+            );
+        }
+        batches
+    });
+    let byte_count: usize = batches.iter().map(|batch| batch.2.len()).sum();
+    let partition: Vec<_> =
+        batches.iter().filter(|batch| batch.0 == 0).map(|batch| (batch.1, &batch.2[..])).collect();
+    let clocks = Clocks { skew: 0, offsets: Vec::new() };
+    let context =
+        MatchContext { pattern: &pattern, window: Window::ALL, settled_until: Micros::MAX, clocks: &clocks };
+    let request = JoinRequest {
+        context,
+        limit: 100,
+        max_match_time: Micros::MAX,
+        aggregate: None,
+        work: &Work::default(),
+    };
+    let (join_time, result) = measure(tuple_count / 8, || join_batches(&request, &partition).unwrap());
+    println!(
+        "{pattern_text}, {tuple_count} tuples: {:.1} B, encode {encode_time:.1} ns, join {join_time:.1} ns per tuple; {} matches in 1 of 8 partitions",
+        byte_count as f64 / tuple_count as f64,
+        result.get_count(true).total,
+    );
+}
+
+fn measure_filter(name: &str, encode: fn(&[u64]) -> Vec<u8>, key_count: usize, random: &mut StdRng) {
+    let keys: Vec<u64> = (0..key_count).map(|_| random.random()).collect();
+    let probes: Vec<u64> = (0..1_000_000).map(|_| random.random()).collect();
+    let (encode_time, bytes) = measure(key_count, || encode(&keys));
+    let (decode_time, filter) = measure(key_count, || IdFilter::decode(&bytes).unwrap());
+    let (probe_time, pass_count) =
+        measure(probes.len(), || probes.iter().filter(|&&key| filter.contains(key)).count());
+    println!(
+        "{name}, {key_count} keys: {:.2} B, encode {encode_time:.1} ns, decode {decode_time:.1} ns per key; probe {probe_time:.1} ns, {:.2}% false positives",
+        bytes.len() as f64 / key_count as f64,
+        pass_count as f64 * 100.0 / probes.len() as f64,
+    );
+}
+
+fn main() {
+    let random = &mut StdRng::seed_from_u64(1);
+    measure_join("{a} then {b} within 20ms", 3_600_000, random);
+    measure_join("{a} then {b} then {c}", 2_400_000, random);
+    measure_join("{a}", 5_000_000, random);
+    for key_count in [2_000, 20_000, 1_000_000] {
+        measure_filter("sorted set", IdFilter::encode_sorted_set, key_count, random);
+        measure_filter("Bloom", IdFilter::encode_bloom, key_count, random);
+    }
+}

@@ -1,0 +1,140 @@
+use crate::{SKEW, create_context};
+use insitu_join::{
+    BatchWriter, Clocks, IdFilter, JoinRequest, JoinResult, TraceEvent, Winner, find_match,
+    get_existence_steps, join_batches, read_fingerprints,
+};
+use insitu_query::Resolution;
+use insitu_query::store::{Tuple, TupleRun, Work};
+use insitu_query::syntax::parse_pattern;
+use insitu_query::time::SECOND;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use std::collections::BTreeMap;
+
+fn generate_runs(random: &mut StdRng, trace_count: usize, run_count: u64) -> Vec<(u32, TupleRun)> {
+    let fingerprints: Vec<u64> = (0..trace_count).map(|_| random.random()).collect();
+    let generate_run = |index: u64| {
+        let (node, stream) = (random.random_range(0..3), random.random_range(0..2));
+        let tuples = (0..random.random_range(0..1_000)).map(|_| Tuple {
+            fingerprint: *fingerprints.choose(random).unwrap(),
+            time: random.random_range(-20..20) * SECOND / 4,
+            steps: random.random_range(1..8),
+            resolution: if random.random_bool(0.1) { Resolution::Second } else { Resolution::Microsecond },
+        });
+        (node, TupleRun { stream, position: index << 20, tuples: tuples.collect(), groups: Vec::new() })
+    };
+    (0..run_count).map(generate_run).collect()
+}
+
+fn check_join(
+    text: &str,
+    runs: &[(u32, TupleRun)],
+    partition_count: usize,
+    limit: usize,
+    random: &mut StdRng,
+) {
+    let (pattern, clocks) = (parse_pattern(text).unwrap(), Clocks { skew: SKEW, offsets: Vec::new() });
+    let context = create_context(&pattern, &clocks);
+    let mut traces: BTreeMap<u64, Vec<TraceEvent>> = BTreeMap::new();
+    let mut writers: Vec<_> =
+        (0..3).map(|_| BatchWriter::new(partition_count, get_existence_steps(&pattern.root))).collect();
+    let mut partitions = vec![Vec::new(); partition_count];
+    let mut take_batches = |node: u32, writer: &mut BatchWriter, min_bytes| {
+        writer
+            .take_batches(min_bytes)
+            .into_iter()
+            .for_each(|(index, batch)| partitions[index].push((node, batch)));
+    };
+    for &(node, ref run) in runs {
+        for (position, &Tuple { fingerprint, time, steps, resolution }) in (run.position..).zip(&run.tuples) {
+            let event = TraceEvent { time, node, stream: run.stream, position, steps, resolution };
+            traces.entry(fingerprint).or_default().push(event);
+        }
+        writers[node as usize].push_run(run, |_| true);
+        take_batches(node, &mut writers[node as usize], 4_000);
+    }
+    (0..).zip(&mut writers).for_each(|(node, writer)| take_batches(node, writer, 0));
+
+    let request =
+        JoinRequest { context, limit, max_match_time: i64::MAX, aggregate: None, work: &Work::default() };
+    let mut actual = JoinResult::default();
+    for partition in &mut partitions {
+        partition.shuffle(random);
+        let batches: Vec<_> = partition.iter().map(|(node, batch)| (*node, &batch[..])).collect();
+        actual.merge(join_batches(&request, &batches).unwrap(), limit);
+    }
+
+    let matches =
+        traces.iter().filter_map(|(&fingerprint, events)| Some((fingerprint, find_match(context, events)?)));
+    let mut expected: Vec<_> = matches
+        .map(|(fingerprint, it)| Winner { match_time: it.match_time, fingerprint, verdict: it.verdict })
+        .collect();
+    expected.sort_by(|left, right| right.cmp(left));
+    assert_eq!(actual.get_count(true).total, expected.len() as u64, "{text}");
+    assert_eq!(actual.first_match_time, expected.last().map(|winner| winner.match_time), "{text}");
+    let min_match_time = expected.iter().take(limit).next_back().map_or(i64::MAX, |winner| winner.match_time);
+    expected.retain(|winner| winner.match_time >= min_match_time);
+    assert_eq!(actual.winners, expected, "{text}");
+}
+
+#[test]
+fn partitioned_joins_equal_evaluating_each_trace() {
+    let patterns =
+        ["{a} and {b} and not {c}", "({a} times 2 within 1s) then {b} or {c}", "{a} and ({b} then {c})"];
+    for seed in 0..90 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let trace_count = *[50, 3_000].choose(random).unwrap();
+        let runs = generate_runs(random, trace_count, 12);
+        let limit = *[0, 1, 100, usize::MAX].choose(random).unwrap();
+        check_join(patterns[seed as usize % 3], &runs, random.random_range(1..9), limit, random);
+    }
+}
+
+#[test]
+fn a_join_of_several_passes_loses_no_trace() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let runs = generate_runs(random, 500_000, 2_500);
+    check_join("{a} then {b} then {c}", &runs, 1, 100, random);
+}
+
+#[test]
+fn id_filters_keep_every_key_and_reject_most_others() {
+    let random = &mut StdRng::seed_from_u64(2);
+    for key_count in [0, 1, 2, 1_000, 50_000] {
+        // Keys of one partition share their high bits.
+        let keys: Vec<u64> = (0..key_count).map(|_| random.random::<u64>() >> 6).collect();
+        for bytes in [IdFilter::encode_sorted_set(&keys), IdFilter::encode_bloom(&keys)] {
+            assert!(bytes.len() <= 16 + key_count * 3 / 2);
+            let filter = IdFilter::decode(&bytes).unwrap();
+            assert!(keys.iter().all(|&key| filter.contains(key)));
+            assert!((0..100_000).filter(|_| filter.contains(random.random::<u64>() >> 6)).count() < 1_500);
+        }
+    }
+}
+
+#[test]
+fn damaged_encodings_are_rejected_or_decoded_without_a_panic() {
+    let random = &mut StdRng::seed_from_u64(3);
+    let mut writer = BatchWriter::new(1, 0);
+    generate_runs(random, 20, 2).iter().for_each(|(_, run)| _ = writer.push_run(run, |_| true));
+    let batch = writer.take_batches(0).remove(0).1;
+    let keys = read_fingerprints(&[(0, &batch)], 1).unwrap();
+    assert_eq!(keys.len(), 20);
+    let (pattern, clocks) = (parse_pattern("{a} times 2 within 1s then {b}").unwrap(), Clocks::default());
+    let context = create_context(&pattern, &clocks);
+    let request =
+        JoinRequest { context, limit: 1, max_match_time: 0, aggregate: None, work: &Work::default() };
+    let mut rejected_count = 0;
+    for original in [batch, IdFilter::encode_sorted_set(&keys), IdFilter::encode_bloom(&keys)] {
+        for _ in 0..2_000 {
+            let mut bytes = original[..random.random_range(1..=original.len().min(400))].to_vec();
+            let index = random.random_range(0..bytes.len());
+            bytes[index] = random.random();
+            rejected_count += usize::from(join_batches(&request, &[(0, &bytes)]).is_err());
+            rejected_count +=
+                usize::from(IdFilter::decode(&bytes).map(|it| it.contains(random.random())).is_err());
+        }
+    }
+    assert!(rejected_count > 6_000);
+}

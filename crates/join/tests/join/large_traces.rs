@@ -1,0 +1,84 @@
+//! Traces of 500,000 events. A search that is not near-linear reaches its step limit and reports a
+//! possible match, so these assertions need no timer.
+
+use crate::{create_event, evaluate};
+use insitu_join::{TraceEvent, Verdict};
+use insitu_query::Micros;
+
+const EVENT_COUNT: u64 = 500_000;
+
+fn create_events(spacing: Micros, node_count: u64, get_steps: impl Fn(u64) -> u16) -> Vec<TraceEvent> {
+    let create =
+        |index| create_event((index % node_count) as u32, index, index as i64 * spacing, get_steps(index));
+    (0..EVENT_COUNT).map(create).collect()
+}
+
+fn check(pattern: &str, events: &[TraceEvent], expected: Option<Verdict>) {
+    let actual = evaluate(pattern, events);
+    let reason = actual.as_ref().and_then(|found| found.reason.clone()).unwrap_or_default();
+    assert!(!reason.contains("too many"), "{pattern}: {reason}");
+    assert_eq!(actual.map(|found| found.verdict), expected, "{pattern}");
+}
+
+#[test]
+fn steps_in_the_wrong_order_do_not_match() {
+    for spacing in [0, 1, 7_000] {
+        let events = create_events(spacing, 1, |index| if index < EVENT_COUNT / 2 { 2 } else { 1 });
+        check("{a} then {b}", &events, None);
+        check("({a} times 2 within 2s) then {b}", &events, None);
+    }
+}
+
+#[test]
+fn evenly_spaced_events_match_exactly_up_to_their_rate() {
+    for spacing in [10, 7_000] {
+        let mut events = create_events(spacing, 1, |_| 1);
+        events.push(create_event(1, 0, 1 << 40, 3));
+        for count in [2, 3, 50] {
+            let span = (count - 1) as f64 * spacing as f64 / 1e3;
+            check(&format!("{{a}} times {count} within {span}ms"), &events, Some(Verdict::Certain));
+            check(&format!("{{a}} times {count} within {:.3}ms then {{b}}", span - 0.001), &events, None);
+        }
+    }
+}
+
+#[test]
+fn a_chain_with_a_limit_is_searched_near_each_start() {
+    for spacing in [1_000, 7_000] {
+        let events = create_events(spacing, 1, |index| 1 << (index % 3));
+        let limit = 2 * spacing / 1_000;
+        check(&format!("{{a}} then {{b}} then {{c}} within {limit}ms"), &events, Some(Verdict::Certain));
+        check(&format!("{{a}} then {{b}} then {{c}} within {}ms", limit - 1), &events, None);
+    }
+}
+
+#[test]
+fn large_counts_match() {
+    let events = create_events(7_000, 300, |index| if index < EVENT_COUNT - 1 { 1 } else { 2 });
+    check("{a} times 1000", &events, Some(Verdict::Certain));
+    check("{a} times 1000 within 1m then {b}", &events, Some(Verdict::Certain));
+    check("({a} times 2 within 2s) then {b}", &events, Some(Verdict::Certain));
+    check("{a} then {b} within 100ms", &events[EVENT_COUNT as usize - 200..], Some(Verdict::Possible));
+}
+
+#[test]
+fn a_count_before_a_failing_step_does_not_try_every_subset() {
+    let events = create_events(7_000, 1, |index| if index % 2 == 1 && index < 78 { 2 } else { 1 });
+    check("{a} times 20 then {b} times 20", &events, Some(Verdict::Certain));
+    check("{a} times 20 then {b} times 21", &events, None);
+}
+
+#[test]
+fn a_rate_that_several_nodes_do_not_reach_together_does_not_match() {
+    let events = create_events(100_000, 4, |_| 1);
+    check("{a} times 16 within 1s", &events[..20_000], None);
+    check("{a} times 12 within 1s", &events[..20_000], Some(Verdict::Possible));
+}
+
+#[test]
+fn a_failing_end_of_the_chain_is_searched_once() {
+    let events = create_events(7_000, 1, |index| 1 << (index % 3));
+    check("{a} then ({b} times 2 within 20ms)", &events, None);
+    check("({a} times 2 within 1s) then ({b} then {c} within 6ms)", &events, None);
+    check("{a} then ({b} times 2 within 21ms)", &events, Some(Verdict::Certain));
+}
