@@ -1,9 +1,11 @@
 //! The wire format of tuples: about 10 to 12 bytes each.
 //!
-//! A batch is a list of tuples and decodes without any other batch. Integers in brackets are LEB128.
+//! A batch is a list of tuples and decodes without any other batch. Integers in brackets are LEB128, and
+//! the others are little-endian.
 //!
 //! ```text
-//! tuple  = fingerprint (8 bytes, little-endian)  [zigzag(time - previous time) << 1 | has_change]  change?
+//! tuple  = fingerprint (8 bytes)  head (2, 3, 4 or 8 bytes)  change?
+//! head   = zigzag(time - previous time) << 3 | has_change << 2 | index into HEAD_LENGTHS
 //! change = [steps << 1 | has_run]  run?
 //! run    = [stream]  [position]  [resolution]  [group length + 1, or 0]  group
 //! ```
@@ -17,6 +19,9 @@ use insitu_query::{Micros, Resolution};
 
 /// The slots of the table that finds repeated tuples. A trace's events are near each other in a file.
 const RECENT_TRACE_SLOTS: usize = 1 << 12;
+
+/// The head states its own length, so that neither side branches on it as LEB128 would.
+const HEAD_LENGTHS: [usize; 4] = [2, 3, 4, 8];
 
 /// The partition of a trace, from the high bits of its fingerprint.
 pub fn get_partition(fingerprint: u64, partition_count: usize) -> usize {
@@ -102,8 +107,14 @@ impl OpenBatch {
             self.run_number != run_number || self.resolution != tuple.resolution || !run.groups.is_empty();
         let has_change = has_run || self.steps != tuple.steps;
         let delta = tuple.time.wrapping_sub(self.time);
-        self.bytes.extend_from_slice(&tuple.fingerprint.to_le_bytes());
-        self.push_integer(((delta << 1) ^ (delta >> 63)).cast_unsigned() << 1 | u64::from(has_change));
+        let head = ((delta << 1) ^ (delta >> 63)).cast_unsigned() << 3 | u64::from(has_change) << 2;
+        let length_index =
+            u64::from(head >= 1 << 16) + u64::from(head >= 1 << 24) + u64::from(head >= 1 << 32);
+        let end = self.bytes.len() + 8 + HEAD_LENGTHS[length_index as usize];
+        self.bytes.extend_from_slice(
+            &(u128::from(head | length_index) << 64 | u128::from(tuple.fingerprint)).to_le_bytes(),
+        );
+        self.bytes.truncate(end);
         self.time = tuple.time;
         if has_change {
             self.push_integer(u64::from(tuple.steps) << 1 | u64::from(has_run));
@@ -160,23 +171,29 @@ pub(crate) fn read_batch<'a>(
     let mut index_in_run = MAX_RUN_TUPLES;
     let (mut time, mut steps): (Micros, StepMask) = (0, 0);
     while !bytes.is_empty() {
-        let (fingerprint, rest) = bytes.split_first_chunk().ok_or(MALFORMED)?;
-        bytes = rest;
-        let head = read_integer(&mut bytes)?;
-        time = time.wrapping_add((head >> 2).cast_signed() ^ -(head >> 1 & 1).cast_signed());
-        if head & 1 == 1 {
+        let word = u128::from_le_bytes(bytes.first_chunk().copied().unwrap_or_else(|| pad_with_zeros(bytes)));
+        let (fingerprint, padded_head) = (word as u64, (word >> 64) as u64);
+        let head_length = HEAD_LENGTHS[padded_head as usize & 3];
+        bytes = bytes.get(8 + head_length..).ok_or(MALFORMED)?;
+        let head = padded_head & u64::MAX >> (64 - 8 * head_length);
+        time = time.wrapping_add((head >> 4).cast_signed() ^ -(head >> 3 & 1).cast_signed());
+        if head >> 2 & 1 == 1 {
             let change = read_integer(&mut bytes)?;
             steps = StepMask::try_from(change >> 1).map_err(|_| MALFORMED)?;
             if change & 1 == 1 {
                 (run, index_in_run) = (read_run(&mut bytes)?, 0);
             }
         }
-        let fingerprint = u64::from_le_bytes(*fingerprint);
         let index = u16::try_from(index_in_run).map_err(|_| MALFORMED)?;
         visit(&run, DecodedTuple { fingerprint, time, steps, index_in_run: index });
         index_in_run += 1;
     }
     Ok(())
+}
+
+#[cold]
+fn pad_with_zeros(bytes: &[u8]) -> [u8; 16] {
+    std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0))
 }
 
 fn read_run<'a>(bytes: &mut &'a [u8]) -> Result<Run<'a>, DecodeError> {

@@ -1,7 +1,7 @@
 //! Decides whether one trace matches a pattern, and how certainly.
 
 use crate::clocks::{Clocks, TraceEvent};
-use crate::sequence::{Found, Searcher};
+use crate::{large_search, small_search};
 use insitu_query::Micros;
 use insitu_query::pattern::{Expression, Pattern, StepMask};
 use insitu_query::record::Certainty;
@@ -50,9 +50,9 @@ pub struct Match {
 pub fn find_match(context: MatchContext<'_>, events: &[TraceEvent]) -> Option<Match> {
     let mut order: Vec<usize> = (0..events.len()).filter(|&index| events[index].steps != 0).collect();
     order.sort_unstable_by_key(|&index| events[index]);
-    let sorted: Vec<TraceEvent> = order.iter().map(|&index| events[index]).collect();
+    let mut sorted: Vec<TraceEvent> = order.iter().map(|&index| events[index]).collect();
     let mut evaluator = Evaluator::new(context);
-    let (outcome, match_time) = evaluator.evaluate(&sorted)?;
+    let (outcome, match_time) = evaluator.evaluate(&mut sorted)?;
     let mut matched: Vec<usize> = evaluator.witness.iter().map(|&index| order[index as usize]).collect();
     matched.sort_unstable();
     matched.dedup();
@@ -67,6 +67,7 @@ pub(crate) enum Outcome {
     Absence,
     UnsettledAbsence,
     PossibleNegatedMatch,
+    /// The events, by index, on which a test passes only under the best error.
     UncertainPair(u32, u32),
     /// The search reached its step limit, so the trace may not match at all.
     Undecided,
@@ -126,7 +127,7 @@ pub(crate) struct Evaluator<'a> {
     context: MatchContext<'a>,
     /// The steps that are not negated.
     pub positive_steps: StepMask,
-    searcher: Searcher,
+    max_skew: Micros,
     /// The events of the last match.
     witness: Vec<u32>,
 }
@@ -135,15 +136,19 @@ impl<'a> Evaluator<'a> {
     pub fn new(context: MatchContext<'a>) -> Evaluator<'a> {
         let steps = context.pattern.steps.iter().enumerate();
         let positive_steps = steps.filter(|(_, step)| !step.is_negated).map(|(index, _)| 1 << index).sum();
-        Evaluator { context, positive_steps, searcher: Searcher::default(), witness: Vec::new() }
+        Evaluator { context, positive_steps, max_skew: context.clocks.get_max_skew(), witness: Vec::new() }
     }
 
-    /// The outcome and the match time, if the trace is a result. `events` are in time order.
+    /// The outcome and the match time, if the trace is a result. May sort `events`.
     #[inline]
-    pub fn evaluate(&mut self, events: &[TraceEvent]) -> Option<(Outcome, Micros)> {
-        let match_time = events.iter().rfind(|event| event.steps & self.positive_steps != 0)?.time;
+    pub fn evaluate(&mut self, events: &mut [TraceEvent]) -> Option<(Outcome, Micros)> {
+        let match_time =
+            events.iter().filter(|event| event.steps & self.positive_steps != 0).map(|it| it.time).max()?;
         if !self.context.window.contains(match_time) {
             return None;
+        }
+        if events.len() > small_search::MAX_EVENTS {
+            events.sort_unstable();
         }
         self.witness.clear();
         let is_settled = match_time <= self.context.settled_until;
@@ -158,13 +163,11 @@ impl<'a> Evaluator<'a> {
         is_settled: bool,
     ) -> Option<Outcome> {
         match expression {
+            Expression::Sequence(sequence) if events.len() <= small_search::MAX_EVENTS => {
+                small_search::find(sequence, events, self.context.clocks, &mut self.witness)
+            }
             Expression::Sequence(sequence) => {
-                match self.searcher.find(sequence, events, self.context.clocks, &mut self.witness) {
-                    Found::Nothing => None,
-                    Found::Certain => Some(Outcome::Certain),
-                    Found::Possible(first, second) => Some(Outcome::UncertainPair(first, second)),
-                    Found::Undecided => Some(Outcome::Undecided),
-                }
+                large_search::find(sequence, events, self.context.clocks, self.max_skew, &mut self.witness)
             }
             Expression::And(left, right) => {
                 let left = self.evaluate_expression(left, events, is_settled)?;

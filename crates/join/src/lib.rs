@@ -11,10 +11,11 @@ mod batch;
 mod clocks;
 mod evaluator;
 mod id_filter;
+mod large_search;
 mod owner;
 mod pruning;
-mod sequence;
 mod slack;
+mod small_search;
 mod steps;
 
 pub use batch::{BatchWriter, get_partition};

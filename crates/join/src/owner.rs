@@ -21,7 +21,7 @@ use std::sync::atomic::Ordering::Relaxed;
 /// once per hash range.
 const PASS_BYTES: usize = 16 << 20;
 const BUCKET_BYTES: usize = 64 << 10;
-const MIN_TUPLE_BYTES: usize = 9;
+const MIN_TUPLE_BYTES: usize = 10;
 
 pub struct JoinRequest<'a> {
     pub context: MatchContext<'a>,
@@ -242,8 +242,7 @@ impl<'a> Collector<'a> {
             fingerprint = record.fingerprint;
             self.events.push(get_event(record, runs));
         }
-        self.events.sort_unstable();
-        let Some((outcome, match_time)) = self.evaluator.evaluate(&self.events) else { return };
+        let Some((outcome, match_time)) = self.evaluator.evaluate(&mut self.events) else { return };
         let (verdict, result) = (outcome.get_verdict(), &mut self.result);
         result.match_counts[verdict as usize] += 1;
         result.undecided_count += u64::from(outcome == Outcome::Undecided);

@@ -1,32 +1,21 @@
-//! Searches one trace for events that satisfy one chain of `times`, `then` and `within`.
+//! The search for one sequence in a trace of many events, in near-linear time.
 //!
-//! Under clock skew "precedes" is not transitive, so no greedy pass is exact. This is a backtracking search
-//! that fills the groups in order, each in time order. In a large trace it first drops events that have no
-//! successor, looks only at the time range that the chosen events leave open, and remembers failed ranges.
+//! Under clock skew "precedes" is not transitive, so no greedy pass is exact. This search backtracks: it fills
+//! the groups in order, each in time order. It first drops events that have no successor, then looks only at
+//! the time range that the chosen events leave open, and remembers the ranges that failed.
 
 use crate::clocks::{Clocks, TraceEvent};
+use crate::evaluator::Outcome;
 use crate::pruning::retain_predecessors;
-use crate::slack::{Slack, TraceSlack};
+use crate::slack::TraceSlack;
 use insitu_query::Micros;
 use insitu_query::pattern::Sequence;
 use insitu_query::record::Certainty;
 use std::ops::Range;
 
-/// Up to this many events, pruning and time ranges cost more than they save.
-const SMALL_TRACE_EVENTS: usize = 8;
 /// A search gives up after this many steps, plus [`SEARCH_STEPS_PER_EVENT`].
 const SEARCH_STEPS: usize = 4_000_000;
 const SEARCH_STEPS_PER_EVENT: usize = 200;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Found {
-    Nothing,
-    Certain,
-    /// The pair of events, by index, on which a test passes only under the best error.
-    Possible(u32, u32),
-    /// The step limit ended the search before any match was found.
-    Undecided,
-}
 
 /// One event to choose.
 struct Slot {
@@ -39,7 +28,6 @@ struct Slot {
     list_length: usize,
 }
 
-#[derive(Default)]
 struct GroupState {
     /// The events of the group's step, in time order.
     candidates: Vec<u32>,
@@ -49,9 +37,8 @@ struct GroupState {
     failed_from: usize,
 }
 
-/// Buffers that are reused from trace to trace. Events are named by index.
-#[derive(Default)]
-pub(crate) struct Searcher {
+/// The state of the search. Events are named by index.
+struct Searcher {
     groups: Vec<GroupState>,
     lists: Vec<u32>,
     slots: Vec<Slot>,
@@ -59,93 +46,84 @@ pub(crate) struct Searcher {
     is_chosen: Vec<bool>,
 }
 
+/// What is searched, and for how much longer.
 struct Search<'a> {
     sequence: &'a Sequence,
     events: &'a [TraceEvent],
     clocks: &'a Clocks,
     required: Certainty,
-    /// `None` in a small trace.
-    slack: Option<Box<TraceSlack>>,
+    slack: TraceSlack,
     remaining_steps: usize,
 }
 
+/// Finds the most certain match in `events`, which are in time order, and appends it to `witness`.
+pub(crate) fn find(
+    sequence: &Sequence,
+    events: &[TraceEvent],
+    clocks: &Clocks,
+    max_skew: Micros,
+    witness: &mut Vec<u32>,
+) -> Option<Outcome> {
+    let groups = list_candidates(sequence, events, max_skew)?;
+    let is_chosen = vec![false; events.len()];
+    let mut searcher =
+        Searcher { groups, lists: Vec::new(), slots: Vec::new(), chosen: Vec::new(), is_chosen };
+    let search = &mut Search {
+        sequence,
+        events,
+        clocks,
+        required: Certainty::Possible,
+        slack: TraceSlack::new(sequence, events, max_skew),
+        remaining_steps: SEARCH_STEPS + SEARCH_STEPS_PER_EVENT * events.len(),
+    };
+    if !searcher.run(search) {
+        return (search.remaining_steps == 0).then_some(Outcome::Undecided);
+    }
+    let witness_start = witness.len();
+    witness.extend(&searcher.chosen);
+    let Some((first, second)) = searcher.find_uncertain_pair(search) else { return Some(Outcome::Certain) };
+    search.required = Certainty::Certain;
+    if !searcher.run(search) {
+        return Some(Outcome::UncertainPair(first, second));
+    }
+    witness[witness_start..].copy_from_slice(&searcher.chosen);
+    Some(Outcome::Certain)
+}
+
+/// `None` if a group has too few candidates.
+fn list_candidates(sequence: &Sequence, events: &[TraceEvent], max_skew: Micros) -> Option<Vec<GroupState>> {
+    let mut groups: Vec<GroupState> = Vec::new();
+    let mut chosen_end: usize = sequence.groups.iter().map(|group| group.count).sum();
+    for group in sequence.groups.iter().rev() {
+        let mut candidates =
+            (0..).zip(events).filter(|(_, event)| event.has_step(group.step)).map(|it| it.0).collect();
+        if let Some(next) = groups.last() {
+            retain_predecessors(events, &mut candidates, &next.candidates, max_skew);
+        }
+        if candidates.len() < group.count {
+            return None;
+        }
+        groups.push(GroupState {
+            candidates,
+            chosen: chosen_end - group.count..chosen_end,
+            failed_from: usize::MAX,
+        });
+        chosen_end -= group.count;
+    }
+    groups.reverse();
+    Some(groups)
+}
+
 impl Searcher {
-    /// Finds the most certain match in `events`, which are in time order, and appends it to `witness`.
-    pub fn find(
-        &mut self,
-        sequence: &Sequence,
-        events: &[TraceEvent],
-        clocks: &Clocks,
-        witness: &mut Vec<u32>,
-    ) -> Found {
-        let max_skew = (events.len() > SMALL_TRACE_EVENTS).then(|| clocks.get_max_skew());
-        let Some(has_choice) = self.list_candidates(sequence, events, max_skew) else {
-            return Found::Nothing;
-        };
-        let search = &mut Search {
-            sequence,
-            events,
-            clocks,
-            required: Certainty::Possible,
-            slack: max_skew.map(|max_skew| Box::new(TraceSlack::new(sequence, events, max_skew))),
-            remaining_steps: SEARCH_STEPS + SEARCH_STEPS_PER_EVENT * events.len(),
-        };
-        if !self.run(search) {
-            return if search.remaining_steps == 0 { Found::Undecided } else { Found::Nothing };
-        }
-        let witness_start = witness.len();
-        witness.extend(&self.chosen);
-        let Some((first, second)) = self.find_uncertain_pair(search) else { return Found::Certain };
-        search.required = Certainty::Certain;
-        if has_choice && self.run(search) {
-            witness[witness_start..].copy_from_slice(&self.chosen);
-            return Found::Certain;
-        }
-        Found::Possible(first, second)
-    }
-
-    /// Returns whether a group has more candidates than it needs, or `None` if one has too few. Prunes the
-    /// candidates if `max_skew` is given.
-    fn list_candidates(
-        &mut self,
-        sequence: &Sequence,
-        events: &[TraceEvent],
-        max_skew: Option<Micros>,
-    ) -> Option<bool> {
-        let group_count = sequence.groups.len();
-        if self.groups.len() < group_count {
-            self.groups.resize_with(group_count, GroupState::default);
-        }
-        let mut chosen_end: usize = sequence.groups.iter().map(|group| group.count).sum();
-        let mut has_choice = false;
-        for (index, group) in sequence.groups.iter().enumerate().rev() {
-            let (state, later) = self.groups[index..group_count].split_first_mut()?;
-            state.candidates.clear();
-            state
-                .candidates
-                .extend((0..).zip(events).filter(|(_, event)| event.has_step(group.step)).map(|it| it.0));
-            if let (Some(max_skew), Some(next)) = (max_skew, later.first()) {
-                retain_predecessors(events, &mut state.candidates, &next.candidates, max_skew);
-            }
-            has_choice |= state.candidates.len().checked_sub(group.count)? > 0;
-            state.chosen = chosen_end - group.count..chosen_end;
-            chosen_end = state.chosen.start;
-        }
-        Some(has_choice)
-    }
-
     /// Leaves a match of the required certainty in `chosen`, or returns false.
     fn run(&mut self, search: &mut Search<'_>) -> bool {
         self.lists.clear();
         self.slots.clear();
         self.chosen.clear();
-        self.is_chosen.clear();
-        self.is_chosen.resize(search.events.len(), false);
+        self.is_chosen.fill(false);
         self.groups.iter_mut().for_each(|group| group.failed_from = usize::MAX);
-        if let Some(slack) = search.slack.as_ref().map(|slack| slack.across_nodes.order)
-            && search.sequence.groups.iter().any(|group| group.count > 1)
-        {
-            self.retain_followed_candidates(search, slack);
+        if search.sequence.groups.iter().any(|group| group.count > 1) {
+            self.retain_followed_candidates(search);
         }
         self.open_group(search, 0);
         while search.spend(1)
@@ -203,7 +181,7 @@ impl Searcher {
                 break;
             }
         }
-        if search.slack.is_some() && self.is_independent_of_earlier_groups(search, group) {
+        if self.is_independent_of_earlier_groups(search, group) {
             // The group is opened again only if these options fail.
             let failed_from = &mut self.groups[group].failed_from;
             *failed_from = accepted_from.min(*failed_from);
@@ -229,14 +207,12 @@ impl Searcher {
     /// The indexes of the candidates of `group` whose timestamps the chosen events allow.
     fn find_open_range(&self, search: &Search<'_>, group: usize) -> Range<usize> {
         let candidates = &self.groups[group].candidates;
-        let (Some(trace_slack), Some(&previous)) = (&search.slack, self.chosen.last()) else {
-            return 0..candidates.len();
-        };
-        let (mut order_slack, mut latest) = (trace_slack.across_nodes.order, Micros::MAX);
+        let Some(&previous) = self.chosen.last() else { return 0..candidates.len() };
+        let (mut order_slack, mut latest) = (search.slack.across_nodes.order, Micros::MAX);
         for (index, limit) in search.sequence.limits.iter().enumerate() {
             if limit.first_group < group && group <= limit.last_group {
                 let first_time = search.get_time(self.chosen[self.groups[limit.first_group].chosen.start]);
-                let slack = trace_slack.get_near(search.sequence, index, first_time);
+                let slack = search.slack.get_near(search.sequence, index, first_time);
                 order_slack = order_slack.min(slack.order);
                 latest = latest.min(
                     first_time.saturating_add(slack.get_reach(limit.duration, limit.last_group - group)),
@@ -273,9 +249,9 @@ impl Searcher {
 
     /// Drops the candidates that too few candidates of the next group follow. Otherwise a `times` before a
     /// failing `then` would try every subset of its events.
-    fn retain_followed_candidates(&mut self, search: &mut Search<'_>, slack: Micros) {
-        let group_count = search.sequence.groups.len();
-        for index in (1..group_count).rev() {
+    fn retain_followed_candidates(&mut self, search: &mut Search<'_>) {
+        let slack = search.slack.across_nodes.order;
+        for index in (1..self.groups.len()).rev() {
             let (earlier, later) = self.groups.split_at_mut(index);
             let (successors, needed_count) = (&later[0].candidates, search.sequence.groups[index].count);
             let Some(&last_needed) = successors.iter().rev().nth(needed_count - 1) else {
@@ -313,11 +289,11 @@ impl Searcher {
         let Some((duration, slack)) = search.get_inner_limit(group, event) else { return options };
         let time = search.get_time(event);
         let last_time = search.get_time(self.lists[options.end - 1]);
-        let error = if search.required == Certainty::Certain { slack } else { Some(0) };
-        if error.is_some_and(|error| last_time.saturating_sub(time) <= duration - error) {
+        let error = if search.required == Certainty::Certain { slack } else { 0 };
+        if last_time.saturating_sub(time) <= duration - error {
             return options;
         }
-        let latest = slack.map_or(Micros::MAX, |slack| time.saturating_add(duration).saturating_add(slack));
+        let latest = time.saturating_add(duration).saturating_add(slack);
         let start = self.lists.len();
         for index in options {
             let option = self.lists[index];
@@ -346,9 +322,8 @@ impl Searcher {
                 {
                     let get_distance =
                         |earlier| search.get_time(event).saturating_sub(search.get_time(earlier));
-                    let needs_test =
-                        |&&earlier: &&u32| slack.is_none_or(|slack| get_distance(earlier) > duration - slack);
-                    let mut farthest = events[..index].iter().take_while(needs_test);
+                    let mut farthest =
+                        events[..index].iter().take_while(|&&it| get_distance(it) > duration - slack);
                     farthest.all(|&earlier| accept(earlier, search.test_distance(earlier, event, duration)));
                 }
                 if let Some(earlier) = uncertain {
@@ -375,15 +350,13 @@ impl Search<'_> {
         self.events[event as usize].time
     }
 
-    /// The limit on the distance from `event` to another event of `group`, and [`Slack::distance`] if known.
-    fn get_inner_limit(&self, group: usize, event: u32) -> Option<(Micros, Option<Micros>)> {
+    /// The limit on the distance from `event` to another event of `group`, and how far timestamps can exceed it.
+    fn get_inner_limit(&self, group: usize, event: u32) -> Option<(Micros, Micros)> {
         let limits = self.sequence.limits.iter().enumerate();
         let inner_limits =
             limits.filter(|(_, limit)| (limit.first_group, limit.last_group) == (group, group));
         let (index, limit) = inner_limits.min_by_key(|(_, limit)| limit.duration)?;
-        let slack: Option<Slack> =
-            self.slack.as_ref().map(|it| it.get_near(self.sequence, index, self.get_time(event)));
-        Some((limit.duration, slack.map(|slack| slack.distance)))
+        Some((limit.duration, self.slack.get_near(self.sequence, index, self.get_time(event)).distance))
     }
 
     fn test_order(&self, first: u32, second: u32) -> Option<Certainty> {
