@@ -4,9 +4,13 @@
 //! and the client's config files. [`load_client`] turns a client config into a client of the cluster, for the
 //! commands, the tests and the benchmarks alike.
 
+mod agent;
 mod commands;
 pub mod config;
+mod deployment;
 mod exit_status;
+mod host;
+mod local_cluster;
 
 use clap::Parser;
 

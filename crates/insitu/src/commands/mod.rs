@@ -2,6 +2,8 @@
 
 mod agent;
 mod generate;
+mod init;
+mod local;
 
 use crate::ExitStatus;
 
@@ -9,6 +11,10 @@ use crate::ExitStatus;
 pub enum Command {
     /// Run the daemon that indexes this server's logs and answers queries
     Agent(agent::Arguments),
+    /// Start a cluster on this machine, with one agent for each subdirectory of logs
+    Local(local::Arguments),
+    /// Create or update a cluster's authority, credentials and configs from an inventory file
+    Init(init::Arguments),
     /// Write the logs of a seeded synthetic fleet, or of some of its nodes
     Generate(generate::Arguments),
 }
@@ -16,7 +22,9 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitStatus> {
         match self {
-            Command::Agent(arguments) => block_on(agent::run(arguments)),
+            Command::Agent(arguments) => agent::run(arguments),
+            Command::Local(arguments) => block_on(local::run(arguments)),
+            Command::Init(arguments) => init::run(arguments),
             Command::Generate(arguments) => generate::run(arguments),
         }
     }

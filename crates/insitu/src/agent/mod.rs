@@ -1,0 +1,139 @@
+//! The daemon: connects the store, the trust store, the transport and the cluster protocol.
+
+mod pid_file;
+mod priority;
+
+use crate::config::AgentFile;
+use crate::deployment::INVENTORY_FILE_NAME;
+use crate::host;
+use anyhow::{Context, anyhow, ensure};
+use insitu_cluster::{AgentConfig, Limits, run_agent};
+use insitu_storage::{StoreConfig, open_store};
+use insitu_transport::{Listener, TlsNetwork};
+use insitu_trust::{Node, TrustPaths, TrustStore, Verifier, format_time, get_current_time};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use pid_file::find_running_agent;
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Runs an agent until SIGINT or SIGTERM, on `socket` or else on the configured address. Calls `report_ready`
+/// once it accepts queries.
+pub fn run_daemon(
+    config: &AgentFile,
+    socket: Option<TcpListener>,
+    report_ready: impl FnOnce(),
+) -> anyhow::Result<()> {
+    host::raise_descriptor_limit()?;
+    let _pid_file = pid_file::claim_state_directory(&config.state_directory)?;
+    tracing_subscriber::fmt().json().with_writer(std::io::stderr).init();
+    let (trust, node) = open_trust_store(config)?;
+    let socket = socket.map_or_else(|| bind_socket(config, &node), Ok)?;
+
+    let runtime = priority::start_runtime(config.limits.network_threads.get(), config.limits.nice)?;
+    let result = runtime.block_on(async {
+        let stop_signal = host::watch_stop_signals()?;
+        let store = open_store(build_store_config(config, &node, trust.get_inventory().fingerprint_seed)?)?;
+        let network = Arc::new(TlsNetwork::for_node(trust.clone())?);
+        let address = socket.local_addr()?;
+        let incoming = Listener::start(socket, &network, trust.clone())?;
+        let agent = run_agent(build_agent_config(config, &node), store, trust.clone(), network, incoming);
+        let agent = tokio::spawn(agent);
+        tokio::spawn(reload_trust_files(trust));
+        tracing::info!(node = node.name, %address, version = env!("CARGO_PKG_VERSION"), "the agent is ready");
+        report_ready();
+        tokio::select! {
+            () = stop_signal => Ok(()),
+            result = agent => Err(result.map_or_else(Into::into, |()| anyhow!("the listener stopped"))),
+        }
+    });
+    runtime.shutdown_background();
+    result
+}
+
+/// Also returns this node's entry in the inventory.
+fn open_trust_store(config: &AgentFile) -> anyhow::Result<(Arc<TrustStore>, Node)> {
+    let trust = TrustStore::open(TrustPaths {
+        credential: config.credential.clone(),
+        installed_inventory: config.inventory.clone(),
+        adopted_inventory: config.state_directory.join(format!("adopted-{INVENTORY_FILE_NAME}")),
+    })?;
+    let identity = trust.get_credential().identity.clone();
+    identity.check_expiry(get_current_time())?;
+    if let Some(name) = &config.name {
+        let path = config.credential.display();
+        ensure!(name.0 == identity.name, "the config is for node {:?}, but {path} is for {identity}", name.0);
+    }
+    let node = trust.get_inventory().find_node(&identity.name).cloned();
+    let node = node.with_context(|| format!("{} does not list {identity}", config.inventory.display()))?;
+    ensure!(node.retired.is_none(), "{identity} is retired");
+    Ok((Arc::new(trust), node))
+}
+
+fn bind_socket(config: &AgentFile, node: &Node) -> anyhow::Result<TcpListener> {
+    let address = match config.listen {
+        Some(address) => address,
+        None => {
+            let address =
+                crate::config::Address::try_from(node.address.clone()).map_err(anyhow::Error::msg)?;
+            let is_ipv6 = address.host.starts_with('[');
+            let any: IpAddr =
+                if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+            let loopback = address.host.trim_matches(['[', ']']).parse().ok().filter(IpAddr::is_loopback);
+            SocketAddr::new(loopback.unwrap_or(any), address.port)
+        }
+    };
+    TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))
+}
+
+fn build_store_config(config: &AgentFile, node: &Node, fingerprint_seed: u64) -> anyhow::Result<StoreConfig> {
+    // Coordinators exclude nodes by the inventory's labels, so those must be the ones that events have.
+    let labels = config.labels.clone().into_iter().chain(node.labels.clone()).collect();
+    Ok(StoreConfig {
+        node: node.name.clone(),
+        labels,
+        sources: config
+            .resolve_sources(config.log_directory.as_deref().context("log_directory is not resolved")?)?,
+        fingerprint_seed,
+        index: config.get_index_config(),
+        scan_thread_count: config.limits.scan_threads.get(),
+    })
+}
+
+fn build_agent_config(config: &AgentFile, node: &Node) -> AgentConfig {
+    AgentConfig {
+        node: node.name.clone(),
+        clock_skew: config.clock_skew.0,
+        simulated_clock_offset: config.simulated_clock_offset.0,
+        state_directory: Some(config.state_directory.clone()),
+        limits: Limits::default(),
+    }
+}
+
+/// Picks up a renewed credential or a replaced inventory file, and stores an inventory that came from a peer.
+async fn reload_trust_files(trust: Arc<TrustStore>) {
+    let mut logged_errors = Vec::new();
+    loop {
+        tokio::time::sleep(RELOAD_INTERVAL).await;
+        let trust = trust.clone();
+        let reload = move || {
+            let renewal = trust.reload_credential().map(|is_renewed| {
+                if is_renewed {
+                    tracing::info!(
+                        expiry = format_time(trust.get_certificate_expiry()),
+                        "loaded a renewed credential"
+                    );
+                }
+            });
+            let results = [renewal, trust.reload_inventory(), trust.store_inventory()];
+            Vec::from_iter(results.into_iter().filter_map(Result::err).map(|error| error.0))
+        };
+        let Ok(errors) = tokio::task::spawn_blocking(reload).await else { return };
+        for error in errors.iter().filter(|error| !logged_errors.contains(*error)) {
+            tracing::warn!(error, "cannot update the credential or the inventory");
+        }
+        logged_errors = errors;
+    }
+}

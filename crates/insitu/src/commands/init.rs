@@ -1,0 +1,63 @@
+//! `insitu init`: creates or updates the files of a cluster from an inventory file.
+
+use crate::ExitStatus;
+use crate::config::read_inventory_file;
+use crate::deployment::Deployment;
+use insitu_query::Micros;
+use insitu_query::time::parse_duration;
+use std::collections::HashSet;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The TOML file with a [[node]] table for each server
+    #[arg(long, value_name = "FILE")]
+    inventory: PathBuf,
+
+    /// Where to write the authority, the credentials and the configs. Existing keys are kept
+    #[arg(long, value_name = "DIR", visible_alias = "output")]
+    dir: PathBuf,
+
+    /// How long new credentials are valid
+    #[arg(long, value_name = "D", default_value = "365d", value_parser = parse_duration)]
+    lifetime: Micros,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
+    let mut nodes = read_inventory_file(&arguments.inventory)?;
+    let mut deployment = Deployment::open_or_create(&arguments.dir)?;
+    let listed_names: HashSet<String> = nodes.iter().map(|settings| settings.node.name.clone()).collect();
+    for known in &deployment.inventory.nodes {
+        let name = &known.name;
+        match (listed_names.contains(name), known.retired) {
+            (true, Some(_)) => {
+                eprintln!(
+                    "warning: node {name:?} is retired and stays so; remove it from the inventory file"
+                );
+                nodes.retain(|settings| settings.node.name != *name);
+            }
+            (false, None) => {
+                eprintln!("warning: node {name:?} is not in the file, but stays until `insitu node retire`")
+            }
+            _ => {}
+        }
+    }
+    for settings in &nodes {
+        deployment.register_node(&settings.node)?;
+    }
+    let is_changed = deployment.publish_inventory()?;
+    for settings in &nodes {
+        deployment.write_node_files(settings, arguments.lifetime)?;
+    }
+    let client_config = deployment.write_first_user(arguments.lifetime)?;
+
+    let (serial, node_count) =
+        (deployment.inventory.serial, deployment.inventory.list_active_nodes().count());
+    println!(
+        "inventory {serial} has {node_count} nodes{}",
+        if is_changed { "" } else { " and is unchanged" }
+    );
+    println!("copy {} to /etc/insitu on each server", deployment.get_node_directory("NAME").display());
+    println!("query with --config {}", client_config.display());
+    Ok(ExitStatus::Complete)
+}

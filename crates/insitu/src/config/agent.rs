@@ -1,0 +1,165 @@
+//! The agent's config file. docs/operations.md describes each key.
+
+use super::values::{Address, Duration, Name};
+use super::{ConfigText, SourceTable};
+use anyhow::{bail, ensure};
+use bytesize::ByteSize;
+use insitu_query::Micros;
+use insitu_query::time::MILLISECOND;
+use insitu_storage::{IndexConfig, SourceConfig};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+/// The optional file in a node's log directory from which `insitu local` takes that node's settings.
+pub const NODE_SETTINGS_FILE_NAME: &str = "insitu.toml";
+
+/// The keys of `agent.toml`. The same keys make up a node's `insitu.toml`, and the `[defaults]` and each
+/// `[[node]]` of an inventory file.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AgentFile {
+    pub name: Option<Name>,
+    /// Where peers reach the node.
+    pub address: Option<Address>,
+    /// `None` means the port of the node's address on all interfaces.
+    pub listen: Option<SocketAddr>,
+    pub metrics_listen: Option<SocketAddr>,
+    pub credential: PathBuf,
+    pub inventory: PathBuf,
+    pub state_directory: PathBuf,
+    /// Where relative globs start, and what is read if no source has `paths`.
+    pub log_directory: Option<PathBuf>,
+    pub clock_skew: Duration,
+    /// Added to the agent's clock, for demonstrations and tests on one machine.
+    pub simulated_clock_offset: Duration<true>,
+    pub labels: BTreeMap<String, String>,
+    pub source: Vec<SourceTable>,
+    pub index: IndexTable,
+    pub limits: LimitsTable,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct IndexTable {
+    pub enabled: bool,
+    /// `None` means `index` in the state directory.
+    pub directory: Option<PathBuf>,
+    pub max_size: ByteSize,
+    pub min_free_space: ByteSize,
+    /// 0 means no limit.
+    pub backfill_per_second: ByteSize,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LimitsTable {
+    pub scan_threads: NonZeroUsize,
+    pub network_threads: NonZeroUsize,
+    /// How far the priority of the threads that read logs lies below that of the network threads.
+    pub nice: u8,
+    pub audit_log_size: ByteSize,
+}
+
+const DEFAULT_CLOCK_SKEW: Micros = 500 * MILLISECOND;
+
+impl Default for AgentFile {
+    fn default() -> AgentFile {
+        AgentFile {
+            name: None,
+            address: None,
+            listen: None,
+            metrics_listen: None,
+            credential: crate::deployment::CREDENTIAL_FILE_NAME.into(),
+            inventory: crate::deployment::INVENTORY_FILE_NAME.into(),
+            state_directory: "/var/lib/insitu".into(),
+            log_directory: None,
+            clock_skew: Duration(DEFAULT_CLOCK_SKEW),
+            simulated_clock_offset: Duration(0),
+            labels: BTreeMap::new(),
+            source: Vec::new(),
+            index: IndexTable::default(),
+            limits: LimitsTable::default(),
+        }
+    }
+}
+
+impl Default for IndexTable {
+    fn default() -> IndexTable {
+        IndexTable {
+            enabled: true,
+            directory: None,
+            max_size: ByteSize::gib(16),
+            min_free_space: ByteSize::gib(1),
+            backfill_per_second: ByteSize::mib(100),
+        }
+    }
+}
+
+impl Default for LimitsTable {
+    fn default() -> LimitsTable {
+        let core_count = crate::host::get_core_count();
+        let clamp_threads =
+            |count: usize, max| NonZeroUsize::new(count.min(max)).unwrap_or(NonZeroUsize::MIN);
+        LimitsTable {
+            scan_threads: clamp_threads(core_count / 2, 8),
+            network_threads: clamp_threads(core_count / 4, 4),
+            nice: 10,
+            audit_log_size: ByteSize::mib(64),
+        }
+    }
+}
+
+impl AgentFile {
+    /// Reads `path` and makes its paths absolute.
+    pub fn load(path: &Path) -> anyhow::Result<AgentFile> {
+        let text = ConfigText::read(path)?;
+        let (mut file, directory): (AgentFile, _) = (text.parse()?, text.get_directory()?);
+        file.check_sources().map_err(|error| error.context(path.display().to_string()))?;
+        let log_directory = file.log_directory.get_or_insert_default();
+        let paths = [&mut file.credential, &mut file.inventory, &mut file.state_directory, log_directory];
+        for path in paths.into_iter().chain(&mut file.index.directory) {
+            *path = directory.join(&path).components().collect();
+        }
+        Ok(file)
+    }
+
+    /// An agent without a source would answer every query with no matches, so that is an error.
+    pub fn check_sources(&self) -> anyhow::Result<()> {
+        if self.log_directory.is_none() {
+            ensure!(
+                !self.source.is_empty(),
+                "no logs to read: add a [[source]] with `paths`, or set `log_directory`"
+            );
+            if let Some(index) = self.source.iter().position(|source| source.paths.is_none()) {
+                bail!("[[source]] number {} needs `paths`, since `log_directory` is not set", index + 1);
+            }
+        }
+        Ok(())
+    }
+
+    /// The sources with absolute paths. Without a `[[source]]`, every log file below `log_directory` is one.
+    pub fn resolve_sources(&self, log_directory: &Path) -> anyhow::Result<Vec<SourceConfig>> {
+        let default_source = self.source.is_empty().then(SourceTable::default);
+        self.source.iter().chain(&default_source).map(|source| source.resolve(log_directory)).collect()
+    }
+
+    pub fn get_index_config(&self) -> Option<IndexConfig> {
+        let IndexTable { enabled, directory, max_size, min_free_space, backfill_per_second } = &self.index;
+        enabled.then(|| IndexConfig {
+            directory: directory.clone().unwrap_or_else(|| self.state_directory.join("index")),
+            max_bytes: max_size.as_u64(),
+            min_free_bytes: min_free_space.as_u64(),
+            backfill_bytes_per_second: Some(backfill_per_second.as_u64()).filter(|&rate| rate > 0),
+        })
+    }
+}
+
+/// The sources that `insitu local` gives the node whose logs are in `log_directory`.
+pub fn read_node_sources(log_directory: &Path) -> anyhow::Result<Vec<SourceConfig>> {
+    let path = log_directory.join(NODE_SETTINGS_FILE_NAME);
+    let file = if path.try_exists()? { ConfigText::read(&path)?.parse()? } else { AgentFile::default() };
+    file.resolve_sources(&std::path::absolute(log_directory)?)
+}

@@ -1,0 +1,73 @@
+//! The `[[source]]` table.
+
+use anyhow::Context;
+use insitu_formats::{Format, FormatConfig};
+use insitu_storage::{SourceConfig, SourcePaths};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::path::Path;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SourceKeys {
+    paths: Option<Vec<String>>,
+    service: Option<String>,
+    path_pattern: Option<String>,
+    format: Option<String>,
+    pattern: Option<String>,
+    #[serde(default)]
+    fields: BTreeMap<String, String>,
+    timezone: Option<String>,
+}
+
+/// A source whose globs, patterns, format and time zone are valid. The default is every log file, in any format.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(try_from = "SourceKeys")]
+pub struct SourceTable {
+    /// `None` means every log file below the log directory.
+    pub paths: Option<Vec<String>>,
+    service: Option<String>,
+    path_pattern: Option<String>,
+    format: FormatConfig,
+}
+
+impl TryFrom<SourceKeys> for SourceTable {
+    type Error = String;
+
+    fn try_from(keys: SourceKeys) -> Result<SourceTable, String> {
+        let SourceKeys { paths, service, path_pattern, format, pattern, fields, timezone } = keys;
+        if paths.as_ref().is_some_and(|paths| paths.is_empty() || paths.iter().any(String::is_empty)) {
+            return Err("invalid paths: expected at least one glob, and no empty one".into());
+        }
+        for glob in paths.iter().flatten() {
+            globset::Glob::new(glob).map_err(|error| format!("invalid paths: {error}"))?;
+        }
+        if let Some(path_pattern) = &path_pattern {
+            regex::Regex::new(path_pattern).map_err(|error| format!("invalid path_pattern: {error}"))?;
+        }
+        let format = FormatConfig { format, pattern, fields, timezone };
+        Format::new(&format).map_err(|error| error.to_string())?;
+        Ok(SourceTable { paths, service, path_pattern, format })
+    }
+}
+
+impl SourceTable {
+    /// Makes the globs absolute: a relative one starts at `log_directory`, which is absolute.
+    pub fn resolve(&self, log_directory: &Path) -> anyhow::Result<SourceConfig> {
+        let paths = match &self.paths {
+            None => SourcePaths::Directory(log_directory.to_owned()),
+            Some(globs) => {
+                let directory = log_directory.to_str();
+                let prefix =
+                    globset::escape(directory.with_context(|| format!("{log_directory:?} is not UTF-8"))?);
+                let resolve_glob = |glob: &String| -> String {
+                    let path: std::path::PathBuf = Path::new(&prefix).join(glob).components().collect();
+                    path.to_string_lossy().into_owned()
+                };
+                SourcePaths::Globs(globs.iter().map(resolve_glob).collect())
+            }
+        };
+        let SourceTable { service, path_pattern, format, .. } = self.clone();
+        Ok(SourceConfig { paths, service, path_pattern, format })
+    }
+}

@@ -1,0 +1,259 @@
+//! The operator's directory, which `init`, `node`, `user` and `local` maintain:
+//!
+//! ```text
+//! authority.pem       the authority's key, which never goes to a server
+//! inventory.signed    the newest inventory
+//! client.toml         a config for the user "admin"
+//! nodes/NAME/         agent.toml, credential.pem, inventory.signed: all that one server needs
+//! users/NAME/         client.toml, credential.pem, inventory.signed: all that one user needs
+//! ```
+
+use crate::config::AgentFile;
+use anyhow::{Context, bail, ensure};
+use insitu_query::Micros;
+use insitu_query::time::SECOND;
+use insitu_trust::{
+    Authority, Credential, Inventory, Node, Revocations, Role, SignedInventory, Visibility, get_current_time,
+    write_atomically,
+};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+pub const AGENT_CONFIG_FILE_NAME: &str = "agent.toml";
+pub const CLIENT_CONFIG_FILE_NAME: &str = "client.toml";
+pub const CREDENTIAL_FILE_NAME: &str = "credential.pem";
+pub const INVENTORY_FILE_NAME: &str = "inventory.signed";
+const AUTHORITY_FILE_NAME: &str = "authority.pem";
+const FIRST_USER: &str = "admin";
+
+/// The user in whose name the commands deliver inventories, with a credential that is never stored.
+const OPERATOR_USER: &str = "(authority)";
+const OPERATOR_LIFETIME: Micros = 3600 * SECOND;
+
+/// One node's settings: the keys of its `agent.toml`, and its entry in the inventory.
+pub struct NodeSettings {
+    pub node: Node,
+    table: toml::Table,
+}
+
+impl NodeSettings {
+    pub fn new(table: toml::Table) -> anyhow::Result<NodeSettings> {
+        let file: AgentFile = table.clone().try_into()?;
+        file.check_sources()?;
+        let node = Node {
+            name: file.name.context("`name` is missing")?.0,
+            address: file.address.context("`address` is missing")?.to_string(),
+            labels: file.labels,
+            ..Node::default()
+        };
+        Ok(NodeSettings { node, table })
+    }
+}
+
+/// The directory, locked against other commands. Changes to `inventory` and `revocations` take effect in
+/// [`Deployment::publish_inventory`].
+pub struct Deployment {
+    pub inventory: Inventory,
+    pub revocations: Revocations,
+    pub operator: Credential,
+    directory: PathBuf,
+    authority: Authority,
+    published: SignedInventory,
+    _lock: File,
+}
+
+impl Deployment {
+    pub fn open(directory: &Path) -> anyhow::Result<Deployment> {
+        let lock = lock_directory(directory)?;
+        Deployment::load(directory, lock)
+    }
+
+    /// Creates an authority and an empty inventory, unless `directory` has either.
+    pub fn open_or_create(directory: &Path) -> anyhow::Result<Deployment> {
+        std::fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        let lock = lock_directory(directory)?;
+        let (authority_path, inventory_path) =
+            (directory.join(AUTHORITY_FILE_NAME), directory.join(INVENTORY_FILE_NAME));
+        if !authority_path.try_exists()? && !inventory_path.try_exists()? {
+            let authority = Authority::generate()?;
+            let inventory = Inventory { serial: 0, fingerprint_seed: rand::random(), nodes: Vec::new() };
+            let signed = authority.sign_inventory(inventory, Revocations::new());
+            write_atomically(&authority_path, authority.to_pem().as_bytes(), Visibility::Private, true)?;
+            write_atomically(&inventory_path, signed.as_bytes(), Visibility::Public, true)?;
+        }
+        Deployment::load(directory, lock)
+    }
+
+    fn load(directory: &Path, lock: File) -> anyhow::Result<Deployment> {
+        let authority = Authority::load(&directory.join(AUTHORITY_FILE_NAME))
+            .context("this command needs the output directory of `insitu init`")?;
+        let operator =
+            authority.issue_user_credential(OPERATOR_USER, get_current_time() + OPERATOR_LIFETIME, 0)?;
+        let published = SignedInventory::load(&directory.join(INVENTORY_FILE_NAME), &operator)?;
+        Ok(Deployment {
+            inventory: (*published.inventory).clone(),
+            revocations: published.revocations.clone(),
+            operator,
+            directory: directory.to_owned(),
+            authority,
+            published,
+            _lock: lock,
+        })
+    }
+
+    pub fn get_node_directory(&self, name: &str) -> PathBuf {
+        self.directory.join("nodes").join(name)
+    }
+
+    pub fn get_user_directory(&self, name: &str) -> PathBuf {
+        self.directory.join("users").join(name)
+    }
+
+    pub fn get_published_inventory(&self) -> &SignedInventory {
+        &self.published
+    }
+
+    /// Appends `node` to the inventory, or updates the address and labels of the node with its name.
+    pub fn register_node(&mut self, node: &Node) -> anyhow::Result<()> {
+        match self.inventory.nodes.iter_mut().find(|known| known.name == node.name) {
+            Some(known) => {
+                ensure!(
+                    known.retired.is_none(),
+                    "node {:?} is retired, and its name cannot be used again",
+                    node.name
+                );
+                (known.address, known.labels) = (node.address.clone(), node.labels.clone());
+            }
+            None => {
+                let joined = (self.inventory.serial > 0).then(get_current_time);
+                self.inventory.nodes.push(Node { joined, ..node.clone() });
+            }
+        }
+        Ok(())
+    }
+
+    /// Signs the inventory under the next serial number if it has changed, and puts it in each node's and user's
+    /// directory. Returns whether it had changed.
+    pub fn publish_inventory(&mut self) -> anyhow::Result<bool> {
+        let mut names_by_address = BTreeMap::new();
+        for node in self.inventory.list_active_nodes() {
+            if let Some(other) = names_by_address.insert(&node.address, &node.name) {
+                bail!("nodes {other:?} and {:?} have the same address {}", node.name, node.address);
+            }
+        }
+        let is_changed =
+            self.inventory != *self.published.inventory || self.revocations != self.published.revocations;
+        if is_changed {
+            self.inventory.serial += 1;
+            self.published = self.authority.sign_inventory(self.inventory.clone(), self.revocations.clone());
+            let path = self.directory.join(INVENTORY_FILE_NAME);
+            write_atomically(&path, self.published.as_bytes(), Visibility::Public, true)?;
+        }
+        for node in self.inventory.list_active_nodes() {
+            self.link_inventory(&self.get_node_directory(&node.name))?;
+        }
+        for entry in self.directory.join("users").read_dir().into_iter().flatten().flatten() {
+            if entry.path().is_dir() {
+                self.link_inventory(&entry.path())?;
+            }
+        }
+        Ok(is_changed)
+    }
+
+    /// A hard link makes each directory complete without storing the inventory once per node.
+    fn link_inventory(&self, directory: &Path) -> anyhow::Result<()> {
+        let path = directory.join(INVENTORY_FILE_NAME);
+        if std::fs::read(&path).is_ok_and(|content| content == self.published.as_bytes()) {
+            return Ok(());
+        }
+        let source = self.directory.join(INVENTORY_FILE_NAME);
+        std::fs::create_dir_all(directory)
+            .and_then(|()| {
+                tempfile::Builder::new().make_in(directory, |link| std::fs::hard_link(&source, link))
+            })
+            .and_then(|link| Ok(link.persist(&path)?))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Writes the node's config, and a credential for `lifetime` unless it has a valid one.
+    pub fn write_node_files(&self, settings: &NodeSettings, lifetime: Micros) -> anyhow::Result<()> {
+        let directory = self.get_node_directory(&settings.node.name);
+        write_if_changed(&directory.join(AGENT_CONFIG_FILE_NAME), &toml::to_string(&settings.table)?)?;
+        if !self.has_valid_credential(&directory, Role::Node) {
+            self.issue_node_credential(&settings.node.name, lifetime)?;
+        }
+        Ok(())
+    }
+
+    /// Replaces the node's credential, and returns the new one's expiry.
+    pub fn issue_node_credential(&self, name: &str, lifetime: Micros) -> anyhow::Result<Micros> {
+        let credential =
+            self.authority.issue_node_credential(name, get_current_time().saturating_add(lifetime))?;
+        write_credential(&self.get_node_directory(name), &credential)
+    }
+
+    /// Writes the user's directory with a new credential, and returns its expiry.
+    pub fn issue_user_credential(&self, name: &str, lifetime: Micros) -> anyhow::Result<Micros> {
+        let (directory, expiry) =
+            (self.get_user_directory(name), get_current_time().saturating_add(lifetime));
+        let credential =
+            self.authority.issue_user_credential(name, expiry, self.published.inventory.serial)?;
+        write_client_config(&directory, CREDENTIAL_FILE_NAME)?;
+        self.link_inventory(&directory)?;
+        write_credential(&directory, &credential)
+    }
+
+    /// Adds the first user unless it has a valid credential or was revoked, and returns the path of its config.
+    pub fn write_first_user(&self, lifetime: Micros) -> anyhow::Result<PathBuf> {
+        let is_revoked = self.revocations.contains_key(FIRST_USER);
+        if !is_revoked && !self.has_valid_credential(&self.get_user_directory(FIRST_USER), Role::User) {
+            self.issue_user_credential(FIRST_USER, lifetime)?;
+        }
+        write_client_config(&self.directory, &format!("users/{FIRST_USER}/{CREDENTIAL_FILE_NAME}"))
+    }
+
+    fn has_valid_credential(&self, directory: &Path, role: Role) -> bool {
+        Credential::load(&directory.join(CREDENTIAL_FILE_NAME), role).is_ok_and(|credential| {
+            credential.authority_certificate == self.operator.authority_certificate
+                && credential.identity.check_expiry(get_current_time()).is_ok()
+        })
+    }
+}
+
+fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    let lock = File::open(directory).with_context(|| format!("cannot open {}", directory.display()))?;
+    lock.lock().with_context(|| format!("cannot lock {}", directory.display()))?;
+    Ok(lock)
+}
+
+/// Returns the credential's expiry.
+fn write_credential(directory: &Path, credential: &Credential) -> anyhow::Result<Micros> {
+    write_atomically(
+        &directory.join(CREDENTIAL_FILE_NAME),
+        credential.to_pem().as_bytes(),
+        Visibility::Private,
+        false,
+    )?;
+    Ok(credential.identity.expiry)
+}
+
+/// Keeps an existing config, which its user may have edited.
+fn write_client_config(directory: &Path, credential: &str) -> anyhow::Result<PathBuf> {
+    let path = directory.join(CLIENT_CONFIG_FILE_NAME);
+    if !path.try_exists()? {
+        write_if_changed(
+            &path,
+            &toml::toml! { credential = credential inventory = INVENTORY_FILE_NAME }.to_string(),
+        )?;
+    }
+    Ok(path)
+}
+
+fn write_if_changed(path: &Path, text: &str) -> anyhow::Result<()> {
+    if !std::fs::read(path).is_ok_and(|content| content == text.as_bytes()) {
+        write_atomically(path, text.as_bytes(), Visibility::Public, false)?;
+    }
+    Ok(())
+}
