@@ -1,0 +1,40 @@
+//! What [`open_store`](crate::open_store) needs to know.
+
+use insitu_formats::FormatConfig;
+use insitu_logfiles::SourcePaths;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    pub node: String,
+    pub labels: BTreeMap<String, String>,
+    pub sources: Vec<SourceConfig>,
+    pub fingerprint_seed: u64,
+    /// `None` answers by scanning alone.
+    pub index: Option<IndexConfig>,
+    /// The threads that all queries share.
+    pub scan_thread_count: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct SourceConfig {
+    pub paths: SourcePaths,
+    pub service: Option<String>,
+    pub path_pattern: Option<String>,
+    pub format: FormatConfig,
+}
+
+#[derive(Clone, Debug)]
+pub struct IndexConfig {
+    pub directory: PathBuf,
+    pub max_bytes: u64,
+    /// The indexer writes nothing while the disk has less free space.
+    pub min_free_bytes: u64,
+    /// `None` backfills as fast as its low priority allows.
+    pub backfill_bytes_per_second: Option<u64>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct OpenError(pub(crate) String);

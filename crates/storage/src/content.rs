@@ -1,0 +1,377 @@
+//! Reads one generation's bytes and events.
+
+use crate::source::Source;
+use insitu_formats::{Event, EventReader, Micros, ReadState, Resolution, TimeSource};
+use insitu_logfiles::{ContentMark, ContentReader, Generation, ReadError};
+use insitu_query::store::Work;
+use insitu_query::time::{SECOND, Window};
+use serde::{Deserialize, Serialize};
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+/// Fits the L2 cache, so that the parser reads what the kernel has just copied.
+pub const READ_BYTES: usize = 256 << 10;
+/// How long a file must be idle before its unterminated last line counts as an event.
+const SETTLE_TIME: Micros = SECOND;
+
+pub fn get_current_time() -> Micros {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_micros() as Micros)
+}
+
+/// A frame boundary from which parsing can resume.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub offset: u64,
+    pub state: ReadState,
+}
+
+/// The times of a set of events, which need not be in time order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeRange {
+    pub min: Micros,
+    pub max: Micros,
+    /// Some events take the file's modification time, which `min` and `max` leave out because it can change.
+    pub uses_modified: bool,
+}
+
+impl Default for TimeRange {
+    fn default() -> TimeRange {
+        TimeRange { min: Micros::MAX, max: Micros::MIN, uses_modified: false }
+    }
+}
+
+impl TimeRange {
+    pub fn add_event(&mut self, event: &Event<'_>) {
+        if event.time_source == TimeSource::Modified {
+            self.uses_modified = true;
+        } else {
+            self.min = self.min.min(event.time);
+            self.max = self.max.max(event.time);
+        }
+    }
+
+    pub fn merge(self, other: TimeRange) -> TimeRange {
+        TimeRange {
+            min: self.min.min(other.min),
+            max: self.max.max(other.max),
+            uses_modified: self.uses_modified || other.uses_modified,
+        }
+    }
+
+    /// The smallest window with all events of a file that was last written at `modified`. It overlaps no
+    /// window if there is no event.
+    pub fn to_window(self, modified: Micros) -> Window {
+        let (min, max) = match self.uses_modified {
+            true => (self.min.min(modified), self.max.max(modified)),
+            false => (self.min, self.max),
+        };
+        Window { since: min, until: max.saturating_add(1) }
+    }
+}
+
+/// Where an event is, and what a parse of its frame alone cannot tell.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Locator {
+    /// The event's identity within its generation.
+    pub offset: u64,
+    /// Whole frames, one of which holds the event.
+    pub frames: Range<u64>,
+    pub time: Micros,
+    pub resolution: Resolution,
+}
+
+pub struct LocatedEvent<'a, 'b> {
+    pub event: &'a Event<'b>,
+    pub locator: Locator,
+    /// The bytes that the event's ranges refer to, and their offset in the generation.
+    pub buffer: &'a [u8],
+    pub buffer_offset: u64,
+}
+
+/// Parses `buffer`, which starts at `buffer_offset`, and returns the length of the frames that it read.
+pub fn parse_events(
+    parser: &mut EventReader,
+    buffer: &[u8],
+    buffer_offset: u64,
+    is_end: bool,
+    mut visit: impl FnMut(LocatedEvent<'_, '_>),
+) -> usize {
+    let mut min_offset = 0;
+    parser.read(buffer, is_end, |event| {
+        let start = event.parts.first().map_or(event.frame.start, |part| part.start);
+        // The records of one line share their first byte, but need distinct identities.
+        let offset = min_offset.max(buffer_offset + start as u64);
+        min_offset = offset + 1;
+        let frames = buffer_offset + event.frame.start as u64..buffer_offset + event.frame.end as u64;
+        let locator = Locator { offset, frames, time: event.time, resolution: event.resolution };
+        visit(LocatedEvent { event, locator, buffer, buffer_offset });
+        ControlFlow::Continue(())
+    })
+}
+
+/// One generation as one listing saw it.
+#[derive(Clone)]
+pub struct Content {
+    pub generation: Arc<Generation>,
+    pub source: Arc<Source>,
+    /// No writer is in the middle of a line, so an unterminated last line is an event.
+    pub is_settled: bool,
+    /// Set if the last frame continues in later generations. These bytes read as if they followed the end.
+    pub continuation: Option<Continuation>,
+}
+
+#[derive(Clone)]
+pub struct Continuation {
+    /// The generation's own length.
+    pub offset: u64,
+    pub bytes: Vec<u8>,
+    /// The generations whose first bytes make up `bytes`, each with the number of those bytes.
+    pub origins: Vec<(Arc<Generation>, u64)>,
+}
+
+impl Content {
+    pub fn new(generation: Arc<Generation>, source: Arc<Source>, now: Micros) -> Content {
+        // A modification time in the future is not that of a write in progress either.
+        let is_settled = generation.is_compressed || now.abs_diff(generation.modified) >= SETTLE_TIME as u64;
+        Content { generation, source, is_settled, continuation: None }
+    }
+
+    pub fn get_start(&self) -> Cursor {
+        Cursor { offset: self.generation.start, state: ReadState::default() }
+    }
+
+    /// Whether a last frame that ended at `offset` when it was read is still the same, and still the last.
+    pub fn is_final_at(&self, offset: u64) -> bool {
+        self.continuation.is_none() && self.generation.length.is_none_or(|length| length == offset)
+    }
+
+    pub fn create_parser(&self, state: ReadState) -> EventReader {
+        EventReader::new(self.source.format.clone(), self.generation.modified, state)
+    }
+
+    pub fn open_reader<'a>(&'a self, work: &'a Work) -> Reader<'a> {
+        Reader { content: self, work, inner: self.generation.open_reader() }
+    }
+}
+
+/// Reads bytes on behalf of `work`.
+pub struct Reader<'a> {
+    pub content: &'a Content,
+    work: &'a Work,
+    inner: ContentReader,
+}
+
+impl Reader<'_> {
+    /// Returns 0 only at the end of the generation's own content.
+    fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
+        let length = self.inner.read_at(offset, buffer)?;
+        self.work.log_bytes_read.fetch_add(length as u64, Ordering::Relaxed);
+        self.work.progress.fetch_add(1, Ordering::Relaxed);
+        Ok(length)
+    }
+
+    /// Reads all of `range` into the start of `buffer`, which only grows, so that it is zeroed only once.
+    pub fn read_range<'b>(
+        &mut self,
+        range: Range<u64>,
+        buffer: &'b mut Vec<u8>,
+    ) -> Result<&'b [u8], ReadError> {
+        let length = (range.end - range.start) as usize;
+        buffer.resize(buffer.len().max(length), 0);
+        let mut own_length = length;
+        if let Some(continuation) = &self.content.continuation
+            && range.end > continuation.offset
+        {
+            own_length = continuation.offset.saturating_sub(range.start) as usize;
+            let start = range.start.saturating_sub(continuation.offset) as usize;
+            let bytes = continuation.bytes.get(start..start + length - own_length).ok_or(ReadError::Gone)?;
+            buffer[own_length..length].copy_from_slice(bytes);
+        }
+        let mut filled = 0;
+        while filled < own_length {
+            match self.read_at(range.start + filled as u64, &mut buffer[filled..own_length])? {
+                0 => return Err(ReadError::Gone),
+                count => filled += count,
+            }
+        }
+        Ok(&buffer[..length])
+    }
+
+    /// The first `max_length` bytes from `offset`, or all up to the end.
+    pub fn read_prefix(&mut self, offset: u64, max_length: usize) -> Result<Vec<u8>, ReadError> {
+        let mut bytes = vec![0; max_length];
+        let length = self.read_at(offset, &mut bytes)?;
+        bytes.truncate(length);
+        Ok(bytes)
+    }
+
+    pub fn create_mark(&mut self, offset: u64) -> Result<ContentMark, ReadError> {
+        self.inner.create_mark(offset)
+    }
+}
+
+/// How far an [`EventStream`] has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Reading,
+    /// All bytes are read, and only the last frame, which more bytes could extend, is not parsed.
+    LastFrame,
+    Finished,
+}
+
+/// Parses a range of a generation in order, one read at a time.
+pub struct EventStream<'a> {
+    pub reader: Reader<'a>,
+    parser: EventReader,
+    /// A frame boundary, or `None` for the end of the content.
+    end: Option<u64>,
+    /// The first `pending_length` bytes start at `offset` and are not parsed yet.
+    buffer: Vec<u8>,
+    pending_length: usize,
+    offset: u64,
+    stage: Stage,
+}
+
+impl<'a> EventStream<'a> {
+    pub fn new(content: &'a Content, work: &'a Work, start: Cursor, end: Option<u64>) -> EventStream<'a> {
+        EventStream {
+            reader: content.open_reader(work),
+            parser: content.create_parser(start.state),
+            end,
+            buffer: Vec::new(),
+            pending_length: 0,
+            offset: start.offset,
+            stage: Stage::Reading,
+        }
+    }
+
+    /// The position after the frames that were visited.
+    pub fn get_cursor(&self) -> Cursor {
+        Cursor { offset: self.offset, state: self.parser.get_state() }
+    }
+
+    /// Visits the next events. Before it returns an error, it visits the whole lines that it has read.
+    pub fn advance(&mut self, visit: impl FnMut(LocatedEvent<'_, '_>)) -> Result<Stage, ReadError> {
+        if self.stage != Stage::Reading {
+            self.complete_last_frame();
+            self.parse_pending(true, visit);
+            self.stage = Stage::Finished;
+            return Ok(self.stage);
+        }
+        if let Err(error) = self.fill_buffer() {
+            self.drop_unterminated_line();
+            self.parse_pending(true, visit);
+            return Err(error);
+        }
+        self.parse_pending(false, visit);
+        Ok(self.stage)
+    }
+
+    fn fill_buffer(&mut self) -> Result<(), ReadError> {
+        let read_offset = self.offset + self.pending_length as u64;
+        let known_end = self.end.or(self.reader.content.generation.length);
+        let remaining = known_end.map_or(u64::MAX, |end| end.saturating_sub(read_offset));
+        // Doubling keeps the repeated parsing of one long frame linear.
+        let length = remaining.min(READ_BYTES.max(self.pending_length) as u64) as usize;
+        let range = self.pending_length..self.pending_length + length;
+        self.buffer.resize(self.buffer.len().max(range.end), 0);
+        let count =
+            if length == 0 { 0 } else { self.reader.read_at(read_offset, &mut self.buffer[range])? };
+        if count == 0 && length > 0 && known_end.is_some() {
+            return Err(ReadError::Gone);
+        }
+        self.pending_length += count;
+        if count == 0 || count as u64 == remaining {
+            self.stage = Stage::LastFrame;
+        }
+        Ok(())
+    }
+
+    fn complete_last_frame(&mut self) {
+        let content = self.reader.content;
+        if self.end.is_some() {
+            return;
+        }
+        if let Some(continuation) = &content.continuation {
+            self.buffer.truncate(self.pending_length);
+            self.buffer.extend_from_slice(&continuation.bytes);
+            self.pending_length = self.buffer.len();
+        } else if !content.is_settled {
+            self.drop_unterminated_line();
+        }
+    }
+
+    fn drop_unterminated_line(&mut self) {
+        let last_newline = memchr::memrchr(b'\n', &self.buffer[..self.pending_length]);
+        self.pending_length = last_newline.map_or(0, |index| index + 1);
+    }
+
+    fn parse_pending(&mut self, is_end: bool, visit: impl FnMut(LocatedEvent<'_, '_>)) {
+        let pending = &self.buffer[..self.pending_length];
+        let parsed_length = parse_events(&mut self.parser, pending, self.offset, is_end, visit);
+        let length = if is_end { self.pending_length } else { parsed_length };
+        self.buffer.copy_within(length..self.pending_length, 0);
+        self.pending_length -= length;
+        self.offset += length as u64;
+    }
+}
+
+/// Copying this many bytes costs about as much as another system call.
+const MAX_SKIPPED_BYTES: u64 = 4 << 10;
+
+/// Visits the events of `locators`, which ascend, each with its index in `locators`.
+pub fn read_located_events(
+    reader: &mut Reader<'_>,
+    locators: &[Locator],
+    mut visit: impl FnMut(usize, LocatedEvent<'_, '_>),
+) -> Result<(), ReadError> {
+    let mut parser = reader.content.create_parser(ReadState::default());
+    let mut buffer = Vec::new();
+    let mut first_index = 0;
+    while let Some(first) = locators.get(first_index) {
+        let mut range = first.frames.clone();
+        let is_near = |locator: &&Locator| {
+            let is_near = locator.frames.start >= range.start
+                && locator.frames.start <= range.end + MAX_SKIPPED_BYTES
+                && locator.frames.end <= range.end.max(range.start + READ_BYTES as u64);
+            if is_near {
+                range.end = range.end.max(locator.frames.end);
+            }
+            is_near
+        };
+        let group = &locators[first_index..][..locators[first_index..].iter().take_while(is_near).count()];
+        let bytes = reader.read_range(range.clone(), &mut buffer)?;
+        parse_located_events(&mut parser, bytes, range.start, group, |index, event| {
+            visit(first_index + index, event)
+        })?;
+        first_index += group.len();
+    }
+    Ok(())
+}
+
+/// Like [`read_located_events`], for `bytes` that start at `offset` and hold the frames of all `locators`.
+pub fn parse_located_events(
+    parser: &mut EventReader,
+    bytes: &[u8],
+    offset: u64,
+    locators: &[Locator],
+    mut visit: impl FnMut(usize, LocatedEvent<'_, '_>),
+) -> Result<(), ReadError> {
+    let mut index = 0;
+    while let Some(Locator { frames, .. }) = locators.get(index) {
+        let first_index = index;
+        let frame_bytes = &bytes[(frames.start - offset) as usize..(frames.end - offset) as usize];
+        parse_events(parser, frame_bytes, frames.start, true, |event| {
+            if let Some(locator) = locators.get(index).filter(|next| next.offset == event.locator.offset) {
+                visit(index, LocatedEvent { locator: locator.clone(), ..event });
+                index += 1;
+            }
+        });
+        if index == first_index {
+            return Err(ReadError::Damaged(format!("the content at offset {} has changed", frames.start)));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! One query's view of the node.
+
+mod lines;
+mod report;
+mod scan;
+mod select;
+mod sinks;
+
+use crate::content::get_current_time;
+use crate::layout::{LogFile, create_layout};
+use crate::store::Shared;
+use insitu_query::Micros;
+use insitu_query::aggregate::{Aggregate, AggregateSpec};
+use insitu_query::filter::{Filter, Target};
+use insitu_query::record::{Line, LineKey};
+use insitu_query::store::{FoundLines, LineSearch, Snapshot, SnapshotReport, StepScan, TupleRun, Work};
+use insitu_query::time::Window;
+use parking_lot::Mutex;
+use report::Findings;
+use select::{Projection, Selection};
+use sinks::{AggregateSink, CountSink, NewestSink, TupleSink};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+pub struct NodeSnapshot {
+    shared: Arc<Shared>,
+    work: Arc<Work>,
+    time: Micros,
+    /// By stream, and then oldest first.
+    files: Vec<LogFile>,
+    findings: Mutex<Findings>,
+}
+
+impl NodeSnapshot {
+    pub fn open(shared: Arc<Shared>, work: Arc<Work>) -> NodeSnapshot {
+        let time = get_current_time();
+        let mut listing = shared.catalog.list();
+        work.progress.fetch_add(1, Ordering::Relaxed);
+        let files = create_layout(&shared, &mut listing, time, &work);
+        NodeSnapshot { shared, work, time, files, findings: Mutex::new(Findings::new(&listing.problems)) }
+    }
+
+    /// Counts one unit of progress, and breaks if the query is cancelled.
+    fn tick(&self) -> ControlFlow<()> {
+        self.work.progress.fetch_add(1, Ordering::Relaxed);
+        if self.work.is_cancelled.load(Ordering::Relaxed) {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
+    }
+}
+
+impl Snapshot for NodeSnapshot {
+    fn count_steps(&self, steps: &[StepScan]) -> Vec<u64> {
+        let sink = CountSink::new(steps.len());
+        self.select(&Selection::of_steps(steps, Projection::default()), &sink);
+        sink.into_counts()
+    }
+
+    fn read_tuples(
+        &self,
+        steps: &[StepScan],
+        group_by: Option<&str>,
+        emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
+    ) {
+        let targets = group_by.map(Target::from_name).into_iter().collect();
+        let projection = Projection { targets, has_field_names: false };
+        self.select(&Selection::of_steps(steps, projection), &TupleSink { emit });
+    }
+
+    fn read_traces(
+        &self,
+        fingerprints: &[u64],
+        window: Window,
+        steps: &[StepScan],
+        emit: &(dyn Fn(Vec<(u64, Line)>) -> ControlFlow<()> + Sync),
+    ) {
+        self.read_trace_lines(fingerprints, window, steps, emit);
+    }
+
+    fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {
+        let sink = NewestSink::new(search, &self.shared.node);
+        self.select(&Selection::of_filter(search.filter, search.window, Projection::default()), &sink);
+        sink.into_found_lines()
+    }
+
+    fn read_lines(&self, keys: &[LineKey], context: u32) -> Vec<Line> {
+        self.read_keyed_lines(keys, context as usize)
+    }
+
+    fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {
+        let sink = AggregateSink::new(spec);
+        self.select(&Selection::of_filter(filter, window, sink.get_projection()), &sink);
+        sink.into_aggregate()
+    }
+
+    fn get_report(&self, window: Window) -> SnapshotReport {
+        self.create_report(window)
+    }
+}

@@ -1,0 +1,137 @@
+//! What a snapshot could not cover, and the node's status.
+
+use super::NodeSnapshot;
+use crate::layout::{LogFile, Part};
+use insitu_logfiles::{Problem, ReadError};
+use insitu_query::Micros;
+use insitu_query::coverage::{Gap, GapReason};
+use insitu_query::store::{SnapshotReport, StoreStatus};
+use insitu_query::time::{SECOND, Window};
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
+/// How much later than a file's modification time its timestamps can be: a zone's largest offset from UTC.
+const MAX_TIMESTAMP_LEAD: Micros = 14 * 3_600 * SECOND;
+
+/// What a snapshot's calls have met so far.
+#[derive(Default)]
+pub struct Findings {
+    gaps: Vec<Gap>,
+    untimed_paths: BTreeSet<String>,
+}
+
+impl Findings {
+    pub fn new(problems: &[Problem]) -> Findings {
+        let mut findings = Findings::default();
+        for problem in problems {
+            let until = problem.modified.map_or(Micros::MAX, |time| time.saturating_add(MAX_TIMESTAMP_LEAD));
+            let path = problem.path.to_string_lossy().into_owned();
+            findings.add_gap(Some(path), Window { since: Micros::MIN, until }, &problem.error);
+        }
+        findings
+    }
+
+    /// Records that events of `file` in `window` could not be read.
+    pub fn add_error(&mut self, file: &LogFile, mut window: Window, error: &ReadError) {
+        if window == Window::ALL {
+            let modified = file.content.generation.modified;
+            window.until =
+                modified.max(file.head.first_time.unwrap_or(modified)).saturating_add(MAX_TIMESTAMP_LEAD);
+        }
+        self.add_gap(Some(file.get_fields().path.clone()), window, error);
+    }
+
+    /// A path has one gap for each reason, which spans all its windows.
+    pub fn add_gap(&mut self, path: Option<String>, window: Window, error: &ReadError) {
+        let reason = match error {
+            ReadError::Unreadable(_) => GapReason::Unreadable,
+            ReadError::Damaged(_) => GapReason::Damaged,
+            ReadError::Gone => GapReason::Gone,
+        };
+        match self.gaps.iter_mut().find(|gap| gap.reason == reason && gap.path == path) {
+            Some(Gap { window: known, .. }) => {
+                *known = Window { since: known.since.min(window.since), until: known.until.max(window.until) }
+            }
+            None => {
+                self.gaps.push(Gap { window, reason, path, round: None, detail: Some(error.to_string()) })
+            }
+        }
+    }
+
+    pub fn add_untimed_file(&mut self, file: &LogFile) {
+        self.untimed_paths.insert(file.get_fields().path.clone());
+    }
+}
+
+impl NodeSnapshot {
+    /// The times of the events of `file`, as far as they are known without a scan.
+    fn get_known_window(&self, file: &LogFile) -> Window {
+        let first_time = file.head.first_time.unwrap_or(file.content.generation.modified);
+        let oldest_time = first_time.min(file.oldest_scanned_time.load(Ordering::Relaxed));
+        let mut known = Window { since: oldest_time, until: first_time.saturating_add(1) };
+        for part in &file.parts {
+            let Part::Unindexed { start, end } = part;
+            let tasks = self.split_range(file, start, *end);
+            for window in tasks.iter().filter(|task| task.times.is_some()).map(|task| task.get_window()) {
+                known = Window { since: known.since.min(window.since), until: known.until.max(window.until) };
+            }
+        }
+        known
+    }
+
+    pub(super) fn create_report(&self, window: Window) -> SnapshotReport {
+        let (mut gaps, untimed_paths) = {
+            let findings = self.findings.lock();
+            (findings.gaps.clone(), findings.untimed_paths.clone())
+        };
+        for files in self.files.chunk_by(|left, right| left.stream_index == right.stream_index) {
+            let mut oldest_time = Micros::MAX;
+            for file in files {
+                if oldest_time > window.since {
+                    oldest_time = oldest_time.min(self.get_known_window(file).since);
+                }
+            }
+            if oldest_time > window.since {
+                gaps.push(Gap {
+                    window: Window { since: Micros::MIN, until: oldest_time },
+                    reason: GapReason::BeforeOldestLog,
+                    path: Some(files[0].get_stream_path()),
+                    round: None,
+                    detail: None,
+                });
+            }
+        }
+        gaps.retain(|gap| gap.window.overlaps(window));
+        for gap in &mut gaps {
+            gap.window = Window {
+                since: gap.window.since.max(window.since),
+                until: gap.window.until.min(window.until),
+            };
+        }
+        let notice = untimed_paths.first().map(|path| {
+            let others = match untimed_paths.len() - 1 {
+                0 => String::new(),
+                count => format!(" and {count} more files"),
+            };
+            format!("events without a timestamp in {path}{others} take the file's modification time")
+        });
+        SnapshotReport { snapshot_time: self.time, gaps, notices: notice.into_iter().collect() }
+    }
+
+    pub fn get_status(&self) -> StoreStatus {
+        let windows: Vec<Window> = self.files.iter().map(|file| self.get_known_window(file)).collect();
+        let findings = self.findings.lock();
+        let describe = |gap: &Gap| {
+            format!("{}: {}", gap.path.as_deref().unwrap_or(""), gap.detail.as_deref().unwrap_or(""))
+        };
+        StoreStatus {
+            file_count: self.files.len() as u64,
+            index_lag_bytes: 0,
+            log_bytes: self.files.iter().map(|file| file.content.generation.file_size).sum(),
+            index_bytes: 0,
+            oldest_time: windows.iter().map(|window| window.since).min(),
+            newest_time: windows.iter().map(|window| window.until - 1).max(),
+            notices: findings.gaps.iter().map(describe).collect(),
+        }
+    }
+}

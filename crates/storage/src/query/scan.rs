@@ -1,0 +1,149 @@
+//! Reads events by parsing the log, where the index does not cover it.
+
+use super::NodeSnapshot;
+use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
+use crate::layout::{LogFile, Part};
+use insitu_formats::TimeSource;
+use insitu_logfiles::ReadError;
+use insitu_query::Micros;
+use insitu_query::time::Window;
+use std::ops::ControlFlow;
+use std::sync::atomic::Ordering;
+
+/// Each task of a compressed file first inflates from the previous checkpoint, so its tasks are longer.
+const COMPRESSED_TASK_BYTES: u64 = 8 << 20;
+
+/// A range of whole frames for one thread to parse.
+#[derive(Clone)]
+pub struct ScanTask<'a> {
+    pub file: &'a LogFile,
+    pub start: Cursor,
+    /// `None` is the end of the content.
+    pub end: Option<u64>,
+    /// `None` if the range was never parsed.
+    pub times: Option<TimeRange>,
+}
+
+impl ScanTask<'_> {
+    pub fn get_window(&self) -> Window {
+        self.times.map_or(Window::ALL, |times| times.to_window(self.file.content.generation.modified))
+    }
+
+    pub fn get_length(&self) -> u64 {
+        let end = self.end.or(self.file.content.generation.length);
+        end.map_or(u64::from(u32::MAX), |end| end.saturating_sub(self.start.offset))
+    }
+}
+
+/// The number of bytes of `file` that one thread should read in order.
+pub fn get_task_bytes(file: &LogFile) -> u64 {
+    match &file.content.generation {
+        generation if !generation.is_compressed => 0,
+        generation if generation.is_seekable() => COMPRESSED_TASK_BYTES,
+        _ => u64::MAX,
+    }
+}
+
+impl NodeSnapshot {
+    /// Splits an unindexed range into its known chunks and the rest, in file order.
+    pub(super) fn split_range<'a>(
+        &self,
+        file: &'a LogFile,
+        start: &Cursor,
+        end: Option<u64>,
+    ) -> Vec<ScanTask<'a>> {
+        let chunks = self.shared.surveys.get_chunks(&file.content, start.offset, end);
+        let rest = match chunks.last() {
+            Some(chunk) if chunk.is_last_frame || Some(chunk.end.offset) == end => None,
+            last => Some(last.map_or(start, |chunk| &chunk.end).clone()),
+        };
+        let known_tasks = chunks.into_iter().map(|chunk| ScanTask {
+            file,
+            start: chunk.start,
+            end: Some(chunk.end.offset),
+            times: Some(chunk.times),
+        });
+        known_tasks.chain(rest.map(|start| ScanTask { file, start, end, times: None })).collect()
+    }
+
+    /// The tasks of all unindexed ranges that may have events in `window`, newest first.
+    pub(super) fn list_scan_tasks(&self, window: Window) -> Vec<ScanTask<'_>> {
+        let mut tasks: Vec<ScanTask<'_>> = Vec::new();
+        for file in &self.files {
+            for part in &file.parts {
+                let Part::Unindexed { start, end } = part;
+                let first_index = tasks.len();
+                let task_bytes = get_task_bytes(file);
+                for task in self.split_range(file, start, *end) {
+                    if !task.get_window().overlaps(window) {
+                        continue;
+                    }
+                    match tasks[first_index..].last_mut() {
+                        Some(last)
+                            if task.times.is_some()
+                                && last.get_length() < task_bytes
+                                && (last.end == Some(task.start.offset) || task_bytes == u64::MAX) =>
+                        {
+                            last.end = task.end;
+                            last.times = last.times.zip(task.times).map(|(left, right)| left.merge(right));
+                        }
+                        _ => tasks.push(task),
+                    }
+                }
+            }
+        }
+        tasks.sort_by_key(|task| std::cmp::Reverse(task.get_window().until));
+        tasks
+    }
+
+    /// Passes each event of `task` to `visit`, and `None` after each read, when `visit` may break. What
+    /// cannot be read becomes a gap.
+    pub(super) fn scan(
+        &self,
+        task: &ScanTask<'_>,
+        mut visit: impl FnMut(Option<LocatedEvent<'_, '_>>) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        let file = task.file;
+        let (mut oldest_time, mut uses_modified) = (Micros::MAX, false);
+        let visit_visible = |event: Option<LocatedEvent<'_, '_>>| match &event {
+            None => visit(None).continue_value().map_or(ControlFlow::Break(()), |()| self.tick()),
+            Some(located) if located.locator.offset < file.visible_start => ControlFlow::Continue(()),
+            Some(located) => {
+                oldest_time = oldest_time.min(located.locator.time);
+                uses_modified |= located.event.time_source == TimeSource::Modified;
+                visit(event)
+            }
+        };
+        let stream = EventStream::new(&file.content, &self.work, task.start.clone(), task.end);
+        let result = match task.times {
+            None => self.shared.surveys.record_chunks(stream, task.end.is_some(), visit_visible),
+            Some(_) => drain_stream(stream, visit_visible),
+        };
+        file.oldest_scanned_time.fetch_min(oldest_time, Ordering::Relaxed);
+        if uses_modified {
+            self.findings.lock().add_untimed_file(file);
+        }
+        result.unwrap_or_else(|error| {
+            self.findings.lock().add_error(file, task.get_window(), &error);
+            ControlFlow::Continue(())
+        })
+    }
+}
+
+fn drain_stream(
+    mut stream: EventStream<'_>,
+    mut visit: impl FnMut(Option<LocatedEvent<'_, '_>>) -> ControlFlow<()>,
+) -> Result<ControlFlow<()>, ReadError> {
+    loop {
+        let stage = stream.advance(|event| _ = visit(Some(event)));
+        let flow = visit(None);
+        if flow.is_break() || stage? == Stage::Finished {
+            return Ok(flow);
+        }
+    }
+}
+
+/// The number of threads that `length` bytes of parsing keep busy for longer than it takes to wake them.
+pub fn count_useful_threads(length: u64) -> usize {
+    (length >> 17) as usize + 1
+}

@@ -1,0 +1,176 @@
+//! Finds the events that match a set of filters, and hands them to a sink in batches.
+
+use super::NodeSnapshot;
+use super::scan::{ScanTask, count_useful_threads};
+use crate::content::LocatedEvent;
+use crate::layout::LogFile;
+use insitu_formats::{Event, fingerprint_trace_id};
+use insitu_query::Micros;
+use insitu_query::filter::{Filter, SourceFields, Target};
+use insitu_query::pattern::StepMask;
+use insitu_query::store::{StepScan, Tuple};
+use insitu_query::time::Window;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+pub struct Selection<'a> {
+    pub steps: Vec<(&'a Filter, Window)>,
+    /// Only events with a trace ID match.
+    pub needs_trace: bool,
+    pub projection: Projection,
+}
+
+/// The values that each match carries.
+#[derive(Default)]
+pub struct Projection {
+    pub targets: Vec<Target>,
+    /// One more value has the names of the event's fields, joined by [`NAME_SEPARATOR`].
+    pub has_field_names: bool,
+}
+
+/// Not a byte of valid UTF-8.
+pub const NAME_SEPARATOR: u8 = 0xff;
+
+pub type Value = Option<Arc<[u8]>>;
+
+/// Matches of one file, in file order.
+#[derive(Default)]
+pub struct Batch {
+    /// Fingerprints are 0 unless the selection needs a trace.
+    pub tuples: Vec<Tuple>,
+    pub offsets: Vec<u64>,
+    /// The projection's values, match by match.
+    pub values: Vec<Value>,
+}
+
+pub trait Sink: Sync {
+    /// May leave anything in `batch`.
+    fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()>;
+
+    /// What the sink needs to know of matches that all lie in `window`.
+    fn get_demand(&self, _window: Window) -> Demand {
+        Demand::Matches
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Demand {
+    Nothing,
+    Counts,
+    Matches,
+}
+
+impl<'a> Selection<'a> {
+    pub fn of_steps(steps: &'a [StepScan], projection: Projection) -> Selection<'a> {
+        let steps = steps.iter().map(|step| (&step.filter, step.window)).collect();
+        Selection { steps, needs_trace: true, projection }
+    }
+
+    pub fn of_filter(filter: &'a Filter, window: Window, projection: Projection) -> Selection<'a> {
+        Selection { steps: vec![(filter, window)], needs_trace: false, projection }
+    }
+
+    /// The smallest window that contains those of all steps.
+    pub fn get_window(&self) -> Window {
+        let windows = self.steps.iter().map(|(_, window)| window);
+        Window {
+            since: windows.clone().map(|window| window.since).min().unwrap_or(Micros::MAX),
+            until: windows.map(|window| window.until).max().unwrap_or(Micros::MIN),
+        }
+    }
+
+    pub fn match_event(&self, located: &LocatedEvent<'_, '_>, source: &SourceFields) -> StepMask {
+        self.steps.iter().enumerate().fold(0, |mask, (index, (filter, window))| {
+            let is_match = window.contains(located.locator.time) && filter.matches(located.event, source);
+            mask | StepMask::from(is_match) << index
+        })
+    }
+}
+
+impl Projection {
+    pub fn get_width(&self) -> usize {
+        self.targets.len() + usize::from(self.has_field_names)
+    }
+
+    pub fn add_values(&self, event: &Event<'_>, source: &SourceFields, values: &mut Vec<Value>) {
+        values.extend(self.targets.iter().map(|target| target.get_value(event, source).map(Arc::from)));
+        if self.has_field_names {
+            let own_names = event.fields().map(|field| field.name);
+            let has_value = |target: &Target| target.get_value(event, source).is_some();
+            values.push(join_field_names(own_names, source, has_value));
+        }
+    }
+}
+
+/// The names under which a filter finds a value in an event that has the fields `own_names`.
+pub fn join_field_names<'a>(
+    own_names: impl Iterator<Item = &'a [u8]>,
+    source: &'a SourceFields,
+    has_value: impl Fn(&Target) -> bool,
+) -> Value {
+    let canonical_fields = insitu_query::filter::CANONICAL_FIELDS;
+    let canonical_names =
+        canonical_fields.iter().filter(|(_, target)| has_value(target)).map(|(name, _)| name.as_bytes());
+    let labels = source.labels.keys().map(String::as_bytes);
+    let mut names: Vec<&[u8]> = own_names.chain(labels).filter(|name| !name.is_empty()).collect();
+    names.extend(canonical_names);
+    names.sort_unstable();
+    names.dedup();
+    Some(names.join(&NAME_SEPARATOR).into())
+}
+
+impl Batch {
+    /// Hands the matches to `sink`, and empties the batch.
+    pub fn flush(&mut self, file: &LogFile, sink: &dyn Sink) -> ControlFlow<()> {
+        let flow = if self.tuples.is_empty() { ControlFlow::Continue(()) } else { sink.accept(file, self) };
+        self.tuples.clear();
+        self.offsets.clear();
+        self.values.clear();
+        flow
+    }
+}
+
+impl NodeSnapshot {
+    pub(super) fn select(&self, selection: &Selection<'_>, sink: &dyn Sink) {
+        let tasks = self.list_scan_tasks(selection.get_window());
+        let thread_count = count_useful_threads(tasks.iter().map(ScanTask::get_length).sum());
+        let _ = self.shared.pool.run(&tasks, thread_count, |task| self.select_by_scan(selection, task, sink));
+    }
+
+    pub(super) fn select_by_scan(
+        &self,
+        selection: &Selection<'_>,
+        task: &ScanTask<'_>,
+        sink: &dyn Sink,
+    ) -> ControlFlow<()> {
+        if sink.get_demand(task.get_window()) == Demand::Nothing {
+            return ControlFlow::Continue(());
+        }
+        let source = task.file.get_fields();
+        let mut batch = Batch::default();
+        self.scan(task, |located| {
+            let Some(located) = located else { return batch.flush(task.file, sink) };
+            let steps = selection.match_event(&located, source);
+            let fingerprint = match selection.needs_trace && steps != 0 {
+                true => self.get_fingerprint(located.event),
+                false => Some(0),
+            };
+            if let Some(fingerprint) = fingerprint.filter(|_| steps != 0) {
+                let locator = located.locator;
+                batch.tuples.push(Tuple {
+                    fingerprint,
+                    time: locator.time,
+                    steps,
+                    resolution: locator.resolution,
+                });
+                batch.offsets.push(locator.offset);
+                selection.projection.add_values(located.event, source, &mut batch.values);
+            }
+            ControlFlow::Continue(())
+        })
+    }
+
+    pub(super) fn get_fingerprint(&self, event: &Event<'_>) -> Option<u64> {
+        fingerprint_trace_id(self.shared.fingerprint_seed, event.trace_id?)
+    }
+}

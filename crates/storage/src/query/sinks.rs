@@ -1,0 +1,185 @@
+//! What each kind of query does with its matches.
+
+use super::select::{Batch, Demand, NAME_SEPARATOR, Projection, Sink};
+use crate::layout::LogFile;
+use insitu_query::Micros;
+use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
+use insitu_query::filter::Target;
+use insitu_query::number::Number;
+use insitu_query::record::{EventId, LineKey};
+use insitu_query::store::{FoundLines, LineSearch, MAX_RUN_TUPLES, TupleRun};
+use insitu_query::time::Window;
+use parking_lot::Mutex;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+
+/// Counts the matches of each step.
+pub struct CountSink(Vec<AtomicU64>);
+
+impl CountSink {
+    pub fn new(step_count: usize) -> CountSink {
+        CountSink((0..step_count).map(|_| AtomicU64::new(0)).collect())
+    }
+
+    pub fn into_counts(self) -> Vec<u64> {
+        self.0.into_iter().map(AtomicU64::into_inner).collect()
+    }
+}
+
+impl Sink for CountSink {
+    fn accept(&self, _file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
+        for (step, total) in self.0.iter().enumerate() {
+            let count = batch.tuples.iter().filter(|tuple| tuple.steps >> step & 1 == 1).count();
+            total.fetch_add(count as u64, Ordering::Relaxed);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn get_demand(&self, _window: Window) -> Demand {
+        Demand::Counts
+    }
+}
+
+pub struct TupleSink<'a> {
+    pub emit: &'a (dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
+}
+
+impl Sink for TupleSink<'_> {
+    fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
+        let mut run = TupleRun { stream: file.stream_index, ..TupleRun::default() };
+        // The last run takes over the batch's vectors, so only an oversized batch is copied.
+        while batch.tuples.len() > MAX_RUN_TUPLES {
+            let start = batch.tuples.len() - MAX_RUN_TUPLES;
+            run.position = file.get_position(batch.offsets[start]);
+            run.tuples = batch.tuples.split_off(start);
+            run.groups = batch.values.split_off(start.min(batch.values.len()));
+            (self.emit)(&run)?;
+        }
+        // Each event has at least one byte, so `position + i` stays below the next run's position.
+        run.position = file.get_position(batch.offsets[0]);
+        run.tuples = std::mem::take(&mut batch.tuples);
+        run.groups = std::mem::take(&mut batch.values);
+        let flow = (self.emit)(&run);
+        batch.tuples = run.tuples;
+        flow
+    }
+}
+
+/// Counts matches and keeps the keys of the newest.
+pub struct NewestSink<'a> {
+    search: &'a LineSearch<'a>,
+    node: &'a str,
+    count: AtomicU64,
+    newest: Mutex<BinaryHeap<Reverse<(Micros, EventId)>>>,
+    /// No older event can be among the newest.
+    min_time: AtomicI64,
+}
+
+impl<'a> NewestSink<'a> {
+    pub fn new(search: &'a LineSearch<'a>, node: &'a str) -> NewestSink<'a> {
+        let min_time = AtomicI64::new(if search.limit == 0 { Micros::MAX } else { Micros::MIN });
+        NewestSink { search, node, count: AtomicU64::new(0), newest: Mutex::default(), min_time }
+    }
+
+    pub fn into_found_lines(self) -> FoundLines {
+        let newest = self.newest.into_inner().into_sorted_vec().into_iter();
+        FoundLines {
+            count: if self.search.needs_count { self.count.into_inner() } else { 0 },
+            keys: newest
+                .map(|Reverse((time, id))| LineKey { time, node: self.node.to_owned(), id })
+                .collect(),
+        }
+    }
+}
+
+impl Sink for NewestSink<'_> {
+    fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
+        self.count.fetch_add(batch.tuples.len() as u64, Ordering::Relaxed);
+        let mut newest = self.newest.lock();
+        let mut min_time = self.min_time.load(Ordering::Relaxed);
+        for (tuple, &offset) in batch.tuples.iter().zip(&batch.offsets).rev() {
+            let (time, id) = (tuple.time, EventId { generation: file.content.generation.id, offset });
+            let is_on_page =
+                |before: &LineKey| (time, self.node, id) < (before.time, &before.node, before.id);
+            if time < min_time || !self.search.before.is_none_or(is_on_page) {
+                continue;
+            }
+            newest.push(Reverse((time, id)));
+            if newest.len() > self.search.limit {
+                newest.pop();
+            }
+            if newest.len() == self.search.limit {
+                min_time = newest.peek().map_or(Micros::MAX, |Reverse((time, _))| *time);
+            }
+        }
+        self.min_time.store(min_time, Ordering::Relaxed);
+        ControlFlow::Continue(())
+    }
+
+    fn get_demand(&self, window: Window) -> Demand {
+        let is_on_page = self.search.before.is_none_or(|before| window.since <= before.time);
+        if is_on_page && window.until > self.min_time.load(Ordering::Relaxed) {
+            Demand::Matches
+        } else if self.search.needs_count {
+            Demand::Counts
+        } else {
+            Demand::Nothing
+        }
+    }
+}
+
+pub struct AggregateSink<'a> {
+    spec: &'a AggregateSpec,
+    projection: Projection,
+    /// One for each thread that is not in `accept` now.
+    idle_aggregates: Mutex<Vec<Aggregate>>,
+}
+
+impl<'a> AggregateSink<'a> {
+    pub fn new(spec: &'a AggregateSpec) -> AggregateSink<'a> {
+        AggregateSink { spec, projection: Self::create_projection(spec), idle_aggregates: Mutex::default() }
+    }
+
+    pub fn get_projection(&self) -> Projection {
+        Self::create_projection(self.spec)
+    }
+
+    /// The field of `spec.value`, if any, and then the key.
+    fn create_projection(spec: &AggregateSpec) -> Projection {
+        let key_names = if let GroupBy::Fields(names) = &spec.by { names.as_slice() } else { &[] };
+        let targets = spec.value.iter().chain(key_names).map(|name| Target::from_name(name)).collect();
+        Projection { targets, has_field_names: spec.by == GroupBy::FieldName }
+    }
+
+    pub fn into_aggregate(self) -> Aggregate {
+        let mut total = Aggregate::default();
+        self.idle_aggregates.into_inner().into_iter().for_each(|aggregate| total.merge(aggregate));
+        total
+    }
+}
+
+impl Sink for AggregateSink<'_> {
+    fn accept(&self, _file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
+        let mut aggregate = self.idle_aggregates.lock().pop().unwrap_or_default();
+        let width = self.projection.get_width();
+        let mut key = Vec::new();
+        for (index, tuple) in batch.tuples.iter().enumerate() {
+            let mut values = batch.values[index * width..][..width].iter().map(Option::as_deref);
+            let text = self.spec.value.as_ref().and_then(|_| values.next()?);
+            let value = text.and_then(Number::parse).map(Number::to_f64);
+            if self.projection.has_field_names {
+                for name in values.flatten().flat_map(|names| names.split(|&byte| byte == NAME_SEPARATOR)) {
+                    aggregate.add(self.spec, tuple.time, &[Some(name)], 1, value);
+                }
+            } else {
+                key.clear();
+                key.extend(values);
+                aggregate.add(self.spec, tuple.time, &key, 1, value);
+            }
+        }
+        self.idle_aggregates.lock().push(aggregate);
+        ControlFlow::Continue(())
+    }
+}

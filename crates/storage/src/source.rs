@@ -1,0 +1,60 @@
+//! A validated `[[source]]` table.
+
+use crate::config::{OpenError, SourceConfig, StoreConfig};
+use insitu_formats::Format;
+use insitu_logfiles::Stream;
+use insitu_query::filter::SourceFields;
+use regex::Regex;
+use std::path::Path;
+use std::sync::Arc;
+
+pub struct Source {
+    pub format: Arc<Format>,
+    /// The node's name and labels.
+    node_fields: SourceFields,
+    service: Option<String>,
+    path_pattern: Option<Regex>,
+}
+
+impl Source {
+    pub fn new(store: &StoreConfig, source: &SourceConfig) -> Result<Source, OpenError> {
+        let path_pattern = source.path_pattern.as_deref().map(Regex::new).transpose();
+        Ok(Source {
+            format: Arc::new(Format::new(&source.format).map_err(|error| OpenError(error.to_string()))?),
+            node_fields: SourceFields {
+                node: store.node.clone(),
+                labels: store.labels.clone(),
+                ..SourceFields::default()
+            },
+            service: source.service.clone(),
+            path_pattern: path_pattern
+                .map_err(|error| OpenError(format!("invalid path_pattern: {error}")))?,
+        })
+    }
+
+    /// The fields of the file of `stream` at `path`. A `service` group of `path_pattern` overrides the
+    /// configured service, which overrides the stream's name.
+    pub fn create_fields(&self, stream: &Stream, path: &Path) -> SourceFields {
+        let mut fields = self.node_fields.clone();
+        fields.path = path.to_string_lossy().into_owned();
+        let mut service = self.service.clone();
+        let stream_path = stream.path.to_string_lossy();
+        if let Some(pattern) = &self.path_pattern
+            && let Some(captures) = pattern.captures(&stream_path).or_else(|| pattern.captures(&fields.path))
+        {
+            for name in pattern.capture_names().flatten() {
+                let Some(value) = captures.name(name).map(|group| group.as_str().to_owned()) else {
+                    continue;
+                };
+                if name == "service" {
+                    service = Some(value);
+                } else {
+                    fields.labels.insert(name.to_owned(), value);
+                }
+            }
+        }
+        fields.service =
+            service.unwrap_or_else(|| stream.path.file_stem().unwrap_or_default().to_string_lossy().into());
+        fields
+    }
+}

@@ -1,0 +1,170 @@
+//! What scans have learned about content that the index does not cover. It lets later scans skip chunks by
+//! time and run in parallel. It is kept in memory only.
+
+use crate::content::{Content, Cursor, EventStream, LocatedEvent, Stage, TimeRange, parse_events};
+use foldhash::{HashMap, HashSet};
+use insitu_formats::{Micros, ReadState, TimeSource};
+use insitu_logfiles::{ContentMark, Generation, ReadError};
+use insitu_query::store::Work;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+const CHUNK_BYTES: u64 = 2 << 20;
+/// A shorter tail of a plain file is parsed again, so that a slow log does not get a chunk per query.
+const MIN_CHUNK_BYTES: u64 = 64 << 10;
+/// The longest continuation of a frame in the next generation that is joined to it.
+pub const HEAD_BYTES: usize = 256 << 10;
+
+/// What the first bytes of a generation say about its position in the stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub first_time: Option<Micros>,
+    /// The first lines could belong to the last frame of the previous generation.
+    pub could_continue: bool,
+}
+
+impl Head {
+    pub fn read(content: &Content, work: &Work) -> Result<Head, ReadError> {
+        let mut reader = content.open_reader(work);
+        let mut head = Head::default();
+        for length in [HEAD_BYTES / 32, HEAD_BYTES] {
+            let bytes = reader.read_prefix(content.generation.start, length)?;
+            head.could_continue = content.source.format.measure_continuation(None, &bytes) > 0;
+            let mut parser = content.create_parser(ReadState::default());
+            parse_events(&mut parser, &bytes, 0, bytes.len() < length, |LocatedEvent { event, .. }| {
+                head.first_time =
+                    head.first_time.or((event.time_source == TimeSource::Own).then_some(event.time));
+            });
+            if head.first_time.is_some() || bytes.len() < length {
+                break;
+            }
+        }
+        Ok(head)
+    }
+}
+
+/// Whole frames that a scan has parsed.
+#[derive(Clone, Debug)]
+pub struct Chunk {
+    pub start: Cursor,
+    pub end: Cursor,
+    pub times: TimeRange,
+    /// The chunk is the last frame, which is valid only while nothing follows it.
+    pub is_last_frame: bool,
+    mark: ContentMark,
+}
+
+struct Survey {
+    /// The file as it was when `chunks` was last checked against it, and `head` was read.
+    generation: Arc<Generation>,
+    head: Option<Head>,
+    /// By start offset.
+    chunks: BTreeMap<u64, Chunk>,
+}
+
+/// No lock is held during a read.
+#[derive(Default)]
+pub struct Surveys(Mutex<HashMap<u64, Survey>>);
+
+impl Surveys {
+    /// Forgets the generations that are not in `listed_ids`.
+    pub fn retain(&self, listed_ids: impl Iterator<Item = u64>) {
+        let mut surveys = self.0.lock();
+        if !surveys.is_empty() {
+            let listed_ids: HashSet<u64> = listed_ids.collect();
+            surveys.retain(|id, _| listed_ids.contains(id));
+        }
+    }
+
+    /// Applies `access` to the survey of `generation`, after discarding chunks of content that has changed.
+    fn access<T>(&self, generation: &Arc<Generation>, access: impl FnOnce(&mut Survey) -> T) -> T {
+        let is_listed = |chunk: &&Chunk| generation.length.is_none_or(|length| chunk.end.offset <= length);
+        let unchecked_mark = (self.0.lock().get(&generation.id))
+            .filter(|survey| !Arc::ptr_eq(&survey.generation, generation))
+            .and_then(|survey| Some(survey.chunks.values().rev().find(is_listed)?.mark));
+        let has_changed = unchecked_mark.is_some_and(|mark| !generation.has_mark(&mark));
+        let create_survey = || Survey { generation: generation.clone(), head: None, chunks: BTreeMap::new() };
+        let mut surveys = self.0.lock();
+        let survey = surveys.entry(generation.id).or_insert_with(create_survey);
+        if has_changed {
+            *survey = create_survey();
+        } else if !Arc::ptr_eq(&survey.generation, generation) {
+            survey.generation = generation.clone();
+            survey.head = survey.head.filter(|head| head.first_time.is_some());
+            survey.chunks.retain(|_, chunk| is_listed(&&*chunk));
+        }
+        access(survey)
+    }
+
+    pub fn get_head(&self, content: &Content, work: &Work) -> Result<Head, ReadError> {
+        if let Some(head) = self.access(&content.generation, |survey| survey.head) {
+            return Ok(head);
+        }
+        let head = Head::read(content, work)?;
+        self.access(&content.generation, |survey| survey.head = Some(head));
+        Ok(head)
+    }
+
+    /// The consecutive chunks from `start` that end no later than `end`.
+    pub fn get_chunks(&self, content: &Content, start: u64, end: Option<u64>) -> Vec<Chunk> {
+        self.access(&content.generation, |survey| {
+            let chunks = std::iter::successors(survey.chunks.get(&start), |chunk| {
+                survey.chunks.get(&chunk.end.offset).filter(|_| !chunk.is_last_frame)
+            });
+            let is_valid = |chunk: &&Chunk| match chunk.is_last_frame {
+                true => end.is_none() && content.is_final_at(chunk.end.offset),
+                false => end.is_none_or(|end| chunk.end.offset <= end),
+            };
+            chunks.take_while(is_valid).cloned().collect()
+        })
+    }
+
+    /// Parses `stream` to its end and records its chunks. `visit` gets `None` after each read.
+    pub fn record_chunks(
+        &self,
+        mut stream: EventStream<'_>,
+        is_bounded: bool,
+        mut visit: impl FnMut(Option<LocatedEvent<'_, '_>>) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>, ReadError> {
+        let content = stream.reader.content;
+        let min_bytes = if content.generation.is_compressed { 1 } else { MIN_CHUNK_BYTES };
+        let (mut start, mut times) = (stream.get_cursor(), TimeRange::default());
+        let mut last_frame_offset = None;
+        loop {
+            let stage = stream.advance(|event| {
+                times.add_event(event.event);
+                let _ = visit(Some(event));
+            });
+            if visit(None).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+            let (stage, end) = (stage?, stream.get_cursor());
+            let length = end.offset - start.offset;
+            let is_complete = match stage {
+                Stage::Reading => length >= CHUNK_BYTES,
+                Stage::LastFrame => !is_bounded && content.is_settled && length >= min_bytes,
+                Stage::Finished if is_bounded => length > 0,
+                Stage::Finished => {
+                    content.is_settled
+                        && content.is_final_at(end.offset)
+                        && last_frame_offset == Some(start.offset)
+                }
+            };
+            if stage == Stage::LastFrame {
+                last_frame_offset = Some(end.offset);
+            }
+            if is_complete && let Ok(mark) = stream.reader.create_mark(end.offset) {
+                let is_last_frame = stage == Stage::Finished && !is_bounded;
+                let start = std::mem::replace(&mut start, end.clone());
+                let chunk = Chunk { start, end, times: std::mem::take(&mut times), is_last_frame, mark };
+                self.access(&content.generation, |survey| survey.chunks.insert(chunk.start.offset, chunk));
+            }
+            if stage == Stage::Finished {
+                return Ok(ControlFlow::Continue(()));
+            }
+        }
+    }
+}
