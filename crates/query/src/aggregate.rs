@@ -1,7 +1,26 @@
 //! Mergeable counts, sums and percentiles by time bucket and field value.
+//!
+//! Below the size limit, the result does not depend on the order of additions and merges. Past it, the
+//! smallest groups are evicted, so the large ones remain, with counts that are too low by a known bound.
+
+mod rows;
+mod sketch;
+
+pub use rows::Row;
+pub use sketch::{PERCENTILE_ERROR, ValueSummary};
 
 use crate::Micros;
 use serde::{Deserialize, Serialize};
+use sketch::Sketch;
+
+/// The limit on one aggregate's memory. It holds about 100,000 short groups without percentiles.
+pub const MAX_AGGREGATE_BYTES: usize = 8 << 20;
+/// A longer field value is grouped by its first bytes.
+pub const MAX_GROUP_VALUE_BYTES: usize = 1_024;
+/// The hash table's and the allocator's share of a cell.
+const CELL_OVERHEAD_BYTES: usize = 56;
+/// Stands in a key for the length of an absent value.
+const ABSENT_LENGTH: u16 = u16::MAX;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AggregateSpec {
@@ -14,6 +33,14 @@ pub struct AggregateSpec {
     pub top: Option<u32>,
 }
 
+impl AggregateSpec {
+    /// The start of the bucket that holds `time`, or `None` without a positive `step`.
+    #[inline]
+    pub fn get_bucket(&self, time: Micros) -> Option<Micros> {
+        self.step.filter(|step| *step > 0).map(|step| time.saturating_sub(time.rem_euclid(step)))
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum GroupBy {
     #[default]
@@ -23,42 +50,134 @@ pub enum GroupBy {
     FieldName,
 }
 
+/// One group in one time bucket.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Cell {
+    count: u64,
+    sketch: Option<Box<Sketch>>,
+}
+
+impl Cell {
+    fn get_sketch_size(&self) -> usize {
+        self.sketch.as_deref().map_or(0, Sketch::get_size)
+    }
+}
+
 /// One node's or one subtree's share of the result. The number of groups is capped, with a flag.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Aggregate {}
+pub struct Aggregate {
+    /// A key is the bucket's start, then each field's length and value, with little-endian integers.
+    cells: foldhash::HashMap<Box<[u8]>, Cell>,
+    size_bytes: usize,
+    total: u64,
+    first_time: Option<Micros>,
+    count_error: u64,
+    /// Empty between calls.
+    #[serde(skip)]
+    key_buffer: Vec<u8>,
+}
 
 impl Aggregate {
     /// Adds `count` events or traces at `time`, each with `value`. `key` has one value per field of
     /// `spec.by`, and `None` where the field is absent.
     pub fn add(
         &mut self,
-        _spec: &AggregateSpec,
-        _time: Micros,
-        _key: &[Option<&[u8]>],
-        _count: u64,
-        _value: Option<f64>,
+        spec: &AggregateSpec,
+        time: Micros,
+        key: &[Option<&[u8]>],
+        count: u64,
+        value: Option<f64>,
     ) {
-        todo!()
+        if count == 0 {
+            return;
+        }
+        let mut buffer = std::mem::take(&mut self.key_buffer);
+        buffer.extend(spec.get_bucket(time).unwrap_or(0).to_le_bytes());
+        for field in key {
+            let field = field.map(|field| &field[..field.len().min(MAX_GROUP_VALUE_BYTES)]);
+            buffer.extend(field.map_or(ABSENT_LENGTH, |field| field.len() as u16).to_le_bytes());
+            buffer.extend_from_slice(field.unwrap_or_default());
+        }
+        self.update_cell(&buffer, count, |sketch| {
+            if let Some(value) = value.filter(|value| value.is_finite()) {
+                sketch.get_or_insert_default().add(value, count);
+            }
+        });
+        buffer.clear();
+        self.key_buffer = buffer;
+        self.total += count;
+        self.first_time = Some(self.first_time.map_or(time, |first| first.min(time)));
+        self.enforce_size_limit();
     }
 
-    pub fn merge(&mut self, _other: Aggregate) {
-        todo!()
+    pub fn merge(&mut self, mut other: Aggregate) {
+        if other.cells.len() > self.cells.len() {
+            std::mem::swap(self, &mut other);
+        }
+        for (key, cell) in &other.cells {
+            self.update_cell(key, cell.count, |sketch| {
+                if let Some(other_sketch) = &cell.sketch {
+                    sketch.get_or_insert_default().merge(other_sketch);
+                }
+            });
+        }
+        self.total = self.total.saturating_add(other.total);
+        self.first_time = self.first_time.into_iter().chain(other.first_time).min();
+        self.count_error = self.count_error.saturating_add(other.count_error);
+        self.enforce_size_limit();
+    }
+
+    #[inline]
+    fn update_cell(&mut self, key: &[u8], count: u64, update_sketch: impl FnOnce(&mut Option<Box<Sketch>>)) {
+        let cell = match self.cells.get_mut(key) {
+            Some(cell) => cell,
+            None => {
+                self.size_bytes = self.size_bytes.saturating_add(CELL_OVERHEAD_BYTES + key.len());
+                self.cells.entry(key.into()).or_default()
+            }
+        };
+        let previous_size = cell.get_sketch_size();
+        cell.count = cell.count.saturating_add(count);
+        update_sketch(&mut cell.sketch);
+        self.size_bytes = self.size_bytes.saturating_add(cell.get_sketch_size() - previous_size);
+    }
+
+    /// Evicts down to half the limit, so that the sort's cost is spread over many additions.
+    fn enforce_size_limit(&mut self) {
+        if self.size_bytes <= MAX_AGGREGATE_BYTES {
+            return;
+        }
+        let mut cells: Vec<_> = self.cells.drain().collect();
+        cells.sort_unstable_by(|left, right| {
+            right.1.count.cmp(&left.1.count).then_with(|| left.0.cmp(&right.0))
+        });
+        self.size_bytes = 0;
+        for (key, cell) in cells {
+            if self.size_bytes >= MAX_AGGREGATE_BYTES / 2 {
+                self.count_error = self.count_error.saturating_add(cell.count);
+                break;
+            }
+            self.size_bytes += CELL_OVERHEAD_BYTES + key.len() + cell.get_sketch_size();
+            self.cells.insert(key, cell);
+        }
     }
 
     /// The sum of all counts, also of those that did not fit in a group.
     pub fn get_total(&self) -> u64 {
-        todo!()
+        self.total
+    }
+
+    /// The earliest `time` that was added.
+    pub fn get_first_time(&self) -> Option<Micros> {
+        self.first_time
     }
 
     pub fn is_capped(&self) -> bool {
-        todo!()
+        self.count_error > 0
     }
 
-    /// The result rows. Those whose time a gap of `coverage` overlaps are marked partial.
-    pub fn into_rows(self, _spec: &AggregateSpec, _coverage: &crate::coverage::Coverage) -> Vec<Row> {
-        todo!()
+    /// The most by which eviction can have lowered a row's count, including that of a row that is left out.
+    pub fn get_count_error(&self) -> u64 {
+        self.count_error
     }
 }
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Row {}

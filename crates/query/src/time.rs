@@ -1,8 +1,10 @@
 //! Time ranges, and times and durations as text.
 
+mod format;
 mod parse;
 
-pub use parse::{TimeError, parse_duration};
+pub use format::{format_duration, format_utc, to_timestamp};
+pub use parse::{TimeError, parse_duration, parse_time};
 
 use crate::Micros;
 use serde::{Deserialize, Serialize};

@@ -1,0 +1,95 @@
+//! The rows of a finished aggregate.
+
+use super::{ABSENT_LENGTH, Aggregate, AggregateSpec, Cell, GroupBy, ValueSummary};
+use crate::Micros;
+use crate::coverage::Coverage;
+use crate::time::Window;
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+/// The limit on rows that exist only to mark an empty bucket as partial.
+const MAX_EMPTY_ROWS: usize = 20_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Row {
+    /// The start of the bucket, with a `step`.
+    pub time: Option<Micros>,
+    /// One value per field, and `None` where it is absent. Invalid UTF-8 is replaced.
+    pub group: Vec<Option<String>>,
+    pub count: u64,
+    pub value: Option<ValueSummary>,
+    /// A gap in the coverage overlaps the row's time, so `count` may be too low.
+    pub is_partial: bool,
+}
+
+fn decode_group(mut bytes: &[u8]) -> Vec<Option<String>> {
+    let mut group = Vec::new();
+    while let Some((length, rest)) = bytes.split_first_chunk() {
+        let length = Some(u16::from_le_bytes(*length)).filter(|length| *length != ABSENT_LENGTH);
+        let (value, rest) = rest.split_at(usize::from(length.unwrap_or(0)).min(rest.len()));
+        group.push(length.map(|_| String::from_utf8_lossy(value).into_owned()));
+        bytes = rest;
+    }
+    group
+}
+
+/// The first `limit` buckets, newest first, that one of the ascending `gaps` overlaps within `window`.
+fn list_gap_buckets(spec: &AggregateSpec, gaps: &[Window], window: Window, limit: usize) -> Vec<Micros> {
+    let buckets = gaps.iter().rev().flat_map(|gap| {
+        let since = gap.since.max(window.since);
+        let find_bucket_before = move |end: Micros| (end > since).then(|| spec.get_bucket(end - 1)).flatten();
+        std::iter::successors(find_bucket_before(gap.until.min(window.until)), move |end| {
+            find_bucket_before(*end)
+        })
+    });
+    buckets.take(limit).collect()
+}
+
+impl Aggregate {
+    /// The result rows: the largest group first, and each group's buckets oldest first. Those whose time a
+    /// gap of `coverage` overlaps are marked partial. An empty bucket has a row only if it is partial.
+    pub fn into_rows(self, spec: &AggregateSpec, coverage: &Coverage) -> Vec<Row> {
+        let mut groups: BTreeMap<&[u8], Vec<(Micros, &Cell)>> = BTreeMap::new();
+        for (key, cell) in &self.cells {
+            if let Some((bucket, group)) = key.split_first_chunk() {
+                groups.entry(group).or_default().push((Micros::from_le_bytes(*bucket), cell));
+            }
+        }
+        if spec.by == GroupBy::Nothing {
+            groups.entry(&[]).or_default();
+        }
+        let mut groups: Vec<_> = groups.into_iter().map(|(key, cells)| (decode_group(key), cells)).collect();
+        groups.sort_by_cached_key(|(group, cells)| {
+            (Reverse(cells.iter().map(|(_, cell)| u128::from(cell.count)).sum::<u128>()), group.clone())
+        });
+        groups.truncate(spec.top.map_or(usize::MAX, |top| top as usize));
+
+        let gaps = coverage.get_uncovered_windows();
+        let window =
+            Window { since: coverage.window.since, until: coverage.get_end().unwrap_or(Micros::MIN) };
+        let gap_buckets = list_gap_buckets(spec, &gaps, window, MAX_EMPTY_ROWS / groups.len().max(1));
+        let empty_cell = Cell::default();
+        let mut rows = Vec::new();
+        for (group, mut cells) in groups {
+            cells.extend(gap_buckets.iter().map(|bucket| (*bucket, &empty_cell)));
+            if cells.is_empty() && spec.step.is_none() {
+                cells.push((0, &empty_cell));
+            }
+            cells.sort_by_key(|(bucket, _)| *bucket);
+            cells.dedup_by_key(|(bucket, _)| *bucket);
+            rows.extend(cells.into_iter().map(|(bucket, cell)| {
+                let range =
+                    spec.step.map(|step| Window { since: bucket, until: bucket.saturating_add(step) });
+                Row {
+                    time: range.map(|range| range.since),
+                    group: group.clone(),
+                    count: cell.count,
+                    value: cell.sketch.as_ref().map(|sketch| sketch.summarize()),
+                    is_partial: gaps.iter().any(|gap| gap.overlaps(range.unwrap_or(Window::ALL))),
+                }
+            }));
+        }
+        rows
+    }
+}

@@ -1,0 +1,99 @@
+//! A mergeable summary of numbers: their sum, extremes and percentiles.
+
+use serde::{Deserialize, Serialize};
+
+/// A percentile differs from the true value at its rank by at most this fraction.
+pub const PERCENTILE_ERROR: f64 = 0.01;
+/// The ratio between the bounds of a bin.
+const BIN_RATIO: f64 = (1.0 + PERCENTILE_ERROR) / (1.0 - PERCENTILE_ERROR);
+/// The bin of 1. Zero has bin 0, and a negative value has the negated bin of its magnitude.
+const UNIT_BIN: f64 = 16_384.0;
+/// Sums are integers of this many units per 1, so that they do not depend on the order of addition.
+const SUM_SCALE: i128 = 1_000_000_000;
+
+/// A histogram with logarithmic bins, as in DDSketch. It holds at least one value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Sketch {
+    /// Each bin with its count, in ascending order.
+    bins: Vec<(i16, u64)>,
+    scaled_sum: i128,
+    min: f64,
+    max: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ValueSummary {
+    /// The number of events that have a numeric value.
+    pub count: u64,
+    pub sum: f64,
+    pub min: f64,
+    pub max: f64,
+    pub p50: f64,
+    pub p90: f64,
+    pub p95: f64,
+    pub p99: f64,
+}
+
+impl Default for Sketch {
+    fn default() -> Sketch {
+        Sketch { bins: Vec::new(), scaled_sum: 0, min: f64::INFINITY, max: f64::NEG_INFINITY }
+    }
+}
+
+impl Sketch {
+    pub fn add(&mut self, value: f64, count: u64) {
+        let magnitude = ((value.abs().ln() / BIN_RATIO.ln()).ceil() + UNIT_BIN).max(0.0) as i16;
+        self.add_to_bin(if value < 0.0 { -magnitude } else { magnitude }, count);
+        let fraction = i128::from((value.fract() * SUM_SCALE as f64).round() as i64);
+        let scaled = (value as i128).saturating_mul(SUM_SCALE).saturating_add(fraction);
+        self.scaled_sum = self.scaled_sum.saturating_add(scaled.saturating_mul(count.into()));
+        self.min = self.min.min(value);
+        self.max = self.max.max(value);
+    }
+
+    fn add_to_bin(&mut self, bin: i16, count: u64) {
+        match self.bins.binary_search_by_key(&bin, |(bin, _)| *bin) {
+            Ok(index) => self.bins[index].1 = self.bins[index].1.saturating_add(count),
+            Err(index) => self.bins.insert(index, (bin, count)),
+        }
+    }
+
+    pub fn merge(&mut self, other: &Sketch) {
+        other.bins.iter().for_each(|&(bin, count)| self.add_to_bin(bin, count));
+        self.scaled_sum = self.scaled_sum.saturating_add(other.scaled_sum);
+        self.min = self.min.min(other.min);
+        self.max = self.max.max(other.max);
+    }
+
+    pub fn get_size(&self) -> usize {
+        size_of::<Sketch>() + size_of_val(self.bins.as_slice())
+    }
+
+    pub fn summarize(&self) -> ValueSummary {
+        let count = self.bins.iter().fold(0, |total: u64, (_, count)| total.saturating_add(*count));
+        let get_percentile = |percent: u128| self.estimate_value((u128::from(count) * percent).div_ceil(100));
+        let fraction = (self.scaled_sum % SUM_SCALE) as f64 / SUM_SCALE as f64;
+        ValueSummary {
+            count,
+            sum: (self.scaled_sum / SUM_SCALE) as f64 + fraction,
+            min: self.min,
+            max: self.max,
+            p50: get_percentile(50),
+            p90: get_percentile(90),
+            p95: get_percentile(95),
+            p99: get_percentile(99),
+        }
+    }
+
+    /// The value at `rank`, where the smallest value has rank 1.
+    fn estimate_value(&self, rank: u128) -> f64 {
+        let mut cumulative_count = 0;
+        let bin = self.bins.iter().find(|(_, count)| {
+            cumulative_count += u128::from(*count);
+            cumulative_count >= rank
+        });
+        let bin = bin.map_or(0, |(bin, _)| *bin);
+        let upper_bound = BIN_RATIO.powf(f64::from(bin).abs() - UNIT_BIN);
+        (f64::from(bin.signum()) * upper_bound * (1.0 - PERCENTILE_ERROR)).max(self.min).min(self.max)
+    }
+}

@@ -1,0 +1,113 @@
+//! The tree of a trace's spans.
+
+use crate::record::{Line, Span};
+use foldhash::HashMap;
+
+/// Identifies a span within its trace. The events of one service and node that name no span share one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SpanKey<'a> {
+    Logged(&'a str),
+    Unnamed { node: &'a str, service: &'a str },
+}
+
+impl<'a> SpanKey<'a> {
+    pub fn from_line(line: &'a Line) -> SpanKey<'a> {
+        let unnamed = SpanKey::Unnamed { node: &line.key.node, service: &line.service };
+        line.span_id.as_deref().map_or(unnamed, SpanKey::Logged)
+    }
+
+    pub fn from_span(span: &'a Span) -> SpanKey<'a> {
+        let unnamed = SpanKey::Unnamed { node: &span.node, service: &span.service };
+        span.span_id.as_deref().map_or(unnamed, SpanKey::Logged)
+    }
+}
+
+pub(super) struct SpanTree<'a> {
+    /// The span index of each line.
+    pub line_spans: Vec<usize>,
+    /// The parent of each span, if it has events. There are no cycles.
+    pub parents: Vec<Option<usize>>,
+    logged_parents: Vec<Option<&'a str>>,
+}
+
+impl<'a> SpanTree<'a> {
+    pub fn build(lines: &'a [Line]) -> SpanTree<'a> {
+        let mut indexes: HashMap<SpanKey<'a>, usize> = HashMap::default();
+        let mut logged_parents: Vec<Option<&str>> = Vec::new();
+        let mut line_spans = Vec::with_capacity(lines.len());
+        for line in lines {
+            let index = *indexes.entry(SpanKey::from_line(line)).or_insert_with(|| {
+                logged_parents.push(None);
+                logged_parents.len() - 1
+            });
+            logged_parents[index] = logged_parents[index].or(line.parent_span_id.as_deref());
+            line_spans.push(index);
+        }
+        let find_parent = |id: &Option<&'a str>| indexes.get(&SpanKey::Logged((*id)?)).copied();
+        let mut parents: Vec<_> = logged_parents.iter().map(find_parent).collect();
+        break_cycles(&mut parents);
+        SpanTree { line_spans, parents, logged_parents }
+    }
+
+    /// The spans in pre-order, with siblings in the order of their first events. `order` is the timeline as
+    /// indexes into `lines`.
+    pub fn list_spans(&self, lines: &[Line], order: &[usize]) -> Vec<Span> {
+        let mut spans: Vec<Option<Span>> = vec![None; self.parents.len()];
+        let mut children = vec![Vec::new(); self.parents.len()];
+        let mut roots = Vec::new();
+        for (line, index) in order.iter().map(|line| (&lines[*line], self.line_spans[*line])) {
+            let span = spans[index].get_or_insert_with(|| {
+                self.parents[index].map_or(&mut roots, |parent| &mut children[parent]).push(index);
+                Span {
+                    span_id: line.span_id.clone(),
+                    parent_span_id: self.logged_parents[index].map(str::to_owned),
+                    service: line.service.clone(),
+                    node: line.key.node.clone(),
+                    depth: 0,
+                    start: line.key.time,
+                    end: line.key.time,
+                    is_inferred: false,
+                }
+            });
+            span.start = span.start.min(line.key.time);
+            span.end = span.end.max(line.key.time);
+        }
+        let mut listed = Vec::with_capacity(spans.len());
+        let mut stack: Vec<(usize, u32)> = roots.into_iter().rev().map(|root| (root, 0)).collect();
+        while let Some((index, depth)) = stack.pop() {
+            listed.extend(spans[index].take().map(|span| Span { depth, ..span }));
+            stack.extend(children[index].iter().rev().map(|child| (*child, depth + 1)));
+        }
+        if listed.len() > 1 && self.logged_parents.iter().all(Option::is_none) {
+            infer_depths(&mut listed);
+        }
+        listed
+    }
+}
+
+/// Makes one span of each cycle a root.
+fn break_cycles(parents: &mut [Option<usize>]) {
+    let mut visiting_walk = vec![None; parents.len()];
+    for walk in 0..parents.len() {
+        let mut current = Some(walk);
+        while let Some(span) = current {
+            if let Some(previous_walk) = visiting_walk[span] {
+                parents[span] = parents[span].filter(|_| previous_walk != walk);
+                break;
+            }
+            visiting_walk[span] = Some(walk);
+            current = parents[span];
+        }
+    }
+}
+
+/// Nests each span under the latest earlier span whose time range contains its own.
+fn infer_depths(spans: &mut [Span]) {
+    let mut ancestors = Vec::new();
+    for span in spans {
+        while ancestors.pop_if(|(start, end)| span.start < *start || *end <= span.end).is_some() {}
+        span.depth = ancestors.len() as u32;
+        span.is_inferred = true;
+        ancestors.push((span.start, span.end));
+    }
+}
