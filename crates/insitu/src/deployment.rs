@@ -3,12 +3,13 @@
 //! ```text
 //! authority.pem       the authority's key, which never goes to a server
 //! inventory.signed    the newest inventory
+//! defaults.toml       the settings that `node add` gives a new node
 //! client.toml         a config for the user "admin"
 //! nodes/NAME/         agent.toml, credential.pem, inventory.signed: all that one server needs
 //! users/NAME/         client.toml, credential.pem, inventory.signed: all that one user needs
 //! ```
 
-use crate::config::AgentFile;
+use crate::config::{AgentFile, ConfigText};
 use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
@@ -24,7 +25,9 @@ pub const AGENT_CONFIG_FILE_NAME: &str = "agent.toml";
 pub const CLIENT_CONFIG_FILE_NAME: &str = "client.toml";
 pub const CREDENTIAL_FILE_NAME: &str = "credential.pem";
 pub const INVENTORY_FILE_NAME: &str = "inventory.signed";
+pub const DEFAULT_NODE_LIFETIME: &str = "365d";
 const AUTHORITY_FILE_NAME: &str = "authority.pem";
+const DEFAULTS_FILE_NAME: &str = "defaults.toml";
 const FIRST_USER: &str = "admin";
 
 /// The user in whose name the commands deliver inventories, with a credential that is never stored.
@@ -182,22 +185,18 @@ impl Deployment {
         let directory = self.get_node_directory(&settings.node.name);
         write_if_changed(&directory.join(AGENT_CONFIG_FILE_NAME), &toml::to_string(&settings.table)?)?;
         if !self.has_valid_credential(&directory, Role::Node) {
-            self.issue_node_credential(&settings.node.name, lifetime)?;
+            self.issue_node_credential(&settings.node.name, get_current_time().saturating_add(lifetime))?;
         }
         Ok(())
     }
 
-    /// Replaces the node's credential, and returns the new one's expiry.
-    pub fn issue_node_credential(&self, name: &str, lifetime: Micros) -> anyhow::Result<Micros> {
-        let credential =
-            self.authority.issue_node_credential(name, get_current_time().saturating_add(lifetime))?;
-        write_credential(&self.get_node_directory(name), &credential)
+    pub fn issue_node_credential(&self, name: &str, expiry: Micros) -> anyhow::Result<()> {
+        write_credential(&self.get_node_directory(name), &self.authority.issue_node_credential(name, expiry)?)
     }
 
-    /// Writes the user's directory with a new credential, and returns its expiry.
-    pub fn issue_user_credential(&self, name: &str, lifetime: Micros) -> anyhow::Result<Micros> {
-        let (directory, expiry) =
-            (self.get_user_directory(name), get_current_time().saturating_add(lifetime));
+    /// Writes the user's whole directory.
+    pub fn issue_user_credential(&self, name: &str, expiry: Micros) -> anyhow::Result<()> {
+        let directory = self.get_user_directory(name);
         let credential =
             self.authority.issue_user_credential(name, expiry, self.published.inventory.serial)?;
         write_client_config(&directory, CREDENTIAL_FILE_NAME)?;
@@ -205,11 +204,21 @@ impl Deployment {
         write_credential(&directory, &credential)
     }
 
+    /// Keeps the inventory file's `[defaults]` for nodes that are added later.
+    pub fn write_defaults(&self, defaults: &toml::Table) -> anyhow::Result<()> {
+        write_if_changed(&self.directory.join(DEFAULTS_FILE_NAME), &toml::to_string(defaults)?)
+    }
+
+    pub fn read_defaults(&self) -> anyhow::Result<toml::Table> {
+        let path = self.directory.join(DEFAULTS_FILE_NAME);
+        if path.try_exists()? { ConfigText::read(&path)?.parse() } else { Ok(toml::Table::new()) }
+    }
+
     /// Adds the first user unless it has a valid credential or was revoked, and returns the path of its config.
     pub fn write_first_user(&self, lifetime: Micros) -> anyhow::Result<PathBuf> {
         let is_revoked = self.revocations.contains_key(FIRST_USER);
         if !is_revoked && !self.has_valid_credential(&self.get_user_directory(FIRST_USER), Role::User) {
-            self.issue_user_credential(FIRST_USER, lifetime)?;
+            self.issue_user_credential(FIRST_USER, get_current_time().saturating_add(lifetime))?;
         }
         write_client_config(&self.directory, &format!("users/{FIRST_USER}/{CREDENTIAL_FILE_NAME}"))
     }
@@ -228,15 +237,14 @@ fn lock_directory(directory: &Path) -> anyhow::Result<File> {
     Ok(lock)
 }
 
-/// Returns the credential's expiry.
-fn write_credential(directory: &Path, credential: &Credential) -> anyhow::Result<Micros> {
+fn write_credential(directory: &Path, credential: &Credential) -> anyhow::Result<()> {
     write_atomically(
         &directory.join(CREDENTIAL_FILE_NAME),
         credential.to_pem().as_bytes(),
         Visibility::Private,
         false,
     )?;
-    Ok(credential.identity.expiry)
+    Ok(())
 }
 
 /// Keeps an existing config, which its user may have edited.

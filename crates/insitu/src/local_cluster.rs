@@ -24,6 +24,7 @@ use tokio::task::JoinSet;
 const PORTS: Range<u16> = 10_000..32_768;
 const MAX_PORT_ATTEMPTS: usize = 1000;
 const CREDENTIAL_LIFETIME: Micros = 3650 * 86_400 * SECOND;
+const LOCK_FILE_NAME: &str = "local.lock";
 const AGENT_OUTPUT_FILE_NAME: &str = "agent.stderr";
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -49,7 +50,13 @@ impl LocalCluster {
             log_directories.values().map(PathBuf::as_path).chain([logs_directory]),
         )?;
         let mut deployment = Deployment::open_or_create(state_directory)?;
-        let lock = File::create(state_directory.join("local.lock"))?;
+        let lock_path = state_directory.join(LOCK_FILE_NAME);
+        ensure!(
+            deployment.inventory.nodes.is_empty() || lock_path.try_exists()?,
+            "--state {} holds a cluster from `insitu init`, which this command would overwrite",
+            state_directory.display()
+        );
+        let lock = File::create(lock_path)?;
         ensure!(
             lock.try_lock().is_ok(),
             "another `insitu local` is using --state {}",
@@ -62,6 +69,15 @@ impl LocalCluster {
             nodes.push(build_node_settings(name, log_directory, &sockets[name], log_directories.len())?);
         }
         // No agent is running, so a node whose directory is gone can be forgotten instead of retired.
+        for node in deployment.inventory.nodes.iter().filter(|node| !log_directories.contains_key(&node.name))
+        {
+            eprintln!("node {} has no directory below --logs any more, so its state is removed", node.name);
+            let directory = deployment.get_node_directory(&node.name);
+            if directory.try_exists()? {
+                std::fs::remove_dir_all(&directory)
+                    .with_context(|| format!("cannot remove {}", directory.display()))?;
+            }
+        }
         deployment.inventory.nodes = nodes.iter().map(|settings| settings.node.clone()).collect();
         deployment.publish_inventory()?;
         for settings in &nodes {
@@ -155,7 +171,9 @@ fn list_log_directories(logs_directory: &Path) -> anyhow::Result<BTreeMap<String
     for entry in resolve_path(logs_directory)?.read_dir().with_context(describe_error)? {
         let entry = entry.with_context(describe_error)?;
         let (path, name) = (entry.path(), entry.file_name());
-        if path.is_dir() && !name.as_encoded_bytes().starts_with(b".") {
+        if !path.exists() {
+            eprintln!("warning: {} is a broken symlink, so it is not a node", path.display());
+        } else if path.is_dir() && !name.as_encoded_bytes().starts_with(b".") {
             directories
                 .insert(name.to_str().with_context(|| format!("{path:?} is not UTF-8"))?.to_owned(), path);
         }

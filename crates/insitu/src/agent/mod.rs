@@ -1,5 +1,6 @@
 //! The daemon: connects the store, the trust store, the transport and the cluster protocol.
 
+mod logging;
 mod pid_file;
 mod priority;
 
@@ -28,7 +29,11 @@ pub fn run_daemon(
 ) -> anyhow::Result<()> {
     host::raise_descriptor_limit()?;
     let _pid_file = pid_file::claim_state_directory(&config.state_directory)?;
-    tracing_subscriber::fmt().json().with_writer(std::io::stderr).init();
+    let logger = logging::Logger::install(
+        &config.state_directory,
+        config.limits.audit_log_size.as_u64(),
+        config.log_level.0,
+    )?;
     let (trust, node) = open_trust_store(config)?;
     let socket = socket.map_or_else(|| bind_socket(config, &node), Ok)?;
 
@@ -49,6 +54,7 @@ pub fn run_daemon(
             result = agent => Err(result.map_or_else(Into::into, |()| anyhow!("the listener stopped"))),
         }
     });
+    logger.flush();
     runtime.shutdown_background();
     result
 }
@@ -91,11 +97,13 @@ fn bind_socket(config: &AgentFile, node: &Node) -> anyhow::Result<TcpListener> {
 fn build_store_config(config: &AgentFile, node: &Node, fingerprint_seed: u64) -> anyhow::Result<StoreConfig> {
     // Coordinators exclude nodes by the inventory's labels, so those must be the ones that events have.
     let labels = config.labels.clone().into_iter().chain(node.labels.clone()).collect();
+    let sources =
+        config.resolve_sources(config.log_directory.as_deref().context("log_directory is not resolved")?)?;
+    logging::check_audit_exclusion(&sources, &config.state_directory)?;
     Ok(StoreConfig {
         node: node.name.clone(),
         labels,
-        sources: config
-            .resolve_sources(config.log_directory.as_deref().context("log_directory is not resolved")?)?,
+        sources,
         fingerprint_seed,
         index: config.get_index_config(),
         scan_thread_count: config.limits.scan_threads.get(),

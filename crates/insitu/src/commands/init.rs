@@ -2,7 +2,7 @@
 
 use crate::ExitStatus;
 use crate::config::read_inventory_file;
-use crate::deployment::Deployment;
+use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment};
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
 use std::collections::HashSet;
@@ -15,16 +15,16 @@ pub struct Arguments {
     inventory: PathBuf,
 
     /// Where to write the authority, the credentials and the configs. Existing keys are kept
-    #[arg(long, value_name = "DIR", visible_alias = "output")]
+    #[arg(long, value_name = "DIR", env = "INSITU_DIR")]
     dir: PathBuf,
 
     /// How long new credentials are valid
-    #[arg(long, value_name = "D", default_value = "365d", value_parser = parse_duration)]
+    #[arg(long, value_name = "D", default_value = DEFAULT_NODE_LIFETIME, value_parser = parse_duration)]
     lifetime: Micros,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
-    let mut nodes = read_inventory_file(&arguments.inventory)?;
+    let (defaults, mut nodes) = read_inventory_file(&arguments.inventory)?;
     let mut deployment = Deployment::open_or_create(&arguments.dir)?;
     let listed_names: HashSet<String> = nodes.iter().map(|settings| settings.node.name.clone()).collect();
     for known in &deployment.inventory.nodes {
@@ -49,6 +49,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     for settings in &nodes {
         deployment.write_node_files(settings, arguments.lifetime)?;
     }
+    deployment.write_defaults(&defaults)?;
     let client_config = deployment.write_first_user(arguments.lifetime)?;
 
     let (serial, node_count) =

@@ -4,6 +4,9 @@ mod agent;
 mod generate;
 mod init;
 mod local;
+mod node;
+mod publish;
+mod user;
 
 use crate::ExitStatus;
 
@@ -15,6 +18,10 @@ pub enum Command {
     Local(local::Arguments),
     /// Create or update a cluster's authority, credentials and configs from an inventory file
     Init(init::Arguments),
+    /// Add or retire nodes, or renew their credentials
+    Node(node::Arguments),
+    /// Issue or revoke users' credentials
+    User(user::Arguments),
     /// Write the logs of a seeded synthetic fleet, or of some of its nodes
     Generate(generate::Arguments),
 }
@@ -25,6 +32,8 @@ impl Command {
             Command::Agent(arguments) => agent::run(arguments),
             Command::Local(arguments) => block_on(local::run(arguments)),
             Command::Init(arguments) => init::run(arguments),
+            Command::Node(arguments) => block_on(node::run(arguments)),
+            Command::User(arguments) => block_on(user::run(arguments)),
             Command::Generate(arguments) => generate::run(arguments),
         }
     }

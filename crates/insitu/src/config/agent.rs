@@ -1,6 +1,6 @@
 //! The agent's config file. docs/operations.md describes each key.
 
-use super::values::{Address, Duration, Name};
+use super::values::{Address, Duration, LogLevel, Name};
 use super::{ConfigText, SourceTable};
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
@@ -32,6 +32,8 @@ pub struct AgentFile {
     pub state_directory: PathBuf,
     /// Where relative globs start, and what is read if no source has `paths`.
     pub log_directory: Option<PathBuf>,
+    /// For the diagnostics on stderr.
+    pub log_level: LogLevel,
     pub clock_skew: Duration,
     /// Added to the agent's clock, for demonstrations and tests on one machine.
     pub simulated_clock_offset: Duration<true>,
@@ -76,6 +78,7 @@ impl Default for AgentFile {
             inventory: crate::deployment::INVENTORY_FILE_NAME.into(),
             state_directory: "/var/lib/insitu".into(),
             log_directory: None,
+            log_level: LogLevel(tracing::Level::INFO.into()),
             clock_skew: Duration(DEFAULT_CLOCK_SKEW),
             simulated_clock_offset: Duration(0),
             labels: BTreeMap::new(),

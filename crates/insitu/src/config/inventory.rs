@@ -17,8 +17,8 @@ struct InventoryFile<Settings> {
     node: Vec<Spanned<Settings>>,
 }
 
-/// Reads each node's settings, with the defaults applied.
-pub(crate) fn read_inventory_file(path: &Path) -> anyhow::Result<Vec<NodeSettings>> {
+/// Returns the defaults, and each node's settings with the defaults applied.
+pub(crate) fn read_inventory_file(path: &Path) -> anyhow::Result<(toml::Table, Vec<NodeSettings>)> {
     let text = ConfigText::read(path)?;
     // The typed pass reports errors with their position; the plain tables keep each value as it was written.
     text.parse::<InventoryFile<AgentFile>>()?;
@@ -41,7 +41,8 @@ pub(crate) fn read_inventory_file(path: &Path) -> anyhow::Result<Vec<NodeSetting
         let line_number = text.text[..offset].matches('\n').count() + 1;
         format!("{}: the [[node]] at line {line_number}", path.display())
     };
-    (file.node.iter())
+    let nodes = (file.node.iter())
         .map(|node| build_settings(node.get_ref().clone()).with_context(|| describe_node(node.span().start)))
-        .collect()
+        .collect::<anyhow::Result<_>>()?;
+    Ok((file.defaults, nodes))
 }

@@ -4,6 +4,7 @@ use insitu_query::Micros;
 use insitu_query::time::{TimeError, parse_duration};
 use serde::Deserialize;
 use std::str::FromStr;
+use tracing::level_filters::{LevelFilter, ParseLevelFilterError};
 
 /// A duration such as `500ms`, or a signed one such as `-1.5s`.
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -18,6 +19,19 @@ impl<const IS_SIGNED: bool> TryFrom<String> for Duration<IS_SIGNED> {
             Some(magnitude) if IS_SIGNED => Ok(Duration(-parse_duration(magnitude)?)),
             _ => parse_duration(&text).map(Duration),
         }
+    }
+}
+
+/// `off`, `error`, `warn`, `info`, `debug` or `trace`.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub struct LogLevel(pub LevelFilter);
+
+impl TryFrom<String> for LogLevel {
+    type Error = ParseLevelFilterError;
+
+    fn try_from(text: String) -> Result<LogLevel, ParseLevelFilterError> {
+        text.parse().map(LogLevel)
     }
 }
 

@@ -1,0 +1,132 @@
+//! `insitu node`: adds and retires nodes, and renews their credentials.
+
+use super::publish::deliver_inventory;
+use crate::ExitStatus;
+use crate::config::{Name, merge_tables};
+use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment, NodeSettings};
+use anyhow::{Context, ensure};
+use insitu_query::Micros;
+use insitu_query::time::parse_duration;
+use insitu_trust::{format_time, get_current_time};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory that `insitu init` wrote
+    #[arg(long, value_name = "DIR", global = true, default_value = ".", env = "INSITU_DIR")]
+    dir: PathBuf,
+
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Write the files of a new node. It joins when its agent starts
+    Add(NewNode),
+    /// Take nodes out of the cluster for good, and refuse their credentials
+    Retire {
+        #[arg(required = true)]
+        names: Vec<String>,
+    },
+    /// Write new credentials. An agent loads its new file without a restart
+    Renew {
+        /// [default: every node]
+        names: Vec<String>,
+        /// How long the new credentials are valid
+        #[arg(long, value_name = "D", default_value = DEFAULT_NODE_LIFETIME, value_parser = parse_duration)]
+        lifetime: Micros,
+    },
+    /// Send the newest inventory to every agent, and name those that do not confirm it
+    Publish,
+}
+
+#[derive(clap::Args)]
+struct NewNode {
+    name: Name,
+    /// Where other nodes and clients reach it
+    #[arg(long, value_name = "HOST:PORT")]
+    address: String,
+    /// A field of all its events, beside the labels in the inventory file's [defaults]. May be repeated
+    #[arg(long = "label", value_name = "NAME=VALUE", value_parser = parse_label)]
+    labels: Vec<(String, String)>,
+    /// Logs to read, beside the sources in the inventory file's [defaults]. May be repeated
+    #[arg(long = "source", value_name = "GLOB")]
+    sources: Vec<String>,
+    /// How long its credential is valid
+    #[arg(long, value_name = "D", default_value = DEFAULT_NODE_LIFETIME, value_parser = parse_duration)]
+    lifetime: Micros,
+}
+
+fn parse_label(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) =
+        text.split_once('=').filter(|(name, _)| !name.is_empty()).ok_or("expected NAME=VALUE")?;
+    Ok((name.to_owned(), value.to_owned()))
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
+    let mut deployment = Deployment::open(&arguments.dir)?;
+    match arguments.action {
+        Action::Add(node) => add_node(&mut deployment, node),
+        Action::Retire { names } => retire_nodes(&mut deployment, &names).await,
+        Action::Renew { names, lifetime } => renew_credentials(&deployment, names, lifetime),
+        Action::Publish => deliver_inventory(&mut deployment, &[]).await,
+    }
+}
+
+/// Does not deliver the inventory: every query would then be partial until the new agent runs.
+fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitStatus> {
+    let NewNode { name: Name(name), address, labels, sources, lifetime } = node;
+    ensure!(
+        deployment.inventory.list_active_nodes().all(|node| node.name != name),
+        "node {name:?} exists; to change it, edit the inventory file and run `insitu init`"
+    );
+    let labels = toml::Table::from_iter(labels.into_iter().map(|(name, value)| (name, value.into())));
+    let mut overrides = toml::toml! { name = (name.as_str()) address = address labels = labels };
+    if !sources.is_empty() {
+        overrides.extend(toml::toml! { source = [{ paths = sources }] });
+    }
+    let mut table = deployment.read_defaults()?;
+    merge_tables(&mut table, overrides);
+    let settings = NodeSettings::new(table).with_context(|| format!("node {name:?}"))?;
+    deployment.register_node(&settings.node)?;
+    deployment.publish_inventory()?;
+    deployment.write_node_files(&settings, lifetime)?;
+    println!(
+        "copy {} to /etc/insitu on the server and start its agent",
+        deployment.get_node_directory(&name).display()
+    );
+    Ok(ExitStatus::Complete)
+}
+
+async fn retire_nodes(deployment: &mut Deployment, names: &[String]) -> anyhow::Result<ExitStatus> {
+    for name in names {
+        let node = deployment.inventory.nodes.iter_mut().find(|node| node.name == *name);
+        node.with_context(|| format!("the inventory has no node {name:?}"))?
+            .retired
+            .get_or_insert_with(get_current_time);
+    }
+    ensure!(deployment.inventory.list_active_nodes().next().is_some(), "the last node cannot be retired");
+    deliver_inventory(deployment, names).await
+}
+
+fn renew_credentials(
+    deployment: &Deployment,
+    mut names: Vec<String>,
+    lifetime: Micros,
+) -> anyhow::Result<ExitStatus> {
+    let active_names = Vec::from_iter(deployment.inventory.list_active_nodes().map(|node| node.name.clone()));
+    for name in &names {
+        ensure!(active_names.contains(name), "the inventory has no active node {name:?}");
+    }
+    if names.is_empty() {
+        names = active_names;
+    }
+    let expiry = get_current_time().saturating_add(lifetime);
+    for name in &names {
+        deployment.issue_node_credential(name, expiry)?;
+    }
+    println!("renewed {} credentials until {}", names.len(), format_time(expiry));
+    println!("copy {}/credential.pem to each server", deployment.get_node_directory("NAME").display());
+    Ok(ExitStatus::Complete)
+}

@@ -1,0 +1,72 @@
+//! `insitu user`: issues and revokes the credentials that can query.
+
+use super::publish::deliver_inventory;
+use crate::ExitStatus;
+use crate::config::Name;
+use crate::deployment::Deployment;
+use anyhow::ensure;
+use insitu_query::Micros;
+use insitu_query::time::parse_duration;
+use insitu_trust::{format_time, get_current_time};
+use std::path::PathBuf;
+
+/// Each request carries the name to every node.
+const MAX_USER_NAME_BYTES: usize = 64;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory that `insitu init` wrote
+    #[arg(long, value_name = "DIR", global = true, default_value = ".", env = "INSITU_DIR")]
+    dir: PathBuf,
+
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Write a client config with a new credential, for a new or an existing user
+    Add {
+        name: Name,
+        /// How long the credential is valid
+        #[arg(long, value_name = "D", default_value = "90d", value_parser = parse_duration)]
+        lifetime: Micros,
+    },
+    /// Revoke all of a user's credentials, and name the nodes that do not enforce that yet
+    Revoke {
+        name: Name,
+        /// Revoke the name even if DIR/users has no such user
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
+    let mut deployment = Deployment::open(&arguments.dir)?;
+    match arguments.action {
+        Action::Add { name: Name(name), lifetime } => {
+            ensure!(
+                name.len() <= MAX_USER_NAME_BYTES,
+                "a user's name has at most {MAX_USER_NAME_BYTES} bytes"
+            );
+            let expiry = get_current_time().saturating_add(lifetime);
+            deployment.issue_user_credential(&name, expiry)?;
+            println!("user {name:?} can query until {}", format_time(expiry));
+            println!(
+                "copy {} to the user's ~/.config/insitu",
+                deployment.get_user_directory(&name).display()
+            );
+            Ok(ExitStatus::Complete)
+        }
+        Action::Revoke { name: Name(name), force } => {
+            let directory = deployment.get_user_directory(&name);
+            let path = directory.display();
+            ensure!(
+                force || directory.try_exists()?,
+                "{path} does not exist: check the name, or pass --force"
+            );
+            deployment.revocations.insert(name, deployment.inventory.serial + 1);
+            deliver_inventory(&mut deployment, &[]).await
+        }
+    }
+}
