@@ -1,0 +1,108 @@
+//! The cache directory: one file with all fingerprints and IDs, and one of checkpoints for each gzip file.
+//!
+//! Everything in it can be computed again, so nothing is synced, and a file that fails its checksum is absent.
+
+use crate::decode::{CheckpointFile, Compression};
+use crate::fingerprint::Fingerprint;
+use foldhash::HashSet;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const STATE_FILE_NAME: &str = "files.state";
+/// The seed of the state file's checksum, so that a file of another version fails it.
+const STATE_VERSION: u64 = 1;
+const CHECKPOINT_EXTENSION: &str = "checkpoints";
+const TEMPORARY_EXTENSION: &str = "partial";
+
+pub(crate) struct Cache {
+    directory: Option<PathBuf>,
+    is_dirty: AtomicBool,
+}
+
+impl Cache {
+    pub fn open(directory: Option<PathBuf>) -> Cache {
+        let cache = Cache { directory, is_dirty: false.into() };
+        cache.remove_files(TEMPORARY_EXTENSION, |_| true);
+        cache
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        self.directory.is_some()
+    }
+
+    /// Notes that something was learned which would be costly or impossible to learn again after a restart.
+    pub fn mark_dirty(&self) {
+        self.is_dirty.store(true, SeqCst);
+    }
+
+    pub fn load_state<T: DeserializeOwned>(&self) -> Option<T> {
+        let bytes = fs::read(self.directory.as_ref()?.join(STATE_FILE_NAME)).ok()?;
+        let (checksum, body) = bytes.split_first_chunk()?;
+        let is_intact = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, STATE_VERSION);
+        is_intact.then(|| postcard::from_bytes(body).ok())?
+    }
+
+    /// The bytes for [`Cache::write_state`], if anything was learned since the last call.
+    pub fn encode_dirty_state(&self, state: &impl Serialize) -> Option<Vec<u8>> {
+        (self.is_enabled() && self.is_dirty.swap(false, SeqCst)).then(|| postcard::to_vec(state).ok())?
+    }
+
+    pub fn write_state(&self, body: &[u8]) {
+        let Some(path) = self.directory.as_ref().map(|directory| directory.join(STATE_FILE_NAME)) else {
+            return;
+        };
+        let result = create_temporary_file(&path).and_then(|mut file| {
+            file.write_all(&xxh3_64_with_seed(body, STATE_VERSION).to_le_bytes())?;
+            file.write_all(body)?;
+            Ok(file.persist(&path)?)
+        });
+        if let Err(error) = result {
+            tracing::debug!(path = %path.display(), %error, "cannot store file fingerprints");
+            self.mark_dirty();
+        }
+    }
+
+    pub fn get_checkpoint_file(&self, fingerprint: &Fingerprint) -> Option<CheckpointFile> {
+        let directory =
+            self.directory.as_ref().filter(|_| fingerprint.compression == Some(Compression::Gzip))?;
+        let key = fingerprint.get_archive_key();
+        Some(CheckpointFile { path: directory.join(format!("{key:016x}.{CHECKPOINT_EXTENSION}")), key })
+    }
+
+    /// Deletes all other checkpoint files, and returns the size of what the cache still holds.
+    pub fn retain_checkpoints(&self, kept_paths: &HashSet<PathBuf>) -> u64 {
+        self.remove_files(CHECKPOINT_EXTENSION, |path| !kept_paths.contains(path));
+        let state_path = self.directory.as_ref().map(|directory| directory.join(STATE_FILE_NAME));
+        kept_paths
+            .iter()
+            .chain(&state_path)
+            .filter_map(|path| fs::metadata(path).ok())
+            .map(|file| file.len())
+            .sum()
+    }
+
+    fn remove_files(&self, extension: &str, is_obsolete: impl Fn(&Path) -> bool) {
+        let entries = self.directory.iter().flat_map(fs::read_dir).flatten().flatten();
+        for path in entries.map(|entry| entry.path()) {
+            if path.extension().is_some_and(|found| found == extension)
+                && is_obsolete(&path)
+                && let Err(error) = fs::remove_file(&path)
+            {
+                tracing::debug!(path = %path.display(), %error, "cannot delete a cache file");
+            }
+        }
+    }
+}
+
+/// A file that can be renamed to `target`, and is deleted if it is dropped before.
+pub(crate) fn create_temporary_file(target: &Path) -> io::Result<NamedTempFile> {
+    let directory = target.parent().ok_or(io::ErrorKind::InvalidInput)?;
+    fs::create_dir_all(directory)?;
+    tempfile::Builder::new().suffix(&format!(".{TEMPORARY_EXTENSION}")).tempfile_in(directory)
+}

@@ -1,0 +1,131 @@
+//! Finds the files of a stream whose whole content another of its files holds too: the two sides of a
+//! copytruncate or a compression in progress, and restored copies.
+
+use crate::cache::Cache;
+use crate::cursor::FileCursor;
+use crate::discovery::Member;
+use crate::error::ReadError;
+use crate::fingerprint::{Fingerprint, find_timed_line_end};
+use crate::mark::{ContentMark, MARK_LENGTH};
+use crate::names::{NameRank, strip_compression};
+use crate::stamp::Stamp;
+use std::cmp::Reverse;
+use std::fs;
+use std::sync::Arc;
+
+/// Up to this size, a compressed file is decoded at each listing while it is written.
+const SMALL_ARCHIVE_SIZE: u64 = 64 << 10;
+
+/// A file that has content.
+pub(crate) struct Candidate<'a> {
+    pub member_index: usize,
+    pub member: &'a Member,
+    pub fingerprint: Arc<Fingerprint>,
+}
+
+/// Keeps the longest file of each content, in the given order. [`ReadError::Gone`] asks for another listing.
+pub(crate) fn remove_copies(
+    candidates: &mut Vec<Candidate<'_>>,
+    cache: &Arc<Cache>,
+) -> Result<(), ReadError> {
+    // In this order, the files that start with a file's head follow it directly.
+    let mut order: Vec<usize> = (0..candidates.len()).collect();
+    order.sort_by_key(|&index| (candidates[index].fingerprint.start, &*candidates[index].fingerprint.head));
+    let mut is_copy = vec![false; candidates.len()];
+    for (position, &first_index) in order.iter().enumerate() {
+        let first = &candidates[first_index];
+        for &second_index in &order[position + 1..] {
+            let second = &candidates[second_index];
+            if is_copy[first_index] || !second.fingerprint.head.starts_with(&first.fingerprint.head) {
+                break;
+            }
+            if !is_copy[second_index] && first.fingerprint.starts_like(&second.fingerprint) {
+                match find_copy(first, second, cache) {
+                    Ok(Some(copy)) if copy.member_index == first.member_index => is_copy[first_index] = true,
+                    Ok(copy) => is_copy[second_index] = copy.is_some(),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+    }
+    let mut is_copy = is_copy.into_iter();
+    candidates.retain(|_| is_copy.next() == Some(false));
+    Ok(())
+}
+
+/// Which of two files that start alike adds nothing to the other, if any.
+fn find_copy<'a, 'b>(
+    first: &'a Candidate<'b>,
+    second: &'a Candidate<'b>,
+    cache: &Arc<Cache>,
+) -> Result<Option<&'a Candidate<'b>>, ReadError> {
+    let is_one_name = have_same_base_name(first.member, second.member);
+    for (archive, source) in [(first, second), (second, first)] {
+        if is_one_name && archive.is_being_compressed() && source.fingerprint.compression.is_none() {
+            return Ok(Some(archive));
+        }
+    }
+    let mut pair = [(first, first.read_end_mark(cache)?), (second, second.read_end_mark(cache)?)];
+    pair.sort_by_key(|(candidate, end)| (end.offset, candidate.get_preference()));
+    let [(shorter, shorter_end), (longer, longer_end)] = pair;
+    if !longer.has_mark(&shorter_end, cache)? {
+        return Ok(None);
+    }
+    if is_one_name {
+        return Ok(Some(shorter));
+    }
+    if shorter.member.rank == NameRank::Live && shorter_end.offset < longer_end.offset {
+        // A copy is never longer than its source, unless the source has grown since it was examined.
+        let stamp = Stamp::new(&fs::metadata(&shorter.member.real_path)?);
+        return if stamp == shorter.fingerprint.stamp { Ok(None) } else { Err(ReadError::Gone) };
+    }
+    Ok((!shorter.is_only_banner() || shorter.may_be_copied_from(longer)).then_some(shorter))
+}
+
+/// Whether the names differ only by what a compressor adds.
+pub(crate) fn have_same_base_name(first: &Member, second: &Member) -> bool {
+    strip_compression(first.get_name()) == strip_compression(second.get_name())
+}
+
+impl Candidate<'_> {
+    fn is_being_compressed(&self) -> bool {
+        let Fingerprint { compression, stamp, .. } = &*self.fingerprint;
+        compression.is_some() && stamp.size > SMALL_ARCHIVE_SIZE && stamp.is_recent()
+    }
+
+    /// Of two files with equal content, the greater is kept: it can still grow, or is cheaper to read.
+    fn get_preference(&self) -> impl Ord {
+        let is_intact = self.fingerprint.get_damage().is_none();
+        let name_length = self.member.get_name().len();
+        (is_intact, self.fingerprint.compression.is_none(), Reverse(name_length), self.member_index)
+    }
+
+    /// Whether the content is a few whole lines without a time, which a program may write into each new file.
+    fn is_only_banner(&self) -> bool {
+        let head = &self.fingerprint.head;
+        head.len() < MARK_LENGTH && head.ends_with(b"\n") && find_timed_line_end(head).is_none()
+    }
+
+    /// A copy is created after the live file. A renamed predecessor was created before it.
+    fn may_be_copied_from(&self, source: &Candidate<'_>) -> bool {
+        let get_birth = |file: &Candidate<'_>| fs::metadata(&file.member.real_path).ok()?.created().ok();
+        source.member.rank == NameRank::Live
+            && self.fingerprint.compression.is_none()
+            && get_birth(self) >= get_birth(source)
+    }
+
+    fn read_end_mark(&self, cache: &Arc<Cache>) -> Result<ContentMark, ReadError> {
+        if self.fingerprint.get_end_mark().is_none() {
+            self.open_cursor(cache)?.decode_to_end()?;
+        }
+        self.fingerprint.get_end_mark().ok_or(ReadError::Gone)
+    }
+
+    fn has_mark(&self, mark: &ContentMark, cache: &Arc<Cache>) -> Result<bool, ReadError> {
+        self.fingerprint.look_up_mark(mark).map_or_else(|| self.open_cursor(cache)?.has_mark(mark), Ok)
+    }
+
+    fn open_cursor(&self, cache: &Arc<Cache>) -> Result<FileCursor, ReadError> {
+        FileCursor::open(&self.member.real_path, &self.fingerprint, cache)
+    }
+}

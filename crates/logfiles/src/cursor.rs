@@ -1,0 +1,102 @@
+//! Reads one file for as long as it holds the content of a fingerprint.
+
+use crate::cache::Cache;
+use crate::decode::{Archive, Decompressor};
+use crate::error::ReadError;
+use crate::file::{LogFile, clip_buffer};
+use crate::fingerprint::Fingerprint;
+use crate::mark::ContentMark;
+use std::path::Path;
+use std::sync::Arc;
+
+/// Each method fails with [`ReadError::Gone`] if the file holds other content.
+pub(crate) struct FileCursor {
+    file: Arc<LogFile>,
+    fingerprint: Arc<Fingerprint>,
+    decompressor: Option<Decompressor>,
+    cache: Arc<Cache>,
+}
+
+impl FileCursor {
+    pub fn open(
+        path: &Path,
+        fingerprint: &Arc<Fingerprint>,
+        cache: &Arc<Cache>,
+    ) -> Result<FileCursor, ReadError> {
+        let file = LogFile::open(path)?;
+        let metadata = file.get_metadata()?;
+        if !metadata.is_file() || metadata.len() < fingerprint.stamp.size {
+            return Err(ReadError::Gone);
+        }
+        let decompressor = fingerprint.compression.map(|compression| {
+            Decompressor::new(Archive {
+                file: file.clone(),
+                file_size: fingerprint.stamp.size,
+                compression,
+                checkpoint_file: cache.get_checkpoint_file(fingerprint),
+                end: fingerprint.decoded_end.clone(),
+            })
+        });
+        Ok(FileCursor { file, fingerprint: fingerprint.clone(), decompressor, cache: cache.clone() })
+    }
+
+    pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
+        let result = match &mut self.decompressor {
+            Some(decompressor) => decompressor.read_at(offset, buffer),
+            None => {
+                let buffer = clip_buffer(buffer, offset, self.fingerprint.stamp.size);
+                let count = self.file.read_at(offset, buffer)?;
+                if count == buffer.len() { Ok(count) } else { Err(ReadError::Gone) }
+            }
+        };
+        // Checked after the read, since the file may be truncated and regrow at any moment before it.
+        if !self.fingerprint.matches(&self.file)? {
+            return Err(ReadError::Gone);
+        }
+        if self.decompressor.as_mut().is_some_and(Decompressor::publish_end) {
+            self.cache.mark_dirty();
+        }
+        result
+    }
+
+    /// Marks the content before `offset`. `None` if the content is shorter.
+    pub fn read_mark(&mut self, offset: u64) -> Result<Option<ContentMark>, ReadError> {
+        let mark = ContentMark::read(offset, |start, buffer| self.read_at(start, buffer))?;
+        if mark.is_some_and(|mark| self.fingerprint.add_mark(mark)) && self.decompressor.is_some() {
+            self.cache.mark_dirty();
+        }
+        Ok(mark)
+    }
+
+    /// Decodes a compressed file to its end, which shows its length and stores its checkpoints.
+    pub fn decode_to_end(&mut self) -> Result<(), ReadError> {
+        let last_offset =
+            self.fingerprint.get_end_mark().map_or(u64::MAX - 1, |end| end.offset.saturating_sub(1));
+        match self.read_at(last_offset, &mut [0]) {
+            Ok(_) | Err(ReadError::Damaged(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Whether this file, which starts like `original`, is `original` with any later appends, or a copy of it
+    /// that was cut short.
+    pub fn continues(&mut self, original: &Fingerprint) -> Result<bool, ReadError> {
+        let Some(end) =
+            original.get_end_mark().filter(|end| self.fingerprint.look_up_mark(end) != Some(true))
+        else {
+            return Ok(true);
+        };
+        match self.read_mark(end.offset) {
+            Ok(Some(mark)) => Ok(mark == end),
+            Ok(None) | Err(ReadError::Damaged(_)) => Ok(self.fingerprint.is_short_copy_of(original)),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn has_mark(&mut self, mark: &ContentMark) -> Result<bool, ReadError> {
+        match self.read_mark(mark.offset) {
+            Err(ReadError::Damaged(_)) => Ok(false),
+            result => Ok(result? == Some(*mark)),
+        }
+    }
+}

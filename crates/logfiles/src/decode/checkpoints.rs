@@ -1,0 +1,161 @@
+//! The file that holds a gzip file's checkpoints, laid out so that finding one takes two small reads.
+//!
+//! ```text
+//! record*  checksum u64, content offset u64, bit offset u64, zstd frame of the window
+//! slot*    content offset u64, record position u64, record length u64
+//! ```
+//!
+//! There is one slot per [`SPACING`] bytes of content, and slot `i` names the last checkpoint before
+//! `(i + 1) * SPACING`, or is zero if there is none. Integers are little-endian. A checksum is seeded with the
+//! format version and the gzip file's key, so a record of another version or file fails it too.
+
+use super::inflate::WINDOW_LENGTH;
+use crate::cache::create_temporary_file;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The content bytes between two checkpoints. See journal/gzip-checkpoints.md.
+pub(crate) const SPACING: u64 = 1 << 20;
+const FORMAT_VERSION: u64 = 1;
+const WINDOW_COMPRESSION_LEVEL: i32 = 3;
+const HEADER_LENGTH: usize = 24;
+const SLOT_LENGTH: usize = 24;
+
+/// The state that an inflater needs to start at a block boundary.
+pub(super) struct Checkpoint {
+    pub content_offset: u64,
+    pub bit_offset: u64,
+    pub window: Vec<u8>,
+}
+
+/// Where the checkpoints of one gzip file are, or will be.
+#[derive(Clone)]
+pub(crate) struct CheckpointFile {
+    pub path: PathBuf,
+    pub key: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    content_offset: u64,
+    record_position: u64,
+    record_length: u64,
+}
+
+fn encode_integers(integers: [u64; 3]) -> Vec<u8> {
+    integers.into_iter().flat_map(u64::to_le_bytes).collect()
+}
+
+fn decode_integers(bytes: &[u8]) -> [u64; 3] {
+    std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]))
+}
+
+impl CheckpointFile {
+    /// The last checkpoint at or before `offset`, which is within `content_length`, if it lies after `floor`.
+    pub(super) fn find(
+        &self,
+        offset: u64,
+        floor: u64,
+        content_length: u64,
+    ) -> io::Result<Option<Checkpoint>> {
+        let Some(first_index) = (offset / SPACING).checked_sub(1) else { return Ok(None) };
+        let file = File::open(&self.path)?;
+        let distance_from_end = (content_length / SPACING + 1 - first_index) * SLOT_LENGTH as u64;
+        let position =
+            file.metadata()?.len().checked_sub(distance_from_end).ok_or(io::ErrorKind::InvalidData)?;
+        let mut slots = [[0; SLOT_LENGTH]; 2];
+        file.read_exact_at(slots.as_flattened_mut(), position)?;
+        let slot = slots.iter().map(|bytes| decode_integers(bytes)).rfind(|slot| slot[0] <= offset);
+        let [content_offset, record_position, record_length] = slot.ok_or(io::ErrorKind::InvalidData)?;
+        if content_offset <= floor {
+            return Ok(None);
+        }
+        let checkpoint = self.read_record(&file, Slot { content_offset, record_position, record_length })?;
+        Ok(Some(checkpoint))
+    }
+
+    fn read_record(&self, file: &File, slot: Slot) -> io::Result<Checkpoint> {
+        let mut record = vec![0; (slot.record_length as usize).clamp(HEADER_LENGTH, 2 * WINDOW_LENGTH)];
+        file.read_exact_at(&mut record, slot.record_position)?;
+        let [checksum, content_offset, bit_offset] = decode_integers(&record);
+        if checksum != self.compute_checksum(&record) || content_offset != slot.content_offset {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let window = zstd::bulk::decompress(&record[HEADER_LENGTH..], WINDOW_LENGTH)?;
+        Ok(Checkpoint { content_offset, bit_offset, window })
+    }
+
+    fn compute_checksum(&self, record: &[u8]) -> u64 {
+        xxh3_64_with_seed(&record[size_of::<u64>()..], self.key ^ FORMAT_VERSION)
+    }
+}
+
+/// Writes checkpoints to a temporary file, which only [`CheckpointWriter::finish`] makes visible.
+pub(super) struct CheckpointWriter {
+    target: CheckpointFile,
+    /// Created with the first checkpoint, since most readers stop before it.
+    output: Option<BufWriter<NamedTempFile>>,
+    /// A failed write must not fail the read that records the checkpoints, so it is kept for `finish`.
+    result: io::Result<()>,
+    slots: Vec<Slot>,
+}
+
+impl CheckpointWriter {
+    pub fn new(target: CheckpointFile) -> CheckpointWriter {
+        CheckpointWriter { target, output: None, result: Ok(()), slots: vec![Slot::default()] }
+    }
+
+    pub fn is_due(&self, content_offset: u64) -> bool {
+        self.result.is_ok() && content_offset / SPACING >= self.slots.len() as u64
+    }
+
+    pub fn append(&mut self, checkpoint: &Checkpoint) {
+        self.result = self.write_record(checkpoint);
+    }
+
+    pub fn finish(mut self, content_length: u64) -> io::Result<()> {
+        std::mem::replace(&mut self.result, Ok(()))?;
+        self.repeat_last_slot(content_length / SPACING + 1);
+        let mut output = self.take_output()?;
+        for slot in &self.slots {
+            output.write_all(&encode_integers([
+                slot.content_offset,
+                slot.record_position,
+                slot.record_length,
+            ]))?;
+        }
+        output.into_inner()?.persist(&self.target.path)?;
+        Ok(())
+    }
+
+    fn write_record(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
+        let mut record = encode_integers([0, checkpoint.content_offset, checkpoint.bit_offset]);
+        record.extend(zstd::bulk::compress(&checkpoint.window, WINDOW_COMPRESSION_LEVEL)?);
+        let checksum = self.target.compute_checksum(&record);
+        record[..size_of::<u64>()].copy_from_slice(&checksum.to_le_bytes());
+        let output = self.take_output()?;
+        self.output.insert(output).write_all(&record)?;
+        let previous = self.repeat_last_slot(checkpoint.content_offset / SPACING);
+        self.slots.push(Slot {
+            content_offset: checkpoint.content_offset,
+            record_position: previous.record_position + previous.record_length,
+            record_length: record.len() as u64,
+        });
+        Ok(())
+    }
+
+    fn take_output(&mut self) -> io::Result<BufWriter<NamedTempFile>> {
+        self.output.take().map_or_else(|| create_temporary_file(&self.target.path).map(BufWriter::new), Ok)
+    }
+
+    /// Fills the slots that a long block spans, up to `slot_count`, and returns the repeated slot.
+    fn repeat_last_slot(&mut self, slot_count: u64) -> Slot {
+        let last = self.slots.last().copied().unwrap_or_default();
+        self.slots.resize(slot_count as usize, last);
+        last
+    }
+}

@@ -1,0 +1,237 @@
+//! Reads the content of a compressed file at any offset: from a checkpoint if there is one, else from the start.
+
+mod checkpoints;
+mod gzip;
+mod inflate;
+
+pub(crate) use checkpoints::{CheckpointFile, SPACING};
+
+use crate::error::ReadError;
+use crate::file::{FileRange, LogFile, clip_buffer};
+use crate::mark::{ContentMark, MARK_LENGTH};
+use checkpoints::{Checkpoint, CheckpointWriter};
+use gzip::GzipDecoder;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::io::{self, BufReader, Read};
+use std::sync::Arc;
+
+/// The bytes that [`Compression::detect`] needs.
+pub(crate) const MAGIC_LENGTH: usize = 5;
+/// About the compressed size of the content between two checkpoints.
+const INPUT_BUFFER_LENGTH: usize = 128 << 10;
+const SKIP_BUFFER_LENGTH: usize = 256 << 10;
+/// Decoded content that is kept for short steps backward. Without checkpoints, the last read is kept as well.
+const HISTORY_LENGTH: usize = 64 << 10;
+const MAX_HISTORY_LENGTH: usize = 8 << 20;
+/// Enough for `xz -9`, and equal to zstd's default limit.
+const MAX_DECODER_MEMORY: u64 = 128 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Compression {
+    Gzip,
+    Zstd,
+    Xz,
+    Bzip2,
+}
+
+impl Compression {
+    /// Recognises a file by its first bytes. An error names a format that is known but not supported.
+    pub fn detect(first_bytes: &[u8]) -> Result<Option<Compression>, &'static str> {
+        match first_bytes {
+            [0x1f, 0x8b, ..] => Ok(Some(Compression::Gzip)),
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Ok(Some(Compression::Zstd)),
+            [0xfd, b'7', b'z', b'X', b'Z', ..] => Ok(Some(Compression::Xz)),
+            [b'B', b'Z', b'h', b'1'..=b'9', 0x31 | 0x17, ..] => Ok(Some(Compression::Bzip2)),
+            [0x04, 0x22, 0x4d, 0x18, ..] => Err("lz4"),
+            [b'P', b'K', 3, 4, ..] => Err("zip"),
+            [b'7', b'z', 0xbc, 0xaf, ..] => Err("7z"),
+            [0x1f, 0x9d, ..] => Err("LZW"),
+            [b'L', b'Z', b'I', b'P', 1, ..] => Err("lzip"),
+            [0x89, b'L', b'Z', b'O', ..] => Err("lzop"),
+            [0x5d, 0, 0, ..] => Err("lzma"),
+            _ => Ok(None),
+        }
+    }
+}
+
+/// What decoding a file to its end has shown.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DecodedEnd {
+    pub mark: ContentMark,
+    /// Why decoding stopped early.
+    pub damage: Option<String>,
+    pub has_checkpoints: bool,
+}
+
+/// A compressed file, and what all of its readers know about it.
+pub(crate) struct Archive {
+    pub file: Arc<LogFile>,
+    pub file_size: u64,
+    pub compression: Compression,
+    pub checkpoint_file: Option<CheckpointFile>,
+    pub end: Arc<Mutex<Option<DecodedEnd>>>,
+}
+
+enum Decoder {
+    Gzip(Box<GzipDecoder>),
+    Sequential(Box<dyn Read + Send>),
+}
+
+pub(crate) struct Decompressor {
+    archive: Archive,
+    decoder: Option<Decoder>,
+    /// The content offset of the decoder's next byte, at which `history` ends.
+    position: u64,
+    history: VecDeque<u8>,
+    /// Set once the decoder has stopped at `position`.
+    reached_end: Option<DecodedEnd>,
+}
+
+impl Decompressor {
+    pub fn new(archive: Archive) -> Decompressor {
+        Decompressor { archive, decoder: None, position: 0, history: VecDeque::new(), reached_end: None }
+    }
+
+    /// Fills `buffer`, and returns less only at the end of the content or before damage.
+    pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
+        let known_end = self.archive.end.lock().clone();
+        if let Some(end) = known_end.as_ref().filter(|end| offset >= end.mark.offset) {
+            return end.damage.clone().map_or(Ok(0), |cause| Err(ReadError::Damaged(cause)));
+        }
+        let has_checkpoints = known_end.as_ref().is_some_and(|end| end.has_checkpoints);
+        let mut filled = self.copy_history(offset, buffer);
+        if filled < buffer.len() {
+            self.seek(offset + filled as u64, known_end.as_ref())?;
+            let kept_length = if has_checkpoints { 0 } else { buffer.len().min(MAX_HISTORY_LENGTH) };
+            filled += self.decode(&mut buffer[filled..], HISTORY_LENGTH + kept_length)?;
+        }
+        if !has_checkpoints && known_end.is_some_and(|end| end.mark.offset == self.position) {
+            // A caller that knows the length stops here, but only seeing the end completes the checkpoints.
+            self.decode(&mut [0], self.history.len())?;
+        }
+        match self.reached_end.as_ref().and_then(|end| end.damage.clone()) {
+            Some(cause) if filled == 0 && !buffer.is_empty() => Err(ReadError::Damaged(cause)),
+            _ => Ok(filled),
+        }
+    }
+
+    /// Shares the end and the checkpoints, if the decoder has reached the end, and returns whether they are
+    /// new. The caller has verified that the file did not change while it was decoded.
+    pub fn publish_end(&mut self) -> bool {
+        let (Some(end), Some(decoder)) = (&self.reached_end, &mut self.decoder) else { return false };
+        let mut end = end.clone();
+        if let Decoder::Gzip(decoder) = decoder
+            && let Some(writer) = decoder.checkpoint_writer.take().filter(|_| end.mark.offset > SPACING)
+        {
+            let result = writer.finish(end.mark.offset);
+            end.has_checkpoints =
+                result.inspect_err(|error| tracing::warn!(%error, "cannot store gzip checkpoints")).is_ok();
+        }
+        let mut known_end = self.archive.end.lock();
+        let is_new = known_end.is_none() || end.has_checkpoints;
+        if is_new {
+            *known_end = Some(end);
+        }
+        is_new
+    }
+
+    fn copy_history(&self, offset: u64, buffer: &mut [u8]) -> usize {
+        let Some(skipped) = offset.checked_sub(self.position - self.history.len() as u64) else { return 0 };
+        let buffer = clip_buffer(buffer, offset, self.position);
+        let kept = self.history.iter().skip(skipped as usize);
+        buffer.iter_mut().zip(kept).for_each(|(target, byte)| *target = *byte);
+        buffer.len()
+    }
+
+    /// Moves the decoder to `offset`, or to the end of the content if that comes first.
+    fn seek(&mut self, offset: u64, known_end: Option<&DecodedEnd>) -> io::Result<()> {
+        let can_continue = self.decoder.is_some() && self.position <= offset;
+        if !can_continue || offset / SPACING != self.position / SPACING {
+            let checkpoint =
+                self.find_checkpoint(offset, if can_continue { self.position } else { 0 }, known_end);
+            if checkpoint.is_some() || !can_continue {
+                self.decoder = Some(self.create_decoder(checkpoint.as_ref())?);
+                self.position = checkpoint.map_or(0, |checkpoint| checkpoint.content_offset);
+                self.history.clear();
+                self.reached_end = None;
+            }
+        }
+        let mut skipped = vec![0; (offset - self.position).min(SKIP_BUFFER_LENGTH as u64) as usize];
+        while self.position < offset && self.reached_end.is_none() {
+            self.decode(clip_buffer(&mut skipped, self.position, offset), MARK_LENGTH)?;
+        }
+        Ok(())
+    }
+
+    fn find_checkpoint(&self, offset: u64, floor: u64, known_end: Option<&DecodedEnd>) -> Option<Checkpoint> {
+        let length = known_end.filter(|end| end.has_checkpoints)?.mark.offset;
+        let checkpoint_file = self.archive.checkpoint_file.as_ref()?;
+        checkpoint_file.find(offset.min(length), floor, length).unwrap_or_else(|error| {
+            tracing::warn!(path = %checkpoint_file.path.display(), %error, "discarding gzip checkpoints");
+            self.archive.end.lock().as_mut()?.has_checkpoints = false;
+            None
+        })
+    }
+
+    fn create_decoder(&self, checkpoint: Option<&Checkpoint>) -> io::Result<Decoder> {
+        let Archive { file, file_size, compression, checkpoint_file, end } = &self.archive;
+        let input = FileRange { file: file.clone(), position: 0, end: *file_size };
+        let buffer = |input| BufReader::with_capacity(INPUT_BUFFER_LENGTH, input);
+        Ok(match (compression, checkpoint) {
+            (Compression::Gzip, Some(checkpoint)) => {
+                Decoder::Gzip(GzipDecoder::resume(input, checkpoint)?.into())
+            }
+            (Compression::Gzip, None) => {
+                let has_checkpoints = end.lock().as_ref().is_some_and(|end| end.has_checkpoints);
+                let writer = checkpoint_file.clone().filter(|_| !has_checkpoints).map(CheckpointWriter::new);
+                Decoder::Gzip(GzipDecoder::new(input, writer)?.into())
+            }
+            (Compression::Zstd, _) => {
+                Decoder::Sequential(Box::new(zstd::Decoder::with_buffer(buffer(input))?))
+            }
+            (Compression::Bzip2, _) => {
+                Decoder::Sequential(Box::new(bzip2::bufread::MultiBzDecoder::new(buffer(input))))
+            }
+            (Compression::Xz, _) => {
+                use liblzma::stream::{CONCATENATED, Stream};
+                let stream = Stream::new_stream_decoder(MAX_DECODER_MEMORY, CONCATENATED)?;
+                Decoder::Sequential(Box::new(liblzma::bufread::XzDecoder::new_stream(buffer(input), stream)))
+            }
+        })
+    }
+
+    /// Fills `buffer` from the decoder unless it stops, and keeps the last `history_length` bytes.
+    fn decode(&mut self, buffer: &mut [u8], history_length: usize) -> io::Result<usize> {
+        let decoder: &mut dyn Read = match &mut self.decoder {
+            Some(Decoder::Gzip(decoder)) if self.reached_end.is_none() => decoder,
+            Some(Decoder::Sequential(decoder)) if self.reached_end.is_none() => decoder,
+            _ => return Ok(0),
+        };
+        let (mut filled, mut damage) = (0, None);
+        while filled < buffer.len() && damage.is_none() {
+            match decoder.read(&mut buffer[filled..]) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                Err(error) if error.raw_os_error().is_some() => {
+                    self.decoder = None;
+                    return Err(error);
+                }
+                Err(error) => damage = Some(error),
+            }
+        }
+        self.position += filled as u64;
+        let added = &buffer[filled.saturating_sub(history_length)..filled];
+        self.history.drain(..(self.history.len() + added.len()).saturating_sub(history_length));
+        self.history.extend(added);
+        if filled < buffer.len() {
+            self.reached_end = Some(DecodedEnd {
+                mark: ContentMark::new(self.position, self.history.make_contiguous()),
+                damage: damage.map(|error| format!("{error} at content offset {}", self.position)),
+                has_checkpoints: false,
+            });
+        }
+        Ok(filled)
+    }
+}

@@ -1,0 +1,275 @@
+//! Expands the sources into files, and groups the files into streams by name.
+
+use crate::error::{Problem, ReadError};
+use crate::names::{self, NameRank};
+use crate::pattern::{Component, Pattern};
+use crate::stamp::Stamp;
+use foldhash::{HashMap, HashSet};
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, FileType};
+use std::io;
+use std::os::unix::fs::DirEntryExt;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::sync::Arc;
+
+/// The most files that a catalog lists, and the most directories that it searches.
+pub const MAX_FILE_COUNT: usize = 20_000;
+
+/// The files of one stream, which are all in one directory.
+#[derive(Debug, PartialEq)]
+pub(crate) struct StreamFiles {
+    pub source_index: usize,
+    /// The stream's path without symlinks, which identifies it.
+    pub real_path: PathBuf,
+    /// The stream's path as the source spells it.
+    pub path: PathBuf,
+    /// Oldest first by name.
+    pub members: Vec<Member>,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct Member {
+    pub real_path: PathBuf,
+    pub path: PathBuf,
+    pub rank: NameRank,
+    /// Makes two discoveries differ if another file has taken the name.
+    inode: u64,
+}
+
+impl Member {
+    pub fn get_name(&self) -> &OsStr {
+        self.real_path.file_name().unwrap_or_default()
+    }
+}
+
+/// The result of one walk over the sources.
+pub(crate) struct Discovery {
+    pub streams: Vec<Arc<StreamFiles>>,
+    pub problems: Vec<Problem>,
+    /// The directories and symlinks that the result depends on. `None` if their stamps prove nothing.
+    dependencies: Option<Vec<(PathBuf, Option<Stamp>)>>,
+}
+
+impl Discovery {
+    pub fn new(patterns: &[Pattern]) -> Discovery {
+        let mut walk = Walk { is_reusable: true, ..Walk::default() };
+        for pattern in patterns {
+            walk.visited.clear();
+            walk.visit_directory(pattern, &pattern.root, &pattern.directories);
+        }
+        let mut streams: Vec<_> = walk.streams.into_values().collect();
+        streams.sort_by_key(|stream| stream.source_index);
+        for stream in &mut streams {
+            stream.members.sort_by(|a, b| (&a.rank, &a.real_path).cmp(&(&b.rank, &b.real_path)));
+        }
+        Discovery {
+            streams: streams.into_iter().map(Arc::new).collect(),
+            problems: walk.problems,
+            dependencies: walk.is_reusable.then(|| walk.dependencies.into_iter().collect()),
+        }
+    }
+
+    /// Whether another walk is certain to give the same result.
+    pub fn is_current(&self) -> bool {
+        let is_unchanged = |(path, stamp): &(PathBuf, _)| read_dependency(path).ok() == *stamp;
+        self.dependencies.as_ref().is_some_and(|dependencies| dependencies.iter().all(is_unchanged))
+    }
+}
+
+/// The stamp of a directory, or only the identity of the file that a symlink leads to.
+fn read_dependency(path: &Path) -> io::Result<Stamp> {
+    let metadata = fs::metadata(path)?;
+    let stamp = Stamp::new(&metadata);
+    Ok(if metadata.is_dir() { stamp } else { Stamp { size: 0, modified: 0, changed: 0, ..stamp } })
+}
+
+struct Directory {
+    real_path: PathBuf,
+    entries: Vec<Entry>,
+}
+
+struct Entry {
+    /// The entry's name first, and its stream's last.
+    base_names: Vec<OsString>,
+    inode: u64,
+    file_type: FileType,
+}
+
+impl Entry {
+    fn get_name(&self) -> &OsStr {
+        &self.base_names[0]
+    }
+
+    fn get_stream_name(&self) -> &OsStr {
+        &self.base_names[self.base_names.len() - 1]
+    }
+}
+
+#[derive(Default)]
+struct Walk {
+    streams: BTreeMap<PathBuf, StreamFiles>,
+    problems: Vec<Problem>,
+    dependencies: HashMap<PathBuf, Option<Stamp>>,
+    is_reusable: bool,
+    directories: HashMap<PathBuf, Option<Rc<Directory>>>,
+    /// Real directories with the number of components left, which ends symlink loops.
+    visited: HashSet<(PathBuf, usize)>,
+    claimed_files: HashSet<PathBuf>,
+    is_over_limit: bool,
+}
+
+impl Walk {
+    fn visit_directory(&mut self, pattern: &Pattern, path: &Path, components: &[Component]) {
+        if let [Component::Literal(name), rest @ ..] = components {
+            return self.visit_directory(pattern, &path.join(name), rest);
+        }
+        let Some(directory) = self.read_directory(path) else { return };
+        if !self.visited.insert((directory.real_path.clone(), components.len())) {
+            return;
+        }
+        let [component, rest @ ..] = components else { return self.select_files(pattern, path, &directory) };
+        let is_recursive = matches!(component, Component::Recursive);
+        if is_recursive {
+            self.visit_directory(pattern, path, rest);
+        }
+        for entry in directory.entries.iter().filter(|entry| !entry.file_type.is_file()) {
+            if component.matches(entry.get_name()) && entry.get_name() != "lost+found" {
+                let child_components = if is_recursive { components } else { rest };
+                self.visit_directory(pattern, &path.join(entry.get_name()), child_components);
+            }
+        }
+    }
+
+    fn select_files(&mut self, pattern: &Pattern, path: &Path, directory: &Directory) {
+        for entry in &directory.entries {
+            let Some(stream_name) = pattern.file.select_stream(&entry.base_names) else { continue };
+            let (file_path, stream_path) = (path.join(entry.get_name()), path.join(stream_name));
+            if entry.file_type.is_file() {
+                self.add_member(pattern, directory, entry, stream_name, file_path, &stream_path);
+            } else if entry.file_type.is_symlink() {
+                self.follow_link(pattern, &file_path, &stream_path);
+            }
+        }
+    }
+
+    /// Adds the link's target, and the rotated files beside the target, which have no link.
+    fn follow_link(&mut self, pattern: &Pattern, link_path: &Path, stream_path: &Path) -> Option<()> {
+        self.add_dependency(link_path);
+        let target = self.resolve_link(link_path)?;
+        let directory = self.read_directory(target.parent()?)?;
+        let target_name = target.file_name()?;
+        let stream_name = names::list_base_names(target_name).pop()?;
+        for entry in &directory.entries {
+            if entry.file_type.is_file() && entry.get_stream_name() == stream_name {
+                let is_target = entry.get_name() == target_name;
+                let path =
+                    if is_target { link_path.into() } else { directory.real_path.join(entry.get_name()) };
+                self.add_member(pattern, &directory, entry, &stream_name, path, stream_path);
+            }
+        }
+        Some(())
+    }
+
+    /// The last path in a chain of symlinks. It need not exist: rotation may just have renamed it.
+    fn resolve_link(&mut self, link_path: &Path) -> Option<PathBuf> {
+        const MAX_LINK_COUNT: usize = 40;
+        let mut path = link_path.to_owned();
+        for _ in 0..MAX_LINK_COUNT {
+            match fs::read_link(&path) {
+                Ok(target) => path = path.parent()?.join(target),
+                Err(_) => return Some(path),
+            }
+        }
+        None
+    }
+
+    fn add_member(
+        &mut self,
+        pattern: &Pattern,
+        directory: &Directory,
+        entry: &Entry,
+        stream_name: &OsStr,
+        path: PathBuf,
+        stream_path: &Path,
+    ) {
+        let real_path = directory.real_path.join(entry.get_name());
+        if self.claimed_files.contains(&real_path) || !self.check_limit(self.claimed_files.len(), &path) {
+            return;
+        }
+        self.claimed_files.insert(real_path.clone());
+        let stream = self.streams.entry(directory.real_path.join(stream_name)).or_insert_with_key(|key| {
+            let source_index = pattern.source_index;
+            StreamFiles {
+                source_index,
+                real_path: key.clone(),
+                path: stream_path.into(),
+                members: Vec::new(),
+            }
+        });
+        let rank = NameRank::new(entry.get_name(), stream_name);
+        stream.members.push(Member { real_path, path, rank, inode: entry.inode });
+    }
+
+    fn read_directory(&mut self, path: &Path) -> Option<Rc<Directory>> {
+        if let Some(directory) = self.directories.get(path) {
+            return directory.clone();
+        }
+        if !self.check_limit(self.directories.len(), path) {
+            return None;
+        }
+        self.add_dependency(path);
+        let directory = read_entries(path).map_err(|error| self.report_error(path, error)).ok().map(Rc::new);
+        self.directories.insert(path.to_owned(), directory.clone());
+        directory
+    }
+
+    fn add_dependency(&mut self, path: &Path) {
+        let stamp = read_dependency(path).ok();
+        self.is_reusable &= stamp.is_none_or(|stamp| stamp.is_settled());
+        self.dependencies.entry(path.to_owned()).or_insert(stamp);
+    }
+
+    fn report_error(&mut self, path: &Path, error: io::Error) {
+        let is_absent = matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+            || error.raw_os_error() == Some(rustix::io::Errno::LOOP.raw_os_error());
+        if !is_absent {
+            self.is_reusable = false;
+            self.problems.push(Problem { path: path.to_owned(), modified: None, error: error.into() });
+        }
+    }
+
+    /// Whether `count` leaves room for `path`. The first path that is left out becomes a problem.
+    fn check_limit(&mut self, count: usize, path: &Path) -> bool {
+        if count >= MAX_FILE_COUNT && !std::mem::replace(&mut self.is_over_limit, true) {
+            let cause = format!("the sources match more than {MAX_FILE_COUNT} files or directories");
+            self.problems.push(Problem {
+                path: path.into(),
+                modified: None,
+                error: ReadError::Unreadable(cause),
+            });
+        }
+        count < MAX_FILE_COUNT
+    }
+}
+
+/// Regular files and directories come before symlinks, so that a file is listed under its own name.
+fn read_entries(path: &Path) -> io::Result<Directory> {
+    let mut entries = Vec::new();
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        let file_type = match entry.file_type() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            result => result?,
+        };
+        if file_type.is_file() || file_type.is_dir() || file_type.is_symlink() {
+            let base_names = names::list_base_names(&entry.file_name());
+            entries.push(Entry { base_names, inode: entry.ino(), file_type });
+        }
+    }
+    entries.sort_by(|a, b| {
+        (a.file_type.is_symlink(), a.get_name()).cmp(&(b.file_type.is_symlink(), b.get_name()))
+    });
+    Ok(Directory { real_path: fs::canonicalize(path)?, entries })
+}

@@ -1,0 +1,240 @@
+//! Identifies the content of one file from a few short reads.
+
+use crate::decode::{Archive, Compression, DecodedEnd, Decompressor, MAGIC_LENGTH};
+use crate::error::ReadError;
+use crate::file::{LogFile, clip_buffer};
+use crate::mark::{ContentMark, MARK_LENGTH};
+use crate::stamp::Stamp;
+use foldhash::HashSet;
+use parking_lot::Mutex;
+use regex::bytes::Regex;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::sync::{Arc, LazyLock};
+use xxhash_rust::xxh3::xxh3_64;
+
+const HEAD_LENGTH: usize = MARK_LENGTH;
+/// Longer than any banner, so that files with the same prefix hash are nearly always copies.
+const PREFIX_LENGTH: usize = 64 << 10;
+/// Bounds the marks of a live file, which an indexer may mark again at each growth.
+const MAX_MARK_COUNT: usize = 4096;
+
+/// One file at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fingerprint {
+    pub stamp: Stamp,
+    /// Whether an equal stamp proves equal content.
+    pub is_settled: bool,
+    /// Marks of the file's own bytes, near its start and at its listed size.
+    anchors: [ContentMark; 2],
+    pub compression: Option<Compression>,
+    /// The offset after a leading hole of NUL bytes.
+    pub start: u64,
+    /// The first bytes from `start`. Empty if the file has no content.
+    pub head: Arc<[u8]>,
+    /// The hash of `PREFIX_LENGTH` bytes from `start`, if there are that many.
+    pub prefix_hash: Option<u64>,
+    pub is_binary: bool,
+    /// Set once a compressed file has been read to its end.
+    pub decoded_end: Arc<Mutex<Option<DecodedEnd>>>,
+    /// Marks that the content is known to have. Shared with the fingerprints of the same file as it grows.
+    marks: Arc<Mutex<HashSet<ContentMark>>>,
+    /// Held during a pass that builds checkpoints.
+    #[serde(skip)]
+    pub pass_lock: Arc<Mutex<()>>,
+}
+
+impl Fingerprint {
+    /// Reads as little as `previous`, a fingerprint of the same inode, allows. [`ReadError::Gone`] means that
+    /// the file was truncated meanwhile.
+    pub fn read(file: &Arc<LogFile>, previous: Option<&Fingerprint>) -> Result<Fingerprint, ReadError> {
+        let metadata = file.get_metadata()?;
+        if !metadata.is_file() {
+            return Err(ReadError::Gone);
+        }
+        let stamp = Stamp::new(&metadata);
+        let is_settled = stamp.is_settled();
+        let read_anchor = |offset| file.read_mark(offset)?.ok_or(ReadError::Gone);
+        let end_anchor = read_anchor(stamp.size)?;
+        let mut marks = Arc::default();
+        if let Some(previous) = previous.filter(|previous| previous.can_precede(&stamp))
+            && previous.has_anchors(file)?
+        {
+            if previous.stamp.size == stamp.size || previous.prefix_hash.is_some() {
+                let anchors = [previous.anchors[0], end_anchor];
+                return Ok(Fingerprint { stamp, is_settled, anchors, ..previous.clone() });
+            }
+            marks = previous.marks.clone();
+        }
+
+        let decoded_end = Arc::default();
+        let compression = detect_compression(file)?;
+        let (start, prefix) = read_prefix(file, stamp.size, compression, &decoded_end)?;
+        let head = &prefix[..prefix.len().min(HEAD_LENGTH)];
+        let start_anchor = match compression {
+            None => mark_head(start, head),
+            Some(_) => read_anchor(stamp.size.min(MARK_LENGTH as u64))?,
+        };
+        let fingerprint = Fingerprint {
+            stamp,
+            is_settled,
+            anchors: [start_anchor, end_anchor],
+            compression,
+            start,
+            head: head.into(),
+            prefix_hash: (prefix.len() == PREFIX_LENGTH).then(|| xxh3_64(&prefix)),
+            is_binary: is_binary(&prefix),
+            decoded_end,
+            marks,
+            pass_lock: Arc::default(),
+        };
+        if fingerprint.has_anchors(file)? { Ok(fingerprint) } else { Err(ReadError::Gone) }
+    }
+
+    /// Whether a rename or an append explains the change to `stamp`. A write that adds nothing has overwritten.
+    fn can_precede(&self, stamp: &Stamp) -> bool {
+        let has_grown = self.compression.is_none() && stamp.size > self.stamp.size;
+        has_grown || (stamp.size, stamp.modified) == (self.stamp.size, self.stamp.modified)
+    }
+
+    /// Whether `file` holds this content now, possibly with more after it.
+    pub fn matches(&self, file: &LogFile) -> io::Result<bool> {
+        Ok((self.is_settled && file.get_stamp()? == self.stamp) || self.has_anchors(file)?)
+    }
+
+    fn has_anchors(&self, file: &LogFile) -> io::Result<bool> {
+        for anchor in self.anchors {
+            if file.read_mark(anchor.offset)? != Some(anchor) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether both describe one file, which has at most grown between them.
+    pub fn has_same_lineage(&self, other: &Fingerprint) -> bool {
+        Arc::ptr_eq(&self.marks, &other.marks)
+    }
+
+    /// Whether one of the two contents could be a prefix of the other.
+    pub fn starts_like(&self, other: &Fingerprint) -> bool {
+        self.start == other.start
+            && self.prefix_hash.zip(other.prefix_hash).is_none_or(|(own, other)| own == other)
+            && (self.head.starts_with(&other.head) || other.head.starts_with(&self.head))
+    }
+
+    /// Whether this content, which starts like `original` but ends before it, shares more than a banner with it.
+    pub fn is_short_copy_of(&self, original: &Fingerprint) -> bool {
+        (self.prefix_hash.is_some() && self.prefix_hash == original.prefix_hash)
+            || find_timed_line_end(&self.head).is_some()
+    }
+
+    /// The mark at the end of the readable content, if known.
+    pub fn get_end_mark(&self) -> Option<ContentMark> {
+        match self.compression {
+            None => Some(self.anchors[1]),
+            Some(_) => self.decoded_end.lock().as_ref().map(|end| end.mark),
+        }
+    }
+
+    pub fn get_damage(&self) -> Option<String> {
+        self.decoded_end.lock().as_ref()?.damage.clone()
+    }
+
+    /// The length of the content, unless it is unknown or ends in damage.
+    pub fn get_length(&self) -> Option<u64> {
+        match self.compression {
+            None => Some(self.stamp.size),
+            Some(_) => {
+                self.decoded_end.lock().as_ref().filter(|end| end.damage.is_none()).map(|end| end.mark.offset)
+            }
+        }
+    }
+
+    /// Identifies the bytes of a compressed file, whose end holds a checksum of its content.
+    pub fn get_archive_key(&self) -> u64 {
+        self.anchors[0].get_hash().rotate_left(32) ^ self.anchors[1].get_hash() ^ self.stamp.size
+    }
+
+    /// Whether the content has `mark`, if that is known without a read.
+    pub fn look_up_mark(&self, mark: &ContentMark) -> Option<bool> {
+        match self.get_end_mark() {
+            Some(end) if mark.offset >= end.offset => Some(*mark == end),
+            _ => self.marks.lock().contains(mark).then_some(true),
+        }
+    }
+
+    /// Remembers that the content has `mark`, and returns whether that is new.
+    pub fn add_mark(&self, mark: ContentMark) -> bool {
+        let mut marks = self.marks.lock();
+        if marks.len() >= MAX_MARK_COUNT {
+            marks.clear();
+        }
+        marks.insert(mark)
+    }
+}
+
+/// The length of `head` up to the end of its first line with a time of day or an epoch time. Up to there, two
+/// generations of a stream can be equal without being copies.
+pub(crate) fn find_timed_line_end(head: &[u8]) -> Option<usize> {
+    static TIMED_LINE: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(?-u)(?:\d\d:\d\d:\d\d|\d{10}).*\n?").expect("the pattern is valid"));
+    TIMED_LINE.find(head).map(|line| line.end())
+}
+
+/// The mark at the end of `head`, which only NUL bytes precede.
+fn mark_head(start: u64, head: &[u8]) -> ContentMark {
+    let mut preceding = vec![0; start.min(MARK_LENGTH as u64) as usize];
+    preceding.extend(head);
+    ContentMark::new(start + head.len() as u64, &preceding)
+}
+
+fn detect_compression(file: &LogFile) -> Result<Option<Compression>, ReadError> {
+    let mut first_bytes = [0; MAGIC_LENGTH];
+    let length = file.read_at(0, &mut first_bytes)?;
+    let describe = |format| ReadError::Unreadable(format!("{format} compression is not supported"));
+    Compression::detect(&first_bytes[..length]).map_err(describe)
+}
+
+/// The offset of the first byte of content that is not NUL, and up to `PREFIX_LENGTH` bytes from there.
+fn read_prefix(
+    file: &Arc<LogFile>,
+    file_size: u64,
+    compression: Option<Compression>,
+    decoded_end: &Arc<Mutex<Option<DecodedEnd>>>,
+) -> Result<(u64, Vec<u8>), ReadError> {
+    let mut decompressor = compression.map(|compression| {
+        let (file, end) = (file.clone(), decoded_end.clone());
+        Decompressor::new(Archive { file, file_size, compression, checkpoint_file: None, end })
+    });
+    let mut prefix = vec![0; PREFIX_LENGTH];
+    let mut start = 0;
+    loop {
+        let length = match &mut decompressor {
+            None => file.read_at(start, clip_buffer(&mut prefix, start, file_size))?,
+            Some(decompressor) => match decompressor.read_at(start, &mut prefix) {
+                Err(ReadError::Damaged(_)) => 0,
+                result => result?,
+            },
+        };
+        let hole_length = prefix[..length].iter().take_while(|&&byte| byte == 0).count();
+        if hole_length == 0 {
+            decompressor.as_mut().map(Decompressor::publish_end);
+            prefix.truncate(length);
+            return Ok((start, prefix));
+        }
+        start += hole_length as u64;
+        if compression.is_none() {
+            start = file.skip_hole(start, file_size);
+        }
+    }
+}
+
+/// Text has NUL bytes only where a crash left one run of them, or where a logger ends its lines with one.
+fn is_binary(prefix: &[u8]) -> bool {
+    const SAMPLE_LENGTH: usize = 4096;
+    const MAX_NUL_RUN_COUNT: usize = 2;
+    let sample = &prefix[..prefix.len().min(SAMPLE_LENGTH)];
+    let run_count = sample.windows(2).filter(|pair| pair[1] == 0 && !matches!(pair[0], 0 | b'\n')).count();
+    run_count > MAX_NUL_RUN_COUNT
+}

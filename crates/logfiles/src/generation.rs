@@ -1,0 +1,64 @@
+//! The content that was written between two rotations, as one listing saw it.
+
+use crate::catalog::SharedCatalog;
+use crate::decode::{Compression, SPACING};
+use crate::error::ReadError;
+use crate::fingerprint::Fingerprint;
+use crate::mark::ContentMark;
+use crate::reader::ContentReader;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+
+/// Holds no descriptor. It can be read for as long as its [`Catalog`](crate::Catalog) exists.
+#[derive(Debug)]
+pub struct Generation {
+    /// Unique on the node, and the same across rotation, compression, growth and restarts.
+    pub id: u64,
+    /// Where the content was when it was listed.
+    pub path: PathBuf,
+    /// Microseconds since the Unix epoch.
+    pub modified: i64,
+    /// The uncompressed length. `None` for a compressed file that was never read to its end, or is damaged.
+    pub length: Option<u64>,
+    /// The size of the file.
+    pub file_size: u64,
+    pub is_compressed: bool,
+    /// The offset after a leading hole of NUL bytes, usually 0.
+    pub start: u64,
+    pub(crate) real_path: PathBuf,
+    pub(crate) fingerprint: Arc<Fingerprint>,
+    pub(crate) catalog: Weak<SharedCatalog>,
+}
+
+impl Generation {
+    pub fn open_reader(self: &Arc<Self>) -> ContentReader {
+        ContentReader::new(self.clone())
+    }
+
+    /// Whether the content before the mark's offset is still what was marked. False past the listed length.
+    /// Needs no read if the file has only grown since the last check, for compressed files also after a restart.
+    pub fn has_mark(self: &Arc<Self>, mark: &ContentMark) -> bool {
+        self.fingerprint.look_up_mark(mark).unwrap_or_else(|| {
+            // With checkpoints, the file's other marks cost a short read each instead of a pass each.
+            self.build_checkpoints().is_ok() && self.open_reader().has_mark(mark)
+        })
+    }
+
+    /// Whether a read at any offset is cheap: the file is plain, small, or has checkpoints.
+    pub fn is_seekable(&self) -> bool {
+        let end = self.fingerprint.decoded_end.lock();
+        !self.is_compressed
+            || end.as_ref().is_some_and(|end| end.has_checkpoints || end.mark.offset <= SPACING)
+    }
+
+    /// Makes a gzip file seekable, by one pass over it. Does nothing for other files, or without a cache directory.
+    pub fn build_checkpoints(self: &Arc<Self>) -> Result<(), ReadError> {
+        let catalog = self.catalog.upgrade().ok_or(ReadError::Gone)?;
+        if self.fingerprint.compression != Some(Compression::Gzip) || !catalog.cache.is_enabled() {
+            return Ok(());
+        }
+        // Concurrent callers wait for one pass instead of each making their own.
+        let _guard = self.fingerprint.pass_lock.lock();
+        if self.is_seekable() { Ok(()) } else { self.open_reader().decode_to_end() }
+    }
+}

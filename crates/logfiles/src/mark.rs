@@ -1,0 +1,36 @@
+//! Hashes of short ranges, by which content is recognised.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The number of bytes that a mark covers.
+pub(crate) const MARK_LENGTH: usize = 1024;
+
+/// An offset and a hash of the bytes just before it, which an index stores to recognise its content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ContentMark {
+    pub offset: u64,
+    hash: u64,
+}
+
+impl ContentMark {
+    /// `preceding` ends at `offset`, and holds at least the range that the mark covers.
+    pub(crate) fn new(offset: u64, preceding: &[u8]) -> ContentMark {
+        ContentMark { offset, hash: xxh3_64(&preceding[preceding.len().saturating_sub(MARK_LENGTH)..]) }
+    }
+
+    /// Marks `offset` with the bytes that `read_at` gives. `None` if they end before `offset`.
+    pub(crate) fn read<E>(
+        offset: u64,
+        read_at: impl FnOnce(u64, &mut [u8]) -> Result<usize, E>,
+    ) -> Result<Option<ContentMark>, E> {
+        let start = offset.saturating_sub(MARK_LENGTH as u64);
+        let buffer = &mut [0; MARK_LENGTH][..(offset - start) as usize];
+        let is_complete = read_at(start, buffer)? == buffer.len();
+        Ok(is_complete.then(|| ContentMark::new(offset, buffer)))
+    }
+
+    pub(crate) fn get_hash(&self) -> u64 {
+        self.hash
+    }
+}

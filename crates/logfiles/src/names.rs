@@ -1,0 +1,151 @@
+//! What a file name says: whether it can be a log, its stream, and its likely rank in that stream.
+
+use regex::bytes::Regex;
+use std::cmp::Reverse;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::sync::LazyLock;
+
+/// `20270107`, `2027-01-07-10`, `2027-01-07T10-00-00.000Z`, `2027-01`, `07-01-2027`, or an epoch time, each
+/// with an optional sequence number.
+const DATE: &str = r"(?:(?:19|20)\d\d[-_.]?[01]\d[-_.]?[0-3]\d\d{0,9}|(?:19|20)\d\d-[01]\d|\d\d-\d\d-20\d\d|1\d{9}(?:\d{3}){0,3})(?:[-_.T: +]\d+)*Z?";
+const LOG_EXTENSION: &str = r"\.(?i:log|json|jsonl|ndjson|txt|out|err)";
+const COMPRESSION_EXTENSION: &str = r"\.(?i:gz|gzip|zst|zstd|xz|bz2|lz4|lzma|lzo|lz|z|zip|7z)";
+
+fn compile(pattern: &str) -> Regex {
+    Regex::new(&format!("(?s-u){pattern}")).expect("the pattern is a valid constant")
+}
+
+/// Each rule captures a stem and, if its suffix stands before the extension, that extension.
+static SUFFIX_RULES: LazyLock<[Regex; 5]> = LazyLock::new(|| {
+    [
+        format!(r"^(.+?)(?:{COMPRESSION_EXTENSION}|\.(?:tmp|old|bak|backup|orig))()$"),
+        format!(r"^(.+?)[-_.]{DATE}({LOG_EXTENSION}|)$"),
+        format!(r"^(.+{LOG_EXTENSION})[-_]?\d+()$"),
+        r"^(.+)\.\d+()$".to_owned(),
+        // A digit before the number makes it part of a version or an address, as in `10.0.0.1.log`.
+        format!(r"^(.*\D)\.\d+({LOG_EXTENSION})$"),
+    ]
+    .map(|pattern| compile(&pattern))
+});
+
+/// `name`, then `name` without one more rotation or compression suffix each time. The last is the stream's.
+pub(crate) fn list_base_names(name: &OsStr) -> Vec<OsString> {
+    let strip_suffix = |name: &OsString| {
+        let captures = SUFFIX_RULES.iter().find_map(|rule| rule.captures(name.as_bytes()))?;
+        Some(OsStr::from_bytes(&[&captures[1], &captures[2]].concat()).to_owned())
+    };
+    std::iter::successors(Some(name.to_owned()), strip_suffix).collect()
+}
+
+/// `name` without the suffixes that a compressor adds, so `a.log.1` for `a.log.1.gz.tmp`.
+pub(crate) fn strip_compression(name: &OsStr) -> &[u8] {
+    static SUFFIX: LazyLock<Regex> =
+        LazyLock::new(|| compile(&format!(r"(?:{COMPRESSION_EXTENSION}|\.tmp)+$")));
+    let name = name.as_bytes();
+    SUFFIX.find(name).map_or(name, |suffix| &name[..suffix.start()])
+}
+
+pub(crate) fn has_compression_extension(name: &OsStr) -> bool {
+    static EXTENSION: LazyLock<Regex> = LazyLock::new(|| compile(&format!("{COMPRESSION_EXTENSION}$")));
+    EXTENSION.is_match(name.as_bytes())
+}
+
+/// `name` without an extension that logs have, if it has one.
+pub(crate) fn strip_log_extension(name: &OsStr) -> Option<&OsStr> {
+    static EXTENSION: LazyLock<Regex> = LazyLock::new(|| compile(&format!("{LOG_EXTENSION}$")));
+    let name = name.as_bytes();
+    EXTENSION.find(name).map(|extension| OsStr::from_bytes(&name[..extension.start()]))
+}
+
+pub(crate) fn is_editor_file(name: &OsStr) -> bool {
+    matches!(name.as_bytes(), [.., b'~'] | [b'#', .., b'#'] | [.., b'.', b's', b'w', b'n'..=b'p'])
+}
+
+/// Whether a stream with this name is known to be something else than a log.
+pub(crate) fn is_excluded_name(stream_name: &OsStr) -> bool {
+    static EXCLUDED: LazyLock<Regex> = LazyLock::new(|| {
+        compile(concat!(
+            r"^(?:LICEN[CS]E|README|NOTICE|COPYING|CHANGELOG|AUTHORS)(?:[-_][A-Z0-9.-]+)?(?:\.txt)?$",
+            r"|^(?:[wbu]tmpx?|lastlog|faillog|tallylog|Makefile|Dockerfile)$",
+            r"|\.(?i:toml|ya?ml|conf|cfg|ini|properties|env|pem|key|crt|md|rst|html?|css|csv|tsv|sh|py|rs",
+            r"|pid|lock|lck|pos|journal|db|sqlite3?|tar|tgz|jar|png|jpe?g|svg|pdf)$",
+        ))
+    });
+    is_editor_file(stream_name) || EXCLUDED.is_match(stream_name.as_bytes())
+}
+
+/// Sorts the files of a stream oldest first, by the usual conventions.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum NameRank {
+    /// The numbers of the date, and of any sequence number after it.
+    Dated(Vec<u64>),
+    Numbered(Reverse<Vec<u64>>),
+    /// A suffix without a number, such as `.old`.
+    Renamed,
+    Live,
+}
+
+impl NameRank {
+    pub fn new(name: &OsStr, stream_name: &OsStr) -> NameRank {
+        static DATED: LazyLock<Regex> = LazyLock::new(|| compile(DATE));
+        if name == stream_name {
+            return NameRank::Live;
+        }
+        let stem = strip_log_extension(stream_name).unwrap_or(stream_name);
+        let suffixes = strip_compression(name).get(stem.len()..).unwrap_or_default();
+        let numbers: Vec<u64> = suffixes
+            .split(|byte| !byte.is_ascii_digit())
+            .filter_map(|digits| str::from_utf8(digits).ok()?.parse().ok())
+            .collect();
+        match numbers.is_empty() {
+            true => NameRank::Renamed,
+            false if DATED.is_match(suffixes) => NameRank::Dated(numbers),
+            false => NameRank::Numbered(Reverse(numbers)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_stream_name(name: &str) -> String {
+        list_base_names(name.as_ref()).pop().unwrap().into_string().unwrap()
+    }
+
+    #[test]
+    fn rotation_suffixes_are_stripped() {
+        let names = "a.log a.log.1 a.log.2.gz a.log-20270107 a.log-2027010710.zst a.log-1799385600 a.log.old
+            a.log.2027-01-07-10 a.3.log.gz a-2027-01-07.log a-2027-01-07T10-00-00.000.log.gz a.2027-01-07.3.log
+            a-2027-01-07-1.log.gz a.log.20270107-101010.gz a.log.tmp a.log.1.gz-2027010710.backup a.log-3
+            a.log8812345.tmp a.log.2027-01-07_10-00-00 a_20270107.log a-01-07-2027-1.log.gz a.log.1.bz2";
+        for name in names.split_whitespace() {
+            assert_eq!(get_stream_name(name), "a.log", "{name}");
+        }
+        assert_eq!(get_stream_name("pg-syslog.2.gz"), "pg-syslog");
+        assert_eq!(get_stream_name("0.log.20270107-101010"), "0.log");
+        assert_eq!(get_stream_name("messages-20270107"), "messages");
+    }
+
+    #[test]
+    fn instance_numbers_are_kept() {
+        for name in
+            ["app-1.log", "app_2.log", "10.0.0.1.log", "0.log", "web-8080.log", "20270107.log", "web-1"]
+        {
+            assert_eq!(get_stream_name(name), name);
+        }
+    }
+
+    #[test]
+    fn names_rank_oldest_first() {
+        for (stream_name, names) in [
+            ("a.log", "a.log.10.bz2 a.log.9.gz a.log.1 a.log.tmp a.log"),
+            ("a.log", "a.log-20150816.gz a.log-20150817 a.log"),
+            ("a2.log", "a2-2027-01-07-9.log a2-2027-01-07-10.log a2-2027-01-08-1.log a2.log"),
+        ] {
+            let ranks = names.split(' ').map(|name| NameRank::new(name.as_ref(), stream_name.as_ref()));
+            assert!(ranks.collect::<Vec<_>>().is_sorted_by(|older, newer| older < newer), "{names}");
+        }
+    }
+}

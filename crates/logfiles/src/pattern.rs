@@ -1,0 +1,100 @@
+//! Sources as patterns over path components.
+
+use crate::error::GlobError;
+use crate::names;
+use globset::{GlobBuilder, GlobMatcher};
+use std::ffi::{OsStr, OsString};
+use std::path::PathBuf;
+
+#[derive(Clone, Debug)]
+pub enum SourcePaths {
+    /// Absolute globs. Rotated and compressed siblings are found without being listed.
+    Globs(Vec<String>),
+    /// Every log file below this directory.
+    Directory(PathBuf),
+}
+
+/// One glob, split at its slashes.
+pub(crate) struct Pattern {
+    pub source_index: usize,
+    pub root: PathBuf,
+    pub directories: Vec<Component>,
+    pub file: Component,
+}
+
+pub(crate) enum Component {
+    Literal(OsString),
+    Glob(GlobMatcher),
+    /// `*`. As a file name, it stands for log files only.
+    Any,
+    /// `**`
+    Recursive,
+}
+
+impl Component {
+    fn parse(text: &str) -> Result<Component, globset::Error> {
+        Ok(match text {
+            "*" => Component::Any,
+            "**" => Component::Recursive,
+            _ if text.contains(['*', '?', '[', '{', '\\']) => {
+                Component::Glob(GlobBuilder::new(text).build()?.compile_matcher())
+            }
+            _ => Component::Literal(text.into()),
+        })
+    }
+
+    /// As in a shell, a wildcard does not match a leading dot.
+    pub fn matches(&self, name: &OsStr) -> bool {
+        let is_hidden = name.as_encoded_bytes().starts_with(b".");
+        match self {
+            Component::Literal(literal) => literal == name,
+            Component::Glob(glob) => {
+                (!is_hidden || glob.glob().glob().starts_with('.')) && glob.is_match(name)
+            }
+            Component::Any | Component::Recursive => !is_hidden,
+        }
+    }
+
+    /// The name of the stream of the file with these `base_names`, if this component selects that stream.
+    pub fn select_stream<'a>(&'a self, base_names: &'a [OsString]) -> Option<&'a OsStr> {
+        let stream_name = base_names.last()?.as_os_str();
+        let is_selected = base_names.iter().any(|name| self.matches(name));
+        match self {
+            Component::Literal(name) => is_selected.then_some(name),
+            Component::Glob(_) => (is_selected && !names::is_editor_file(stream_name)).then_some(stream_name),
+            _ => (is_selected && !names::is_excluded_name(stream_name)).then_some(stream_name),
+        }
+    }
+}
+
+impl Pattern {
+    pub fn parse_sources(sources: Vec<SourcePaths>) -> Result<Vec<Pattern>, GlobError> {
+        let mut patterns = Vec::new();
+        for (source_index, source) in sources.into_iter().enumerate() {
+            match source {
+                SourcePaths::Directory(root) => {
+                    let directories = vec![Component::Recursive];
+                    patterns.push(Pattern { source_index, root, directories, file: Component::Any });
+                }
+                SourcePaths::Globs(globs) => {
+                    for glob in globs {
+                        let pattern = Pattern::parse(source_index, &glob);
+                        patterns.push(pattern.map_err(|cause| GlobError { glob, cause })?);
+                    }
+                }
+            }
+        }
+        Ok(patterns)
+    }
+
+    fn parse(source_index: usize, glob: &str) -> Result<Pattern, String> {
+        if !glob.starts_with('/') {
+            return Err("the path is not absolute".to_owned());
+        }
+        let components = glob.split('/').filter(|text| !matches!(*text, "" | ".")).map(Component::parse);
+        let mut directories: Vec<_> =
+            components.collect::<Result<_, _>>().map_err(|e| e.kind().to_string())?;
+        let file = directories.pop_if(|last| !matches!(last, Component::Recursive) && !glob.ends_with('/'));
+        Ok(Pattern { source_index, root: "/".into(), directories, file: file.unwrap_or(Component::Any) })
+    }
+}

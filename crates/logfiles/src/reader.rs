@@ -1,0 +1,89 @@
+//! Reads a generation wherever rotation moves it.
+
+use crate::cursor::FileCursor;
+use crate::error::ReadError;
+use crate::file::clip_buffer;
+use crate::generation::Generation;
+use crate::mark::ContentMark;
+use std::sync::Arc;
+
+/// How often one call follows its content before it gives up.
+const MAX_RELOCATION_COUNT: usize = 64;
+
+/// One thread's cursor. It follows the content if the file is renamed, copied or compressed meanwhile.
+/// It holds one descriptor from its first read until it is dropped.
+pub struct ContentReader {
+    listed: Arc<Generation>,
+    /// The same generation in the latest listing that this reader needed.
+    current: Arc<Generation>,
+    cursor: Option<FileCursor>,
+}
+
+impl ContentReader {
+    pub(crate) fn new(generation: Arc<Generation>) -> ContentReader {
+        ContentReader { listed: generation.clone(), current: generation, cursor: None }
+    }
+
+    /// Fills `buffer` from `offset`, and returns less only at the listed end of the content, or before damage,
+    /// which the next read reports. Never returns bytes of other content. Ascending reads of a compressed file
+    /// continue one decoder, and reading one from start to end stores its checkpoints in the cache directory.
+    pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
+        let length = self.listed.fingerprint.get_length();
+        let buffer = clip_buffer(buffer, offset, length.unwrap_or(u64::MAX));
+        if buffer.is_empty() {
+            return Ok(0);
+        }
+        match self.call_cursor(|cursor| cursor.read_at(offset, buffer))? {
+            // copytruncate destroys what is written between its copy and its truncation.
+            0 if length.is_some() => Err(ReadError::Gone),
+            count => Ok(count),
+        }
+    }
+
+    /// Marks the content before `offset`. Cheap just after a read that passed `offset`.
+    pub fn create_mark(&mut self, offset: u64) -> Result<ContentMark, ReadError> {
+        self.call_cursor(|cursor| cursor.read_mark(offset))?.ok_or(ReadError::Gone)
+    }
+
+    /// Like [`Generation::has_mark`], but ascending marks of a compressed file continue one decoder.
+    pub fn has_mark(&mut self, mark: &ContentMark) -> bool {
+        let known = self.listed.fingerprint.look_up_mark(mark);
+        known.unwrap_or_else(|| self.call_cursor(|cursor| cursor.has_mark(mark)) == Ok(true))
+    }
+
+    pub(crate) fn decode_to_end(&mut self) -> Result<(), ReadError> {
+        self.call_cursor(FileCursor::decode_to_end)
+    }
+
+    fn call_cursor<T>(
+        &mut self,
+        mut operation: impl FnMut(&mut FileCursor) -> Result<T, ReadError>,
+    ) -> Result<T, ReadError> {
+        for _ in 0..MAX_RELOCATION_COUNT {
+            let cursor = match self.cursor.take() {
+                Some(cursor) => Ok(Some(cursor)),
+                None => self.open_cursor(),
+            };
+            let result = match cursor {
+                Ok(Some(cursor)) => operation(self.cursor.insert(cursor)),
+                Ok(None) => break,
+                Err(error) => Err(error),
+            };
+            if !matches!(result, Err(ReadError::Gone)) {
+                return result;
+            }
+            self.cursor = None;
+            let catalog = self.listed.catalog.upgrade().ok_or(ReadError::Gone)?;
+            self.current = catalog.relocate(&self.listed, &self.current).ok_or(ReadError::Gone)?;
+        }
+        Err(ReadError::Gone)
+    }
+
+    /// `None` if the current file starts like the listed content but continues differently.
+    fn open_cursor(&self) -> Result<Option<FileCursor>, ReadError> {
+        let Generation { real_path, fingerprint, catalog, .. } = &*self.current;
+        let catalog = catalog.upgrade().ok_or(ReadError::Gone)?;
+        let mut cursor = FileCursor::open(real_path, fingerprint, &catalog.cache)?;
+        Ok(cursor.continues(&self.listed.fingerprint)?.then_some(cursor))
+    }
+}

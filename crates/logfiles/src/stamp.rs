@@ -1,0 +1,55 @@
+//! File metadata that proves, without a read, that a file has not changed.
+
+use serde::{Deserialize, Serialize};
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+const SECOND_NANOS: i64 = 1_000_000_000;
+/// Twice the longest kernel tick, which is the step of file timestamps before Linux 6.13.
+const TICK_MARGIN_NANOS: i64 = 20_000_000;
+
+/// Times are nanoseconds since the Unix epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub device: u64,
+    pub inode: u64,
+    pub size: u64,
+    pub modified: i64,
+    pub changed: i64,
+}
+
+impl Stamp {
+    pub fn new(metadata: &Metadata) -> Stamp {
+        let to_nanos = |seconds: i64, nanos: i64| seconds.saturating_mul(SECOND_NANOS).saturating_add(nanos);
+        Stamp {
+            device: metadata.dev(),
+            inode: metadata.ino(),
+            size: metadata.size(),
+            modified: to_nanos(metadata.mtime(), metadata.mtime_nsec()),
+            changed: to_nanos(metadata.ctime(), metadata.ctime_nsec()),
+        }
+    }
+
+    /// Whether any change from now on gives another stamp. A second change within one step of the file
+    /// system's clock does not, so call this before reading what the stamp is to vouch for.
+    pub fn is_settled(&self) -> bool {
+        let has_whole_seconds = self.changed % SECOND_NANOS == 0;
+        let margin = if has_whole_seconds { 2 * SECOND_NANOS } else { TICK_MARGIN_NANOS };
+        self.get_age_nanos().saturating_abs() > margin
+    }
+
+    /// Whether the file changed within the last few seconds.
+    pub fn is_recent(&self) -> bool {
+        self.get_age_nanos().saturating_abs() < 5 * SECOND_NANOS
+    }
+
+    pub fn get_modified_micros(&self) -> i64 {
+        self.modified.div_euclid(1000)
+    }
+
+    fn get_age_nanos(&self) -> i64 {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        (now.as_nanos() as i64).saturating_sub(self.changed)
+    }
+}

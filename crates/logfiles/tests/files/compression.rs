@@ -1,0 +1,227 @@
+//! Compressed files: unfinished, damaged, in several members, and read at random offsets.
+
+use crate::support::*;
+use insitu_logfiles::{Generation, ReadError};
+use rand::prelude::*;
+use std::fs;
+use std::io::Read;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+fn check_random_reads(generation: &Arc<Generation>, content: &[u8], read_count: usize) {
+    let mut random = SmallRng::seed_from_u64(content.len() as u64);
+    let mut reader = generation.open_reader();
+    for _ in 0..read_count {
+        let offset = random.random_range(0..content.len());
+        let mut buffer = vec![0; 1 << random.random_range(0..19)];
+        let expected = &content[offset..content.len().min(offset + buffer.len())];
+        assert_eq!(reader.read_at(offset as u64, &mut buffer), Ok(expected.len()));
+        assert!(buffer[..expected.len()] == *expected, "other bytes at offset {offset}");
+    }
+}
+
+fn list_checkpoint_files(logs: &LogDirectory) -> Vec<PathBuf> {
+    let paths = fs::read_dir(logs.get_cache_path()).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().unwrap() != "state").collect()
+}
+
+fn compress_with_each_format(content: &[u8]) -> [(&'static str, Vec<u8>); 4] {
+    let (mut xz, mut bzip2) = (Vec::new(), Vec::new());
+    liblzma::read::XzEncoder::new(content, 1).read_to_end(&mut xz).unwrap();
+    bzip2::read::BzEncoder::new(content, bzip2::Compression::fast()).read_to_end(&mut bzip2).unwrap();
+    [
+        ("gz", compress_gzip(content)),
+        ("zst", zstd::encode_all(content, 1).unwrap()),
+        ("xz", xz),
+        ("bz2", bzip2),
+    ]
+}
+
+#[test]
+fn compression_keeps_id_marks_and_late_lines() {
+    let content = generate_lines(0..3002);
+    for (extension, archive) in compress_with_each_format(content.as_bytes()) {
+        let logs = LogDirectory::new();
+        logs.write("a.log", generate_lines(0..3000));
+        let catalog = logs.open_catalog();
+        let plain = list_generations(&catalog).remove(0);
+        let marks =
+            [1, 70_000, plain.length.unwrap()].map(|offset| plain.open_reader().create_mark(offset).unwrap());
+        logs.write(&format!("a.log.1.{extension}"), archive);
+        logs.remove("a.log");
+        let compressed = list_generations(&catalog).remove(0);
+        assert_eq!((compressed.id, compressed.is_compressed), (plain.id, true));
+        assert!(marks.iter().all(|mark| compressed.has_mark(mark)));
+        assert_content(&catalog, &content);
+        assert_eq!(list_generations(&catalog)[0].length, Some(content.len() as u64));
+        assert_eq!(read_generation(&plain), generate_lines(0..3000));
+        check_random_reads(&compressed, content.as_bytes(), 10);
+    }
+}
+
+#[test]
+fn unfinished_archive_adds_nothing_while_its_source_exists() {
+    let content = generate_lines(0..8000);
+    for (extension, archive) in compress_with_each_format(content.as_bytes()) {
+        let logs = LogDirectory::new();
+        logs.write("a.log.1", &content);
+        let catalog = logs.open_catalog();
+        for length in [0, 1, 2, 9, 300, archive.len() / 2, archive.len() - 1, archive.len()] {
+            logs.write(&format!("a.log.1.{extension}"), &archive[..length]);
+            assert_eq!(list_names(&catalog), ["a.log.1"], "{extension} cut at {length}");
+        }
+    }
+}
+
+#[test]
+fn truncated_archive_gives_its_start_and_then_damage() {
+    let content = generate_lines(0..8000);
+    for (extension, archive) in compress_with_each_format(content.as_bytes()) {
+        let logs = LogDirectory::new();
+        logs.write(&format!("a.log.1.{extension}"), &archive[..archive.len() * 3 / 4]);
+        let catalog = logs.open_catalog();
+        for _ in 0..2 {
+            let generation = list_generations(&catalog).remove(0);
+            let (start, error) = read_until_error(&generation);
+            assert!(start.len() > content.len() / 2 && content.as_bytes().starts_with(&start), "{extension}");
+            assert!(matches!(error, Some(ReadError::Damaged(_))), "{extension}: {error:?}");
+            assert_eq!(generation.length, None);
+        }
+    }
+}
+
+#[test]
+fn wrong_checksum_and_trailing_garbage_are_damage() {
+    let content = generate_lines(0..30_000);
+    let archive = compress_gzip(&content);
+    let mut wrong_checksum = archive.clone();
+    wrong_checksum[archive.len() - 6] ^= 1;
+    for damaged in [wrong_checksum, [&archive[..], b"appended as text\n"].concat()] {
+        let logs = LogDirectory::new();
+        logs.write("a.log.1.gz", damaged);
+        for _ in 0..2 {
+            let catalog = logs.open_catalog();
+            let generation = list_generations(&catalog).remove(0);
+            let (start, error) = read_until_error(&generation);
+            assert!(start == content.as_bytes() && matches!(error, Some(ReadError::Damaged(_))), "{error:?}");
+            let result = generation.open_reader().read_at(content.len() as u64, &mut [0]);
+            assert!(matches!(result, Err(ReadError::Damaged(_))));
+        }
+    }
+}
+
+#[test]
+fn every_member_is_read_also_one_appended_later() {
+    let parts = [0..10, 10..10, 10..2000]
+        .map(|numbers| compress_with_each_format(generate_lines(numbers).as_bytes()));
+    for (format_index, (extension, first)) in parts[0].iter().enumerate() {
+        let logs = LogDirectory::new();
+        let name = format!("a.log.{extension}");
+        logs.write(&name, first);
+        let catalog = logs.open_catalog();
+        assert_content(&catalog, &generate_lines(0..10));
+        let ids = list_ids(&catalog);
+        logs.append(&name, &parts[1][format_index].1);
+        logs.append(&name, &parts[2][format_index].1);
+        assert_content(&catalog, &generate_lines(0..2000));
+        assert_eq!(list_ids(&catalog), ids);
+    }
+}
+
+#[test]
+fn checkpoints_give_the_same_bytes_for_each_kind_of_deflate_data() {
+    let text = generate_lines(0..50_000).into_bytes();
+    let repetitive = [generate_lines(0..1).repeat(150_000).as_bytes(), &text[..2 << 20]].concat();
+    let in_members = |length| text.chunks(length).flat_map(compress_gzip).chain([0; 512]).collect();
+    for (content, archive) in [
+        (&text, compress_gzip_at(&text, 0)),
+        (&text, compress_gzip_at(&text, 1)),
+        (&text, compress_gzip_at(&text, 9)),
+        (&text, in_members(20_000)),
+        (&text, in_members(1 << 20)),
+        (&text, in_members(1_500_000)),
+        (&repetitive, compress_gzip(&repetitive)),
+    ] {
+        let logs = LogDirectory::new();
+        logs.write("a.log.1.gz", archive);
+        let catalog = logs.open_catalog();
+        let generation = list_generations(&catalog).remove(0);
+        assert!(!generation.is_seekable());
+        assert!(read_until_error(&generation) == (content.clone(), None));
+        assert!(generation.is_seekable());
+        check_random_reads(&generation, content, 60);
+        assert!(generation.is_seekable());
+    }
+}
+
+#[test]
+fn restart_needs_no_read_to_list_and_one_short_read_to_fetch() {
+    let logs = LogDirectory::new();
+    let content = generate_lines(0..100_000);
+    logs.write("a.log.1.gz", compress_gzip(&content));
+    wait_for_settled_stamps();
+    let catalog = logs.open_catalog();
+    let generation = list_generations(&catalog).remove(0);
+    generation.build_checkpoints().unwrap();
+    let mark = generation.open_reader().create_mark(5_000_000).unwrap();
+    let cache_size = catalog.prune_cache(&catalog.list());
+    assert!(cache_size < content.len() as u64 / 300, "the cache has {cache_size} bytes");
+    drop(catalog);
+
+    let catalog = logs.open_catalog();
+    let check_listing = || {
+        let generation = list_generations(&catalog).remove(0);
+        assert!(generation.is_seekable() && generation.has_mark(&mark));
+        assert_eq!(generation.length, Some(content.len() as u64));
+    };
+    assert_eq!(count_bytes_read(check_listing), 0);
+    let fetch =
+        || assert_eq!(list_generations(&catalog)[0].open_reader().read_at(8_000_000, &mut [0; 99]), Ok(99));
+    assert!(count_bytes_read(fetch) < 400_000);
+
+    logs.remove("a.log.1.gz");
+    catalog.prune_cache(&catalog.list());
+    assert!(list_checkpoint_files(&logs).is_empty());
+}
+
+#[test]
+fn damaged_cache_files_count_as_absent() {
+    let logs = LogDirectory::new();
+    let content = generate_lines(0..40_000);
+    logs.write("a.log.1.gz", compress_gzip(&content));
+    let ids = list_ids(&logs.open_catalog());
+    let mut random = SmallRng::seed_from_u64(7);
+    for round in 0..24 {
+        let catalog = logs.open_catalog();
+        let generation = list_generations(&catalog).remove(0);
+        check_random_reads(&generation, content.as_bytes(), 6);
+        generation.build_checkpoints().unwrap();
+        assert!(generation.is_seekable());
+        assert_eq!([generation.id], *ids);
+        drop(catalog);
+        let state_path = logs.get_cache_path().join("files.state");
+        let path = if round % 4 == 0 { state_path } else { list_checkpoint_files(&logs).remove(0) };
+        let mut bytes = fs::read(&path).unwrap();
+        let distance_from_end =
+            random.random_range(1..=bytes.len().min(if round % 2 == 0 { 1 << 20 } else { 96 }));
+        let index = bytes.len() - distance_from_end;
+        if round % 3 == 0 {
+            bytes.truncate(index)
+        } else {
+            bytes[index] ^= 1 << random.random_range(0..8)
+        }
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[test]
+fn unwritable_cache_directory_costs_only_time() {
+    let logs = LogDirectory::new();
+    let content = generate_lines(0..30_000);
+    logs.write("a.log.1.gz", compress_gzip(&content));
+    fs::write(logs.get_cache_path(), "a file where the directory should be").unwrap();
+    let catalog = logs.open_catalog();
+    assert_content(&catalog, &content);
+    assert!(!list_generations(&catalog)[0].is_seekable());
+    check_random_reads(&list_generations(&catalog)[0], content.as_bytes(), 5);
+}

@@ -1,0 +1,216 @@
+//! What else a log directory holds, and which of it becomes a stream or a problem.
+
+use crate::support::*;
+use insitu_logfiles::{Catalog, MAX_FILE_COUNT, SourcePaths};
+use rustix::fs::{CWD, FileType, Mode};
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixListener;
+use std::path::Path;
+
+fn list_problems(catalog: &Catalog) -> Vec<String> {
+    let problems = catalog.list().problems.into_iter();
+    problems
+        .map(|problem| format!("{}: {}", problem.path.file_name().unwrap().display(), problem.error))
+        .collect()
+}
+
+/// Runs `action` on a thread that, unlike root, is bound by file permissions.
+fn run_without_privileges(action: impl FnOnce() + Send) {
+    let run = || {
+        let mut capabilities = rustix::thread::capabilities(None).unwrap();
+        capabilities.effective = rustix::thread::CapabilitySet::empty();
+        rustix::thread::set_capabilities(None, capabilities).unwrap();
+        action();
+    };
+    std::thread::scope(|scope| scope.spawn(run).join().unwrap());
+}
+
+#[test]
+fn directory_source_takes_logs_and_nothing_else() {
+    let logs = LogDirectory::new();
+    let expected = "app-1.log app-2.log logfile_a.0 logfile_b.0 pg-syslog.2.gz readme-service.log sub/x.jsonl syslog.1 syslog";
+    let others = "insitu.toml LICENSE LICENSE-MIT README README.md spans.csv app.pid .syslog.swp syslog~ #syslog# .git/HEAD wtmp.1";
+    for (index, name) in expected.split(' ').chain(others.split(' ')).enumerate() {
+        logs.write(name, generate_lines(index as u64 * 9..index as u64 * 9 + 9));
+    }
+    logs.write("accounting", [7, 0, 0, 0, 0x21, 4, 0, 0, b'p', b't', b's', 0, 0].repeat(100));
+    logs.write("empty.log", "");
+    rustix::fs::mknodat(CWD, logs.get_path("fifo.log"), FileType::Fifo, Mode::RWXU, 0).unwrap();
+    let _socket = UnixListener::bind(logs.get_path("socket.log")).unwrap();
+    logs.create_symlink("fifo-link.log", "fifo.log");
+    logs.create_symlink("dangling.log", "absent");
+    logs.create_symlink("self.log", "self.log");
+    logs.create_symlink("sub/parent", "..");
+    fs::hard_link(logs.get_path("app-1.log"), logs.get_path("hard-link.log")).unwrap();
+    let catalog = logs.open_catalog();
+    assert_eq!(list_names(&catalog).join(" "), expected.replace("sub/", ""));
+    assert_eq!(catalog.list().streams.len(), 8);
+}
+
+#[test]
+fn equal_files_of_two_streams_are_both_read() {
+    let logs = LogDirectory::new();
+    for name in ["app-1.log", "app-2.log", "other/app-1.log"] {
+        logs.write(name, generate_lines(0..20));
+    }
+    let catalog = logs.open_catalog();
+    assert_content(&catalog, &generate_lines(0..20).repeat(3));
+    let ids = list_ids(&catalog);
+    assert!(ids[0] != ids[1] && ids[0] != ids[2]);
+}
+
+#[test]
+fn text_with_stray_nul_bytes_is_a_log() {
+    let logs = LogDirectory::new();
+    let after_crash = generate_lines(0..2) + &"\0".repeat(900) + &generate_lines(2..9);
+    let terminated = generate_lines(9..40).replace('\n', "\n\0");
+    logs.write("messages", &after_crash);
+    logs.write("output", &terminated);
+    assert_content(&logs.open_catalog(), &(after_crash + &terminated));
+}
+
+#[test]
+fn symlink_and_target_are_one_stream_with_the_rotated_files() {
+    let logs = LogDirectory::new();
+    let pod = "pods/shop_cart-9cdb6588f-554sm_0b1e/app";
+    let link = format!("containers/cart-9cdb6588f-554sm_shop_app-{}.log", "ab".repeat(32));
+    logs.write(&format!("{pod}/0.log.20270107-090000.gz"), compress_gzip(generate_lines(0..10)));
+    logs.write(&format!("{pod}/0.log.20270107-100000"), generate_lines(10..20));
+    logs.write(&format!("{pod}/0.log"), generate_lines(20..30));
+    logs.create_symlink(&link, &format!("../{pod}/0.log"));
+    let linked = logs.open_glob_catalog(&["containers/*.log"]);
+    for catalog in
+        [&linked, &logs.open_glob_catalog(&["pods/*/*/*.log", "containers/*"]), &logs.open_catalog()]
+    {
+        assert_content(catalog, &generate_lines(0..30));
+        let services: Vec<_> =
+            catalog.list().streams.iter().map(|stream| stream.get_default_service()).collect();
+        assert_eq!(services, ["cart"]);
+    }
+    logs.rename(&format!("{pod}/0.log"), &format!("{pod}/0.log.20270107-110000"));
+    assert_content(&linked, &generate_lines(0..30));
+}
+
+#[test]
+fn changes_after_an_idle_period_are_seen_at_once() {
+    let logs = LogDirectory::new();
+    let catalog = logs.open_glob_catalog(&["current/**/*.{log,out}"]);
+    let steps: [(&dyn Fn(), _); 6] = [
+        (&|| logs.write("v1/a.log", generate_lines(0..1)), 0..0),
+        (&|| logs.create_symlink("current", "v1"), 0..1),
+        (&|| logs.append("v1/a.log", generate_lines(1..2)), 0..2),
+        (&|| logs.write("v1/deep/er/b.out", generate_lines(2..3)), 0..3),
+        (&|| logs.write("v2/a.log", generate_lines(3..4)), 0..3),
+        (&|| (logs.remove("current"), logs.create_symlink("current", "v2")).1, 3..4),
+    ];
+    for (change, expected) in steps {
+        wait_for_settled_stamps();
+        catalog.list();
+        change();
+        assert_content(&catalog, &generate_lines(expected));
+    }
+}
+
+#[test]
+fn each_file_belongs_to_the_first_source_that_names_it() {
+    let logs = LogDirectory::new();
+    for (index, name) in (0..).zip(["worker.1.log", "worker.2.log.1", "worker.2.log", "z.log"]) {
+        logs.write(name, generate_lines(index..index + 1));
+    }
+    let to_source = |glob| SourcePaths::Globs(vec![logs.get_path(glob).to_str().unwrap().to_owned()]);
+    let catalog =
+        Catalog::new(["worker.1.log", "worker.2.log", "*.log"].map(to_source).into(), None).unwrap();
+    let streams = catalog.list().streams;
+    let summary: Vec<_> =
+        streams.iter().map(|stream| (stream.source_index, stream.generations.len())).collect();
+    assert_eq!(summary, [(0, 1), (1, 2), (2, 1)]);
+}
+
+#[test]
+fn invalid_glob_is_named() {
+    for (glob, cause) in [("logs/a.log", "not absolute"), ("/logs/[a.log", "unclosed character class")] {
+        let error =
+            Catalog::new(vec![SourcePaths::Globs(vec![glob.to_owned()])], None).err().unwrap().to_string();
+        assert!(error.contains(glob) && error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn undecodable_files_are_named_problems() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", generate_lines(0..5));
+    logs.write("a.log.1.lz4", [0x04, 0x22, 0x4d, 0x18, 0x64, 0x40]);
+    logs.write("a.log.2.gz", &compress_gzip("text")[..10]);
+    logs.write("a.log.3.gz", [9, 0].repeat(50));
+    logs.write("windows.log", b"\xff\xfea\0b\0\n\0");
+    let catalog = logs.open_catalog();
+    let mut problems = list_problems(&catalog);
+    problems.sort();
+    assert_eq!(
+        problems,
+        [
+            "a.log.1.lz4: unreadable: lz4 compression is not supported",
+            "a.log.2.gz: damaged: unexpected end of file at content offset 0",
+            "a.log.3.gz: damaged: the file lacks the header that its extension implies",
+            "windows.log: unreadable: the UTF-16 encoding is not supported",
+        ]
+    );
+    assert_eq!(read_generation(&catalog.list().streams[0].generations[0]), generate_lines(0..5));
+}
+
+#[test]
+fn permission_errors_are_problems_until_they_are_fixed() {
+    let logs = LogDirectory::new();
+    for (index, name) in (0..).zip(["a.log.1", "a.log", "private/b.log"]) {
+        logs.write(name, generate_lines(index..index + 1));
+    }
+    let set_modes = |mode| {
+        for name in ["a.log.1", "private"] {
+            fs::set_permissions(logs.get_path(name), Permissions::from_mode(mode)).unwrap();
+        }
+    };
+    run_without_privileges(|| {
+        let catalog = logs.open_catalog();
+        let ids = list_ids(&catalog);
+        set_modes(0o000);
+        let denied = "unreadable: Permission denied (os error 13)";
+        assert_eq!(list_problems(&catalog), [format!("private: {denied}"), format!("a.log.1: {denied}")]);
+        set_modes(0o700);
+        assert_content(&catalog, &generate_lines(0..3));
+        assert_eq!(list_ids(&catalog), ids);
+    });
+}
+
+#[test]
+fn files_past_the_limit_are_a_problem_and_none_stays_open() {
+    let logs = LogDirectory::new();
+    for index in 0..=MAX_FILE_COUNT {
+        logs.write(&format!("job-{index}.log"), if index % 10 == 0 { "done\n" } else { "" });
+    }
+    let catalog = logs.open_catalog();
+    let listing = catalog.list();
+    assert_eq!(count_descriptors(&logs), 0);
+    assert!(listing.streams.len() >= MAX_FILE_COUNT / 10);
+    assert!(listing.problems[0].error.to_string().contains("more than 20000 files"));
+}
+
+#[test]
+fn real_samples_are_read_in_full() {
+    let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/samples");
+    if !samples.exists() {
+        return eprintln!("skipped: {} is absent", samples.display());
+    }
+    for (name, stream_count, line_count) in [
+        ("train-ticket", 27, 8708),
+        ("kafka-cluster", 9, 24_863),
+        ("postgres", 2, 32_405 + 59_921),
+        ("small-formats", 13, 107),
+        ("syslog-time/small_dec_jan", 1, 766 + 287),
+    ] {
+        let listing = Catalog::new(vec![SourcePaths::Directory(samples.join(name))], None).unwrap().list();
+        let count_lines = |file| read_until_error(file).0.split_inclusive(|&byte| byte == b'\n').count();
+        let actual = (listing.streams.len(), get_generations(&listing).iter().map(count_lines).sum());
+        assert_eq!(actual, (stream_count, line_count), "{name}");
+    }
+}

@@ -1,0 +1,7 @@
+//! Acts on real files as loggers, logrotate and operators do, and compares what a catalog reads with what was
+//! written.
+
+mod compression;
+mod discovery;
+mod rotation;
+mod support;

@@ -1,0 +1,267 @@
+//! Renames, copies and truncations, between listings and between a listing and its reads.
+
+use crate::support::*;
+use insitu_logfiles::ReadError;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+const BANNER: &str = "# freight gateway, fields: time level message\n";
+
+#[test]
+fn renamed_file_keeps_its_id_and_its_late_lines() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", generate_lines(0..50));
+    let catalog = logs.open_glob_catalog(&["a.log"]);
+    let id = list_ids(&catalog)[0];
+    logs.rename("a.log", "a.log.1");
+    logs.write("a.log", generate_lines(60..70));
+    assert_eq!(list_ids(&catalog)[0], id);
+    logs.append("a.log.1", generate_lines(50..60));
+    assert_content(&catalog, &generate_lines(0..70));
+    assert_eq!(list_ids(&catalog)[0], id);
+}
+
+#[test]
+fn copytruncate_gives_each_line_once_at_every_stage() {
+    for line_count in [1, 30, 2000] {
+        let logs = LogDirectory::new();
+        let content = generate_lines(0..line_count);
+        logs.write("a.log", &content);
+        let catalog = logs.open_catalog();
+        let listed = list_generations(&catalog).remove(0);
+        for copied_length in [0, 1, 40, content.len() / 2, content.len() - 1, content.len()] {
+            logs.write("a.log.1", &content[..copied_length]);
+            assert_content(&catalog, &content);
+            assert_eq!(list_names(&logs.open_catalog()), ["a.log"]);
+        }
+        logs.write("a.log", "");
+        assert_content(&catalog, &content);
+        logs.append("a.log", generate_lines(line_count..5000));
+        assert_content(&catalog, &generate_lines(0..5000));
+        assert_eq!(list_ids(&catalog)[0], listed.id);
+        assert_eq!(read_generation(&listed), content);
+    }
+}
+
+#[test]
+fn reader_follows_its_content_between_two_reads() {
+    let logs = LogDirectory::new();
+    let content = generate_lines(0..3000);
+    logs.write("a.log", &content);
+    let catalog = logs.open_catalog();
+    let generation = list_generations(&catalog).remove(0);
+    let mut reader = generation.open_reader();
+    let mut check_range = |offset: usize| {
+        let mut buffer = [0; 500];
+        assert_eq!(reader.read_at(offset as u64, &mut buffer), Ok(500));
+        assert_eq!(buffer, content.as_bytes()[offset..offset + 500]);
+        assert_eq!(read_generation(&generation), content);
+    };
+    check_range(0);
+    logs.copy("a.log", "a.log.1");
+    logs.write("a.log", generate_lines(3000..9000));
+    check_range(100_000);
+    logs.rename("a.log.1", "a.log.2");
+    check_range(5000);
+    logs.compress("a.log.2", "a.log.3.gz");
+    check_range(200_000);
+}
+
+#[test]
+fn lines_that_copytruncate_destroys_are_gone() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", generate_lines(0..100));
+    logs.copy("a.log", "a.log.1");
+    logs.append("a.log", generate_lines(100..110));
+    let catalog = logs.open_catalog();
+    let listed = list_generations(&catalog).remove(0);
+    logs.write("a.log", generate_lines(110..400));
+    assert_eq!(read_until_error(&listed), (generate_lines(0..100).into_bytes(), Some(ReadError::Gone)));
+}
+
+#[test]
+fn regrown_file_is_other_content() {
+    let long_banner = BANNER.repeat(50);
+    for (banner, regrown_end) in [("", 1500), (BANNER, 1500), (&long_banner, 1500), (&long_banner, 1020)] {
+        let logs = LogDirectory::new();
+        logs.write("a.log", banner.to_owned() + &generate_lines(0..100));
+        let catalog = logs.open_catalog();
+        let listed = list_generations(&catalog).remove(0);
+        let mut reader = listed.open_reader();
+        let mark = reader.create_mark(4000).unwrap();
+        let regrown = banner.to_owned() + &generate_lines(1000..regrown_end);
+        logs.write("a.log", &regrown);
+        assert_eq!(reader.read_at(3000, &mut [0; 100]), Err(ReadError::Gone));
+        assert_content(&catalog, &regrown);
+        let current = list_generations(&catalog).remove(0);
+        assert_ne!(current.id, listed.id);
+        assert!(!current.has_mark(&mark));
+    }
+}
+
+#[test]
+fn overwrite_with_equal_size_and_mtime_is_noticed() {
+    let logs = LogDirectory::new();
+    let content = generate_lines(0..100);
+    logs.write("a.log", &content);
+    wait_for_settled_stamps();
+    let catalog = logs.open_catalog();
+    let listed = list_generations(&catalog).remove(0);
+    let modified = fs::metadata(logs.get_path("a.log")).unwrap().modified().unwrap();
+    logs.write("a.log", content.replace("INFO", "WARN"));
+    File::open(logs.get_path("a.log")).unwrap().set_modified(modified).unwrap();
+    assert_eq!(read_until_error(&listed), (Vec::new(), Some(ReadError::Gone)));
+    assert_content(&catalog, &content.replace("INFO", "WARN"));
+}
+
+#[test]
+fn leading_hole_is_skipped_and_is_no_identity() {
+    let logs = LogDirectory::new();
+    for (name, hole_length, numbers) in
+        [("a.log.2", 70_001, 0..5), ("a.log.1", 70_001, 5..9), ("a.log", 50 << 30, 9..40)]
+    {
+        logs.write(name, "");
+        let file = File::options().write(true).open(logs.get_path(name)).unwrap();
+        file.write_all_at(generate_lines(numbers).as_bytes(), hole_length).unwrap();
+    }
+    logs.write("only-hole.log", [0; 5000]);
+    let catalog = logs.open_catalog();
+    let ids = list_ids(&catalog);
+    logs.compress("a.log.2", "a.log.2.gz");
+    assert_content(&catalog, &generate_lines(0..40));
+    assert_eq!(list_ids(&catalog), ids);
+    let starts: Vec<_> = list_generations(&catalog).iter().map(|generation| generation.start).collect();
+    assert_eq!(starts, [70_001, 70_001, 50 << 30]);
+}
+
+#[test]
+fn recreated_file_is_a_new_generation() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", generate_lines(0..100));
+    let catalog = logs.open_catalog();
+    let listed = list_generations(&catalog).remove(0);
+    let mark = listed.open_reader().create_mark(2000).unwrap();
+    logs.remove("a.log");
+    logs.write("a.log", generate_lines(100..300));
+    let recreated = list_generations(&catalog).remove(0);
+    assert_ne!(recreated.id, listed.id);
+    assert!(!recreated.has_mark(&mark));
+    assert_eq!(read_until_error(&listed), (Vec::new(), Some(ReadError::Gone)));
+}
+
+#[test]
+fn files_with_one_banner_are_distinct_and_keep_their_ids() {
+    for banner in [generate_lines(0..1), BANNER.to_owned(), BANNER.repeat(40), BANNER.repeat(2000)] {
+        let logs = LogDirectory::new();
+        let contents =
+            [10..20, 20..50, 50..55, 55..60].map(|numbers| banner.clone() + &generate_lines(numbers));
+        for (name, content) in ["a.log.2", "a.log.1", "a.log", "b.log"].iter().zip(&contents) {
+            logs.write(name, content);
+        }
+        let catalog = logs.open_catalog();
+        assert_content(&catalog, &contents.concat());
+        let ids = list_ids(&catalog);
+        assert!((1..4).all(|index| !ids[..index].contains(&ids[index])));
+        logs.remove("a.log.2");
+        logs.compress("a.log.1", "a.log.2.gz");
+        logs.copy("a.log", "a.log.1");
+        logs.write("a.log", "");
+        assert_content(&catalog, &contents[1..].concat());
+        assert_eq!(list_ids(&catalog), ids[1..]);
+        drop(catalog);
+        assert_eq!(list_ids(&logs.open_catalog()), ids[1..]);
+    }
+}
+
+#[test]
+fn file_with_only_the_banner_is_no_copy() {
+    let logs = LogDirectory::new();
+    let contents = [BANNER.to_owned(), BANNER.to_owned() + &generate_lines(0..9), BANNER.to_owned()];
+    for (name, content) in ["a.log.2", "a.log.1", "a.log"].iter().zip(&contents) {
+        logs.write(name, content);
+        wait_for_settled_stamps();
+    }
+    assert_content(&logs.open_catalog(), &contents.concat());
+}
+
+#[test]
+fn short_file_keeps_its_id_as_it_grows() {
+    let logs = LogDirectory::new();
+    let content = generate_lines(0..2000);
+    logs.write("a.log", &content[..3]);
+    let catalog = logs.open_catalog();
+    let ids = list_ids(&catalog);
+    for range in [3..40, 40..1000, 1000..1100, 1100..70_000, 70_000..content.len()] {
+        logs.append("a.log", &content[range.clone()]);
+        assert_content(&catalog, &content[..range.end]);
+        assert_eq!(list_ids(&catalog), ids);
+    }
+}
+
+#[test]
+fn id_does_not_depend_on_the_cache_or_on_the_length() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", BANNER.to_owned() + &generate_lines(0..1));
+    let ids = list_ids(&logs.open_catalog());
+    fs::remove_dir_all(logs.get_cache_path()).unwrap();
+    logs.append("a.log", generate_lines(1..2000));
+    logs.compress("a.log", "a.log-20270107.gz");
+    assert_eq!(list_ids(&logs.open_catalog()), ids);
+}
+
+#[test]
+fn generations_are_oldest_first_under_each_naming_scheme() {
+    for names in [
+        ["a.log.10.gz", "a.log.9", "a.log.1", "a.log"],
+        ["a.log-20150815.gz", "a.log-20150816", "a.log-20150901", "a.log"],
+        ["a-2027-01-07-9.log.gz", "a-2027-01-07-10.log", "a-2027-01-08-1.log", "a.log"],
+    ] {
+        let logs = LogDirectory::new();
+        for (index, name) in names.into_iter().enumerate().rev() {
+            let content = generate_lines(index as u64 * 10..index as u64 * 10 + 10);
+            logs.write(name, if name.ends_with(".gz") { compress_gzip(content) } else { content.into() });
+        }
+        assert_content(&logs.open_glob_catalog(&["a.log"]), &generate_lines(0..40));
+    }
+}
+
+#[test]
+fn restored_and_repeated_copies_add_nothing() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", generate_lines(1000..3000));
+    logs.write("a.log.1", generate_lines(1000..2500));
+    logs.write("a.log.2.gz", compress_gzip(generate_lines(1000..1005)));
+    logs.write("a.log.3.gz", compress_gzip(generate_lines(0..1000)));
+    logs.write("a.log.3", generate_lines(0..800));
+    logs.write("a.log.4.gz", compress_gzip(generate_lines(0..900)));
+    logs.copy("a.log.3.gz", "a.log.3.gz.bak");
+    assert_content(&logs.open_catalog(), &generate_lines(0..3000));
+}
+
+#[test]
+fn reader_follows_a_file_into_another_directory() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", generate_lines(0..100));
+    logs.write("archive/a.log.2", "");
+    let catalog = logs.open_catalog();
+    let listed = list_generations(&catalog).remove(0);
+    logs.rename("a.log", "archive/a.log.1");
+    assert_eq!(read_generation(&listed), generate_lines(0..100));
+}
+
+#[test]
+fn only_readers_hold_descriptors() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", generate_lines(100..200));
+    logs.write("a.log.1.gz", compress_gzip(generate_lines(0..100)));
+    let catalog = logs.open_catalog();
+    let generations = list_generations(&catalog);
+    let mut reader = generations[1].open_reader();
+    assert_eq!(count_descriptors(&logs), 0);
+    reader.read_at(0, &mut [0; 10]).unwrap();
+    assert_eq!(count_descriptors(&logs), 1);
+    drop(reader);
+    assert_eq!(count_descriptors(&logs), 0);
+    logs.remove("a.log.1.gz");
+    assert_eq!(read_until_error(&generations[0]).1, Some(ReadError::Gone));
+}
