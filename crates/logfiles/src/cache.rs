@@ -20,6 +20,7 @@ const STATE_VERSION: u64 = 1;
 const CHECKPOINT_EXTENSION: &str = "checkpoints";
 const TEMPORARY_EXTENSION: &str = "partial";
 
+#[derive(Debug)]
 pub(crate) struct Cache {
     directory: Option<PathBuf>,
     is_dirty: AtomicBool,

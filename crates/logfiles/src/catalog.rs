@@ -122,7 +122,7 @@ impl SharedCatalog {
             else {
                 continue;
             };
-            let mut stream = stream_state.commit(&observation, &Arc::downgrade(self), &self.cache);
+            let mut stream = stream_state.commit(&observation, self);
             problems.extend(observation.problems);
             // A hard link, or a file that moved between two streams, is listed under its first name.
             stream.generations.retain(|file| {

@@ -81,8 +81,7 @@ impl FileCursor {
     /// Whether this file, which starts like `original`, is `original` with any later appends, or a copy of it
     /// that was cut short.
     pub fn continues(&mut self, original: &Fingerprint) -> Result<bool, ReadError> {
-        let Some(end) =
-            original.get_end_mark().filter(|end| self.fingerprint.look_up_mark(end) != Some(true))
+        let Some(end) = original.get_end_mark().filter(|_| !self.fingerprint.is_known_to_hold(original))
         else {
             return Ok(true);
         };

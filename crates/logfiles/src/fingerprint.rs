@@ -164,6 +164,11 @@ impl Fingerprint {
         }
     }
 
+    /// Whether the content is known, without a read, to have the end mark of `other`.
+    pub fn is_known_to_hold(&self, other: &Fingerprint) -> bool {
+        other.get_end_mark().is_some_and(|end| self.look_up_mark(&end) == Some(true))
+    }
+
     /// Remembers that the content has `mark`, and returns whether that is new.
     pub fn add_mark(&self, mark: ContentMark) -> bool {
         let mut marks = self.marks.lock();

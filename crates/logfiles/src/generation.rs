@@ -1,5 +1,6 @@
 //! The content that was written between two rotations, as one listing saw it.
 
+use crate::cache::Cache;
 use crate::catalog::SharedCatalog;
 use crate::decode::{Compression, SPACING};
 use crate::error::ReadError;
@@ -9,7 +10,7 @@ use crate::reader::ContentReader;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
-/// Holds no descriptor. It can be read for as long as its [`Catalog`](crate::Catalog) exists.
+/// Holds no descriptor. Its readers follow rotation for as long as its [`Catalog`](crate::Catalog) exists.
 #[derive(Debug)]
 pub struct Generation {
     /// Unique on the node, and the same across rotation, compression, growth and restarts.
@@ -27,6 +28,7 @@ pub struct Generation {
     pub start: u64,
     pub(crate) real_path: PathBuf,
     pub(crate) fingerprint: Arc<Fingerprint>,
+    pub(crate) cache: Arc<Cache>,
     pub(crate) catalog: Weak<SharedCatalog>,
 }
 
@@ -53,8 +55,7 @@ impl Generation {
 
     /// Makes a gzip file seekable, by one pass over it. Does nothing for other files, or without a cache directory.
     pub fn build_checkpoints(self: &Arc<Self>) -> Result<(), ReadError> {
-        let catalog = self.catalog.upgrade().ok_or(ReadError::Gone)?;
-        if self.fingerprint.compression != Some(Compression::Gzip) || !catalog.cache.is_enabled() {
+        if self.fingerprint.compression != Some(Compression::Gzip) || !self.cache.is_enabled() {
             return Ok(());
         }
         // Concurrent callers wait for one pass instead of each making their own.

@@ -81,9 +81,8 @@ impl ContentReader {
 
     /// `None` if the current file starts like the listed content but continues differently.
     fn open_cursor(&self) -> Result<Option<FileCursor>, ReadError> {
-        let Generation { real_path, fingerprint, catalog, .. } = &*self.current;
-        let catalog = catalog.upgrade().ok_or(ReadError::Gone)?;
-        let mut cursor = FileCursor::open(real_path, fingerprint, &catalog.cache)?;
+        let Generation { real_path, fingerprint, cache, .. } = &*self.current;
+        let mut cursor = FileCursor::open(real_path, fingerprint, cache)?;
         Ok(cursor.continues(&self.listed.fingerprint)?.then_some(cursor))
     }
 }

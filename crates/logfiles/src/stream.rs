@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 #[derive(Clone, Debug)]
@@ -142,12 +142,8 @@ impl StreamState {
     }
 
     /// Makes an observation, during which no file was renamed, the stream's current state.
-    pub fn commit(
-        &mut self,
-        observation: &Observation,
-        catalog: &Weak<SharedCatalog>,
-        cache: &Arc<Cache>,
-    ) -> Stream {
+    pub fn commit(&mut self, observation: &Observation, catalog: &Arc<SharedCatalog>) -> Stream {
+        let cache = &catalog.cache;
         let Observation { files, contents, .. } = observation;
         let mut previous = std::mem::take(&mut self.identities);
         self.identities.reserve(contents.len());
@@ -213,11 +209,12 @@ fn assign_identities(
     let unassigned = identities.iter_mut().zip(contents).filter(|(identity, _)| identity.is_none());
     for (identity, (member_index, fingerprint)) in unassigned {
         let path = &files.members[*member_index].real_path;
-        let id = match orphans
-            .iter()
-            .position(|orphan| has_taken_over(path, fingerprint, &orphan.fingerprint, cache))
-        {
-            Some(index) => orphans.remove(index).id,
+        let is_source = |orphan: &Identity| has_taken_over(path, fingerprint, &orphan.fingerprint, cache);
+        let sources: Vec<usize> = (0..orphans.len()).filter(|&index| is_source(&orphans[index])).collect();
+        // Verifying has left the mark of each orphan that the file holds in full, which beats a short copy.
+        let is_held_in_full = |index: &&usize| fingerprint.is_known_to_hold(&orphans[**index].fingerprint);
+        let id = match sources.iter().find(is_held_in_full).or(sources.first()) {
+            Some(&index) => orphans.remove(index).id,
             None => derive_id(stream_hash, &fingerprint.head, &mut used_ids),
         };
         *identity = Some(Identity { id, fingerprint: fingerprint.clone(), generation: None });
@@ -260,7 +257,7 @@ fn create_generation(
     id: u64,
     member: &Member,
     fingerprint: &Arc<Fingerprint>,
-    catalog: &Weak<SharedCatalog>,
+    catalog: &Arc<SharedCatalog>,
 ) -> Arc<Generation> {
     Arc::new(Generation {
         id,
@@ -272,6 +269,7 @@ fn create_generation(
         start: fingerprint.start,
         real_path: member.real_path.clone(),
         fingerprint: fingerprint.clone(),
-        catalog: catalog.clone(),
+        cache: catalog.cache.clone(),
+        catalog: Arc::downgrade(catalog),
     })
 }
