@@ -1,0 +1,5 @@
+//! The transport over real loopback connections.
+
+mod channels;
+mod connections;
+mod fixture;

@@ -1,0 +1,159 @@
+//! What an agent's trust store accepts and refuses.
+
+use insitu_trust::*;
+use tempfile::TempDir;
+
+const NOW: i64 = 1_800_000_000_000_000;
+const HOUR: i64 = 3_600_000_000;
+
+struct Fixture {
+    authority: Authority,
+    store: TrustStore,
+    paths: TrustPaths,
+    _directory: TempDir,
+}
+
+fn build_inventory(serial: u64) -> Inventory {
+    let nodes = ["a", "b"].map(|name| Node { name: name.into(), ..Node::default() });
+    Inventory { serial, fingerprint_seed: 7, nodes: nodes.into() }
+}
+
+fn write_file(path: &std::path::Path, content: impl AsRef<[u8]>) {
+    write_atomically(path, content.as_ref(), Visibility::Private, false).unwrap();
+}
+
+impl Fixture {
+    fn new() -> Fixture {
+        let (directory, authority) = (TempDir::new().unwrap(), Authority::generate().unwrap());
+        let paths = TrustPaths {
+            credential: directory.path().join("credential"),
+            installed_inventory: directory.path().join("installed"),
+            adopted_inventory: directory.path().join("adopted"),
+        };
+        write_file(&paths.credential, authority.issue_node_credential("a", NOW + HOUR).unwrap().to_pem());
+        write_file(
+            &paths.installed_inventory,
+            authority.sign_inventory(build_inventory(1), Revocations::new()).as_bytes(),
+        );
+        Fixture { store: TrustStore::open(paths.clone()).unwrap(), authority, paths, _directory: directory }
+    }
+
+    fn import(&self, inventory: Inventory, revocations: Revocations) {
+        self.store
+            .import_inventory(self.authority.sign_inventory(inventory, revocations).as_bytes())
+            .unwrap();
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, request: &[u8], now: i64, expected: &str) {
+        let error = self.store.verify_request(request, now).unwrap_err();
+        assert!(error.0.contains(expected), "{error}");
+    }
+}
+
+fn sign_request(authority: &Authority, inventory_serial: u64, expiry: i64) -> Vec<u8> {
+    let credential = authority.issue_user_credential("alice", NOW + HOUR, inventory_serial).unwrap();
+    UserSigner::new(&credential).unwrap().sign_request(b"query", expiry)
+}
+
+#[test]
+fn signed_request_is_small_and_names_its_user() {
+    let fixture = Fixture::new();
+    let request = sign_request(&fixture.authority, 1, NOW);
+    let verified = fixture.store.verify_request(&request, NOW).unwrap();
+    assert_eq!((verified.user.as_str(), &verified.payload[..]), ("alice", &b"query"[..]));
+    assert!(request.len() - verified.payload.len() < 200, "{} bytes", request.len());
+}
+
+#[test]
+fn every_altered_or_shortened_request_is_refused() {
+    let fixture = Fixture::new();
+    let request = sign_request(&fixture.authority, 1, NOW);
+    fixture.store.verify_request(&request, NOW).unwrap();
+    for index in 0..request.len() {
+        let mut altered = request.clone();
+        altered[index] ^= 1;
+        fixture.assert_refused(&altered, NOW, "invalid");
+        fixture.assert_refused(&request[..index], NOW, "invalid");
+    }
+}
+
+#[test]
+fn expired_and_foreign_requests_are_refused() {
+    let fixture = Fixture::new();
+    fixture.assert_refused(
+        &sign_request(&fixture.authority, 1, NOW),
+        NOW + 1,
+        "request of user \"alice\" expired",
+    );
+    let endless_request = sign_request(&fixture.authority, 1, i64::MAX);
+    fixture.assert_refused(&endless_request, NOW + 2 * HOUR, "credential of user \"alice\" expired");
+    fixture.assert_refused(&sign_request(&Authority::generate().unwrap(), 1, NOW), NOW, "invalid user grant");
+}
+
+#[test]
+fn revocation_applies_to_cached_grants_but_not_to_later_credentials() {
+    let fixture = Fixture::new();
+    let request = sign_request(&fixture.authority, 1, NOW);
+    fixture.store.verify_request(&request, NOW).unwrap();
+    fixture.import(build_inventory(2), Revocations::from([("alice".into(), 2)]));
+    fixture.assert_refused(&request, NOW, "revoked");
+    fixture.store.verify_request(&sign_request(&fixture.authority, 2, NOW), NOW).unwrap();
+}
+
+#[test]
+fn highest_valid_serial_wins_and_survives_a_restart() {
+    let fixture = Fixture::new();
+    fixture.import(build_inventory(3), Revocations::new());
+    fixture.import(build_inventory(2), Revocations::new());
+    let foreign = Authority::generate().unwrap().sign_inventory(build_inventory(9), Revocations::new());
+    assert!(fixture.store.import_inventory(foreign.as_bytes()).is_err());
+    fixture.store.store_inventory().unwrap();
+    assert_eq!(*TrustStore::open(fixture.paths.clone()).unwrap().get_inventory(), build_inventory(3));
+
+    write_file(&fixture.paths.adopted_inventory, "damaged");
+    assert_eq!(TrustStore::open(fixture.paths.clone()).unwrap().get_inventory().serial, 1);
+
+    let installed = fixture.authority.sign_inventory(build_inventory(4), Revocations::new());
+    write_file(&fixture.paths.installed_inventory, installed.as_bytes());
+    fixture.store.reload_inventory().unwrap();
+    assert_eq!(fixture.store.get_inventory().serial, 4);
+}
+
+#[test]
+fn retired_and_expired_peers_are_refused_and_unlisted_ones_accepted() {
+    let fixture = Fixture::new();
+    let mut inventory = build_inventory(2);
+    inventory.nodes[1].retired = Some(NOW);
+    fixture.import(inventory, Revocations::new());
+    let is_accepted = |role, name: &str, expiry| {
+        fixture.store.authorize_peer(&Identity { role, name: name.into(), expiry }, NOW).is_ok()
+    };
+    assert!(!is_accepted(Role::Node, "b", NOW));
+    assert!(is_accepted(Role::User, "b", NOW));
+    assert!(is_accepted(Role::Node, "new", NOW));
+    assert!(!is_accepted(Role::Node, "new", NOW - 1));
+}
+
+#[test]
+fn reload_takes_a_renewed_credential_and_keeps_the_old_one_otherwise() {
+    let fixture = Fixture::new();
+    assert!(!fixture.store.reload_credential().unwrap());
+    let unusable_files = [
+        "truncated".to_owned(),
+        fixture.authority.issue_node_credential("b", NOW).unwrap().to_pem(),
+        fixture.authority.issue_user_credential("a", NOW, 1).unwrap().to_pem(),
+        Authority::generate().unwrap().issue_node_credential("a", NOW).unwrap().to_pem(),
+    ];
+    for content in unusable_files {
+        write_file(&fixture.paths.credential, content);
+        assert!(fixture.store.reload_credential().is_err());
+        assert_eq!(fixture.store.get_certificate_expiry(), NOW + HOUR);
+    }
+    write_file(
+        &fixture.paths.credential,
+        fixture.authority.issue_node_credential("a", NOW + 9 * HOUR).unwrap().to_pem(),
+    );
+    assert!(fixture.store.reload_credential().unwrap());
+    assert_eq!(fixture.store.get_certificate_expiry(), NOW + 9 * HOUR);
+}
