@@ -1,6 +1,7 @@
 //! The parsed form of one event.
 
 use crate::Level;
+use crate::limits::{CUT_SEARCH_BYTES, MAX_FRAME_BYTES};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -89,5 +90,11 @@ impl<'a> Event<'a> {
     /// array. At most one field has each role other than [`Role::Other`].
     pub fn fields(&self) -> impl Iterator<Item = Field<'a>> + '_ {
         self.fields.iter().copied()
+    }
+
+    /// Whether the event is the first part of a line that exceeds [`MAX_FRAME_BYTES`]. The next event has
+    /// the rest.
+    pub fn is_cut(&self) -> bool {
+        self.raw.len() >= MAX_FRAME_BYTES - CUT_SEARCH_BYTES && self.raw.len() == self.frame.len()
     }
 }

@@ -45,7 +45,7 @@ pub struct FormatError {
     pub cause: String,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Syntax {
     Auto,
     /// Lines are text even if they look like JSON or logfmt.
@@ -54,7 +54,7 @@ pub(crate) enum Syntax {
 }
 
 /// A validated and compiled [`FormatConfig`].
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Format {
     pub(crate) syntax: Syntax,
     pub(crate) configured_names: Vec<(Vec<u8>, Role)>,
@@ -68,7 +68,7 @@ impl Format {
         let configured_names = config
             .fields
             .iter()
-            .map(|(canonical, logged)| Ok((logged.clone().into_bytes(), find_role(canonical)?)))
+            .map(|(canonical, logged)| Ok((logged.clone().into_bytes(), parse_role(canonical)?)))
             .collect::<Result<_, _>>()?;
         let zone = config.timezone.as_deref().map_or_else(|| Ok(TimeZone::system()), parse_time_zone)?;
         let identity = (PARSER_VERSION, &syntax, &config.fields, describe_zone(&zone));
@@ -112,9 +112,12 @@ fn compile_syntax(config: &FormatConfig) -> Result<Syntax, FormatError> {
     }
 }
 
-pub(crate) fn find_role(canonical_name: &str) -> Result<Role, FormatError> {
-    let found = CANONICAL_NAMES.iter().find(|(name, _)| name.eq_ignore_ascii_case(canonical_name));
-    found.map(|&(_, role)| role).ok_or_else(|| {
+pub(crate) fn find_canonical_role(name: &str) -> Option<Role> {
+    CANONICAL_NAMES.iter().find(|(canonical, _)| canonical.eq_ignore_ascii_case(name)).map(|&(_, role)| role)
+}
+
+fn parse_role(canonical_name: &str) -> Result<Role, FormatError> {
+    find_canonical_role(canonical_name).ok_or_else(|| {
         let expected = CANONICAL_NAMES.map(|(name, _)| name).join(", ");
         FormatError { key: "fields", cause: format!("\"{canonical_name}\" is not one of {expected}") }
     })

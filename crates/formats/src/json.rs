@@ -155,6 +155,15 @@ pub fn add_object<'a>(record: &mut Record<'a>, text: &'a [u8], is_derived: bool)
     Some(scanner.index)
 }
 
+/// Adds the members of the object `text` whose keys are not in `skipped_keys`.
+pub fn add_object_except<'a>(record: &mut Record<'a>, text: &'a [u8], skipped_keys: &[&[u8]]) -> Option<()> {
+    let mut flattener = Flattener { record, is_derived: false, overflow_start: None };
+    Scanner::new(text).take_object(|scanner, key| match skipped_keys.contains(&key.text) {
+        true => scanner.skip_value().map(drop),
+        false => flattener.add_value(scanner, key.decode(flattener.record.arena), 0),
+    })
+}
+
 struct Flattener<'r, 'a> {
     record: &'r mut Record<'a>,
     is_derived: bool,

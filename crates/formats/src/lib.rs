@@ -5,17 +5,31 @@
 //! a container runtime's stdout and stderr interleave. Reading a frame alone gives the same events as
 //! reading it inside its file, except for their time and resolution, which may depend on earlier frames.
 
+mod access;
 mod clock;
+mod column;
+mod continuation;
+mod envelope;
 mod escape;
 mod event;
 mod format;
+mod frame;
+mod header;
 mod json;
+mod labels;
 mod level;
 pub mod limits;
+mod line;
+mod logfmt;
 mod names;
+mod otlp;
+mod parse;
 mod reader;
 mod record;
 mod scan;
+mod stack_trace;
+mod syslog;
+mod text;
 mod timestamp;
 mod trace_id;
 mod zone;

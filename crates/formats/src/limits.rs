@@ -16,3 +16,6 @@ pub const MAX_JSON_DEPTH: usize = 64;
 
 /// A JSON object whose dotted name is longer is one field, whose value is its JSON text.
 pub const MAX_NAME_BYTES: usize = 1024;
+
+/// How far before [`MAX_FRAME_BYTES`] a line may be cut, so that no word is split.
+pub(crate) const CUT_SEARCH_BYTES: usize = 4096;

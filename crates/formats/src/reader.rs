@@ -1,88 +1,212 @@
-//! Splits a file's content into frames and parses them.
+//! Reads the events of a file's content: frames it, parses each frame and gives each event its time.
 
 use crate::clock::{Clock, ReadState};
-use crate::names::{Meaning, NameTable, priority};
+use crate::continuation::Classifier;
+use crate::envelope::Envelope;
+use crate::escape::ESCAPE;
+use crate::format::Syntax;
+use crate::frame::{Frame, Framer, Piece};
+use crate::line::{Line, decode_text, trim_line};
 use crate::record::Record;
-use crate::{Event, Format, Micros, Role};
+use crate::{Event, Format, Micros, otlp, parse};
 use bumpalo::Bump;
-use std::ops::ControlFlow;
+use bumpalo::collections::Vec as ArenaVec;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-impl Format {
-    /// The length of the whole lines at the start of a file that continue `previous_frame`, the last frame
-    /// of the file before it. Without `previous_frame`, the length that could continue some frame.
-    pub fn measure_continuation(&self, _previous_frame: Option<&[u8]>, _head: &[u8]) -> usize {
-        0
-    }
-}
+/// The arena is freed after a frame that grew it past this size.
+const MAX_KEPT_ARENA_BYTES: usize = 1 << 20;
 
 pub struct EventReader {
+    classifier: Classifier,
     clock: Clock,
-    names: NameTable,
     arena: Bump,
+}
+
+/// Where an event is in the reader's input.
+struct Location<'a> {
+    frame: &'a Frame,
+    index_in_frame: usize,
+    parts: &'a [Range<usize>],
+    raw: &'a [u8],
 }
 
 impl EventReader {
     /// `modified` is the file's modification time, which supplies a missing year or timestamp.
     pub fn new(format: Arc<Format>, modified: Micros, state: ReadState) -> EventReader {
         let clock = Clock::new(format.zone.clone(), modified, state);
-        EventReader { clock, names: NameTable::new(format.configured_names.clone()), arena: Bump::new() }
+        EventReader { classifier: Classifier::new(format), clock, arena: Bump::new() }
     }
 
     /// Visits the events of each whole frame in `bytes`, which starts at a frame, and returns the length of
     /// those frames. Unless `is_end`, a last frame that more bytes could extend is left unread. Bytes that
     /// belong to no event (blank lines, NUL holes) lie between frames. `Break` stops after the current frame.
+    ///
+    /// If `bytes` is longer than [`crate::limits::MAX_FRAME_BYTES`], the result is not 0.
     pub fn read(
         &mut self,
         bytes: &[u8],
         is_end: bool,
         mut visit: impl FnMut(&Event<'_>) -> ControlFlow<()>,
     ) -> usize {
-        let mut start = 0;
-        while start < bytes.len() {
-            let newline = memchr::memchr(b'\n', &bytes[start..]);
-            let Some(length) = newline.or(is_end.then_some(bytes.len() - start)) else { break };
-            let (part, end) = (start..start + length, (start + length + 1).min(bytes.len()));
-            let raw = &bytes[part.clone()];
-            start = end;
-            if raw.trim_ascii().is_empty() {
-                continue;
-            }
-            self.arena.reset();
-            let mut record = Record::new(&self.arena, &mut self.names);
-            let checkpoint = record.save();
-            if crate::json::add_object(&mut record, raw, false).is_none() {
-                record.restore(checkpoint);
-                record.add(b"", raw, false, Meaning::new(Role::Message, priority::HEADER));
-            }
-            record.finish();
-            let canonical = &record.canonical;
-            let (time, resolution, time_source) = self.clock.advance(canonical.timestamp);
-            let event = Event {
-                frame: part.start..end,
-                index_in_frame: 0,
-                parts: std::slice::from_ref(&part),
-                raw,
-                time,
-                time_source,
-                resolution,
-                level: canonical.level,
-                message: canonical.message.unwrap_or_default(),
-                service: canonical.service,
-                trace_id: canonical.trace_id,
-                span_id: canonical.span_id,
-                parent_span_id: canonical.parent_span_id,
-                fields: &record.fields,
-            };
-            if visit(&event).is_break() {
-                break;
-            }
-        }
-        start
+        self.read_frames(bytes, is_end, &mut visit)
     }
 
     /// The state after the last frame that was read.
     pub fn get_state(&self) -> ReadState {
         self.clock.state.clone()
+    }
+
+    /// Not generic, so that the parsers are compiled and inlined once, in this crate.
+    fn read_frames(
+        &mut self,
+        bytes: &[u8],
+        is_end: bool,
+        visit: &mut dyn FnMut(&Event<'_>) -> ControlFlow<()>,
+    ) -> usize {
+        let mut framer = Framer::new(bytes, is_end);
+        let mut is_stopped = false;
+        while !is_stopped && let Some(frame) = framer.find_frame(&mut self.classifier) {
+            let mut visit = |event: &Event<'_>| is_stopped |= visit(event).is_break();
+            if framer.pieces.is_empty() {
+                self.read_lines(bytes, &frame, &mut visit);
+            } else {
+                self.read_pieces(bytes, &frame, &mut framer.pieces, &mut visit);
+            }
+        }
+        if self.arena.allocated_bytes() > MAX_KEPT_ARENA_BYTES {
+            self.arena = Bump::new();
+        }
+        framer.consumed
+    }
+
+    #[inline]
+    fn read_lines(&mut self, bytes: &[u8], frame: &Frame, visit: &mut impl FnMut(&Event<'_>)) {
+        let part = frame.range.start..frame.text_end;
+        let raw = &bytes[part.clone()];
+        let syntax = &self.classifier.format.syntax;
+        if let (Syntax::Auto, Some(records)) = (syntax, otlp::split_batch(raw)) {
+            for (index_in_frame, batch_record) in records.iter().enumerate() {
+                self.arena.reset();
+                let mut record = Record::new(&self.arena, &mut self.classifier.names);
+                batch_record.add_fields(&mut record, raw);
+                let part = part.start + batch_record.range.start..part.start + batch_record.range.end;
+                let parts = std::slice::from_ref(&part);
+                let location = Location { frame, index_in_frame, parts, raw: &bytes[part.clone()] };
+                emit(&mut record, location, &mut self.clock, visit);
+            }
+            return;
+        }
+        self.arena.reset();
+        let mut record = Record::new(&self.arena, &mut self.classifier.names);
+        parse::add_fields(&mut record, syntax, decode_text(raw, frame.has_control, &self.arena));
+        let location = Location { frame, index_in_frame: 0, parts: std::slice::from_ref(&part), raw };
+        emit(&mut record, location, &mut self.clock, visit);
+    }
+
+    fn read_pieces(
+        &mut self,
+        bytes: &[u8],
+        frame: &Frame,
+        pieces: &mut [Piece<'_>],
+        visit: &mut impl FnMut(&Event<'_>),
+    ) {
+        pieces.sort_by_key(|piece| piece.event_index);
+        for (index_in_frame, pieces) in pieces.chunk_by(|a, b| a.event_index == b.event_index).enumerate() {
+            self.arena.reset();
+            let arena = &self.arena;
+            let mut record = Record::new(arena, &mut self.classifier.names);
+            pieces[0].envelope.add_fields(&mut record);
+            parse::add_fields(&mut record, &self.classifier.format.syntax, join_output(pieces, arena));
+            let parts = collect_parts(pieces, arena);
+            let raw = match parts {
+                [part] => &bytes[part.clone()],
+                _ => arena.alloc_slice_copy(
+                    &parts.iter().map(|part| &bytes[part.clone()]).collect::<Vec<_>>().concat(),
+                ),
+            };
+            emit(&mut record, Location { frame, index_in_frame, parts, raw }, &mut self.clock, visit);
+        }
+    }
+}
+
+#[inline(always)]
+fn emit(
+    record: &mut Record<'_>,
+    location: Location<'_>,
+    clock: &mut Clock,
+    visit: &mut impl FnMut(&Event<'_>),
+) {
+    record.finish();
+    let canonical = &record.canonical;
+    let (time, resolution, time_source) = clock.advance(canonical.timestamp);
+    visit(&Event {
+        frame: location.frame.range.clone(),
+        index_in_frame: location.index_in_frame as u32,
+        parts: location.parts,
+        raw: location.raw,
+        time,
+        time_source,
+        resolution,
+        level: canonical.level,
+        message: canonical.message.unwrap_or_default(),
+        service: canonical.service,
+        trace_id: canonical.trace_id,
+        span_id: canonical.span_id,
+        parent_span_id: canonical.parent_span_id,
+        fields: &record.fields,
+    });
+}
+
+/// The text that the program wrote.
+fn join_output<'a>(pieces: &[Piece<'a>], arena: &'a Bump) -> &'a [u8] {
+    let text = match pieces {
+        [piece] => piece.envelope.content.decode(arena),
+        _ => {
+            let capacity = pieces.iter().map(|piece| piece.envelope.content.text.len() + 1).sum();
+            let mut text = ArenaVec::with_capacity_in(capacity, arena);
+            for piece in pieces {
+                text.extend_from_slice_copy(piece.envelope.content.decode(arena));
+                text.extend((!piece.envelope.is_partial).then_some(b'\n'));
+            }
+            text.into_bump_slice()
+        }
+    };
+    decode_text(text, pieces.iter().any(|piece| piece.line.has_control) && text.contains(&ESCAPE), arena)
+}
+
+/// The byte ranges of `pieces`, with adjacent lines merged.
+fn collect_parts<'a>(pieces: &[Piece<'_>], arena: &'a Bump) -> &'a [Range<usize>] {
+    let mut parts: ArenaVec<Range<usize>> = ArenaVec::with_capacity_in(1, arena);
+    for (index, Piece { line, .. }) in pieces.iter().enumerate() {
+        let end = if index + 1 == pieces.len() { line.get_end() } else { line.get_next_start() };
+        match parts.last_mut() {
+            Some(last) if last.end == line.start => last.end = end,
+            _ => parts.push(line.start..end),
+        }
+    }
+    parts.into_bump_slice()
+}
+
+impl Format {
+    /// The length of the whole lines at the start of a file that continue `previous_frame`, the last frame
+    /// of the file before it. Without `previous_frame`, the length that could continue some frame.
+    pub fn measure_continuation(&self, previous_frame: Option<&[u8]>, head: &[u8]) -> usize {
+        let head = &head[..memchr::memrchr(b'\n', head).map_or(0, |newline| newline + 1)];
+        let previous_frame: &[u8] = match previous_frame {
+            Some(frame) if frame.ends_with(b"\n") => frame,
+            Some(_) => return 0,
+            // Any container record could be the rest of a split line.
+            None if Line::find(head, 0, true)
+                .is_some_and(|line| Envelope::parse(trim_line(line.bytes)).is_some()) =>
+            {
+                b""
+            }
+            // A text line with a timestamp accepts the most continuation lines.
+            None => b"2000-01-01 00:00:00 text\n",
+        };
+        let joined = [previous_frame, head].concat();
+        let frame = Framer::new(&joined, true).find_frame(&mut Classifier::new(Arc::new(self.clone())));
+        frame.map_or(0, |frame| frame.range.end.saturating_sub(previous_frame.len()))
     }
 }

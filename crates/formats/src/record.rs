@@ -1,7 +1,7 @@
 //! Collects an event's fields and chooses the ones that supply the canonical fields.
 
 use crate::limits::MAX_FIELD_COUNT;
-use crate::names::{Encoding, Meaning, NameTable};
+use crate::names::{Encoding, Meaning, NameTable, priority};
 use crate::scan::parse_decimal;
 use crate::timestamp::Timestamp;
 use crate::trace_id::{format_hex, spell_id, split_carrier};
@@ -10,6 +10,8 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 
 const ROLE_COUNT: usize = Role::Other as usize;
+const CANONICAL_ROLES: [Role; ROLE_COUNT] =
+    [Role::Time, Role::Level, Role::Message, Role::Service, Role::TraceId, Role::SpanId, Role::ParentSpanId];
 const MIN_LONG_ID_BYTES: usize = 16;
 
 /// The canonical values of an event.
@@ -27,7 +29,7 @@ pub struct Canonical<'a> {
     carried_span_ids: [Option<&'a [u8]>; 2],
     /// By role: the priority of the field that supplies it (0 if none does) and that field's index.
     priorities: [u8; ROLE_COUNT],
-    field_indexes: [u16; ROLE_COUNT],
+    field_indexes: [u32; ROLE_COUNT],
 }
 
 /// A state that a failed parse returns to.
@@ -65,7 +67,7 @@ impl<'a> Record<'a> {
 
     pub fn get_field(&self, role: Role) -> Option<&Field<'a>> {
         let index = self.canonical.field_indexes[role as usize];
-        (self.get_priority(role) > 0).then(|| &self.fields[usize::from(index)])
+        (self.get_priority(role) > 0).then(|| &self.fields[index as usize])
     }
 
     pub fn save(&self) -> Checkpoint<'a> {
@@ -75,6 +77,16 @@ impl<'a> Record<'a> {
     pub fn restore(&mut self, checkpoint: Checkpoint<'a>) {
         self.fields.truncate(checkpoint.field_count);
         self.canonical = checkpoint.canonical;
+        // A removed field may have taken the role of an earlier one.
+        for role in CANONICAL_ROLES {
+            if self.get_priority(role) > 0 {
+                self.fields[self.canonical.field_indexes[role as usize] as usize].role = role;
+            }
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.restore(Checkpoint { field_count: 0, canonical: Canonical::default() });
     }
 
     /// Adds a field whose name decides its meaning.
@@ -106,18 +118,65 @@ impl<'a> Record<'a> {
         }
     }
 
+    /// Adds a header column whose timestamp is already parsed.
+    pub fn add_time(&mut self, value: &'a [u8], timestamp: Timestamp, priority: u8) {
+        let mut role = Role::Other;
+        if self.claim_role(Role::Time, priority) {
+            (role, self.canonical.timestamp) = (Role::Time, Some(timestamp));
+        }
+        self.fields.push(Field { name: b"", value, role, is_derived: false });
+    }
+
+    /// Adds a level that is derived from a header column.
+    pub fn add_level(&mut self, value: &'a [u8], level: Level, priority: u8) {
+        if self.claim_role(Role::Level, priority) {
+            self.canonical.level = Some(level);
+            self.fields.push(Field { name: b"", value, role: Role::Level, is_derived: true });
+        }
+    }
+
+    /// Appends the text that follows a structured line, such as a stack trace, to the message.
+    pub fn extend_message(&mut self, text: &'a [u8]) {
+        match self.canonical.message {
+            _ if text.is_empty() => {}
+            None => self.add(
+                b"",
+                text.trim_ascii_start(),
+                false,
+                Meaning::new(Role::Message, priority::LAST_RESORT),
+            ),
+            Some(message) => {
+                let separator: &[u8] = if text[0].is_ascii_whitespace() { b"" } else { b" " };
+                let message: &[u8] = self.arena.alloc_slice_copy(&[message, separator, text].concat());
+                let field = &mut self.fields[self.canonical.field_indexes[Role::Message as usize] as usize];
+                (field.value, field.is_derived) = (message, false);
+                self.canonical.message = Some(message);
+            }
+        }
+    }
+
+    /// Searches the message for IDs, unless a field has the trace ID.
+    #[inline]
+    pub fn add_message_ids(&mut self) {
+        if self.get_priority(Role::TraceId) < priority::CARRIER
+            && let Some(message) = self.canonical.message
+        {
+            crate::labels::add_ids(self, message);
+        }
+    }
+
     /// Makes the next field the source of `role`, unless the current source has at least this priority.
     #[inline(always)]
-    pub fn claim_role(&mut self, role: Role, priority: u8) -> bool {
+    fn claim_role(&mut self, role: Role, priority: u8) -> bool {
         let current_priority = self.get_priority(role);
         if priority <= current_priority {
             return false;
         }
         let index = &mut self.canonical.field_indexes[role as usize];
         if current_priority > 0 {
-            self.fields[usize::from(*index)].role = Role::Other;
+            self.fields[*index as usize].role = Role::Other;
         }
-        *index = self.fields.len() as u16;
+        *index = self.fields.len() as u32;
         self.canonical.priorities[role as usize] = priority;
         true
     }

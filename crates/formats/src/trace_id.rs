@@ -107,7 +107,6 @@ fn split_header(value: &[u8]) -> Option<Carrier<'_>> {
     if let Some(trace_id) = find_member(b"Root=".as_slice()) {
         return Some(Carrier { trace_id, span_id: None, parent_span_id: find_member(b"Parent=") });
     }
-    let is_id = |part: &[u8]| matches!(part.len(), 16 | 32) && part.iter().all(u8::is_ascii_hexdigit);
     if value.starts_with(b"projects/") {
         let trace_id = value.rsplit(|&byte| byte == b'/').next()?;
         return Some(Carrier { trace_id, ..Carrier::default() });
@@ -115,13 +114,15 @@ fn split_header(value: &[u8]) -> Option<Carrier<'_>> {
     let mut parts = value.split(|byte| matches!(byte, b'-' | b':' | b'/'));
     let (trace_id, span_id, parent_span_id) = match std::array::from_fn(|_| parts.next().unwrap_or(b"")) {
         // W3C: the span is the caller's.
-        [[_, _], trace, caller, [_, _]] if is_id(trace) && is_id(caller) => (trace, None, Some(caller)),
+        [[_, _], trace, caller, [_, _]] if is_hex_id(trace) && is_hex_id(caller) => {
+            (trace, None, Some(caller))
+        }
         // B3 has the sampling flag before the parent, Jaeger after it.
-        [trace, span, third, fourth] if is_id(trace) && span.len() == 16 && is_id(span) => {
-            (trace, Some(span), [third, fourth].into_iter().find(|part| is_id(part)))
+        [trace, span, third, fourth] if is_hex_id(trace) && span.len() == 16 && is_hex_id(span) => {
+            (trace, Some(span), [third, fourth].into_iter().find(|part| is_hex_id(part)))
         }
         // Google's `X-Cloud-Trace-Context`.
-        [trace, ..] if is_id(trace) && value.get(32) == Some(&b'/') => (trace, None, None),
+        [trace, ..] if is_hex_id(trace) && value.get(32) == Some(&b'/') => (trace, None, None),
         _ => return None,
     };
     Some(Carrier { trace_id, span_id, parent_span_id })
@@ -162,4 +163,14 @@ pub(crate) fn spell_id<'a>(id: &'a [u8], arena: &'a Bump) -> Option<&'a [u8]> {
         return Some(id);
     }
     Some(arena.alloc_slice_fill_iter(id.iter().map(u8::to_ascii_lowercase)))
+}
+
+/// Whether `text` has the form `8-4-4-4-12` in hex.
+pub(crate) fn is_uuid(text: &[u8]) -> bool {
+    text.len() == 36 && [8, 13, 18, 23].iter().all(|&index| text[index] == b'-') && is_hex_with_dashes(text)
+}
+
+/// Whether `text` is a 64-bit or 128-bit ID in hex.
+pub(crate) fn is_hex_id(text: &[u8]) -> bool {
+    matches!(text.len(), 16 | 32) && text.iter().all(u8::is_ascii_hexdigit)
 }

@@ -1,0 +1,138 @@
+//! Splits the start of a text line into columns, and recognises the level and IDs in one.
+
+use crate::Level;
+use crate::scan::{find_any, skip_while};
+use crate::trace_id::{is_hex_id, is_uuid};
+
+/// A word, or a group in brackets.
+#[derive(Clone, Copy)]
+pub struct Column<'a> {
+    pub start: usize,
+    pub end: usize,
+    /// Without the brackets and their padding.
+    pub text: &'a [u8],
+    pub is_bracketed: bool,
+    /// A tab, bar or dash follows, so the column is not a word of a sentence.
+    pub is_delimited: bool,
+}
+
+/// The index of the next column at or after `index`.
+#[inline]
+pub fn skip_separators(line: &[u8], index: usize) -> usize {
+    skip_while(line, index, |byte| matches!(byte, b' ' | b'\t' | b'|' | b']' | b','))
+}
+
+impl<'a> Column<'a> {
+    /// The column that starts at `start`, which is within `line`.
+    #[inline]
+    pub fn parse(line: &'a [u8], start: usize) -> Column<'a> {
+        let closing = match line[start] {
+            b'[' => find_any(line, start, [b']']),
+            b'<' => find_any(line, start, [b'>']),
+            b'(' => find_any(line, start, [b')']),
+            _ => line.len(),
+        };
+        let is_bracketed = closing < line.len();
+        let (text, end) = if is_bracketed {
+            (line[start + 1..closing].trim_ascii(), closing + 1)
+        } else {
+            let end = find_any(line, start + 1, [b' ', b'\t', b'|']);
+            (&line[start..end], end)
+        };
+        let next = skip_while(line, end, |byte| byte == b' ');
+        let is_delimited = matches!(line[next..], [b'\t' | b'|', ..] | [b'-' | b':', b' ', ..]);
+        Column { start, end, text, is_bracketed, is_delimited }
+    }
+
+    /// Whether the column is a word of a sentence.
+    #[inline]
+    pub fn is_prose(&self) -> bool {
+        let word = self.text.strip_suffix(b":").or(self.text.strip_suffix(b",")).unwrap_or(self.text);
+        !self.is_bracketed
+            && !self.is_delimited
+            && !word.is_empty()
+            && word.iter().all(|&byte| byte.is_ascii_alphabetic() || !byte.is_ascii())
+    }
+
+    /// Finds a level name: `INFO`, `[warn]`, `WARNING:root:text`, `app.ERROR:`, `[core:error]`. A bare word that
+    /// is not in upper case counts only if `is_first`.
+    #[inline]
+    pub fn find_level(&self, is_first: bool) -> Option<LevelColumn<'a>> {
+        let (name, rest) = self.text.split_at(skip_while(self.text, 0, |byte| byte.is_ascii_alphabetic()));
+        let Some(level) = Level::parse(name) else { return self.find_level_suffix() };
+        let is_uppercase = name.iter().all(u8::is_ascii_uppercase);
+        let is_marked = match rest {
+            [] if self.is_bracketed => is_uppercase || !is_common_word(name),
+            [] if self.is_delimited => (is_uppercase || is_first) && !name.eq_ignore_ascii_case(b"http"),
+            [] | [b']'] => is_uppercase && !matches!(name, b"LOG" | b"HTTP" | b"NOTE" | b"FAIL" | b"ALERT"),
+            [b':'] | [b'1'..=b'5', b':'] if !is_common_word(name) => is_uppercase || is_first,
+            [b':'] => name == b"LOG" || (is_first && matches!(name, b"fail" | b"CONFIG")),
+            [b':' | b'/' | b'[' | b']' | b' ' | b',' | b'+', ..] => is_uppercase && !is_common_word(name),
+            _ => false,
+        };
+        let is_first_word = is_first && rest.is_empty() && !is_common_word(name);
+        let end = if self.is_bracketed || rest.len() <= 2 { self.end } else { self.start + name.len() };
+        (is_marked || is_first_word).then_some(LevelColumn { level, name, end, is_marked })
+    }
+
+    fn find_level_suffix(&self) -> Option<LevelColumn<'a>> {
+        let text = if self.is_bracketed { self.text } else { self.text.strip_suffix(b":")? };
+        let start = text.iter().rposition(|byte| !byte.is_ascii_alphabetic())? + 1;
+        let name = &text[start..];
+        let is_marked = match text[start - 1] {
+            b':' => self.is_bracketed,
+            b'.' | b'/' | b' ' => name.iter().all(u8::is_ascii_uppercase),
+            _ => false,
+        };
+        let level = Level::parse(name).filter(|_| is_marked && !is_common_word(name))?;
+        Some(LevelColumn { level, name, end: self.end, is_marked })
+    }
+
+    /// Finds IDs without a label: `[trace]`, `[trace-span]`, `[service,trace,span]` or a bare 128-bit ID.
+    #[inline]
+    pub fn find_ids(&self) -> Option<IdColumn<'a>> {
+        if self.text.len() < 32 {
+            return None;
+        }
+        if is_hex_id(self.text) || (self.is_bracketed || self.is_delimited) && is_uuid(self.text) {
+            return Some(IdColumn { service: None, trace_id: self.text, span_id: None });
+        }
+        if !self.is_bracketed {
+            return None;
+        }
+        let split_ids = |text: &'a [u8]| {
+            let (trace_id, rest) = text.split_at(skip_while(text, 0, |byte| byte.is_ascii_hexdigit()));
+            let start = skip_while(rest, 0, |byte| b",-/:| ".contains(&byte));
+            let span_id = &rest[start..skip_while(rest, start, |byte| byte.is_ascii_alphanumeric())];
+            (is_hex_id(trace_id) && is_hex_id(span_id)).then_some((trace_id, span_id))
+        };
+        let (service, (trace_id, span_id)) = split_ids(self.text).map(|ids| (None, ids)).or_else(|| {
+            let comma = find_any(self.text, 0, [b',']);
+            Some((Some(&self.text[..comma]), split_ids(self.text.get(comma + 1..)?.trim_ascii_start())?))
+        })?;
+        Some(IdColumn { service, trace_id, span_id: Some(span_id) })
+    }
+}
+
+/// Level names that are more often ordinary words.
+fn is_common_word(name: &[u8]) -> bool {
+    let words = ["log", "http", "note", "fail", "config", "success", "fine", "silly", "verbose"];
+    words.iter().any(|word| name.eq_ignore_ascii_case(word.as_bytes()))
+}
+
+#[derive(Clone, Copy)]
+pub struct LevelColumn<'a> {
+    pub level: Level,
+    pub name: &'a [u8],
+    /// Where the text after the level starts.
+    pub end: usize,
+    /// Letter case or punctuation marks the name as a level. Otherwise it is also the message's first word.
+    pub is_marked: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct IdColumn<'a> {
+    pub service: Option<&'a [u8]>,
+    pub trace_id: &'a [u8],
+    pub span_id: Option<&'a [u8]>,
+}

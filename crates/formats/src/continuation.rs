@@ -1,0 +1,208 @@
+//! Decides whether a line continues the event before it.
+//!
+//! After a text line with a timestamp, every line continues the event until one looks like the start of
+//! an event. After any other line, and inside container records, which each have their own time, only the
+//! lines of a stack trace or an indented block do.
+
+use crate::escape::ESCAPE;
+use crate::format::Syntax;
+use crate::header::Header;
+use crate::json::Scalar;
+use crate::line::{Line, decode_text};
+use crate::names::{NameTable, priority};
+use crate::record::Record;
+use crate::scan::{is_blank, skip_while};
+use crate::stack_trace::{self, PrefixedTraceback};
+use crate::timestamp::Timestamp;
+use crate::{Format, Role, json, logfmt};
+use bumpalo::Bump;
+use std::sync::Arc;
+
+/// How much of an event's first line is kept for comparisons with later lines.
+const KEPT_HEAD_BYTES: usize = 256;
+
+/// A cheap test that settles most pairs of lines: `line` is a JSON object, starts with the same logfmt key
+/// as `head`, or starts with a timestamp.
+#[inline]
+pub fn is_obvious_boundary(head: &[u8], line: &[u8]) -> bool {
+    match (head, line) {
+        ([b'{', b'"' | b'\\', ..], [b'{', ..]) => true,
+        (_, [b'0'..=b'9', ..]) => {
+            Timestamp::parse_prefix(line).is_some() && !stack_trace::may_open_traceback(head, line)
+        }
+        _ => logfmt::find_first_key(line).is_some_and(|key| head.starts_with(&line[..=key.len()])),
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum HeadKind {
+    /// Text with a timestamp. `is_time_leading` is false if a word precedes it.
+    Timestamped {
+        is_time_leading: bool,
+    },
+    /// The `{` of a pretty-printed object.
+    OpenObject,
+    /// Nothing continues the event any more.
+    Closed,
+    Other,
+}
+
+/// What is known about an event whose lines are being collected.
+pub struct MultilineState {
+    head: Vec<u8>,
+    kind: HeadKind,
+    is_in_trace: bool,
+    traceback: Option<PrefixedTraceback>,
+}
+
+/// Parses lines on trial. The parser shares its name table.
+pub struct Classifier {
+    pub format: Arc<Format>,
+    pub names: NameTable,
+    arena: Bump,
+}
+
+impl Classifier {
+    pub fn new(format: Arc<Format>) -> Classifier {
+        Classifier { names: NameTable::new(format.configured_names.clone()), format, arena: Bump::new() }
+    }
+
+    fn start_trial(&mut self) -> Trial<'_> {
+        self.arena.reset();
+        Trial { syntax: &self.format.syntax, names: &mut self.names, arena: &self.arena }
+    }
+
+    /// Whether `line` continues the event that starts with `head`.
+    pub fn continues_lines(&mut self, state: &mut Option<MultilineState>, head: &Line, line: &Line) -> bool {
+        let mut trial = self.start_trial();
+        let arena = trial.arena;
+        let state =
+            state.get_or_insert_with(|| trial.begin(decode_text(head.bytes, head.has_control, arena)));
+        trial.continues(state, decode_text(line.bytes, line.has_control, arena))
+    }
+
+    /// Whether the container output `line` continues the event that starts with `head`.
+    pub fn continues_output(
+        &mut self,
+        state: &mut Option<MultilineState>,
+        head: Scalar,
+        line: Scalar,
+    ) -> bool {
+        let mut trial = self.start_trial();
+        let arena = trial.arena;
+        let state = state.get_or_insert_with(|| {
+            let mut state = trial.begin(decode_output(head, arena));
+            if matches!(state.kind, HeadKind::Timestamped { .. }) {
+                state.kind = HeadKind::Other;
+            }
+            state
+        });
+        trial.continues(state, decode_output(line, arena))
+    }
+
+    /// Whether the container output `piece` plainly starts a new event, though the line that starts with
+    /// `head` is unfinished.
+    pub fn restarts_output(&mut self, head: Scalar, piece: Scalar) -> bool {
+        let mut trial = self.start_trial();
+        let mask_digit = |byte: &u8| if byte.is_ascii_digit() { b'0' } else { *byte };
+        let is_similar =
+            head.text.iter().take(6).map(mask_digit).eq(piece.text.iter().take(6).map(mask_digit));
+        let piece = decode_output(piece, trial.arena);
+        let header = Header::parse(piece);
+        (header.is_time_leading && header.level.is_some()) || (is_similar && trial.starts_event(piece, true))
+    }
+}
+
+fn decode_output<'a>(content: Scalar<'a>, arena: &'a Bump) -> &'a [u8] {
+    let text = content.decode(arena);
+    decode_text(text, text.contains(&ESCAPE), arena)
+}
+
+fn measure_indent(line: &[u8]) -> usize {
+    skip_while(line, 0, is_blank)
+}
+
+struct Trial<'a> {
+    syntax: &'a Syntax,
+    names: &'a mut NameTable,
+    arena: &'a Bump,
+}
+
+impl Trial<'_> {
+    fn matches_pattern(&self, line: &[u8]) -> bool {
+        matches!(self.syntax, Syntax::Regex(regex) if regex.is_match(line))
+    }
+
+    fn begin(&mut self, head: &[u8]) -> MultilineState {
+        let kind = match head.trim_ascii() {
+            _ if self.matches_pattern(head) => HeadKind::Timestamped { is_time_leading: true },
+            b"{" => HeadKind::OpenObject,
+            b"[" => HeadKind::Closed,
+            text if text.starts_with(b"{\"") || logfmt::find_first_key(text).is_some() => HeadKind::Other,
+            _ => match Header::parse(head) {
+                Header { time: Some(_), is_time_leading, .. } => HeadKind::Timestamped { is_time_leading },
+                _ => HeadKind::Other,
+            },
+        };
+        MultilineState {
+            head: head[..head.len().min(KEPT_HEAD_BYTES)].to_vec(),
+            kind,
+            is_in_trace: stack_trace::is_trace_start(head),
+            traceback: PrefixedTraceback::open(head, head),
+        }
+    }
+
+    fn continues(&mut self, state: &mut MultilineState, line: &[u8]) -> bool {
+        if state.traceback.as_mut().is_some_and(|traceback| traceback.is_continued_by(line)) {
+            return true;
+        }
+        if let Some(traceback) = PrefixedTraceback::open(&state.head, line) {
+            state.traceback = Some(traceback);
+            return true;
+        }
+        let (text, is_indented) = (line.trim_ascii(), measure_indent(line) > measure_indent(&state.head));
+        let is_closing = matches!(text, b"}" | b"}," | b"};" | b"})" | b"]" | b"]," | b")");
+        match state.kind {
+            HeadKind::Closed => false,
+            HeadKind::OpenObject if is_closing && !is_indented => {
+                state.kind = HeadKind::Closed;
+                true
+            }
+            HeadKind::OpenObject => is_indented || text.starts_with(b"\""),
+            HeadKind::Timestamped { is_time_leading } => !self.starts_event(line, is_time_leading),
+            HeadKind::Other => {
+                let is_member = is_indented
+                    || stack_trace::is_trace_start(line)
+                    || (state.is_in_trace && (is_closing || stack_trace::is_trace_line(line)));
+                state.is_in_trace |= is_member;
+                is_member && !self.starts_event(line, true)
+            }
+        }
+    }
+
+    /// Whether `line` looks like the first line of an event. If `needs_leading_time`, a timestamp after a
+    /// word does not count, as in the HTTP header `Date: Wed, 27 Jun 2018 04:45:28 GMT`.
+    fn starts_event(&mut self, line: &[u8], needs_leading_time: bool) -> bool {
+        if self.matches_pattern(line) {
+            return true;
+        }
+        let text = line.trim_ascii();
+        let indent = measure_indent(line);
+        if indent > 2 || line[..indent].contains(&b'\t') {
+            return false;
+        }
+        if text.starts_with(b"{") || logfmt::find_first_key(text).is_some() {
+            let mut record = Record::new(self.arena, self.names);
+            if json::add_object(&mut record, text, false).is_none() {
+                logfmt::add_pairs(&mut record, text, false);
+            }
+            let has = |role| record.get_priority(role) >= priority::NESTED;
+            return has(Role::Time) || (has(Role::Level) && has(Role::Message));
+        }
+        let header = Header::parse(line);
+        match header.time {
+            Some(_) => header.is_time_leading || !needs_leading_time,
+            None => header.is_level_leading && indent == 0,
+        }
+    }
+}

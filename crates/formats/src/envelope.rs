@@ -1,0 +1,88 @@
+//! The records that container runtimes wrap around a program's output: Docker json-file and CRI.
+
+use crate::Role;
+use crate::json::{self, Scalar, Scanner};
+use crate::names::{Meaning, priority};
+use crate::record::Record;
+use crate::scan::find_any;
+
+/// One piece of a program's output.
+#[derive(Clone, Copy)]
+pub struct Envelope<'a> {
+    /// Without the newline.
+    pub content: Scalar<'a>,
+    /// The line goes on in a later piece of the same stream.
+    pub is_partial: bool,
+    pub stream: &'a [u8],
+    pub time: &'a [u8],
+    /// The whole Docker record, if it has other members, such as `attrs`.
+    extended_record: Option<&'a [u8]>,
+}
+
+impl<'a> Envelope<'a> {
+    #[inline]
+    pub fn parse(line: &'a [u8]) -> Option<Envelope<'a>> {
+        match line.first_chunk()? {
+            b"{\"log\"" | b"{\"stre" | b"{\"attr" => parse_docker(line),
+            [b'1' | b'2', _, _, _, b'-', _] => parse_cri(line),
+            _ => None,
+        }
+    }
+
+    /// 0 for stdout and 1 for stderr.
+    pub fn get_stream_index(&self) -> usize {
+        usize::from(self.stream == b"stderr")
+    }
+
+    /// Adds the envelope's own fields. The runtime's time is in UTC and has a date, so it outranks the
+    /// program's.
+    pub fn add_fields(&self, record: &mut Record<'a>) {
+        record.add(b"time", self.time, false, Meaning::new(Role::Time, priority::ENVELOPE));
+        record.add(b"stream", self.stream, false, Meaning::NONE);
+        if let Some(text) = self.extended_record {
+            json::add_object_except(record, text, &[b"log", b"stream", b"time"]);
+        }
+    }
+}
+
+fn is_stream(name: &[u8]) -> bool {
+    matches!(name, b"stdout" | b"stderr")
+}
+
+/// `{"log":"text\n","stream":"stdout","time":"…"}`
+fn parse_docker(line: &[u8]) -> Option<Envelope<'_>> {
+    let (mut log, mut stream, mut time, mut extended_record) = (None, None, None, None);
+    let mut scanner = Scanner::new(line);
+    scanner.take_object(|scanner, key| {
+        let member = match key.text {
+            b"log" => &mut log,
+            b"stream" => &mut stream,
+            b"time" => &mut time,
+            _ => {
+                extended_record = Some(line);
+                return scanner.skip_value().map(drop);
+            }
+        };
+        member.replace(scanner.take_string()?).is_none().then_some(())
+    })?;
+    let (mut content, stream, time) = (log?, stream?.text, time?.text);
+    let count_backslashes = |text: &[u8]| text.iter().rev().take_while(|&&byte| byte == b'\\').count();
+    let complete = content.text.strip_suffix(b"\\n").filter(|text| count_backslashes(text).is_multiple_of(2));
+    content.text = complete.unwrap_or(content.text);
+    let envelope = Envelope { content, is_partial: complete.is_none(), stream, time, extended_record };
+    (is_stream(stream) && scanner.peek().is_none()).then_some(envelope)
+}
+
+/// `2024-01-02T03:04:05.678Z stdout F text`
+#[inline]
+fn parse_cri(line: &[u8]) -> Option<Envelope<'_>> {
+    let (time, rest) = line.split_at(find_any(line, 0, [b' ']));
+    let (stream, rest) = rest.get(1..)?.split_at_checked(6).filter(|(stream, _)| is_stream(stream))?;
+    let (tag, text) = match rest {
+        [b' ', tag @ (b'F' | b'P')] => (tag, b"".as_slice()),
+        [b' ', tag @ (b'F' | b'P'), b' ', text @ ..] => (tag, text),
+        _ => return None,
+    };
+    let content = Scalar { text, has_escape: false };
+    Some(Envelope { content, is_partial: *tag == b'P', stream, time, extended_record: None })
+}

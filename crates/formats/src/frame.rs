@@ -1,0 +1,173 @@
+//! Groups lines into frames. A frame's extent depends only on its own lines and the line after them.
+
+use crate::continuation::{Classifier, MultilineState, is_obvious_boundary};
+use crate::envelope::Envelope;
+use crate::limits::{MAX_FRAME_BYTES, MAX_FRAME_LINES};
+use crate::line::{Ending, Line, trim_line};
+use crate::scan::skip_while;
+use std::ops::Range;
+
+/// How many events of one stream may lie between the pieces of a line of the other stream.
+const MAX_INTERLEAVED_EVENTS: usize = 256;
+
+pub struct Frame {
+    pub range: Range<usize>,
+    /// Where the last line ends, before its newline.
+    pub text_end: usize,
+    pub has_control: bool,
+}
+
+/// One line of a frame of container records.
+#[derive(Clone, Copy)]
+pub struct Piece<'a> {
+    pub line: Line<'a>,
+    pub envelope: Envelope<'a>,
+    /// The event of the frame that the line belongs to.
+    pub event_index: usize,
+}
+
+/// The last event of one container stream in the frame.
+struct OpenEvent<'a> {
+    first: Piece<'a>,
+    last: Envelope<'a>,
+    multiline: Option<MultilineState>,
+}
+
+type ParsedLine<'a> = (Line<'a>, Option<Envelope<'a>>);
+
+pub struct Framer<'a> {
+    bytes: &'a [u8],
+    is_end: bool,
+    /// The length of the frames that were returned, with the ignored bytes around them.
+    pub consumed: usize,
+    /// The line that ended the last frame.
+    lookahead: Option<ParsedLine<'a>>,
+    /// The lines of the last frame if it consists of container records, and otherwise empty.
+    pub pieces: Vec<Piece<'a>>,
+}
+
+impl<'a> Framer<'a> {
+    pub fn new(bytes: &'a [u8], is_end: bool) -> Framer<'a> {
+        Framer { bytes, is_end, consumed: 0, lookahead: None, pieces: Vec::new() }
+    }
+
+    /// The next frame, or `None` if the remaining bytes hold no frame that is known to be whole.
+    #[inline]
+    pub fn find_frame(&mut self, classifier: &mut Classifier) -> Option<Frame> {
+        let (head, envelope) = self.find_head()?;
+        self.pieces.clear();
+        let frame = match envelope {
+            Some(envelope) => self.collect_pieces(Piece { line: head, envelope, event_index: 0 }, classifier),
+            None => {
+                let mut multiline = None;
+                self.extend_frame(head, |line, envelope| {
+                    envelope.is_none()
+                        && (multiline.is_some() || !is_obvious_boundary(head.bytes, line.bytes))
+                        && classifier.continues_lines(&mut multiline, &head, line)
+                })
+            }
+        }?;
+        self.consumed = frame.range.end;
+        Some(frame)
+    }
+
+    #[inline]
+    fn find_line(&self, start: usize) -> Option<ParsedLine<'a>> {
+        let line = Line::find(self.bytes, start, self.is_end)?;
+        Some((line, Envelope::parse(trim_line(line.bytes))))
+    }
+
+    /// Skips holes and blank lines.
+    #[inline]
+    fn find_head(&mut self) -> Option<ParsedLine<'a>> {
+        if let Some(parsed) = self.lookahead.take().filter(|(line, _)| line.bytes[0] != 0) {
+            return Some(parsed);
+        }
+        loop {
+            self.consumed = skip_while(self.bytes, self.consumed, |byte| byte == 0);
+            let parsed = self.find_line(self.consumed)?;
+            if !parsed.0.is_blank() {
+                return Some(parsed);
+            }
+            self.consumed = parsed.0.get_next_start();
+        }
+    }
+
+    /// The frame of `head` and the following lines that `is_member` accepts, with blank lines among them.
+    #[inline(always)]
+    fn extend_frame(
+        &mut self,
+        head: Line<'a>,
+        mut is_member: impl FnMut(&Line<'a>, Option<Envelope<'a>>) -> bool,
+    ) -> Option<Frame> {
+        let range = head.start..head.get_next_start();
+        let mut frame = Frame { range, text_end: head.get_end(), has_control: head.has_control };
+        let mut position = frame.range.end;
+        let line_limit = if head.ending == Ending::Newline { MAX_FRAME_LINES } else { 1 };
+        for _ in 1..line_limit {
+            let Some((line, envelope)) = self.find_line(position) else {
+                return (self.is_end || self.bytes.len() - head.start > MAX_FRAME_BYTES).then_some(frame);
+            };
+            position = line.get_next_start();
+            if line.ending == Ending::Cut || position - head.start > MAX_FRAME_BYTES {
+                break;
+            }
+            if line.is_blank() {
+                continue;
+            }
+            if !is_member(&line, envelope) {
+                self.lookahead = Some((line, envelope));
+                break;
+            }
+            frame.range.end = position;
+            frame.text_end = line.get_end();
+            frame.has_control |= line.has_control;
+        }
+        Some(frame)
+    }
+
+    /// Joins the pieces of split lines and the lines of stack traces, per stream.
+    fn collect_pieces(&mut self, head: Piece<'a>, classifier: &mut Classifier) -> Option<Frame> {
+        let mut pieces = std::mem::take(&mut self.pieces);
+        pieces.push(head);
+        let open_event = |first: Piece<'a>| Some(OpenEvent { first, last: first.envelope, multiline: None });
+        let mut open_events = [None, None];
+        open_events[head.envelope.get_stream_index()] = open_event(head);
+        let mut event_count = 1;
+        let frame = self.extend_frame(head.line, |&line, envelope| {
+            let Some(envelope) = envelope else { return false };
+            let stream_index = envelope.get_stream_index();
+            if let Some(open) = &mut open_events[stream_index]
+                && open.is_continued_by(&envelope, classifier)
+            {
+                open.last = envelope;
+                pieces.push(Piece { line, envelope, event_index: open.first.event_index });
+                return true;
+            }
+            let is_other_unfinished =
+                open_events[1 - stream_index].as_ref().is_some_and(|open| open.last.is_partial);
+            if !is_other_unfinished || event_count > MAX_INTERLEAVED_EVENTS {
+                return false;
+            }
+            let piece = Piece { line, envelope, event_index: event_count };
+            event_count += 1;
+            open_events[stream_index] = open_event(piece);
+            pieces.push(piece);
+            true
+        });
+        self.pieces = pieces;
+        frame
+    }
+}
+
+impl<'a> OpenEvent<'a> {
+    fn is_continued_by(&mut self, next: &Envelope<'a>, classifier: &mut Classifier) -> bool {
+        let head = self.first.envelope.content;
+        if self.last.is_partial {
+            // Docker gives all pieces of a line one time. Otherwise the rest of the line may have been lost.
+            return next.time == self.last.time || !classifier.restarts_output(head, next.content);
+        }
+        (self.multiline.is_some() || !is_obvious_boundary(head.text, next.content.text))
+            && classifier.continues_output(&mut self.multiline, head, next.content)
+    }
+}

@@ -1,0 +1,113 @@
+//! Finds physical lines, and removes what is not part of their text.
+
+use crate::escape::{ESCAPE, strip_colour};
+use crate::limits::{CUT_SEARCH_BYTES, MAX_FRAME_BYTES};
+use bumpalo::Bump;
+
+const UTF8_BOM: &[u8] = b"\xef\xbb\xbf";
+/// A run of NUL bytes of this length is a hole that a crash or truncation left. It ends a line.
+const HOLE: [u8; 16] = [0; 16];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Newline,
+    EndOfInput,
+    /// A hole or the size limit ends the line.
+    Cut,
+}
+
+#[derive(Clone, Copy)]
+pub struct Line<'a> {
+    pub start: usize,
+    /// Without the newline.
+    pub bytes: &'a [u8],
+    pub ending: Ending,
+    /// Whether the line has an escape or NUL byte.
+    pub has_control: bool,
+}
+
+impl<'a> Line<'a> {
+    /// The line at `start`, or `None` if `bytes` does not hold all of it.
+    #[inline]
+    pub fn find(bytes: &'a [u8], start: usize, is_end: bool) -> Option<Line<'a>> {
+        let rest = &bytes[start..];
+        let window = &rest[..rest.len().min(MAX_FRAME_BYTES)];
+        let mut has_control = false;
+        for index in memchr::memchr3_iter(b'\n', ESCAPE, 0, window) {
+            let ending = match window[index] {
+                b'\n' => Ending::Newline,
+                0 if window[index..].starts_with(&HOLE) => Ending::Cut,
+                _ => {
+                    has_control = true;
+                    continue;
+                }
+            };
+            return Some(Line { start, bytes: &window[..index], ending, has_control });
+        }
+        if rest.len() > MAX_FRAME_BYTES {
+            return Some(Line { start, bytes: cut_between_words(window), ending: Ending::Cut, has_control });
+        }
+        (is_end && !rest.is_empty()).then_some(Line {
+            start,
+            bytes: rest,
+            ending: Ending::EndOfInput,
+            has_control,
+        })
+    }
+
+    /// The offset of the newline.
+    pub fn get_end(&self) -> usize {
+        self.start + self.bytes.len()
+    }
+
+    /// The offset of the next line.
+    pub fn get_next_start(&self) -> usize {
+        self.get_end() + usize::from(self.ending == Ending::Newline)
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.bytes.iter().all(|&byte| byte.is_ascii_whitespace() || byte == 0)
+    }
+}
+
+fn cut_between_words(window: &[u8]) -> &[u8] {
+    let is_separator = |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric();
+    let word_length = window.iter().rev().take(CUT_SEARCH_BYTES).position(is_separator).unwrap_or(0);
+    &window[..window.len() - word_length]
+}
+
+/// Removes a UTF-8 byte order mark and the final line break.
+#[inline]
+pub fn trim_line(text: &[u8]) -> &[u8] {
+    let mut text = text.strip_prefix(UTF8_BOM).unwrap_or(text);
+    while let [rest @ .., b'\r' | b'\n'] = text {
+        text = rest;
+    }
+    text
+}
+
+/// The text of one or more lines: trimmed, in UTF-8 and without colour codes.
+#[inline]
+pub fn decode_text<'a>(bytes: &'a [u8], has_control: bool, arena: &'a Bump) -> &'a [u8] {
+    if !has_control {
+        return trim_line(bytes);
+    }
+    let text = match bytes {
+        [0xfe, 0xff, rest @ ..] => decode_utf16(rest, u16::from_be_bytes, arena),
+        // Splitting UTF-16 at a newline byte leaves half a code unit, a NUL, before each later line.
+        [0xff, 0xfe, rest @ ..] | [0, rest @ ..] => decode_utf16(rest, u16::from_le_bytes, arena),
+        [_, 0, _, 0, ..] | [_, 0] => decode_utf16(bytes, u16::from_le_bytes, arena),
+        _ => bytes,
+    };
+    trim_line(strip_colour(text, arena))
+}
+
+fn decode_utf16<'a>(bytes: &'a [u8], decode_unit: fn([u8; 2]) -> u16, arena: &'a Bump) -> &'a [u8] {
+    // Text with a stray NUL is not UTF-16, in which logs are mostly ASCII.
+    if bytes.iter().filter(|&&byte| byte == 0).count() * 8 < bytes.len() {
+        return bytes;
+    }
+    let units = bytes.as_chunks().0.iter().map(|&pair| decode_unit(pair));
+    let characters = char::decode_utf16(units).map(|unit| unit.unwrap_or(char::REPLACEMENT_CHARACTER));
+    bumpalo::collections::String::from_iter_in(characters, arena).into_bump_str().as_bytes()
+}

@@ -1,0 +1,126 @@
+//! Chooses the parser for one event's text.
+
+use crate::escape::unescape;
+use crate::format::{Syntax, find_canonical_role};
+use crate::line::trim_line;
+use crate::names::{Meaning, priority};
+use crate::record::Record;
+use crate::{Level, Role, json, labels, logfmt, otlp, text};
+use regex::bytes::Regex;
+
+/// Adds the fields of `text`, which is an event's decoded lines.
+#[inline]
+pub fn add_fields<'a>(record: &mut Record<'a>, syntax: &'a Syntax, text: &'a [u8]) {
+    if matches!(syntax, Syntax::Auto) && add_json(record, text).is_some() {
+        return;
+    }
+    let line_end = memchr::memchr(b'\n', text).unwrap_or(text.len());
+    let (line, continuation) = (&text[..line_end], &text[line_end..]);
+    let line = line.strip_suffix(b"\r").unwrap_or(line);
+    let is_structured = match syntax {
+        Syntax::Text => false,
+        Syntax::Regex(regex) if add_groups(record, regex, line).is_some() => true,
+        Syntax::Regex(_) if add_json(record, text).is_some() => return,
+        Syntax::Regex(_) | Syntax::Auto => add_logfmt(record, line).is_some(),
+    };
+    if is_structured {
+        record.extend_message(continuation);
+        record.add_message_ids();
+    } else {
+        text::add_fields(record, text, line.len());
+    }
+}
+
+#[inline]
+fn add_json<'a>(record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
+    let text = text.trim_ascii_start();
+    if !text.starts_with(b"{") {
+        return None;
+    }
+    let field_count = record.fields.len();
+    match json::add_object(record, text, false) {
+        Some(length)
+            if record.get_field(Role::Time).is_some_and(|field| otlp::is_time_name(field.name))
+                && field_count == 0
+                && length == text.len() =>
+        {
+            record.clear();
+            otlp::add_record(record, text);
+        }
+        Some(length) if matches!(text[length..].trim_ascii(), b"" | b",") => {}
+        Some(length) => record.extend_message(&text[length..]),
+        None if record.fields.len() == field_count => return None,
+        // A line that was cut off keeps the fields before the error, and all its words.
+        None => record.add(
+            b"",
+            unescape(text, record.arena),
+            false,
+            Meaning::new(Role::Message, priority::LAST_RESORT),
+        ),
+    }
+    apply_logger_conventions(record);
+    record.add_message_ids();
+    Some(())
+}
+
+/// Rules that depend on more than one field.
+#[inline]
+fn apply_logger_conventions(record: &mut Record<'_>) {
+    match record.get_field(Role::Level) {
+        // Serilog leaves out the level `Information`.
+        None if record.fields.iter().any(|field| field.name == b"@t") => {
+            record.canonical.level = Some(Level::Info)
+        }
+        // `name` is the service in bunyan, which has numeric levels and a format version `v`.
+        Some(level) if record.canonical.service.is_none() && level.value.len() == 2 => {
+            if record.fields.iter().any(|field| field.name == b"v")
+                && let Some(name) =
+                    record.fields.iter_mut().find(|field| field.name == b"name" && field.role == Role::Other)
+            {
+                name.role = Role::Service;
+                record.canonical.service = Some(name.value);
+            }
+        }
+        _ => {}
+    }
+}
+
+#[inline]
+fn add_logfmt<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option<()> {
+    let line = trim_line(line).trim_ascii_start();
+    logfmt::find_first_key(line)?;
+    let checkpoint = record.save();
+    logfmt::add_pairs(record, line, false).or_else(|| {
+        record.restore(checkpoint);
+        None
+    })
+}
+
+/// Adds the named groups of `regex`, the text between them, and the line's `key=value` pairs.
+fn add_groups<'a>(record: &mut Record<'a>, regex: &'a Regex, line: &'a [u8]) -> Option<()> {
+    let captures = regex.captures(line)?;
+    let mut covered = 0;
+    for (name, group) in regex.capture_names().zip(captures.iter()) {
+        let (Some(name), Some(group)) = (name, group.filter(|group| !group.is_empty())) else { continue };
+        record.add_column(line.get(covered..group.start()).unwrap_or_default().trim_ascii());
+        covered = covered.max(group.end());
+        match find_canonical_role(name) {
+            Some(role) => {
+                record.add(name.as_bytes(), group.as_bytes(), false, Meaning::new(role, priority::HEADER))
+            }
+            None => record.add_named(name.as_bytes(), group.as_bytes(), false),
+        }
+    }
+    record.add_column(line[covered..].trim_ascii());
+    if !regex.capture_names().any(|name| name == Some("message")) {
+        record.add(b"", line, false, Meaning::new(Role::Message, priority::LAST_RESORT));
+    }
+    // Pairs are cut from single values, so that each is derived from one.
+    for index in 0..record.fields.len() {
+        let field = record.fields[index];
+        if field.role != Role::Time && (field.role, field.name) != (Role::Message, b"") {
+            labels::add_pairs_and_ids(record, field.value);
+        }
+    }
+    Some(())
+}
