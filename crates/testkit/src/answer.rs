@@ -18,7 +18,7 @@ pub struct Answer {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Line {
-    #[serde(skip_serializing_if = "String::is_empty")]
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub id: String,
     pub node: String,
     pub service: String,
@@ -57,7 +57,7 @@ pub enum Certainty {
     Certain,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Trace {
     pub trace_id: String,
     #[serde(rename = "match", default)]
@@ -68,7 +68,7 @@ pub struct Trace {
     pub events: Vec<Line>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Span {
     pub span_id: Option<String>,
     pub parent_span_id: Option<String>,
@@ -95,7 +95,7 @@ impl Status {
     }
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
     pub status: Status,
     pub reason: Option<String>,
@@ -119,7 +119,7 @@ pub struct Count {
     pub exact: bool,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Coverage {
     pub nodes: Vec<NodeCoverage>,
 }
@@ -134,7 +134,7 @@ pub enum NodeStatus {
     Excluded,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeCoverage {
     pub node: String,
     pub status: NodeStatus,
@@ -143,18 +143,32 @@ pub struct NodeCoverage {
     pub gaps: Vec<TimeRange>,
 }
 
+impl NodeCoverage {
+    pub fn is_covered(&self) -> bool {
+        matches!(self.status, NodeStatus::Complete | NodeStatus::Excluded)
+    }
+}
+
 /// A searched range or, with a `reason`, a gap. An absent bound is no bound.
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TimeRange {
-    #[serde(default, deserialize_with = "rfc3339::deserialize_option")]
+    #[serde(default, with = "rfc3339::optional")]
     pub from: Option<Micros>,
-    #[serde(default, deserialize_with = "rfc3339::deserialize_option")]
+    #[serde(default, with = "rfc3339::optional")]
     pub to: Option<Micros>,
     pub reason: Option<String>,
     pub path: Option<String>,
+    pub round: Option<String>,
+    pub detail: Option<String>,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
+impl TimeRange {
+    pub fn contains(&self, time: Micros) -> bool {
+        (self.from.unwrap_or(Micros::MIN)..self.to.unwrap_or(Micros::MAX)).contains(&time)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stats {
     pub elapsed_ms: f64,
     pub network_bytes: u64,
@@ -195,7 +209,7 @@ impl Answer {
     /// The sorted names of the nodes that are `missing` or `partial`.
     pub fn get_uncovered_nodes(&self) -> Vec<&str> {
         let nodes = self.summary.coverage.nodes.iter();
-        let uncovered = nodes.filter(|node| matches!(node.status, NodeStatus::Missing | NodeStatus::Partial));
+        let uncovered = nodes.filter(|node| !node.is_covered());
         let mut names: Vec<&str> = uncovered.map(|node| node.node.as_str()).collect();
         names.sort_unstable();
         names

@@ -4,13 +4,18 @@
 //! - [`Client`] sends a [`Query`] with the CLI and parses the [`Answer`].
 //! - [`Reference`] answers the same query by reading every file in one process. It shares only the line
 //!   parser with the engine. [`Expected::check`] compares the two results.
+//! - [`random`] draws logs and queries for that comparison.
+//! - [`checker`] records a live cluster under faults and checks the record against each promise.
 
 pub mod answer;
+pub mod checker;
 mod client;
 mod cluster;
 mod compare;
 mod query;
+pub mod random;
 pub mod reference;
+mod rotation;
 pub mod time;
 mod timeline;
 

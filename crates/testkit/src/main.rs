@@ -1,8 +1,11 @@
 //! The testkit's commands.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Parser;
-use insitu_testkit::time::{Micros, format_time, parse_duration, parse_time};
+use insitu_testkit::checker::{
+    Evidence, LoadOptions, Schedule, WriterOptions, read_records, run_load, run_writer,
+};
+use insitu_testkit::time::{Micros, SECOND, format_time, parse_duration, parse_time};
 use insitu_testkit::{Client, Expected, Operation, Query, Reference};
 use serde_json::json;
 use std::io::{BufWriter, Write};
@@ -13,6 +16,43 @@ use std::path::PathBuf;
 enum Command {
     /// Answers a query by reading every log file, and optionally compares a cluster's answer with it.
     Reference(ReferenceArguments),
+    /// Promise checker: prints the seconds by which to shift a node's clock.
+    ClockOffset {
+        #[command(flatten)]
+        schedule: Schedule,
+        #[arg(long)]
+        node: u32,
+    },
+    /// Promise checker: writes one node's logs and its journal. Start it again after a crash.
+    Write {
+        #[command(flatten)]
+        schedule: Schedule,
+        #[command(flatten)]
+        options: WriterOptions,
+    },
+    /// Promise checker: queries a cluster of the nodes host-0, host-1, ... and records the answers.
+    Load {
+        #[command(flatten)]
+        schedule: Schedule,
+        #[command(flatten)]
+        options: LoadOptions,
+        /// The client config.
+        #[arg(long)]
+        config: PathBuf,
+        #[arg(long, default_value = "insitu")]
+        insitu: PathBuf,
+    },
+    /// Promise checker: checks the recorded answers, and fails if one breaks a promise.
+    Check {
+        #[arg(long)]
+        records: PathBuf,
+        /// A directory with every node's journal.
+        #[arg(long)]
+        journals: PathBuf,
+        /// How far the machines' clocks differed before they were shifted.
+        #[arg(long, value_parser = parse_duration, default_value = "0s")]
+        clock_tolerance: Micros,
+    },
 }
 
 #[derive(clap::Args)]
@@ -47,6 +87,21 @@ struct ReferenceArguments {
 fn main() -> Result<()> {
     match Command::parse() {
         Command::Reference(arguments) => run_reference(arguments),
+        Command::ClockOffset { schedule, node } => {
+            println!("{}", schedule.get_clock_offset(node) as f64 / SECOND as f64);
+            Ok(())
+        }
+        Command::Write { schedule, options } => run_writer(&schedule, &options),
+        Command::Load { schedule, options, config, insitu } => {
+            run_load(&schedule, &Client { binary: insitu, config }, &options)
+        }
+        Command::Check { records, journals, clock_tolerance } => {
+            let (schedule, records) = read_records(&records)?;
+            let report = Evidence::load(schedule, &journals, clock_tolerance)?.check_records(records)?;
+            println!("{report}");
+            ensure!(report.violations.is_empty(), "the cluster broke a promise");
+            Ok(())
+        }
     }
 }
 

@@ -13,6 +13,12 @@ pub fn get_now() -> Micros {
     Timestamp::now().as_microsecond()
 }
 
+pub fn sleep_until(time: Micros) {
+    while let Ok(remaining @ 1..) = u64::try_from(time - get_now()) {
+        std::thread::sleep(std::time::Duration::from_micros(remaining));
+    }
+}
+
 pub fn parse_time(text: &str) -> Result<Micros> {
     let time: Timestamp = text.parse().with_context(|| format!("{text:?} is not an RFC 3339 time"))?;
     Ok(time.as_microsecond())
@@ -48,10 +54,17 @@ pub(crate) mod rfc3339 {
         parse_time(&String::deserialize(deserializer)?).map_err(D::Error::custom)
     }
 
-    pub fn deserialize_option<'de, D: Deserializer<'de>>(
-        deserializer: D,
-    ) -> Result<Option<Micros>, D::Error> {
-        let text = Option::<String>::deserialize(deserializer)?;
-        text.map(|text| parse_time(&text).map_err(D::Error::custom)).transpose()
+    pub mod optional {
+        use super::{Deserialize, Deserializer, Error, Micros, Serializer, format_time, parse_time};
+        use serde::Serialize;
+
+        pub fn serialize<S: Serializer>(time: &Option<Micros>, serializer: S) -> Result<S::Ok, S::Error> {
+            time.map(format_time).serialize(serializer)
+        }
+
+        pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Micros>, D::Error> {
+            let text = Option::<String>::deserialize(deserializer)?;
+            text.map(|text| parse_time(&text).map_err(D::Error::custom)).transpose()
+        }
     }
 }

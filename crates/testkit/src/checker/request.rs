@@ -1,0 +1,117 @@
+//! The queries of the load, each with its meaning in terms of the schedule's events.
+
+use super::schedule::{Event, Kind, Schedule};
+use crate::Query;
+use crate::time::{HOUR, Micros, SECOND};
+use rand::prelude::*;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+const ALL_KINDS: &[Kind] =
+    &[Kind::Received, Kind::Validated, Kind::Retrying, Kind::Failed, Kind::Completed, Kind::Work];
+
+/// A filter and the kinds that it matches.
+const FILTERS: [(&str, &[Kind]); 5] = [
+    ("*", ALL_KINDS),
+    ("level>=warn", &[Kind::Retrying, Kind::Failed]),
+    ("retrying", &[Kind::Retrying]),
+    ("service:worker or completed", &[Kind::Work, Kind::Completed]),
+    (r#"~"che.kout f""#, &[Kind::Failed]),
+];
+
+/// A pattern and the kind that each of its steps matches.
+const PATTERNS: [(&str, &[Kind]); 5] = [
+    (
+        "({service:payment retrying} times 2 within 2s) then {service:checkout level:error}",
+        &[Kind::Retrying, Kind::Failed],
+    ),
+    ("{received} and {completed}", &[Kind::Received, Kind::Completed]),
+    ("{received} then {level:error}", &[Kind::Received, Kind::Failed]),
+    ("{received} and not {completed}", &[Kind::Received, Kind::Completed]),
+    ("{retrying} times 3 or {failed}", &[Kind::Retrying, Kind::Failed]),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Probe {
+    /// A search with the filter of this index.
+    Filter(usize),
+    /// A search for the order number of this trace, which occurs in one line.
+    Order(u64),
+    /// A search for all events of this node.
+    Node(u32),
+    /// The pattern of this index.
+    Pattern(usize),
+    /// The timeline of this trace.
+    Trace(u64),
+}
+
+impl Probe {
+    pub const EVERY_LINE: Probe = Probe::Filter(0);
+    pub const FLAGSHIP: Probe = Probe::Pattern(0);
+
+    pub(super) fn get_pattern(self) -> Option<(&'static str, &'static [Kind])> {
+        if let Probe::Pattern(index) = self { Some(PATTERNS[index]) } else { None }
+    }
+
+    pub(super) fn matches_line(self, event: &Event) -> bool {
+        match self {
+            Probe::Filter(index) => FILTERS[index].1.contains(&event.kind),
+            Probe::Order(trace) => event.kind == Kind::Received && event.get_trace_number() == trace,
+            Probe::Node(node) => event.node == node,
+            Probe::Pattern(_) | Probe::Trace(_) => false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub probe: Probe,
+    pub window: Range<Micros>,
+    pub limit: Option<usize>,
+    pub clock_skew: Option<Micros>,
+}
+
+impl Request {
+    /// Most windows reach past `now`, where lines are being written and files rotated.
+    pub(super) fn draw(rng: &mut StdRng, schedule: &Schedule, now: Micros) -> Request {
+        let is_export = rng.random_bool(0.15);
+        let length = match (is_export, rng.random_range(0..100)) {
+            (true, 0..2) => 20 * SECOND,
+            (true, _) => SECOND,
+            (false, 0..3) => schedule.duration,
+            (false, seconds) => seconds * SECOND / 3,
+        };
+        let end = if rng.random_bool(0.6) { now } else { rng.random_range(schedule.start..=now) };
+        let window = end - length..if end == now { now + 5 * SECOND } else { end };
+        let trace = schedule.get_first_trace(rng.random_range(window.start..end));
+        let probe = match rng.random_range(0..12) {
+            0..3 => Probe::Filter(rng.random_range(0..FILTERS.len())),
+            3 => Probe::Order(trace),
+            4 => Probe::Node(rng.random_range(0..schedule.node_count)),
+            5..7 => Probe::FLAGSHIP,
+            7..10 => Probe::Pattern(rng.random_range(0..PATTERNS.len())),
+            _ => {
+                let window = schedule.start - HOUR..now + HOUR;
+                return Request { probe: Probe::Trace(trace), window, limit: Some(1), clock_skew: None };
+            }
+        };
+        Request {
+            probe,
+            window,
+            limit: (!is_export).then(|| [0, 1, 20, 100][rng.random_range(0..4)]),
+            clock_skew: rng.random_bool(0.2).then_some(SECOND / 2),
+        }
+    }
+
+    pub fn to_query(&self, schedule: &Schedule) -> Query {
+        let window = self.window.clone();
+        let query = match self.probe {
+            Probe::Filter(index) => Query::search(FILTERS[index].0, window),
+            Probe::Order(trace) => Query::search(&format!("o{trace}"), window),
+            Probe::Node(node) => Query::search(&format!("node:{}", Schedule::get_node_name(node)), window),
+            Probe::Pattern(index) => Query::traces(PATTERNS[index].0, window),
+            Probe::Trace(trace) => Query::trace(&schedule.get_trace_id(trace), window),
+        };
+        Query { limit: self.limit, clock_skew: self.clock_skew, ..query }
+    }
+}

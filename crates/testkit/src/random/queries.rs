@@ -1,0 +1,108 @@
+//! Random queries over the vocabulary of the random logs.
+
+use super::logs::{NAMES, ROUTES, SERVICES};
+use super::{GRID, RandomLogs, choose};
+use crate::time::{HOUR, MINUTE, SECOND, format_duration};
+use crate::{Operation, Query};
+use rand::prelude::*;
+
+#[rustfmt::skip]
+const WORDS: &[&str] = &[
+    "retrying", "RETRYING", "retry", "retry*", "timeout", "time*", "*out", "*exception*", "con*set", "reset",
+    "\"connection reset\"", "\"card declined\"", r#""said \"card""#, "temp", "GRÖßE", "élodie", "5µs", "ve",
+    "3", "500", "\"10.0.0.2\"", "order-1", "pool2", "a1b2c3d4e5f6", "acquire", "error", "payment", "checkout",
+    "post", "status", "absent",
+];
+#[rustfmt::skip]
+const FIELD_TESTS: &[&str] = &[
+    "level:error", "level:warn", "level=INFO", "level>=warn", "level<info", "status>=500", "status<404",
+    "status:200", "status=503", "status:*", "status:5*", "duration_ms>2", "duration_ms<=0.25", "duration_ms<0",
+    "http.method:post", "order:o-2", "order:o-1*", "route:/v2/*", "region:eu-west", "region:ap-*", "node:host-1",
+    "node:host-1*", "service:pay*", "path:*.gz", "trace_id:*", "trace_id:a*", "parent_span_id:*", "absent:*",
+    r#"message~"attempt \d$""#, r#"message~"^[Rr]e""#, r#"user~"^[A-Z]""#, r#"~"10\.0\.0\.\d{2}""#,
+    r#"~"(?i)pool\.java|declined""#,
+];
+
+pub fn draw_query(rng: &mut StdRng, logs: &RandomLogs) -> Query {
+    let operation = match rng.random_range(0..10) {
+        0 => Operation::Trace { trace_id: choose(rng, &logs.trace_ids) },
+        1..=3 => Operation::Search { filter: draw_filter(rng, logs, 3) },
+        _ => Operation::Traces { pattern: draw_pattern(rng, logs, 2) },
+    };
+    let mut draw_time = || rng.random_range(logs.window.clone()) / GRID * GRID + choose(rng, &[0, 0, 1]);
+    let (first, second) = (draw_time(), draw_time());
+    let windows =
+        [logs.window.start - HOUR..logs.window.end + HOUR, first.min(second)..first.max(second) + GRID];
+    let is_lookup = matches!(operation, Operation::Trace { .. });
+    Query {
+        lookback: choose(rng, &[0, SECOND, MINUTE]),
+        margin: choose(rng, &[0, 2 * SECOND, HOUR]),
+        limit: if is_lookup { Some(100) } else { choose(rng, &[Some(0), Some(1), Some(7), Some(100), None]) },
+        clock_skew: Some(choose(rng, &[0, GRID, 2 * GRID, 2 * GRID, 8 * GRID])),
+        ..Query::new(operation, if is_lookup { windows[0].clone() } else { choose(rng, &windows) })
+    }
+}
+
+pub fn draw_filter(rng: &mut StdRng, logs: &RandomLogs, depth: u32) -> String {
+    let choice = if depth == 0 { u32::MAX } else { rng.random_range(0..8) };
+    let mut draw_operand = || draw_filter(rng, logs, depth - 1);
+    match choice {
+        0 => format!("{} {}", draw_operand(), draw_operand()),
+        1 => format!("({}) AND ({})", draw_operand(), draw_operand()),
+        2 | 3 => format!("{} or {}", draw_operand(), draw_operand()),
+        4 => format!("not ({})", draw_operand()),
+        _ => draw_predicate(rng, logs),
+    }
+}
+
+fn draw_predicate(rng: &mut StdRng, logs: &RandomLogs) -> String {
+    match rng.random_range(0..24) {
+        0..=5 => choose(rng, WORDS).into(),
+        6 | 7 => format!("message:{}", choose(rng, WORDS)),
+        8..=15 => choose(rng, FIELD_TESTS).into(),
+        16..=18 => format!("service:{}", choose(rng, &SERVICES)),
+        19 => format!("route:\"{}\"", choose(rng, &ROUTES).to_uppercase()),
+        20 => format!("user:{}", choose(rng, &NAMES).to_lowercase()),
+        21 => format!("{}{}", choose(rng, &["", "trace_id:"]), choose(rng, &logs.trace_ids)),
+        22 => rng.random_range(0..300).to_string(),
+        _ => "*".into(),
+    }
+}
+
+/// Has at most 16 steps for a `depth` of 2.
+fn draw_pattern(rng: &mut StdRng, logs: &RandomLogs, depth: u32) -> String {
+    if depth == 0 || rng.random_bool(0.6) {
+        let step_count = choose(rng, &[1, 1, 2, 2, 2, 3, 4]);
+        return draw_sequence(rng, logs, step_count);
+    }
+    let (left, right) = (draw_pattern(rng, logs, depth - 1), draw_pattern(rng, logs, depth - 1));
+    let operator = choose(rng, &["and", "and not", "or"]);
+    if rng.random_bool(0.7) {
+        format!("({left}) {operator} ({right})")
+    } else {
+        format!("{left} {operator} {right}")
+    }
+}
+
+fn draw_sequence(rng: &mut StdRng, logs: &RandomLogs, step_count: u32) -> String {
+    let mut sequence = if step_count == 1 {
+        let filter = if rng.random_bool(0.3) {
+            choose(rng, &FIELD_TESTS[..5]).into()
+        } else {
+            draw_filter(rng, logs, 1)
+        };
+        format!("{{{filter}}}{}", choose(rng, &["", "", "", " times 2", " times 2", " times 3"]))
+    } else {
+        let left_count = rng.random_range(1..step_count);
+        format!(
+            "{} then {}",
+            draw_sequence(rng, logs, left_count),
+            draw_sequence(rng, logs, step_count - left_count)
+        )
+    };
+    if rng.random_bool(0.4) {
+        sequence =
+            format!("({sequence} within {})", format_duration(choose(rng, &[0, 1, 2, 4, 8, 12]) * GRID));
+    }
+    sequence
+}
