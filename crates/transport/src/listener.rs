@@ -8,7 +8,6 @@ use crate::{Incoming, MAX_MESSAGE_BYTES, MAX_USER_MESSAGE_BYTES, Peer, TlsNetwor
 use insitu_trust::{Identity, Role, TrustStore, get_current_time};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
@@ -95,7 +94,6 @@ impl Listener {
         if matches!(cause, TransportError::Unreachable(_)) {
             tracing::debug!(%address, peer, %cause, "an incoming connection ended");
         } else {
-            self.endpoint.counters.refused_connections.fetch_add(1, Ordering::Relaxed);
             tracing::warn!(target: "audit", %address, peer, reason = %cause, "refused a connection");
         }
     }

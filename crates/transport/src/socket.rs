@@ -22,8 +22,6 @@ pub struct TrafficCounters {
     pub sent_bytes: AtomicU64,
     pub received_bytes: AtomicU64,
     pub open_connections: AtomicU64,
-    /// Incoming connections that were closed for their credential, version or messages.
-    pub refused_connections: AtomicU64,
 }
 
 pub(crate) struct Socket {

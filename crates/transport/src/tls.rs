@@ -74,7 +74,10 @@ struct Configs {
 
 impl Configs {
     fn new(credential: Arc<Credential>) -> Result<Arc<Configs>, rustls::Error> {
-        #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
+        #[expect(
+            deprecated,
+            reason = "aws-lc-rs takes 50 ms to start in each process; see journal/transport.md"
+        )]
         let mut provider = rustls::crypto::ring::default_provider();
         provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
         let provider = Arc::new(provider);

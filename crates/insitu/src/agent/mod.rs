@@ -1,6 +1,7 @@
 //! The daemon: connects the store, the trust store, the transport and the cluster protocol.
 
 mod logging;
+mod monitoring;
 mod pid_file;
 mod priority;
 
@@ -42,6 +43,18 @@ pub fn run_daemon(
         let stop_signal = host::watch_stop_signals()?;
         let store = open_store(build_store_config(config, &node, trust.get_inventory().fingerprint_seed)?)?;
         let network = Arc::new(TlsNetwork::for_node(trust.clone())?);
+        if let Some(address) = config.metrics_listen {
+            let socket = tokio::net::TcpListener::bind(address).await;
+            let monitor = monitoring::Monitor {
+                store: Arc::new(store.clone().into()),
+                trust: trust.clone(),
+                traffic: network.get_counters(),
+                log_counters: logger.counters.clone(),
+            };
+            tokio::spawn(
+                monitor.serve(socket.with_context(|| format!("cannot listen on metrics_listen {address}"))?),
+            );
+        }
         let address = socket.local_addr()?;
         let incoming = Listener::start(socket, &network, trust.clone())?;
         let agent = run_agent(build_agent_config(config, &node), store, trust.clone(), network, incoming);

@@ -1,0 +1,111 @@
+//! The HTTP endpoints `/metrics` and `/health`. They need no credential, so they expose counts and no log content.
+
+use super::logging::LogCounters;
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use insitu_query::store::{LogStore, StoreStatus};
+use insitu_query::time::SECOND;
+use insitu_transport::TrafficCounters;
+use insitu_trust::{TrustStore, Verifier, get_current_time};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+use tokio::net::TcpListener;
+use tokio::sync::Mutex;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const OPEN_METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub struct Monitor {
+    /// Locked for each call, so that a hung disk holds one thread however often it is polled.
+    pub store: Arc<Mutex<Arc<dyn LogStore>>>,
+    pub trust: Arc<TrustStore>,
+    pub traffic: Arc<TrafficCounters>,
+    pub log_counters: Arc<LogCounters>,
+}
+
+impl Monitor {
+    pub async fn serve(self, socket: TcpListener) -> std::io::Result<()> {
+        let router = Router::new().route("/metrics", get(get_metrics)).route("/health", get(get_health));
+        axum::serve(socket, router.with_state(Arc::new(self))).await
+    }
+
+    async fn get_store_status(&self) -> Option<StoreStatus> {
+        let call = async {
+            let store = self.store.clone().lock_owned().await;
+            tokio::task::spawn_blocking(move || store.get_status()).await.ok()
+        };
+        tokio::time::timeout(STATUS_TIMEOUT, call).await.ok().flatten()
+    }
+
+    fn check_health(&self, status: Option<&StoreStatus>) -> anyhow::Result<()> {
+        self.trust.authorize_peer(&self.trust.get_credential().identity, get_current_time())?;
+        anyhow::ensure!(status.is_some(), "the log files could not be listed within {STATUS_TIMEOUT:?}");
+        Ok(())
+    }
+
+    fn build_registry(&self, status: Option<&StoreStatus>) -> Registry {
+        let mut registry = Registry::with_prefix("insitu");
+        registry.register(
+            "build",
+            "The agent's release",
+            Info::new([("version", env!("CARGO_PKG_VERSION"))]),
+        );
+        let (traffic, log) = (&self.traffic, &self.log_counters);
+        for (name, help, counter) in [
+            ("queries", "Queries accepted", &log.queries),
+            ("refusals", "Connections and requests refused", &log.refusals),
+            ("dropped_log_lines", "Audit and diagnostic lines that were not written", &log.dropped_lines),
+            ("network_sent_bytes", "Bytes sent to agents and clients", &traffic.sent_bytes),
+            ("network_received_bytes", "Bytes received from agents and clients", &traffic.received_bytes),
+        ] {
+            registry.register(name, help, ConstCounter::new(counter.load(Ordering::Relaxed)));
+        }
+        let to_seconds = |time: i64| u64::try_from(time / SECOND).ok();
+        for (name, help, value) in [
+            ("healthy", "1 if /health succeeds", Some(self.check_health(status).is_ok().into())),
+            ("connections", "Open connections", Some(traffic.open_connections.load(Ordering::Relaxed))),
+            ("inventory_serial", "The inventory's serial number", Some(self.trust.get_inventory().serial)),
+            (
+                "certificate_expiry_seconds",
+                "When the credential expires",
+                to_seconds(self.trust.get_certificate_expiry()),
+            ),
+            ("log_files", "Log files found", status.map(|status| status.file_count)),
+            ("log_bytes", "Size of the log files", status.map(|status| status.log_bytes)),
+            ("index_bytes", "Size of the index", status.map(|status| status.index_bytes)),
+            ("index_lag_bytes", "Log bytes not indexed yet", status.map(|status| status.index_lag_bytes)),
+            (
+                "newest_log_seconds",
+                "Time of the newest event",
+                status.and_then(|status| to_seconds(status.newest_time?)),
+            ),
+        ] {
+            if let Some(value) = value {
+                registry.register(name, help, ConstGauge::new(value));
+            }
+        }
+        registry
+    }
+}
+
+async fn get_metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
+    let registry = monitor.build_registry(monitor.get_store_status().await.as_ref());
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a String cannot fail");
+    ([(header::CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)], text)
+}
+
+async fn get_health(State(monitor): State<Arc<Monitor>>) -> (StatusCode, String) {
+    match monitor.check_health(monitor.get_store_status().await.as_ref()) {
+        Ok(()) => (StatusCode::OK, "ok\n".into()),
+        Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")),
+    }
+}
