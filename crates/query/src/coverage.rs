@@ -31,6 +31,13 @@ pub enum NodeStatus {
     Excluded,
 }
 
+impl NodeStatus {
+    /// Whether the result may lack some of the node's matches.
+    pub fn is_failed(self) -> bool {
+        matches!(self, NodeStatus::Partial | NodeStatus::Missing)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Gap {
     pub window: Window,

@@ -3,6 +3,7 @@
 pub mod aggregate;
 pub mod coverage;
 pub mod filter;
+pub mod ndjson;
 pub mod number;
 pub mod pattern;
 pub mod record;

@@ -89,6 +89,14 @@ pub struct Trace {
     pub events: Vec<Line>,
 }
 
+impl Trace {
+    /// The earliest and the latest timestamp.
+    pub fn get_time_range(&self) -> (Micros, Micros) {
+        let times = || self.events.iter().map(|event| event.key.time);
+        (times().min().unwrap_or(self.match_time), times().max().unwrap_or(self.match_time))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Span {
     pub span_id: Option<String>,

@@ -1,7 +1,7 @@
 //! What a client asks. Filters and patterns travel as text, and each agent parses them.
 
 use crate::Micros;
-use crate::aggregate::AggregateSpec;
+use crate::aggregate::{AggregateSpec, GroupBy};
 use crate::record::LineKey;
 use crate::time::{SECOND, Window};
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,25 @@ pub enum Operation {
     Cancel {
         query_id: u64,
     },
+}
+
+impl Operation {
+    pub fn get_aggregate(&self) -> Option<&AggregateSpec> {
+        match self {
+            Operation::Traces { aggregate, .. } => aggregate.as_ref(),
+            Operation::Stats { aggregate, .. } => Some(aggregate),
+            _ => None,
+        }
+    }
+
+    /// The name of each value in the group of a result row.
+    pub fn get_group_names(&self) -> Vec<String> {
+        match self.get_aggregate().map(|spec| &spec.by) {
+            Some(GroupBy::Fields(names)) => names.clone(),
+            Some(GroupBy::FieldName) => vec!["field".to_owned()],
+            Some(GroupBy::Nothing) | None => Vec::new(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

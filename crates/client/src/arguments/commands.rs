@@ -1,0 +1,268 @@
+//! The arguments of each query command.
+
+use super::common::{CommonArguments, parse_positive_duration};
+use super::{ArgumentError, BuildQuery};
+use crate::{Extension, Query};
+use insitu_query::aggregate::{AggregateSpec, GroupBy};
+use insitu_query::ndjson::parse_line_id;
+use insitu_query::record::LineKey;
+use insitu_query::request::Operation;
+use insitu_query::syntax::{parse_filter, parse_pattern};
+use insitu_query::time::{Window, parse_time};
+use insitu_query::{Micros, normalize_trace_id};
+use jiff::ZonedDateTime;
+
+const MAX_CONTEXT: i64 = 1_000;
+const MAX_GROUP_FIELDS: usize = 8;
+
+/// The filter that `words` spell, which is `*` if there are none.
+fn check_filter(words: &[String]) -> Result<String, ArgumentError> {
+    let text = if words.is_empty() { "*".to_owned() } else { words.join(" ") };
+    match parse_filter(&text) {
+        Ok(_) => Ok(text),
+        Err(error) => Err(ArgumentError::Syntax { text, error }),
+    }
+}
+
+fn build_group_by(fields: &[String]) -> Result<GroupBy, ArgumentError> {
+    if fields.len() > MAX_GROUP_FIELDS || fields.iter().any(|field| field.trim().is_empty()) {
+        return Err(ArgumentError::Invalid(format!("--by takes 1 to {MAX_GROUP_FIELDS} field names")));
+    }
+    let fields: Vec<String> = fields.iter().map(|field| field.trim().to_owned()).collect();
+    Ok(if fields.is_empty() { GroupBy::Nothing } else { GroupBy::Fields(fields) })
+}
+
+/// An explicit `--limit` stands in for `--top`.
+fn build_stats_query(
+    filter: String,
+    mut aggregate: AggregateSpec,
+    common: &CommonArguments,
+    now: &ZonedDateTime,
+) -> Result<Query, ArgumentError> {
+    let limit = common.limit.map(|limit| limit.0.and_then(|count| u32::try_from(count).ok()));
+    aggregate.top = limit.unwrap_or(aggregate.top);
+    Ok(Query { request: common.build_request(Operation::Stats { filter, aggregate }, now)?, extension: None })
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct SearchArguments {
+    /// Words, "phrases" and field:value tests, as in 'service:payment level>=warn timeout'
+    #[arg(value_name = "FILTER", required = true)]
+    pub query: Vec<String>,
+    /// Also return N events before and after each match, from the same file
+    #[arg(long, short = 'C', value_name = "N", value_parser = clap::value_parser!(u32).range(..=MAX_CONTEXT))]
+    pub context: Option<u32>,
+    /// Print matches oldest first, and keep printing new ones until Ctrl-C
+    #[arg(long, short, conflicts_with_all = ["until", "context"])]
+    pub follow: bool,
+    #[command(flatten)]
+    pub common: CommonArguments,
+}
+
+impl BuildQuery for SearchArguments {
+    fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
+        let operation = Operation::Search { filter: check_filter(&self.query)?, context: self.context.unwrap_or(0) };
+        let request = self.common.build_request(operation, now)?;
+        Ok(Query { request, extension: self.follow.then_some(Extension::Follow) })
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct TracesArguments {
+    /// Filters in braces joined by times, then, within, and, and not, or, as in '{retrying} then {level:error}'
+    #[arg(value_name = "PATTERN", required = true)]
+    pub query: Vec<String>,
+    /// Count all matching traces by this field of their latest matching event. Lists none without --limit
+    #[arg(long, value_name = "FIELD")]
+    pub by: Option<String>,
+    /// Count all matching traces in time buckets of this width. Lists none without --limit
+    #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration)]
+    pub step: Option<Micros>,
+    /// Return only the N largest groups
+    #[arg(long, value_name = "N", requires = "by")]
+    pub top: Option<u32>,
+    #[command(flatten)]
+    pub common: CommonArguments,
+}
+
+impl BuildQuery for TracesArguments {
+    fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
+        let pattern = self.query.join(" ");
+        if let Err(error) = parse_pattern(&pattern) {
+            return Err(ArgumentError::Syntax { text: pattern, error });
+        }
+        if self.by.as_ref().is_some_and(|field| field.contains(',')) {
+            return Err(ArgumentError::Invalid("traces --by takes one field name".to_owned()));
+        }
+        let spec = AggregateSpec { by: build_group_by(self.by.as_slice())?, step: self.step, value: None, top: self.top };
+        let aggregate = Some(spec).filter(|spec| *spec != AggregateSpec::default());
+        let mut request = self.common.build_request(Operation::Traces { pattern, aggregate }, now)?;
+        if request.operation.get_aggregate().is_some() && self.common.limit.is_none() {
+            request.options.limit = Some(0);
+        }
+        Ok(Query { request, extension: None })
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct TraceArguments {
+    /// The trace or request ID, in any spelling. The default window is the whole retention
+    #[arg(value_name = "ID")]
+    pub query: String,
+    /// Also return the untraced events that match FILTER on the same nodes in the same seconds
+    #[arg(long, value_name = "FILTER", num_args = 0..=1, default_missing_value = "*")]
+    pub nearby: Option<String>,
+    #[command(flatten)]
+    pub common: CommonArguments,
+}
+
+impl BuildQuery for TraceArguments {
+    fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
+        let trace_id = self.query.trim().to_owned();
+        if normalize_trace_id(trace_id.as_bytes()).is_none() {
+            return Err(ArgumentError::Invalid(format!("{trace_id:?} is not a trace ID")));
+        }
+        let filter = self.nearby.is_some().then(|| check_filter(self.nearby.as_slice())).transpose()?;
+        let request = self.common.build_request(Operation::Trace { trace_id }, now)?;
+        Ok(Query { request, extension: filter.map(|filter| Extension::Nearby { filter }) })
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct StatsArguments {
+    /// The events to count [default: *]
+    #[arg(value_name = "FILTER")]
+    pub query: Vec<String>,
+    /// Group by these fields; repeat the flag or separate names with commas
+    #[arg(long, value_name = "FIELD", value_delimiter = ',')]
+    pub by: Vec<String>,
+    /// Count in time buckets of this width
+    #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration)]
+    pub step: Option<Micros>,
+    /// Also give the sum, extremes and percentiles (within 1%) of this numeric field
+    #[arg(long, value_name = "FIELD")]
+    pub value: Option<String>,
+    /// Return only the N largest groups [default: all]
+    #[arg(long, value_name = "N", conflicts_with = "limit")]
+    pub top: Option<u32>,
+    #[command(flatten)]
+    pub common: CommonArguments,
+}
+
+impl BuildQuery for StatsArguments {
+    fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
+        let by = build_group_by(&self.by)?;
+        let aggregate = AggregateSpec { by, step: self.step, value: self.value.clone(), top: self.top };
+        build_stats_query(check_filter(&self.query)?, aggregate, &self.common, now)
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct FieldsArguments {
+    /// The events whose fields to list [default: *]
+    #[arg(value_name = "FILTER")]
+    pub query: Vec<String>,
+    #[command(flatten)]
+    pub common: CommonArguments,
+}
+
+impl BuildQuery for FieldsArguments {
+    fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
+        let aggregate = AggregateSpec { by: GroupBy::FieldName, ..AggregateSpec::default() };
+        build_stats_query(check_filter(&self.query)?, aggregate, &self.common, now)
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ValuesArguments {
+    /// The field whose most frequent values to list
+    pub field: String,
+    /// The events to take the values from [default: *]
+    #[arg(value_name = "FILTER")]
+    pub query: Vec<String>,
+    #[command(flatten)]
+    pub common: CommonArguments,
+}
+
+impl BuildQuery for ValuesArguments {
+    fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
+        let by = build_group_by(std::slice::from_ref(&self.field))?;
+        let presence = format!("{}:*", insitu_query::syntax::quote_value(self.field.trim()));
+        let filter = check_filter(&self.query)?;
+        let filter = if self.query.is_empty() { presence } else { format!("{presence} ({filter})") };
+        build_stats_query(filter, AggregateSpec { by, top: Some(100), ..AggregateSpec::default() }, &self.common, now)
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ContextArguments {
+    /// The `id` of a line in NDJSON output
+    #[arg(value_name = "ID")]
+    pub query: String,
+    /// The `time` of that line
+    #[arg(long)]
+    pub time: String,
+    /// Number of events before and after the line
+    #[arg(long, short = 'C', value_name = "N", default_value_t = 10)]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=MAX_CONTEXT))]
+    pub context: u32,
+    #[command(flatten)]
+    pub common: CommonArguments,
+}
+
+impl BuildQuery for ContextArguments {
+    fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
+        let invalid_id = || ArgumentError::Invalid(format!("{:?} is not the id of a line", self.query));
+        let (node, id) = parse_line_id(&self.query).ok_or_else(invalid_id)?;
+        let invalid_time = |cause| ArgumentError::Time { flag: "time", text: self.time.clone(), cause };
+        let time = parse_time(&self.time, now).map_err(invalid_time)?;
+        let operation = Operation::Context { key: LineKey { time, node, id }, count: self.context };
+        let mut request = self.common.build_request(operation, now)?;
+        request.window = Window { since: time, until: time + 1 };
+        Ok(Query { request, extension: None })
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct StatusArguments {
+    /// Return once every reachable node has indexed what is on disk. Waits without limit unless --timeout is set
+    #[arg(long)]
+    pub wait_indexed: bool,
+    #[command(flatten)]
+    pub common: CommonArguments,
+}
+
+impl BuildQuery for StatusArguments {
+    fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
+        let extension = self.wait_indexed.then_some(Extension::WaitIndexed { timeout: self.common.timeout });
+        Ok(Query { request: self.common.build_request(Operation::Status, now)?, extension })
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct QueriesArguments {
+    #[command(flatten)]
+    pub common: CommonArguments,
+}
+
+impl BuildQuery for QueriesArguments {
+    fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
+        Ok(Query { request: self.common.build_request(Operation::ListQueries, now)?, extension: None })
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct CancelArguments {
+    /// The ID that `insitu queries` lists
+    #[arg(value_name = "QUERY_ID", value_parser = |text: &str| u64::from_str_radix(text, 16))]
+    pub query: u64,
+    #[command(flatten)]
+    pub common: CommonArguments,
+}
+
+impl BuildQuery for CancelArguments {
+    fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
+        let request = self.common.build_request(Operation::Cancel { query_id: self.query }, now)?;
+        Ok(Query { request, extension: None })
+    }
+}

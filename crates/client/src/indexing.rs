@@ -1,0 +1,49 @@
+//! Waits until the nodes have indexed their logs.
+
+use crate::runner::{Runner, Stop};
+use foldhash::HashMap;
+use insitu_query::Micros;
+use insitu_query::coverage::Round;
+use insitu_query::record::{NodeReport, Progress, Record, Status, Summary};
+use insitu_query::request::Request;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+pub async fn wait_until_indexed(
+    runner: &Runner<'_>,
+    request: &Request,
+    timeout: Option<Micros>,
+) -> Result<Summary, Stop> {
+    let deadline = timeout.map(|timeout| Instant::now() + Duration::from_micros(timeout.unsigned_abs()));
+    // The lag of a busy node need never be 0, so each node only has to reach its initial size.
+    let mut target_bytes: HashMap<String, u64> = HashMap::default();
+    loop {
+        let (records, mut summary) = runner.collect(request.clone()).await?;
+        let mut waiting_for = Vec::new();
+        for record in &records {
+            let Record::Node(NodeReport { node, health: Ok(health) }) = record else { continue };
+            let (log_bytes, lag_bytes) = (health.store.log_bytes, health.store.index_lag_bytes);
+            let target = target_bytes.entry(node.clone()).or_insert(log_bytes);
+            if lag_bytes == 0 || log_bytes.saturating_sub(lag_bytes) >= *target {
+                *target = 0;
+            } else {
+                waiting_for.push(node.clone());
+            }
+        }
+        let is_expired = runner.interrupt.is_cancelled() || deadline.is_some_and(|end| Instant::now() >= end);
+        if waiting_for.is_empty() || is_expired {
+            if let Some(node) = waiting_for.first() {
+                summary.status = summary.status.max(Status::Truncated);
+                summary.reason = Some(format!("{} nodes are still indexing, such as {node}", waiting_for.len()));
+            }
+            runner.send(records).await?;
+            return Ok(summary);
+        }
+        let (node_count, finished_node_count) = (records.len() as u32, (records.len() - waiting_for.len()) as u32);
+        let progress = Progress { round: Round::Count, finished_node_count, node_count, waiting_for };
+        runner.send(vec![Record::Progress(progress)]).await?;
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

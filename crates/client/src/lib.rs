@@ -1,0 +1,64 @@
+//! Queries as users ask them. The CLI and the HTTP server share all of it, so they cannot disagree.
+//!
+//! [`arguments`] turns flags, or the parameters of a URL, into a [`Query`]. [`run_query`] streams its records.
+//! Most queries are one request to the cluster. The others are composed here from several: following a
+//! search, finding the events near a trace, waiting for indexes, and explaining why nothing matched.
+
+pub mod arguments;
+mod diagnosis;
+mod follow;
+mod indexing;
+mod nearby;
+mod runner;
+
+pub use tokio_util::sync::CancellationToken;
+
+use insitu_cluster::{Client, ClientError};
+use insitu_query::Micros;
+use insitu_query::record::Record;
+use insitu_query::request::Request;
+use runner::{Runner, Stop};
+use tokio::sync::mpsc;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Query {
+    pub request: Request,
+    pub extension: Option<Extension>,
+}
+
+/// What a query does beyond its one request.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Extension {
+    /// Returns a search's lines oldest first, and then new ones until it is interrupted.
+    Follow,
+    /// Adds the untraced events that match `filter` on a trace's nodes during its seconds.
+    Nearby { filter: String },
+    /// Repeats a status request until every reachable node has indexed the logs that it had at the start.
+    WaitIndexed { timeout: Option<Micros> },
+}
+
+/// Sends the records of `query` to `output` in batches, and last the summary. Once `interrupt` is cancelled,
+/// the query ends with what it has covered. Closing `output` cancels it on every node, and is not an error.
+pub async fn run_query(
+    client: &Client,
+    query: &Query,
+    output: mpsc::Sender<Vec<Record>>,
+    interrupt: &CancellationToken,
+) -> Result<(), ClientError> {
+    let runner = Runner { client, output: &output, interrupt };
+    let request = &query.request;
+    let run = async {
+        let mut summary = match &query.extension {
+            None => runner.stream(request.clone()).await?,
+            Some(Extension::Follow) => follow::follow_search(&runner, request).await?,
+            Some(Extension::Nearby { filter }) => nearby::run_with_nearby(&runner, request, filter).await?,
+            Some(Extension::WaitIndexed { timeout }) => indexing::wait_until_indexed(&runner, request, *timeout).await?,
+        };
+        diagnosis::explain_zeros(&runner, request, &mut summary).await;
+        runner.send(vec![Record::Summary(Box::new(summary))]).await
+    };
+    tokio::select! {
+        result = run => if let Err(Stop::Failed(error)) = result { Err(error) } else { Ok(()) },
+        () = output.closed() => Ok(()),
+    }
+}

@@ -1,0 +1,86 @@
+//! Runs the requests of one query.
+
+use futures::FutureExt;
+use insitu_cluster::{Client, ClientError};
+use insitu_query::record::{Record, Summary};
+use insitu_query::request::Request;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+/// A batch ends at this many events, or as soon as no further record has arrived.
+const BATCH_EVENT_COUNT: usize = 1_024;
+
+/// Why a query ends without a summary.
+pub enum Stop {
+    Failed(ClientError),
+    OutputClosed,
+}
+
+pub struct Runner<'a> {
+    pub client: &'a Client,
+    pub output: &'a mpsc::Sender<Vec<Record>>,
+    pub interrupt: &'a CancellationToken,
+}
+
+impl Runner<'_> {
+    pub async fn send(&self, batch: Vec<Record>) -> Result<(), Stop> {
+        self.output.send(batch).await.map_err(|_| Stop::OutputClosed)
+    }
+
+    /// Sends every record of `request` to the output, except the summary.
+    pub async fn stream(&self, request: Request) -> Result<Summary, Stop> {
+        self.run(request, Some).await
+    }
+
+    /// The records of `request`, without progress reports.
+    pub async fn collect(&self, request: Request) -> Result<(Vec<Record>, Summary), Stop> {
+        let mut records = Vec::new();
+        let keep_record = |record| {
+            records.extend(Some(record).filter(|record| !matches!(record, Record::Progress(_))));
+            None
+        };
+        let summary = self.run(request, keep_record).await?;
+        Ok((records, summary))
+    }
+
+    /// Sends what `map_record` makes of each record of `request` to the output, except the summary.
+    pub async fn run(
+        &self,
+        request: Request,
+        mut map_record: impl FnMut(Record) -> Option<Record>,
+    ) -> Result<Summary, Stop> {
+        let mut response = self.client.run(request);
+        let mut is_interrupted = false;
+        loop {
+            let mut next = tokio::select! {
+                biased;
+                () = self.interrupt.cancelled(), if !is_interrupted => {
+                    is_interrupted = true;
+                    response.interrupt();
+                    continue;
+                }
+                next = response.next_record() => Some(next),
+            };
+            let (mut batch, mut event_count) = (Vec::new(), 0);
+            let end = loop {
+                match next {
+                    None => break None,
+                    Some(Err(error)) => break Some(Err(error)),
+                    Some(Ok(None)) => break Some(Err(ClientError("the result has no summary".to_owned()))),
+                    Some(Ok(Some(Record::Summary(summary)))) => break Some(Ok(*summary)),
+                    Some(Ok(Some(record))) => {
+                        event_count += if let Record::Trace(trace) = &record { trace.events.len() } else { 1 };
+                        batch.extend(map_record(record));
+                    }
+                }
+                next = (event_count < BATCH_EVENT_COUNT).then(|| response.next_record().now_or_never()).flatten();
+            };
+            if !batch.is_empty() {
+                self.send(batch).await?;
+            }
+            if let Some(end) = end {
+                return end.map_err(Stop::Failed);
+            }
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The JSON form of aggregate rows, node reports and running queries.
+
+use super::JsonTime;
+use crate::Micros;
+use crate::aggregate::{Row, ValueSummary};
+use crate::coverage::GapReason;
+use crate::record::{NodeHealth, NodeReport, RunningQuery};
+use crate::request::Request;
+use crate::store::StoreStatus;
+use crate::time::MILLISECOND;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct JsonRow {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time: Option<JsonTime>,
+    group: BTreeMap<String, Option<String>>,
+    count: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value: Option<ValueSummary>,
+    partial: bool,
+}
+
+impl JsonRow {
+    pub fn new(row: Row, request: &Request) -> JsonRow {
+        let group = request.operation.get_group_names().into_iter().zip(row.group).collect();
+        JsonRow {
+            time: row.time.map(JsonTime),
+            group,
+            count: row.count,
+            value: row.value,
+            partial: row.is_partial,
+        }
+    }
+
+    pub fn into_row(self, request: &Request) -> Row {
+        let names = request.operation.get_group_names();
+        let group = names.iter().map(|name| self.group.get(name).cloned().flatten()).collect();
+        let time = self.time.map(|time| time.0);
+        Row { time, group, count: self.count, value: self.value, is_partial: self.partial }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct JsonNode {
+    node: String,
+    reachable: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<GapReason>,
+    #[serde(flatten)]
+    health: Option<JsonHealth>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct JsonHealth {
+    version: String,
+    inventory_serial: u64,
+    certificate_expiry: JsonTime,
+    clock_offset_ms: Option<f64>,
+    file_count: u64,
+    index_lag_bytes: u64,
+    log_bytes: u64,
+    index_bytes: u64,
+    oldest_time: Option<JsonTime>,
+    newest_time: Option<JsonTime>,
+    notices: Vec<String>,
+}
+
+impl From<NodeReport> for JsonNode {
+    fn from(report: NodeReport) -> JsonNode {
+        let reason = report.health.as_ref().err().copied();
+        let health = report.health.ok().map(|health| JsonHealth {
+            version: health.version,
+            inventory_serial: health.inventory_serial,
+            certificate_expiry: JsonTime(health.certificate_expiry),
+            clock_offset_ms: health.clock_offset.map(|offset| offset as f64 / MILLISECOND as f64),
+            file_count: health.store.file_count,
+            index_lag_bytes: health.store.index_lag_bytes,
+            log_bytes: health.store.log_bytes,
+            index_bytes: health.store.index_bytes,
+            oldest_time: health.store.oldest_time.map(JsonTime),
+            newest_time: health.store.newest_time.map(JsonTime),
+            notices: health.store.notices,
+        });
+        JsonNode { node: report.node, reachable: health.is_some(), reason, health }
+    }
+}
+
+impl From<JsonNode> for NodeReport {
+    fn from(node: JsonNode) -> NodeReport {
+        let health = node.health.map(|health| NodeHealth {
+            version: health.version,
+            inventory_serial: health.inventory_serial,
+            certificate_expiry: health.certificate_expiry.0,
+            clock_offset: health
+                .clock_offset_ms
+                .map(|offset| (offset * MILLISECOND as f64).round() as Micros),
+            store: StoreStatus {
+                file_count: health.file_count,
+                index_lag_bytes: health.index_lag_bytes,
+                log_bytes: health.log_bytes,
+                index_bytes: health.index_bytes,
+                oldest_time: health.oldest_time.map(|time| time.0),
+                newest_time: health.newest_time.map(|time| time.0),
+                notices: health.notices,
+            },
+        });
+        NodeReport { node: node.node, health: health.ok_or(node.reason.unwrap_or(GapReason::Unreachable)) }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct JsonRunningQuery {
+    /// In hexadecimal, since JavaScript and jq round 64-bit integers.
+    query_id: String,
+    user: String,
+    coordinator: String,
+    started: JsonTime,
+    text: String,
+}
+
+impl From<RunningQuery> for JsonRunningQuery {
+    fn from(RunningQuery { query_id, user, coordinator, started, text }: RunningQuery) -> JsonRunningQuery {
+        JsonRunningQuery {
+            query_id: format!("{query_id:016x}"),
+            user,
+            coordinator,
+            started: JsonTime(started),
+            text,
+        }
+    }
+}
+
+impl From<JsonRunningQuery> for RunningQuery {
+    fn from(
+        JsonRunningQuery { query_id, user, coordinator, started, text }: JsonRunningQuery,
+    ) -> RunningQuery {
+        let query_id = u64::from_str_radix(&query_id, 16).unwrap_or_default();
+        RunningQuery { query_id, user, coordinator, started: started.0, text }
+    }
+}

@@ -1,0 +1,276 @@
+//! The JSON form of the summary, which also records the query.
+
+use super::{JsonTime, format_line_id, parse_line_id};
+use crate::Micros;
+use crate::aggregate::{AggregateSpec, GroupBy};
+use crate::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
+use crate::record::{Count, LineKey, Plan, Stats, Status, Summary};
+use crate::request::{Operation, Options, Request};
+use crate::time::{Window, format_duration, parse_duration};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct JsonSummary {
+    status: Status,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retry_after_ms: Option<u64>,
+    count: Count,
+    returned: u64,
+    notices: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    step_counts: Vec<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_seen: Option<JsonTime>,
+    query: JsonQuery,
+    coverage: JsonCoverage,
+    stats: Stats,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    plan: Option<Plan>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct JsonCoverage {
+    since: JsonTime,
+    until: JsonTime,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    timelines: Option<JsonRange>,
+    nodes: Vec<JsonNodeCoverage>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct JsonNodeCoverage {
+    node: String,
+    status: NodeStatus,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<GapReason>,
+    ranges: Vec<JsonRange>,
+    gaps: Vec<JsonGap>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct JsonRange {
+    from: JsonTime,
+    to: JsonTime,
+}
+
+#[derive(Serialize, Deserialize)]
+struct JsonGap {
+    #[serde(flatten)]
+    range: JsonRange,
+    reason: GapReason,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    path: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    round: Option<Round>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    detail: Option<String>,
+}
+
+impl JsonRange {
+    /// An absent lower bound becomes the Unix epoch, and an absent upper bound becomes `end`.
+    fn new(window: Window, end: Micros) -> JsonRange {
+        let from = if window.since == Micros::MIN { window.until.min(0) } else { window.since };
+        let to = if window.until == Micros::MAX { end.max(from) } else { window.until };
+        JsonRange { from: JsonTime(from), to: JsonTime(to) }
+    }
+
+    fn into_window(self) -> Window {
+        Window { since: if self.from.0 == 0 { Micros::MIN } else { self.from.0 }, until: self.to.0 }
+    }
+}
+
+impl JsonCoverage {
+    fn new(coverage: Coverage) -> JsonCoverage {
+        let end = coverage.get_end().unwrap_or_else(|| jiff::Timestamp::now().as_microsecond());
+        let convert_gap = |Gap { window, reason, path, round, detail }| JsonGap {
+            range: JsonRange::new(window, end),
+            reason,
+            path,
+            round,
+            detail,
+        };
+        let nodes = coverage.nodes.into_iter().map(|node| JsonNodeCoverage {
+            node: node.node,
+            status: node.status,
+            reason: node.reason,
+            ranges: node.ranges.into_iter().map(|range| JsonRange::new(range, end)).collect(),
+            gaps: node.gaps.into_iter().map(convert_gap).collect(),
+        });
+        let JsonRange { from: since, to: until } = JsonRange::new(coverage.window, end);
+        let timelines = coverage.timeline_window.map(|window| JsonRange::new(window, end));
+        JsonCoverage { since, until, timelines, nodes: nodes.collect() }
+    }
+
+    fn into_coverage(self) -> Coverage {
+        let convert_gap = |JsonGap { range, reason, path, round, detail }| Gap {
+            window: range.into_window(),
+            reason,
+            path,
+            round,
+            detail,
+        };
+        let nodes = self.nodes.into_iter().map(|node| NodeCoverage {
+            node: node.node,
+            status: node.status,
+            reason: node.reason,
+            ranges: node.ranges.into_iter().map(JsonRange::into_window).collect(),
+            gaps: node.gaps.into_iter().map(convert_gap).collect(),
+        });
+        Coverage {
+            window: JsonRange { from: self.since, to: self.until }.into_window(),
+            timeline_window: self.timelines.map(JsonRange::into_window),
+            nodes: nodes.collect(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum JsonCommand {
+    Search,
+    Traces,
+    Trace,
+    Stats,
+    Fields,
+    Context,
+    Status,
+    Queries,
+    Cancel,
+}
+
+/// The arguments that decide the answer. An absent bound or limit is `null`.
+#[derive(Serialize, Deserialize)]
+struct JsonQuery {
+    command: JsonCommand,
+    text: String,
+    since: Option<JsonTime>,
+    until: Option<JsonTime>,
+    limit: Option<u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    by: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    step: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    top: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    context: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lookback: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    margin: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    clock_skew: Option<String>,
+}
+
+impl JsonQuery {
+    fn new(Request { operation, window, options }: &Request) -> JsonQuery {
+        let spec = operation.get_aggregate().cloned().unwrap_or_default();
+        let (command, text, context) = match operation.clone() {
+            Operation::Search { filter, context } => (JsonCommand::Search, filter, context),
+            Operation::Traces { pattern, .. } => (JsonCommand::Traces, pattern, 0),
+            Operation::Trace { trace_id } => (JsonCommand::Trace, trace_id, 0),
+            Operation::Stats { filter, .. } if spec.by == GroupBy::FieldName => {
+                (JsonCommand::Fields, filter, 0)
+            }
+            Operation::Stats { filter, .. } => (JsonCommand::Stats, filter, 0),
+            Operation::Context { key, count } => {
+                (JsonCommand::Context, format_line_id(&key.node, key.id).to_string(), count)
+            }
+            Operation::Status => (JsonCommand::Status, String::new(), 0),
+            Operation::ListQueries => (JsonCommand::Queries, String::new(), 0),
+            Operation::Cancel { query_id } => (JsonCommand::Cancel, format!("{query_id:016x}"), 0),
+        };
+        let is_pattern = matches!(command, JsonCommand::Traces);
+        let margin =
+            if options.margin == Micros::MAX { "all".into() } else { format_duration(options.margin) };
+        JsonQuery {
+            command,
+            text,
+            since: (window.since != Micros::MIN).then_some(JsonTime(window.since)),
+            until: (window.until != Micros::MAX).then_some(JsonTime(window.until)),
+            limit: options.limit,
+            by: operation.get_group_names(),
+            step: spec.step.map(format_duration),
+            value: spec.value,
+            top: spec.top,
+            context: (context > 0).then_some(context),
+            lookback: is_pattern.then(|| format_duration(options.lookback)),
+            margin: is_pattern.then_some(margin),
+            clock_skew: options.clock_skew.map(format_duration),
+        }
+    }
+
+    /// Restores what is needed to display the result.
+    fn into_request(self) -> Request {
+        let by = match self.command {
+            JsonCommand::Fields => GroupBy::FieldName,
+            _ if self.by.is_empty() => GroupBy::Nothing,
+            _ => GroupBy::Fields(self.by),
+        };
+        let step = self.step.and_then(|step| parse_duration(&step).ok()).filter(|step| *step > 0);
+        let aggregate = AggregateSpec { by, step, value: self.value, top: self.top };
+        let (text, context) = (self.text, self.context.unwrap_or(0));
+        let operation = match self.command {
+            JsonCommand::Context if let Some((node, id)) = parse_line_id(&text) => {
+                Operation::Context { key: LineKey { time: 0, node, id }, count: context }
+            }
+            JsonCommand::Search | JsonCommand::Context => Operation::Search { filter: text, context },
+            JsonCommand::Traces => {
+                let aggregate = Some(aggregate).filter(|spec| *spec != AggregateSpec::default());
+                Operation::Traces { pattern: text, aggregate }
+            }
+            JsonCommand::Trace => Operation::Trace { trace_id: text },
+            JsonCommand::Stats | JsonCommand::Fields => Operation::Stats { filter: text, aggregate },
+            JsonCommand::Status => Operation::Status,
+            JsonCommand::Queries => Operation::ListQueries,
+            JsonCommand::Cancel => {
+                Operation::Cancel { query_id: u64::from_str_radix(&text, 16).unwrap_or(0) }
+            }
+        };
+        let window = Window {
+            since: self.since.map_or(Micros::MIN, |time| time.0),
+            until: self.until.map_or(Micros::MAX, |time| time.0),
+        };
+        Request { operation, window, options: Options { limit: self.limit, ..Options::default() } }
+    }
+}
+
+impl JsonSummary {
+    pub fn new(summary: Summary, request: &Request) -> JsonSummary {
+        JsonSummary {
+            status: summary.status,
+            reason: summary.reason,
+            retry_after_ms: summary.retry_after_ms,
+            count: summary.count,
+            returned: summary.returned,
+            notices: summary.notices,
+            step_counts: summary.step_counts,
+            first_seen: summary.first_seen.map(JsonTime),
+            query: JsonQuery::new(request),
+            coverage: JsonCoverage::new(summary.coverage),
+            stats: summary.stats,
+            plan: summary.plan,
+        }
+    }
+
+    pub fn into_parts(self) -> (Request, Summary) {
+        let summary = Summary {
+            status: self.status,
+            reason: self.reason,
+            retry_after_ms: self.retry_after_ms,
+            count: self.count,
+            returned: self.returned,
+            notices: self.notices,
+            step_counts: self.step_counts,
+            first_seen: self.first_seen.map(|time| time.0),
+            coverage: self.coverage.into_coverage(),
+            stats: self.stats,
+            plan: self.plan,
+        };
+        (self.query.into_request(), summary)
+    }
+}
