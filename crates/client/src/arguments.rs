@@ -38,7 +38,8 @@ pub fn parse_parameters<T: BuildQuery>(
     let command = T::augment_args(clap::Command::new("insitu").no_binary_name(true).disable_help_flag(true));
     let (mut words, mut positionals) = (Vec::new(), Vec::new());
     for (name, value) in parameters {
-        let argument = command.get_arguments().enumerate().find(|(_, known)| *known.get_id() == name.replace('-', "_"));
+        let argument =
+            command.get_arguments().enumerate().find(|(_, known)| *known.get_id() == name.replace('-', "_"));
         let (index, argument) =
             argument.ok_or_else(|| ArgumentError::Invalid(format!("unknown parameter {name:?}")))?;
         match (argument.get_long(), argument.get_action().takes_values(), value.as_str()) {

@@ -135,32 +135,47 @@ impl Diagnosis<'_> {
             return Vec::new();
         }
         let services = self.list_groups(GroupBy::Fields(vec!["service".to_owned()])).await;
-        services.map_or(Vec::new(), |services| report_unknown_values(predicates, &Target::Service, "service", &services))
+        services.map_or(Vec::new(), |services| {
+            report_unknown_values(predicates, &Target::Service, "service", &services)
+        })
     }
 
     async fn check_untraced(&self, step: &str) -> Option<String> {
         let filter = format!("not trace_id:* ({step})");
         let (_, summary) = self.run(Operation::Search { filter, context: 0 }, Some(0)).await?;
         let count = Some(summary.count.total).filter(|count| *count > 0)?;
-        Some(format!("{{{step}}} matches {count} events, but none has a trace ID: `insitu search` finds them"))
+        Some(format!(
+            "{{{step}}} matches {count} events, but none has a trace ID: `insitu search` finds them"
+        ))
     }
 
     fn check_source_names(&self, predicates: &[&Predicate]) -> Vec<String> {
         let nodes: Vec<String> = self.summary.coverage.nodes.iter().map(|node| node.node.clone()).collect();
         let mut notices = report_unknown_values(predicates, &Target::Node, "node", &nodes);
         if predicates.iter().any(|predicate| predicate.target == Target::Path) {
-            notices.push("`path` is the log file's path; an event's own field of that name is `.path`".to_owned());
+            notices.push(
+                "`path` is the log file's path; an event's own field of that name is `.path`".to_owned(),
+            );
         }
         notices
     }
 }
 
 /// One notice for each value that a predicate on `target` asks for and that is not in `known`.
-fn report_unknown_values(predicates: &[&Predicate], target: &Target, field: &str, known: &[String]) -> Vec<String> {
-    let tests = predicates.iter().filter(|predicate| predicate.target == *target).map(|predicate| &predicate.test);
+fn report_unknown_values(
+    predicates: &[&Predicate],
+    target: &Target,
+    field: &str,
+    known: &[String],
+) -> Vec<String> {
+    let tests =
+        predicates.iter().filter(|predicate| predicate.target == *target).map(|predicate| &predicate.test);
     let unknown = tests.filter(|test| !known.iter().any(|name| test.matches(name.as_bytes())));
-    let names = unknown.filter_map(|test| if let Test::Equals(equals) = test { Some(equals.to_string()) } else { None });
-    names.map(|name| format!("no searched event has the {field} `{name}`{}", suggest_names(&name, known))).collect()
+    let names = unknown
+        .filter_map(|test| if let Test::Equals(equals) = test { Some(equals.to_string()) } else { None });
+    names
+        .map(|name| format!("no searched event has the {field} `{name}`{}", suggest_names(&name, known)))
+        .collect()
 }
 
 /// The nearest of `known` as the end of a sentence. A name that contains `name` is near, as `ts-order-service`
@@ -171,7 +186,8 @@ fn suggest_names(name: &str, known: &[String]) -> String {
         let candidate = candidate.to_lowercase();
         strsim::jaro_winkler(&name, &candidate) + f64::from(candidate.contains(&name))
     };
-    let mut scored: Vec<(f64, &str)> = known.iter().map(|known| (score_name(known), known.as_str())).collect();
+    let mut scored: Vec<(f64, &str)> =
+        known.iter().map(|known| (score_name(known), known.as_str())).collect();
     scored.sort_by(|left, right| right.0.total_cmp(&left.0).then(left.1.cmp(right.1)));
     scored.dedup();
     let near_count = scored.iter().take_while(|(score, _)| *score >= MIN_SIMILARITY).count();

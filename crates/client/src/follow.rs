@@ -56,7 +56,10 @@ fn floor_to_second(time: Micros) -> Micros {
 }
 
 fn select_lines(records: Vec<Record>) -> Vec<Line> {
-    records.into_iter().filter_map(|record| if let Record::Line(line) = record { Some(line) } else { None }).collect()
+    records
+        .into_iter()
+        .filter_map(|record| if let Record::Line(line) = record { Some(line) } else { None })
+        .collect()
 }
 
 /// Names the nodes whose lines are delayed.
@@ -64,12 +67,19 @@ fn describe_progress(coverage: &Coverage) -> Progress {
     let failed = coverage.nodes.iter().filter(|node| node.status.is_failed());
     let waiting_for: Vec<String> = failed.map(|node| node.node.clone()).collect();
     let node_count = coverage.nodes.len() as u32;
-    Progress { round: Round::Fetch, finished_node_count: node_count - waiting_for.len() as u32, node_count, waiting_for }
+    Progress {
+        round: Round::Fetch,
+        finished_node_count: node_count - waiting_for.len() as u32,
+        node_count,
+        waiting_for,
+    }
 }
 
 /// Returns when it is interrupted, with the coverage of the last poll.
 pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Summary, Stop> {
-    let Operation::Search { filter, .. } = &request.operation else { return runner.stream(request.clone()).await };
+    let Operation::Search { filter, .. } = &request.operation else {
+        return runner.stream(request.clone()).await;
+    };
     let start = get_current_time();
     let (records, mut summary) = runner.collect(request.clone()).await?;
     if summary.status > Status::Partial {
@@ -96,7 +106,11 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     while runner.interrupt.run_until_cancelled(tokio::time::sleep(POLL_INTERVAL)).await.is_some() {
         let now = get_current_time();
         let is_sweep = now - sweep_time >= SWEEP_INTERVAL;
-        let since = if is_sweep { follower.horizon } else { follower.horizon.max(floor_to_second(now - POLL_HORIZON)) };
+        let since = if is_sweep {
+            follower.horizon
+        } else {
+            follower.horizon.max(floor_to_second(now - POLL_HORIZON))
+        };
         let poll = follower.poll(since).await?;
         if runner.interrupt.is_cancelled() {
             break;
@@ -145,7 +159,8 @@ impl Follower<'_> {
 
     /// `counts` holds consecutive seconds, each with its number of matches.
     async fn fetch(&mut self, counts: &[(Micros, u64)]) -> Result<Summary, Stop> {
-        let window = Window { since: counts[0].0.max(self.horizon), until: counts[counts.len() - 1].0 + SECOND };
+        let window =
+            Window { since: counts[0].0.max(self.horizon), until: counts[counts.len() - 1].0 + SECOND };
         let operation = Operation::Search { filter: self.filter.to_owned(), context: 0 };
         let (records, summary) = self.runner.collect(self.build_request(operation, window)).await?;
         let mut lines = select_lines(records);
@@ -163,7 +178,11 @@ impl Follower<'_> {
     /// `lines` is newest first.
     async fn send_new_lines(&mut self, mut lines: Vec<Line>) -> Result<(), Stop> {
         lines.retain(|line| {
-            self.buckets.entry(floor_to_second(line.key.time)).or_default().returned_keys.insert(line.key.clone())
+            self.buckets
+                .entry(floor_to_second(line.key.time))
+                .or_default()
+                .returned_keys
+                .insert(line.key.clone())
         });
         self.returned_count += lines.len() as u64;
         self.runner.send(lines.into_iter().rev().map(Record::Line).collect()).await
@@ -185,7 +204,9 @@ impl Follower<'_> {
         summary.returned = self.returned_count;
         if self.has_abandoned_gap {
             summary.status = summary.status.max(Status::Partial);
-            summary.notices.push("a node was missing for over an hour, so some of its lines were skipped".into());
+            summary
+                .notices
+                .push("a node was missing for over an hour, so some of its lines were skipped".into());
         }
         summary.count.exact &= summary.status == Status::Complete;
         summary

@@ -36,12 +36,14 @@ pub async fn wait_until_indexed(
         if waiting_for.is_empty() || is_expired {
             if let Some(node) = waiting_for.first() {
                 summary.status = summary.status.max(Status::Truncated);
-                summary.reason = Some(format!("{} nodes are still indexing, such as {node}", waiting_for.len()));
+                summary.reason =
+                    Some(format!("{} nodes are still indexing, such as {node}", waiting_for.len()));
             }
             runner.send(records).await?;
             return Ok(summary);
         }
-        let (node_count, finished_node_count) = (records.len() as u32, (records.len() - waiting_for.len()) as u32);
+        let (node_count, finished_node_count) =
+            (records.len() as u32, (records.len() - waiting_for.len()) as u32);
         let progress = Progress { round: Round::Count, finished_node_count, node_count, waiting_for };
         runner.send(vec![Record::Progress(progress)]).await?;
         tokio::time::sleep(POLL_INTERVAL).await;

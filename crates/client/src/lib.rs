@@ -15,8 +15,10 @@ pub use tokio_util::sync::CancellationToken;
 
 use insitu_cluster::{Client, ClientError};
 use insitu_query::Micros;
+use insitu_query::aggregate::AggregateSpec;
 use insitu_query::record::Record;
-use insitu_query::request::Request;
+use insitu_query::request::{Operation, Request};
+use insitu_query::time::{Window, choose_step};
 use runner::{Runner, Stop};
 use tokio::sync::mpsc;
 
@@ -24,6 +26,20 @@ use tokio::sync::mpsc;
 pub struct Query {
     pub request: Request,
     pub extension: Option<Extension>,
+}
+
+impl Query {
+    /// Makes a pattern query that has no aggregate also count its matches over time, in at most 720 buckets.
+    /// Returns whether it did.
+    pub fn add_default_histogram(&mut self, now: Micros) -> bool {
+        let Operation::Traces { aggregate: aggregate @ None, .. } = &mut self.request.operation else {
+            return false;
+        };
+        let Window { since, until } = self.request.window;
+        let step = choose_step(until.min(now).saturating_sub(since.max(0)), 720);
+        *aggregate = Some(AggregateSpec { step: Some(step), ..AggregateSpec::default() });
+        true
+    }
 }
 
 /// What a query does beyond its one request.
@@ -52,7 +68,9 @@ pub async fn run_query(
             None => runner.stream(request.clone()).await?,
             Some(Extension::Follow) => follow::follow_search(&runner, request).await?,
             Some(Extension::Nearby { filter }) => nearby::run_with_nearby(&runner, request, filter).await?,
-            Some(Extension::WaitIndexed { timeout }) => indexing::wait_until_indexed(&runner, request, *timeout).await?,
+            Some(Extension::WaitIndexed { timeout }) => {
+                indexing::wait_until_indexed(&runner, request, *timeout).await?
+            }
         };
         diagnosis::explain_zeros(&runner, request, &mut summary).await;
         runner.send(vec![Record::Summary(Box::new(summary))]).await

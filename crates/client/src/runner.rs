@@ -69,11 +69,14 @@ impl Runner<'_> {
                     Some(Ok(None)) => break Some(Err(ClientError("the result has no summary".to_owned()))),
                     Some(Ok(Some(Record::Summary(summary)))) => break Some(Ok(*summary)),
                     Some(Ok(Some(record))) => {
-                        event_count += if let Record::Trace(trace) = &record { trace.events.len() } else { 1 };
+                        event_count +=
+                            if let Record::Trace(trace) = &record { trace.events.len() } else { 1 };
                         batch.extend(map_record(record));
                     }
                 }
-                next = (event_count < BATCH_EVENT_COUNT).then(|| response.next_record().now_or_never()).flatten();
+                next = (event_count < BATCH_EVENT_COUNT)
+                    .then(|| response.next_record().now_or_never())
+                    .flatten();
             };
             if !batch.is_empty() {
                 self.send(batch).await?;

@@ -41,3 +41,12 @@ impl Window {
         }
     }
 }
+
+/// The smallest round bucket width that divides `duration` into at most `bucket_count` buckets.
+pub fn choose_step(duration: Micros, bucket_count: i64) -> Micros {
+    let seconds = [1, 2, 5, 10, 30].map(|count| count * SECOND);
+    let minutes = [1, 2, 5, 10, 30].map(|count| count * MINUTE);
+    let mut steps = seconds.into_iter().chain(minutes).chain([1, 3, 6, 12].map(|count| count * HOUR));
+    let least_step = duration / bucket_count;
+    steps.find(|step| *step >= least_step).unwrap_or((least_step + DAY - 1) / DAY * DAY)
+}

@@ -61,7 +61,8 @@ pub struct SearchArguments {
 
 impl BuildQuery for SearchArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
-        let operation = Operation::Search { filter: check_filter(&self.query)?, context: self.context.unwrap_or(0) };
+        let operation =
+            Operation::Search { filter: check_filter(&self.query)?, context: self.context.unwrap_or(0) };
         let request = self.common.build_request(operation, now)?;
         Ok(Query { request, extension: self.follow.then_some(Extension::Follow) })
     }
@@ -94,7 +95,12 @@ impl BuildQuery for TracesArguments {
         if self.by.as_ref().is_some_and(|field| field.contains(',')) {
             return Err(ArgumentError::Invalid("traces --by takes one field name".to_owned()));
         }
-        let spec = AggregateSpec { by: build_group_by(self.by.as_slice())?, step: self.step, value: None, top: self.top };
+        let spec = AggregateSpec {
+            by: build_group_by(self.by.as_slice())?,
+            step: self.step,
+            value: None,
+            top: self.top,
+        };
         let aggregate = Some(spec).filter(|spec| *spec != AggregateSpec::default());
         let mut request = self.common.build_request(Operation::Traces { pattern, aggregate }, now)?;
         if request.operation.get_aggregate().is_some() && self.common.limit.is_none() {
@@ -190,7 +196,12 @@ impl BuildQuery for ValuesArguments {
         let presence = format!("{}:*", insitu_query::syntax::quote_value(self.field.trim()));
         let filter = check_filter(&self.query)?;
         let filter = if self.query.is_empty() { presence } else { format!("{presence} ({filter})") };
-        build_stats_query(filter, AggregateSpec { by, top: Some(100), ..AggregateSpec::default() }, &self.common, now)
+        build_stats_query(
+            filter,
+            AggregateSpec { by, top: Some(100), ..AggregateSpec::default() },
+            &self.common,
+            now,
+        )
     }
 }
 

@@ -88,7 +88,11 @@ fn parse_bound(flag: &'static str, text: &str, now: &ZonedDateTime) -> Result<Mi
 }
 
 impl CommonArguments {
-    pub(super) fn build_request(&self, operation: Operation, now: &ZonedDateTime) -> Result<Request, ArgumentError> {
+    pub(super) fn build_request(
+        &self,
+        operation: Operation,
+        now: &ZonedDateTime,
+    ) -> Result<Request, ArgumentError> {
         let window = self.resolve_window(matches!(operation, Operation::Trace { .. }), now)?;
         let defaults = Options::default();
         let options = Options {
@@ -113,7 +117,8 @@ impl CommonArguments {
 
     fn resolve_window(&self, defaults_to_all: bool, now: &ZonedDateTime) -> Result<Window, ArgumentError> {
         let current_time = now.timestamp().as_microsecond();
-        let mut until = self.until.as_ref().map_or(Ok(Micros::MAX), |text| parse_bound("until", text, now))?;
+        let mut until =
+            self.until.as_ref().map_or(Ok(Micros::MAX), |text| parse_bound("until", text, now))?;
         let since = match &self.since {
             Some(text) if is_all(text) => Micros::MIN,
             Some(text) => parse_bound("since", text, now)?,
