@@ -11,6 +11,7 @@ mod deployment;
 mod exit_status;
 mod host;
 mod local_cluster;
+mod output;
 
 use clap::Parser;
 

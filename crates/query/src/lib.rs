@@ -2,6 +2,7 @@
 
 pub mod aggregate;
 pub mod coverage;
+pub mod display;
 pub mod filter;
 pub mod ndjson;
 pub mod number;

@@ -7,6 +7,7 @@ mod summary;
 pub use events::{format_line_id, parse_line_id};
 
 use crate::Micros;
+use crate::display::EventParser;
 use crate::record::{Progress, Record};
 use crate::request::Request;
 use crate::time::format_utc;
@@ -49,11 +50,17 @@ fn is_false(flag: &bool) -> bool {
     !flag
 }
 
-/// Writes `record`, one of the result of `request`, as a line of JSON.
-pub fn write_record(record: Record, request: &Request, output: &mut impl Write) -> io::Result<()> {
+/// Writes `record`, one of the result of `request`, as a line of JSON. With `parser`, each event also
+/// has its readable `message` and `fields`.
+pub fn write_record(
+    record: Record,
+    request: &Request,
+    parser: Option<&mut EventParser>,
+    output: &mut impl Write,
+) -> io::Result<()> {
     let record = match record {
-        Record::Line(line) => JsonRecord::Line(line.into()),
-        Record::Trace(trace) => JsonRecord::Trace(trace.into()),
+        Record::Line(line) => JsonRecord::Line(JsonLine::new(line, parser)),
+        Record::Trace(trace) => JsonRecord::Trace(JsonTrace::new(trace, parser)),
         Record::Row(row) => JsonRecord::Row(JsonRow::new(row, request)),
         Record::Node(node) => JsonRecord::Node(node.into()),
         Record::Query(query) => JsonRecord::Query(query.into()),

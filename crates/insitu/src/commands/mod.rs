@@ -1,17 +1,45 @@
 //! One module per subcommand, each with its `Arguments` and a `run` function.
 
 mod agent;
+mod completions;
 mod generate;
 mod init;
 mod local;
 mod node;
 mod publish;
+mod query;
+mod show;
 mod user;
 
 use crate::ExitStatus;
+use insitu_client::arguments;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Count the events that match a filter, and show the newest
+    Search(query::Arguments<arguments::SearchArguments>),
+    /// Count the traces that match a pattern, and show the newest with their timelines
+    Traces(query::Arguments<arguments::TracesArguments>),
+    /// Show the timeline of one trace
+    Trace(query::Arguments<arguments::TraceArguments>),
+    /// Count events by field and over time, with sums and percentiles
+    Stats(query::Arguments<arguments::StatsArguments>),
+    /// List the names of the fields that events have
+    Fields(query::Arguments<arguments::FieldsArguments>),
+    /// List the most frequent values of a field
+    Values(query::Arguments<arguments::ValuesArguments>),
+    /// Show the events around one line of an earlier result
+    Context(query::Arguments<arguments::ContextArguments>),
+    /// Show each node's reachability, index lag, log range and clock offset
+    Status(query::Arguments<arguments::StatusArguments>),
+    /// List the queries that are running
+    Queries(query::Arguments<arguments::QueriesArguments>),
+    /// Cancel a running query
+    Cancel(query::Arguments<arguments::CancelArguments>),
+    /// Render a result that was saved with --output ndjson
+    Show(show::Arguments),
+    /// Print the completion script for a shell
+    Completions(completions::Arguments),
     /// Run the daemon that indexes this server's logs and answers queries
     Agent(agent::Arguments),
     /// Start a cluster on this machine, with one agent for each subdirectory of logs
@@ -29,6 +57,18 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitStatus> {
         match self {
+            Command::Search(arguments) => block_on(query::run(arguments)),
+            Command::Traces(arguments) => block_on(query::run(arguments)),
+            Command::Trace(arguments) => block_on(query::run(arguments)),
+            Command::Stats(arguments) => block_on(query::run(arguments)),
+            Command::Fields(arguments) => block_on(query::run(arguments)),
+            Command::Values(arguments) => block_on(query::run(arguments)),
+            Command::Context(arguments) => block_on(query::run(arguments)),
+            Command::Status(arguments) => block_on(query::run(arguments)),
+            Command::Queries(arguments) => block_on(query::run(arguments)),
+            Command::Cancel(arguments) => block_on(query::run(arguments)),
+            Command::Show(arguments) => show::run(arguments),
+            Command::Completions(arguments) => completions::run(arguments),
             Command::Agent(arguments) => agent::run(arguments),
             Command::Local(arguments) => block_on(local::run(arguments)),
             Command::Init(arguments) => init::run(arguments),

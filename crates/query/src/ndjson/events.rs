@@ -1,6 +1,7 @@
 //! The JSON form of lines and traces.
 
 use super::{JsonTime, is_false};
+use crate::display::EventParser;
 use crate::pattern::{MAX_STEPS, StepMask};
 use crate::record::{Certainty, EventId, Line, LineKey, Part, Span, Trace};
 use crate::{Level, Resolution};
@@ -76,6 +77,10 @@ pub(super) struct JsonLine {
     unterminated: bool,
     #[serde(default, skip_serializing_if = "is_false")]
     context: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    message: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fields: Option<String>,
     /// Set for the events of a trace.
     #[serde(skip_serializing_if = "Option::is_none")]
     matched: Option<bool>,
@@ -84,8 +89,10 @@ pub(super) struct JsonLine {
     steps: Vec<usize>,
 }
 
-impl From<Line> for JsonLine {
-    fn from(line: Line) -> JsonLine {
+impl JsonLine {
+    pub fn new(line: Line, parser: Option<&mut EventParser>) -> JsonLine {
+        let (message, fields) =
+            parser.map(|parser| parser.parse_line(&line)).map(|text| (text.message, text.fields)).unzip();
         let (text, text_base64) = match String::from_utf8(line.text) {
             Ok(text) => (Some(text), None),
             Err(error) => (None, Some(Base64(error.into_bytes()))),
@@ -106,6 +113,8 @@ impl From<Line> for JsonLine {
             parts: line.parts,
             unterminated: line.is_unterminated,
             context: line.is_context,
+            message,
+            fields,
             matched: None,
             steps: (0..MAX_STEPS).filter(|step| line.steps >> step & 1 == 1).collect(),
         }
@@ -194,10 +203,13 @@ pub(super) struct JsonTrace {
     events: Vec<JsonLine>,
 }
 
-impl From<Trace> for JsonTrace {
-    fn from(trace: Trace) -> JsonTrace {
+impl JsonTrace {
+    pub fn new(trace: Trace, mut parser: Option<&mut EventParser>) -> JsonTrace {
         let (start, end) = trace.get_time_range();
-        let convert_event = |line: Line| JsonLine { matched: Some(line.is_matched), ..line.into() };
+        let convert_event = |line: Line| JsonLine {
+            matched: Some(line.is_matched),
+            ..JsonLine::new(line, parser.as_deref_mut())
+        };
         JsonTrace {
             trace_id: trace.trace_id,
             certainty: trace.certainty,

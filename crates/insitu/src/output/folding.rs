@@ -1,0 +1,116 @@
+//! Chooses which events of a timeline get a row, so that a trace across hundreds of nodes fits a few screens.
+
+use foldhash::HashMap;
+use insitu_query::Level;
+use insitu_query::words::find_words;
+use std::cmp::Reverse;
+
+/// The number of event rows that a folded timeline aims for.
+const MAX_ROWS: usize = 100;
+/// A shorter run of repeats stays unfolded in a timeline that fits.
+const MIN_RUN_LENGTH: usize = 3;
+
+/// What folding needs to know of an event.
+pub struct Candidate<'a> {
+    pub service: &'a str,
+    pub level: Option<Level>,
+    pub message: &'a str,
+    pub depth: u32,
+    /// The event always gets its own row.
+    pub is_pinned: bool,
+}
+
+/// Events are indexes into the timeline.
+#[derive(Debug, PartialEq)]
+pub enum Entry {
+    /// The first event is shown, and the others repeat it.
+    Shown(Vec<usize>),
+    Omitted(Vec<usize>),
+}
+
+/// The words of `message` that have no digit, so that messages that differ only in numbers and IDs are equal.
+fn extract_template(message: &str) -> Vec<&str> {
+    let words = find_words(message.as_bytes()).map(|range| &message[range]);
+    words.filter(|word| !word.bytes().any(|byte| byte.is_ascii_digit())).collect()
+}
+
+/// Folds runs of repeats. If that leaves too many rows, it folds all repeats into their first occurrence, and
+/// then omits the rows of the lowest level and the greatest depth.
+pub fn fold_events(events: &[Candidate<'_>]) -> Vec<Entry> {
+    let mut kinds = HashMap::default();
+    let first_indexes: Vec<usize> = (events.iter().enumerate())
+        .map(|(index, event)| match event.is_pinned {
+            true => index,
+            false => {
+                *kinds.entry((event.service, event.level, extract_template(event.message))).or_insert(index)
+            }
+        })
+        .collect();
+    let indexes: Vec<usize> = (0..events.len()).collect();
+    let runs = indexes.chunk_by(|left, right| first_indexes[*left] == first_indexes[*right]);
+    let split_short_run = |run: &'_ [usize]| -> Vec<Vec<usize>> {
+        run.chunks(if run.len() < MIN_RUN_LENGTH { 1 } else { run.len() }).map(<[usize]>::to_vec).collect()
+    };
+    let mut groups: Vec<Vec<usize>> = runs.flat_map(split_short_run).collect();
+    if groups.len() > MAX_ROWS {
+        groups = vec![Vec::new(); events.len()];
+        first_indexes.iter().enumerate().for_each(|(index, first)| groups[*first].push(index));
+        groups.retain(|group| !group.is_empty());
+    }
+    omit_least_important(events, groups)
+}
+
+fn omit_least_important(events: &[Candidate<'_>], groups: Vec<Vec<usize>>) -> Vec<Entry> {
+    let get_rank = |group: &[usize]| {
+        let event = &events[group[0]];
+        (Reverse(event.is_pinned), Reverse(event.level.unwrap_or(Level::Info)), event.depth, group[0])
+    };
+    // Omissions need rows too, so fewer events are kept once there are any.
+    let kept_count = if groups.len() > MAX_ROWS { MAX_ROWS * 2 / 3 } else { MAX_ROWS };
+    let mut ranks: Vec<_> = groups.iter().map(|group| get_rank(group)).collect();
+    ranks.sort_unstable();
+    let first_omitted_rank = ranks.get(kept_count);
+    let mut entries = Vec::new();
+    for group in groups {
+        let is_kept =
+            events[group[0]].is_pinned || first_omitted_rank.is_none_or(|rank| get_rank(&group) < *rank);
+        match entries.last_mut() {
+            _ if is_kept => entries.push(Entry::Shown(group)),
+            Some(Entry::Omitted(omitted)) => omitted.extend(group),
+            _ => entries.push(Entry::Omitted(group)),
+        }
+    }
+    entries
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_candidate<'a>(service: &'a str, message: &'a str) -> Candidate<'a> {
+        Candidate { service, level: Some(Level::Info), message, depth: 0, is_pinned: false }
+    }
+
+    #[test]
+    fn folds_runs_that_differ_only_in_numbers() {
+        let messages = ["start", "row 1", "row 2", "row 3f", "row 4", "end", "end"];
+        let mut events = messages.map(|message| build_candidate("db", message));
+        events[4].is_pinned = true;
+        let expected = [vec![0], vec![1, 2, 3], vec![4], vec![5], vec![6]].map(Entry::Shown);
+        assert_eq!(fold_events(&events), expected);
+    }
+
+    #[test]
+    fn a_large_timeline_keeps_errors_and_accounts_for_every_event() {
+        let services: Vec<String> = (0..300).map(|index| format!("service-{index}")).collect();
+        let mut events: Vec<_> =
+            services.iter().cycle().take(3_000).map(|name| build_candidate(name, "ok")).collect();
+        events[2_500].level = Some(Level::Error);
+        events[2_900].is_pinned = true;
+        let entries = fold_events(&events);
+        assert!(entries.len() <= MAX_ROWS);
+        assert!(entries.contains(&Entry::Shown(vec![2_500])) && entries.contains(&Entry::Shown(vec![2_900])));
+        let count_events = |(Entry::Shown(group) | Entry::Omitted(group)): &Entry| group.len();
+        assert_eq!(entries.iter().map(count_events).sum::<usize>(), events.len());
+    }
+}

@@ -1,0 +1,217 @@
+//! What goes to stderr: progress, and the footer that says how far a result can be trusted.
+
+use super::chart::shorten_end;
+use super::style::{DIM, ERROR, PLAIN, Terminal, WARNING};
+use super::style::{
+    escape_text, format_count, format_elapsed, format_quantity, format_variant, truncate_text,
+};
+use insitu_query::Micros;
+use insitu_query::aggregate::GroupBy;
+use insitu_query::coverage::{Coverage, GapReason, NodeCoverage, NodeStatus};
+use insitu_query::record::{Progress, Status, Summary};
+use insitu_query::request::{Operation, Request};
+use insitu_query::syntax::parse_pattern;
+use insitu_query::time::{MILLISECOND, MINUTE};
+
+/// The number of nodes that a line names before it counts the rest.
+const NAMED_NODE_COUNT: usize = 3;
+/// The number of notices that are printed in full when nothing matched.
+const MAX_NOTICES: usize = 8;
+
+/// At most three lines, but a result without matches is preceded by whatever explains it.
+pub fn build_footer(terminal: &Terminal, request: &Request, summary: &Summary) -> String {
+    let reason = escape_text(summary.reason.as_deref().unwrap_or("no reason given"));
+    if summary.status == Status::Refused {
+        let retry = summary.retry_after_ms.map(|delay| format!("; retry in {delay} ms")).unwrap_or_default();
+        return format!("{}\n", terminal.paint(ERROR, format_args!("REFUSED: {reason}{retry}")));
+    }
+    let mut lines = Vec::new();
+    let mut notices = summary.notices.iter().map(|notice| format!("note: {}", escape_text(notice)));
+    if summary.count.total == 0 {
+        lines.extend(describe_steps(request, summary).into_iter().map(|line| (PLAIN, line)));
+        lines.extend(notices.by_ref().take(MAX_NOTICES).map(|notice| (WARNING, notice)));
+    }
+    lines.push((PLAIN, describe_count(terminal, request, summary)));
+    let nodes = describe_coverage(&summary.coverage)
+        + &describe_retention(terminal, &summary.coverage).unwrap_or_default();
+    lines.push(match summary.status {
+        Status::Complete => (DIM, format!("complete: {nodes}")),
+        Status::Partial => (ERROR, format!("PARTIAL {nodes}")),
+        _ => (ERROR, format!("TRUNCATED ({reason}) {nodes}")),
+    });
+    lines.extend(notices.next().map(|notice| match notices.len() {
+        0 => (WARNING, notice),
+        count => (WARNING, format!("{notice} (+{count} more in --output ndjson)")),
+    }));
+    lines.into_iter().map(|(style, line)| format!("{}\n", terminal.paint(style, line))).collect()
+}
+
+fn describe_steps(request: &Request, summary: &Summary) -> Vec<String> {
+    let Operation::Traces { pattern, .. } = &request.operation else { return Vec::new() };
+    let steps =
+        parse_pattern(pattern).into_iter().flat_map(|pattern| pattern.steps).zip(&summary.step_counts);
+    let lines = steps.enumerate().map(|(index, (step, count))| {
+        format!("step {} {{{}}}: {}", index + 1, escape_text(&step.text), format_quantity(*count, "event"))
+    });
+    lines.collect()
+}
+
+fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> String {
+    let elapsed = format_elapsed((summary.stats.elapsed_ms * MILLISECOND as f64) as Micros);
+    let count = summary.count;
+    let qualifier = if count.exact { "" } else { " found" };
+    let matches = match &request.operation {
+        Operation::Status | Operation::ListQueries => return format!("answered in {elapsed}"),
+        Operation::Cancel { query_id } => return format!("asked every node to cancel query {query_id:016x}"),
+        Operation::Context { .. } => format_quantity(summary.returned, "event"),
+        Operation::Stats { aggregate, .. } if aggregate.by == GroupBy::FieldName => {
+            format_quantity(count.total, "field value")
+        }
+        Operation::Stats { .. } => format_quantity(count.total, "event"),
+        operation => {
+            let total = format_quantity(
+                count.total,
+                if matches!(operation, Operation::Search { .. }) { "event" } else { "trace" },
+            );
+            format!("showing {} of {total}", format_count(summary.returned))
+        }
+    };
+    let certainty = match count.possible {
+        0 => String::new(),
+        possible => {
+            format!(" ({} certain, {} possible)", format_count(count.certain), format_count(possible))
+        }
+    };
+    format!("{matches}{qualifier}{certainty}, {}, in {elapsed}", describe_window(terminal, &summary.coverage))
+}
+
+fn describe_window(terminal: &Terminal, coverage: &Coverage) -> String {
+    let since = coverage.window.since;
+    let start =
+        if since == Micros::MIN { "the oldest log".to_owned() } else { terminal.format_time(since, 0) };
+    match coverage.get_end() {
+        Some(until) => {
+            let (start_zone, zone) = (terminal.format_zone(since), terminal.format_zone(until));
+            let start_zone = if since == Micros::MIN || start_zone == zone {
+                String::new()
+            } else {
+                format!(" {start_zone}")
+            };
+            format!(
+                "from {start}{start_zone} to {} {zone}",
+                shorten_end(&start, &terminal.format_time(until, 0))
+            )
+        }
+        None => format!("from {start} {}", terminal.format_zone(since)),
+    }
+}
+
+/// `a, b, c, +2 more`, where `total` may exceed the number of `names`.
+fn list_names(names: impl Iterator<Item = String>, total: usize) -> String {
+    let mut names: Vec<String> = names.take(NAMED_NODE_COUNT).collect();
+    if total > names.len() {
+        names.push(format!("+{} more", format_count((total - names.len()) as u64)));
+    }
+    names.join(", ")
+}
+
+fn describe_failure(node: &NodeCoverage) -> String {
+    let gap = node.gaps.iter().find(|gap| gap.reason != GapReason::BeforeOldestLog);
+    let reason = node.reason.or(gap.map(|gap| gap.reason)).unwrap_or(GapReason::Failed);
+    let path = gap.and_then(|gap| gap.path.as_ref()).map(|path| format!(" {}", escape_text(path)));
+    format!("{} ({}{})", escape_text(&node.node), format_variant(reason), path.unwrap_or_default())
+}
+
+fn describe_coverage(coverage: &Coverage) -> String {
+    let select_nodes = |status| coverage.nodes.iter().filter(move |node| node.status == status);
+    let count_nodes = |status| select_nodes(status).count();
+    let searched_count = coverage.nodes.len() - count_nodes(NodeStatus::Excluded);
+    let complete_count = count_nodes(NodeStatus::Complete);
+    let mut text =
+        format!("{}/{} nodes", format_count(complete_count as u64), format_count(searched_count as u64));
+    for status in
+        [NodeStatus::Missing, NodeStatus::Partial].into_iter().filter(|status| count_nodes(*status) > 0)
+    {
+        let names = list_names(select_nodes(status).map(describe_failure), count_nodes(status));
+        text += &format!("; {} {names}", format_variant(status));
+    }
+    if searched_count < coverage.nodes.len() {
+        text += &format!(
+            "; {} excluded by the filter",
+            format_count((coverage.nodes.len() - searched_count) as u64)
+        );
+    }
+    text
+}
+
+/// Says so if logs do not reach back to `--since`.
+fn describe_retention(terminal: &Terminal, coverage: &Coverage) -> Option<String> {
+    let find_starts = |node: &'_ NodeCoverage| -> Vec<Micros> {
+        let gaps = node.gaps.iter().filter(|gap| gap.reason == GapReason::BeforeOldestLog);
+        gaps.map(|gap| gap.window.until).filter(|start| *start > coverage.window.since).collect()
+    };
+    let starts: Vec<Vec<Micros>> =
+        coverage.nodes.iter().map(find_starts).filter(|starts| !starts.is_empty()).collect();
+    let end = coverage.get_end().unwrap_or(Micros::MAX);
+    let (earliest, latest) = (*starts.iter().flatten().min()?, *starts.iter().flatten().max()?);
+    if coverage.window.since == Micros::MIN {
+        return Some(format!("; logs reach back to {}", terminal.format_time(earliest.min(end), 0)));
+    }
+    let (first, last) =
+        (terminal.format_time(earliest.min(end), 0), terminal.format_time(latest.min(end), 0));
+    let range = if latest - earliest < MINUTE {
+        format!("at {first}")
+    } else {
+        format!("between {first} and {}", shorten_end(&first, &last))
+    };
+    let range = if earliest >= end { "after the window".to_owned() } else { range };
+    Some(format!(
+        "; logs on {} do not reach back to --since: they start {range}",
+        format_quantity(starts.len(), "node")
+    ))
+}
+
+fn list_awaited_nodes(progress: &Progress) -> String {
+    let names = progress.waiting_for.iter().map(|node| escape_text(node).into_owned());
+    list_names(names, progress.node_count.saturating_sub(progress.finished_node_count) as usize)
+}
+
+/// Fits one line of the terminal, so that it can be erased.
+pub fn describe_progress(terminal: &Terminal, request: &Request, progress: &Progress) -> String {
+    let activity = if request.operation == Operation::Status {
+        "index".to_owned()
+    } else {
+        format_variant(progress.round)
+    };
+    let (finished, total) =
+        (format_count(progress.finished_node_count.into()), format_count(progress.node_count.into()));
+    let mut text = format!("{activity}: {finished}/{total} nodes done");
+    if !progress.waiting_for.is_empty() {
+        text += &format!("; waiting for {}", list_awaited_nodes(progress));
+    }
+    terminal
+        .paint(DIM, truncate_text(&text, terminal.width.unwrap_or(usize::MAX).saturating_sub(1)))
+        .to_string()
+}
+
+/// Reports a change in the nodes that `--follow` cannot reach.
+pub fn describe_outage(terminal: &Terminal, progress: &Progress) -> String {
+    if progress.waiting_for.is_empty() {
+        return terminal.paint(DIM, "complete again: every node answers").to_string();
+    }
+    terminal
+        .paint(ERROR, format!("PARTIAL: lines are delayed from {}", list_awaited_nodes(progress)))
+        .to_string()
+}
+
+/// The command and text of a query.
+pub fn describe_query(request: &Request) -> Option<String> {
+    let (command, text) = match &request.operation {
+        Operation::Search { filter, .. } => ("search", filter),
+        Operation::Traces { pattern, .. } => ("traces", pattern),
+        Operation::Trace { trace_id } => ("trace", trace_id),
+        Operation::Stats { filter, .. } => ("stats", filter),
+        _ => return None,
+    };
+    (!text.is_empty()).then(|| format!("insitu {command} '{}'", escape_text(text)))
+}

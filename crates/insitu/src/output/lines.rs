@@ -1,0 +1,98 @@
+//! Search results as text.
+
+use super::style::{ACCENT, BOLD, DIM, PLAIN, Terminal, escape_lines, escape_text};
+use insitu_query::display::EventParser;
+use insitu_query::record::Line;
+use std::io::{self, Write};
+
+/// The number of lines that are arranged in blocks at a time.
+pub const MAX_CONTEXT_LINES: usize = 100_000;
+/// Blank lines up to this many bytes may lie between the events of a block.
+const MAX_BLOCK_GAP_BYTES: u64 = 8;
+
+#[derive(Default)]
+pub struct LineWriter {
+    pub parser: EventParser,
+    /// The widest source so far. The column can only grow, since lines stream.
+    source_width: usize,
+}
+
+/// The node, preceded by the service unless the node is named after it.
+pub fn format_source(line: &Line) -> String {
+    let (service, node) = (escape_text(&line.service), escape_text(&line.key.node));
+    if node.starts_with(&*service) { node.into_owned() } else { [&*service, "@", &*node].concat() }
+}
+
+impl LineWriter {
+    pub fn write_line(
+        &mut self,
+        output: &mut impl Write,
+        terminal: &Terminal,
+        line: &Line,
+        marker: &str,
+    ) -> io::Result<()> {
+        let text = self.parser.parse_line(line);
+        let source = format_source(line);
+        self.source_width = self.source_width.max(source.chars().count()).min(48);
+        let mut lines = text.message.lines().map(|line| escape_lines(line.as_bytes()));
+        let first_line = lines.next().unwrap_or_default();
+        write!(
+            output,
+            "{marker}{} {} {:width$} {}",
+            terminal.paint(DIM, terminal.format_time(line.key.time, 3)),
+            terminal.format_level(line.level),
+            terminal.paint(ACCENT, source),
+            terminal.paint(if marker.starts_with('>') { BOLD } else { PLAIN }, &first_line),
+            width = self.source_width,
+        )?;
+        if !text.fields.is_empty() {
+            write!(output, " {}", terminal.paint(DIM, escape_text(&text.fields)))?;
+        }
+        if let Some(id) = line.trace_id.as_ref().filter(|id| !first_line.contains(*id)) {
+            write!(output, " {}", terminal.paint(DIM, format_args!("trace_id={}", escape_text(id))))?;
+        }
+        writeln!(output)?;
+        lines.try_for_each(|continuation| writeln!(output, "    {continuation}"))
+    }
+
+    /// Writes each run of adjacent events in file order under its path, the run with the newest event first.
+    pub fn write_blocks(
+        &mut self,
+        output: &mut impl Write,
+        terminal: &Terminal,
+        mut lines: Vec<Line>,
+    ) -> io::Result<()> {
+        lines.sort_unstable_by(|left, right| {
+            (&left.key.node, left.key.id).cmp(&(&right.key.node, right.key.id))
+        });
+        let mut blocks: Vec<&[Line]> = lines.chunk_by(is_adjacent).collect();
+        blocks.sort_by_cached_key(|block| std::cmp::Reverse(block.iter().map(|line| &line.key).max()));
+        for block in blocks {
+            let heading = format!("-- {} {}", escape_text(&block[0].key.node), escape_text(&block[0].path));
+            writeln!(output, "{}", terminal.paint(ACCENT, heading))?;
+            for line in block {
+                self.write_line(output, terminal, line, if line.is_context { "  " } else { "> " })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes `lines`, which are newest first, oldest first like the timeline above them.
+    pub fn write_nearby(
+        &mut self,
+        output: &mut impl Write,
+        terminal: &Terminal,
+        lines: &[Line],
+    ) -> io::Result<()> {
+        if !lines.is_empty() {
+            writeln!(output, "{}", terminal.paint(BOLD, "nearby events without a trace ID"))?;
+        }
+        lines.iter().rev().try_for_each(|line| self.write_line(output, terminal, line, "  "))
+    }
+}
+
+fn is_adjacent(previous: &Line, next: &Line) -> bool {
+    let previous_end = previous.key.id.offset.saturating_add(previous.text.len() as u64);
+    (&previous.key.node, previous.key.id.generation) == (&next.key.node, next.key.id.generation)
+        && next.key.id.offset.saturating_sub(previous_end) <= MAX_BLOCK_GAP_BYTES
+}

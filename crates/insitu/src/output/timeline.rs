@@ -1,0 +1,230 @@
+//! A trace as a waterfall: one row per event, indented by span, with the span's extent as a bar.
+
+use super::folding::{Candidate, Entry, fold_events};
+use super::lines::format_source;
+use super::style::{ACCENT, BOLD, DIM, ERROR, PLAIN, Terminal, WARNING};
+use super::style::{escape_lines, escape_text, format_count, format_elapsed, format_quantity, truncate_text};
+use foldhash::{HashMap, HashSet};
+use insitu_query::display::{EventParser, EventText};
+use insitu_query::record::{Certainty, Line, Span, Trace};
+use insitu_query::time::MILLISECOND;
+use insitu_query::timeline::SpanKey;
+use insitu_query::{Level, Micros};
+use std::io::{self, Write};
+
+const BAR_WIDTH: usize = 16;
+const MAX_INDENT: usize = 8;
+const MAX_SOURCE_WIDTH: usize = 44;
+/// The width of the marker, offset, bar and level columns with their separators.
+const FIXED_WIDTH: usize = 2 + 9 + 1 + BAR_WIDTH + 2 + 6;
+/// The width of a message in a pipe or a file, and its least width in a terminal.
+const MESSAGE_WIDTHS: (usize, usize) = (240, 40);
+/// The number of continuation lines that the first error and matched events show.
+const MAX_CONTINUATION_LINES: usize = 4;
+
+struct Event<'a> {
+    line: &'a Line,
+    span: Option<&'a Span>,
+    text: EventText,
+    is_first_error: bool,
+}
+
+impl Event<'_> {
+    fn is_pinned(&self) -> bool {
+        self.line.is_matched || self.is_first_error
+    }
+
+    fn get_depth(&self) -> u32 {
+        self.span.map_or(0, |span| span.depth)
+    }
+
+    fn format_source(&self) -> String {
+        " ".repeat((self.get_depth() as usize).min(MAX_INDENT)) + &format_source(self.line)
+    }
+}
+
+struct Waterfall<'a> {
+    terminal: &'a Terminal,
+    events: Vec<Event<'a>>,
+    time_range: (Micros, Micros),
+    source_width: usize,
+    is_full: bool,
+}
+
+pub fn write_timeline(
+    output: &mut impl Write,
+    terminal: &Terminal,
+    parser: &mut EventParser,
+    trace: &Trace,
+    is_full: bool,
+) -> io::Result<()> {
+    let spans: HashMap<_, _> = trace.spans.iter().map(|span| (SpanKey::from_span(span), span)).collect();
+    let errors = trace.events.iter().filter(|line| line.level >= Some(Level::Error));
+    let first_error = errors.map(|line| &line.key).min();
+    let events: Vec<Event<'_>> = (trace.events.iter())
+        .map(|line| Event {
+            line,
+            span: spans.get(&SpanKey::from_line(line)).copied(),
+            text: parser.parse_line(line).without_ids(line),
+            is_first_error: Some(&line.key) == first_error,
+        })
+        .collect();
+    let entries = if is_full {
+        (0..events.len()).map(|index| Entry::Shown(vec![index])).collect()
+    } else {
+        fold(&events)
+    };
+    let shown = entries
+        .iter()
+        .filter_map(|entry| if let Entry::Shown(group) = entry { Some(group[0]) } else { None });
+    let source_width = shown.map(|index| events[index].format_source().chars().count()).max().unwrap_or(0);
+    let source_width = source_width.min(MAX_SOURCE_WIDTH);
+    let waterfall = Waterfall { terminal, events, time_range: trace.get_time_range(), source_width, is_full };
+
+    write_heading(output, terminal, trace, entries.len() < trace.events.len())?;
+    for entry in &entries {
+        match entry {
+            Entry::Shown(group) => waterfall.write_row(output, group)?,
+            Entry::Omitted(group) => {
+                let text = format!("… {}", describe_events(group.iter().map(|index| &trace.events[*index])));
+                writeln!(output, "{:indent$}{}", "", terminal.paint(DIM, text), indent = FIXED_WIDTH - 7)?;
+            }
+        }
+    }
+    writeln!(output)
+}
+
+fn fold(events: &[Event<'_>]) -> Vec<Entry> {
+    let candidates = events.iter().map(|event| Candidate {
+        service: &event.line.service,
+        level: event.line.level,
+        message: event.text.message.lines().next().unwrap_or(&event.text.fields),
+        depth: event.get_depth(),
+        is_pinned: event.is_pinned(),
+    });
+    fold_events(&candidates.collect::<Vec<_>>())
+}
+
+fn count_nodes<'a>(lines: impl Iterator<Item = &'a Line>) -> usize {
+    lines.map(|line| &line.key.node).collect::<HashSet<_>>().len()
+}
+
+/// `86 events from 13 services on 7 nodes`.
+fn describe_events<'a>(lines: impl ExactSizeIterator<Item = &'a Line> + Clone) -> String {
+    let services: HashSet<&str> = lines.clone().map(|line| line.service.as_str()).collect();
+    let events = format_quantity(lines.len(), "event");
+    format!(
+        "{events} from {} on {}",
+        format_quantity(services.len(), "service"),
+        format_quantity(count_nodes(lines), "node")
+    )
+}
+
+fn write_heading(
+    output: &mut impl Write,
+    terminal: &Terminal,
+    trace: &Trace,
+    is_folded: bool,
+) -> io::Result<()> {
+    let (start, end) = trace.get_time_range();
+    writeln!(
+        output,
+        "{}  {}  {}  {}",
+        terminal.paint(BOLD, format_args!("trace {}", escape_text(&trace.trace_id))),
+        terminal.format_time(start, 3),
+        format_elapsed(end - start),
+        describe_events(trace.events.iter()),
+    )?;
+    if trace.certainty == Certainty::Possible {
+        let reason = trace.reason.as_deref().unwrap_or("the order of its events is not proven");
+        writeln!(
+            output,
+            "{}",
+            terminal.paint(WARNING, format_args!("possible match: {}", escape_text(reason)))
+        )?;
+    }
+    if trace.is_truncated {
+        writeln!(output, "{}", terminal.paint(WARNING, "TRUNCATED: the trace has more events"))?;
+    }
+    let has_match = trace.events.iter().any(|line| line.is_matched);
+    let notes = [
+        (has_match && trace.certainty == Certainty::Certain, "certain match"),
+        (has_match, "* matched"),
+        (trace.events.iter().any(|line| line.level >= Some(Level::Error)), "! first error"),
+        (trace.spans.iter().any(|span| span.is_inferred), "nesting inferred from timestamps"),
+        (is_folded, "folded: --full shows all"),
+    ];
+    let notes: Vec<&str> = notes.into_iter().filter_map(|(applies, note)| applies.then_some(note)).collect();
+    writeln!(output, "{}", terminal.paint(DIM, format!("{:>11} {}", "ms", notes.join(", ")).trim_end()))
+}
+
+impl Waterfall<'_> {
+    /// The extent of the spans of `group`, with a mark at each event.
+    fn format_bar(&self, group: &[usize]) -> String {
+        let (start, end) = self.time_range;
+        let to_cell = |time: Micros| {
+            let fraction = (time - start) as f64 / (end - start).max(1) as f64;
+            ((fraction * BAR_WIDTH as f64) as usize).min(BAR_WIDTH - 1)
+        };
+        let mut cells = [' '; BAR_WIDTH];
+        let events = group.iter().map(|index| &self.events[*index]);
+        for span in events.clone().filter_map(|event| event.span) {
+            (to_cell(span.start)..=to_cell(span.end)).for_each(|cell| cells[cell] = '─');
+        }
+        events.for_each(|event| cells[to_cell(event.line.key.time)] = '●');
+        cells.iter().collect()
+    }
+
+    fn get_message_width(&self) -> usize {
+        let (piped_width, least_width) = MESSAGE_WIDTHS;
+        let fit_terminal =
+            |width: usize| width.saturating_sub(FIXED_WIDTH + self.source_width).max(least_width);
+        if self.is_full { usize::MAX } else { self.terminal.width.map_or(piped_width, fit_terminal) }
+    }
+
+    fn write_row(&self, output: &mut impl Write, group: &[usize]) -> io::Result<()> {
+        let (terminal, event) = (self.terminal, &self.events[group[0]]);
+        let repeats =
+            match (group.len() as u64, count_nodes(group.iter().map(|index| self.events[*index].line))) {
+                (1, _) => String::new(),
+                (count, 1) => format!("×{} ", format_count(count)),
+                (count, node_count) => format!("×{} on {node_count} nodes ", format_count(count)),
+            };
+        // The events that matter most are worth a wrapped line.
+        let width = self.get_message_width().max(if event.is_pinned() { MESSAGE_WIDTHS.0 } else { 0 });
+        let width = width.saturating_sub(repeats.chars().count());
+        let mut lines = event.text.message.lines().map(|line| escape_lines(line.as_bytes()));
+        let (message, fields) = (lines.next().unwrap_or_default(), escape_text(&event.text.fields));
+        let message = truncate_text(&message, width);
+        let fields = truncate_text(&fields, width.saturating_sub(message.chars().count() + 1));
+        writeln!(
+            output,
+            "{}{}{:>9.1} {} {:source_width$} {} {}{}{}{}",
+            terminal.paint(BOLD, if event.line.is_matched { '*' } else { ' ' }),
+            terminal.paint(ERROR, if event.is_first_error { '!' } else { ' ' }),
+            (event.line.key.time - self.time_range.0) as f64 / MILLISECOND as f64,
+            terminal.paint(DIM, self.format_bar(group)),
+            terminal.paint(ACCENT, event.format_source()),
+            terminal.format_level(event.line.level),
+            terminal.paint(WARNING, repeats),
+            terminal.paint(if event.line.is_matched { BOLD } else { PLAIN }, &message),
+            if fields.is_empty() || message.is_empty() { "" } else { " " },
+            terminal.paint(DIM, fields),
+            source_width = self.source_width,
+        )?;
+        let shown_count =
+            if self.is_full { usize::MAX } else { MAX_CONTINUATION_LINES * usize::from(event.is_pinned()) };
+        for line in lines.by_ref().take(shown_count) {
+            writeln!(output, "{:FIXED_WIDTH$}{}", "", truncate_text(&line, width))?;
+        }
+        match lines.count() {
+            0 => Ok(()),
+            count => writeln!(
+                output,
+                "{:FIXED_WIDTH$}{}",
+                "",
+                terminal.paint(DIM, format!("… {}", format_quantity(count, "more line")))
+            ),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The readable part of an event: its message and its other fields, without JSON syntax or an envelope.
+
+use crate::record::Line;
+use insitu_formats::{Event, EventReader, Format, FormatConfig, ReadState, Role};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+/// Fields that a container runtime adds to every line.
+const ENVELOPE_FIELDS: [&[u8]; 2] = [b"stream", b"time"];
+
+/// Untrusted text, with invalid UTF-8 replaced.
+#[derive(Default)]
+pub struct EventText {
+    /// With its continuation lines.
+    pub message: String,
+    /// `name=value` for each field that has no column of its own.
+    pub fields: String,
+}
+
+impl EventText {
+    /// Removes labelled trace and span IDs from the message, since a timeline shows them once.
+    pub fn without_ids(mut self, line: &Line) -> EventText {
+        for id in [&line.trace_id, &line.span_id, &line.parent_span_id].into_iter().flatten() {
+            let Some((before, after)) = self.message.split_once(id.as_str()) else { continue };
+            let Some(labelled) = before.strip_suffix(": ").or(before.strip_suffix(['=', ':'])) else {
+                continue;
+            };
+            let start = labelled
+                .trim_end_matches(|character: char| character.is_alphanumeric() || "_.-".contains(character));
+            let is_whole_token = (start.is_empty() || start.ends_with(' '))
+                && after.chars().next().is_none_or(char::is_whitespace);
+            if is_whole_token && labelled.to_ascii_lowercase().ends_with("id") {
+                self.message = [start, after.trim_start_matches(' ')].concat().trim_end().to_owned();
+            }
+        }
+        self
+    }
+}
+
+/// Parses events again on the client, since a result holds only their bytes.
+#[derive(Default)]
+pub struct EventParser {
+    /// Created on first use.
+    reader: Option<EventReader>,
+}
+
+impl EventParser {
+    /// The whole text becomes the message unless it parses as exactly one event.
+    pub fn parse_line(&mut self, line: &Line) -> EventText {
+        if self.reader.is_none() {
+            let format =
+                Format::new(&FormatConfig { timezone: Some("UTC".to_owned()), ..FormatConfig::default() });
+            self.reader = format
+                .ok()
+                .map(|format| EventReader::new(Arc::new(format), line.key.time, ReadState::default()));
+        }
+        let (mut text, mut event_count) = (None, 0);
+        if let Some(reader) = &mut self.reader {
+            reader.read(&line.text, true, |event| {
+                event_count += 1;
+                text = Some(describe_event(event, line));
+                ControlFlow::Continue(())
+            });
+        }
+        let text =
+            text.filter(|text| event_count == 1 && !(text.message.is_empty() && text.fields.is_empty()));
+        text.unwrap_or_else(|| EventText { message: format_message(&line.text), fields: String::new() })
+    }
+}
+
+fn format_message(message: &[u8]) -> String {
+    String::from_utf8_lossy(message.trim_ascii_end()).into_owned()
+}
+
+fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
+    let mut fields = String::new();
+    for field in event.fields().filter(|field| field.role == Role::Other && !field.is_derived) {
+        let value = field.value.trim_ascii();
+        if ENVELOPE_FIELDS.contains(&field.name) || value == line.key.node.as_bytes() || field.name.is_empty()
+        {
+            continue;
+        }
+        let quote = if value.is_empty() || value.contains(&b' ') { "\"" } else { "" };
+        let separator = if fields.is_empty() { "" } else { " " };
+        fields.extend([
+            separator,
+            &String::from_utf8_lossy(field.name),
+            "=",
+            quote,
+            &String::from_utf8_lossy(value),
+            quote,
+        ]);
+    }
+    EventText { message: format_message(event.message), fields }
+}
