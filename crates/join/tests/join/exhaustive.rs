@@ -118,7 +118,11 @@ fn sequences_equal_an_exhaustive_search() {
         assert_eq!(actual.as_ref().map(|it| it.verdict), expected.map(|it| it.1), "seed {seed}: {text}");
         if let (Some(actual), Some((is_worst, _))) = (actual, expected) {
             let witness: Vec<_> = actual.events.iter().map(|&index| events[index]).collect();
-            assert_eq!(witness.len(), sequence.groups.iter().map(|group| group.count).sum(), "seed {seed}");
+            assert_eq!(
+                witness.len(),
+                sequence.groups.iter().map(|group| group.count).sum::<usize>(),
+                "seed {seed}"
+            );
             assert!(has_match(sequence, &witness, &clocks, is_worst, &[]), "seed {seed}: {text}");
         }
         verdict_counts[expected.map_or(0, |(is_worst, _)| 1 + usize::from(is_worst))] += 1;
