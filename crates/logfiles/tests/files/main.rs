@@ -2,6 +2,7 @@
 //! written.
 
 mod compression;
+mod concurrency;
 mod discovery;
 mod rotation;
 mod support;

@@ -1,0 +1,112 @@
+//! Lists and reads while another thread writes and rotates, so that each step of a rotation meets each step of
+//! a listing.
+
+use crate::support::*;
+use insitu_logfiles::Catalog;
+use rand::prelude::*;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+const ROTATION_COUNT: usize = 60;
+const MAX_LINES_PER_APPEND: u64 = 500;
+
+#[derive(Clone, Copy, Debug)]
+enum Rotation {
+    Rename,
+    CopyTruncate,
+    /// Copies and keeps appending to the original, as logrotate's `copy` does.
+    Copy,
+    /// Renames to `.tmp` and copies from there, as logrotate's `renamecopy` does.
+    RenameCopy,
+}
+
+fn write_in_pieces(logs: &LogDirectory, name: &str, content: &[u8]) {
+    logs.write(name, "");
+    content.chunks(content.len() / 4 + 1).for_each(|piece| logs.append(name, piece));
+}
+
+fn rotate(logs: &LogDirectory, rotation: Rotation, suffixes: &mut Vec<&str>, compresses: bool) {
+    let read = |name| std::fs::read(logs.get_path(name)).unwrap();
+    for (index, suffix) in suffixes.iter().enumerate().rev() {
+        logs.rename(&format!("a.log.{}{suffix}", index + 1), &format!("a.log.{}{suffix}", index + 2));
+    }
+    match rotation {
+        Rotation::Rename => logs.rename("a.log", "a.log.1"),
+        Rotation::CopyTruncate | Rotation::Copy => write_in_pieces(logs, "a.log.1", &read("a.log")),
+        Rotation::RenameCopy => {
+            logs.rename("a.log", "a.log.tmp");
+            write_in_pieces(logs, "a.log.1", &read("a.log.tmp"));
+            logs.remove("a.log.tmp");
+        }
+    }
+    if !matches!(rotation, Rotation::Copy) {
+        logs.write("a.log", "");
+    }
+    if compresses {
+        write_in_pieces(logs, "a.log.1.gz", &compress_gzip_at(&read("a.log.1"), 1));
+        logs.remove("a.log.1");
+    }
+    suffixes.insert(0, if compresses { ".gz" } else { "" });
+}
+
+fn check_listing(catalog: &Catalog, content: &str, written_length: &AtomicU64) {
+    let length_before = written_length.load(SeqCst) as usize;
+    let generations = list_generations(catalog);
+    let actual: String = generations.iter().map(read_generation).collect();
+    let summary: Vec<_> =
+        generations.iter().map(|file| (file.path.file_name().unwrap(), file.length)).collect();
+    assert!(actual.len() >= length_before, "{} of {length_before} bytes in {summary:?}", actual.len());
+    assert!(content.starts_with(&actual), "lines are lost or repeated in {summary:?}");
+}
+
+fn run_rotations(rotations: &[Rotation]) {
+    let mut random = SmallRng::seed_from_u64(1);
+    let logs = LogDirectory::new();
+    logs.write("a.log", "");
+    let catalog = logs.open_glob_catalog(&["a.log"]);
+    let content = generate_lines(0..3 * MAX_LINES_PER_APPEND * ROTATION_COUNT as u64);
+    let mut lines = content.split_inclusive('\n');
+    let written_length = AtomicU64::new(0);
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let mut suffixes = Vec::new();
+            for _ in 0..ROTATION_COUNT {
+                let max_line_count = *[2, 20, MAX_LINES_PER_APPEND as usize].choose(&mut random).unwrap();
+                for _ in 0..3 {
+                    let batch: String = lines.by_ref().take(random.random_range(1..max_line_count)).collect();
+                    logs.append("a.log", &batch);
+                    written_length.fetch_add(batch.len() as u64, SeqCst);
+                    thread::sleep(Duration::from_micros(random.random_range(0..5000)));
+                }
+                rotate(&logs, *rotations.choose(&mut random).unwrap(), &mut suffixes, random.random());
+            }
+        });
+        let writer = std::sync::Arc::new(writer);
+        for _ in 0..3 {
+            let (writer, catalog, content, written_length) =
+                (writer.clone(), &catalog, &content, &written_length);
+            scope.spawn(move || {
+                while !writer.is_finished() {
+                    check_listing(catalog, content, written_length);
+                }
+            });
+        }
+    });
+    check_listing(&catalog, &content, &written_length);
+}
+
+#[test]
+fn rename_loses_and_repeats_nothing() {
+    run_rotations(&[Rotation::Rename, Rotation::RenameCopy]);
+}
+
+#[test]
+fn copytruncate_loses_and_repeats_nothing() {
+    run_rotations(&[Rotation::CopyTruncate]);
+}
+
+#[test]
+fn mixed_rotation_loses_and_repeats_nothing() {
+    run_rotations(&[Rotation::Rename, Rotation::CopyTruncate, Rotation::Copy]);
+}
