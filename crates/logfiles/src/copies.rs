@@ -64,6 +64,9 @@ fn find_copy<'a, 'b>(
         if is_one_name && archive.is_being_compressed() && source.fingerprint.compression.is_none() {
             return Ok(Some(archive));
         }
+        if is_one_name {
+            archive.fingerprint.inherit_from(&source.fingerprint);
+        }
     }
     let mut pair = [(first, first.read_end_mark(cache)?), (second, second.read_end_mark(cache)?)];
     pair.sort_by_key(|(candidate, end)| (end.offset, candidate.get_preference()));
@@ -76,7 +79,7 @@ fn find_copy<'a, 'b>(
     }
     if shorter.member.rank == NameRank::Live && shorter_end.offset < longer_end.offset {
         // A copy is never longer than its source, unless the source has grown since it was examined.
-        let stamp = Stamp::new(&fs::metadata(&shorter.member.real_path)?);
+        let stamp = Stamp::read(&shorter.member.real_path)?;
         return if stamp == shorter.fingerprint.stamp { Ok(None) } else { Err(ReadError::Gone) };
     }
     Ok((!shorter.is_only_banner() || shorter.may_be_copied_from(longer)).then_some(shorter))
@@ -116,7 +119,7 @@ impl Candidate<'_> {
 
     fn read_end_mark(&self, cache: &Arc<Cache>) -> Result<ContentMark, ReadError> {
         if self.fingerprint.get_end_mark().is_none() {
-            self.open_cursor(cache)?.decode_to_end()?;
+            self.open_cursor(cache)?.decode_to_end(&|| ())?;
         }
         self.fingerprint.get_end_mark().ok_or(ReadError::Gone)
     }

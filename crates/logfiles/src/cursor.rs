@@ -24,8 +24,8 @@ impl FileCursor {
         cache: &Arc<Cache>,
     ) -> Result<FileCursor, ReadError> {
         let file = LogFile::open(path)?;
-        let metadata = file.get_metadata()?;
-        if !metadata.is_file() || metadata.len() < fingerprint.stamp.size {
+        let stamp = file.get_stamp()?;
+        if !stamp.is_regular_file || stamp.size < fingerprint.stamp.size {
             return Err(ReadError::Gone);
         }
         let decompressor = fingerprint.compression.map(|compression| {
@@ -68,13 +68,27 @@ impl FileCursor {
         Ok(mark)
     }
 
+    /// Decodes one step of the way to `offset`, and returns whether more steps may be needed.
+    pub fn step_toward(&mut self, offset: u64) -> Result<bool, ReadError> {
+        let step = self.decompressor.as_ref().and_then(|decompressor| decompressor.find_step_toward(offset));
+        step.map_or(Ok(false), |step| self.probe(step))
+    }
+
     /// Decodes a compressed file to its end, which shows its length and stores its checkpoints.
-    pub fn decode_to_end(&mut self) -> Result<(), ReadError> {
-        let last_offset =
-            self.fingerprint.get_end_mark().map_or(u64::MAX - 1, |end| end.offset.saturating_sub(1));
-        match self.read_at(last_offset, &mut [0]) {
-            Ok(_) | Err(ReadError::Damaged(_)) => Ok(()),
-            Err(error) => Err(error),
+    pub fn decode_to_end(&mut self, report_progress: &dyn Fn()) -> Result<(), ReadError> {
+        let verified_end = self.fingerprint.decoded_end.lock().clone().filter(|end| end.is_verified);
+        let last_offset = verified_end.map_or(u64::MAX, |end| end.mark.offset).saturating_sub(1);
+        while self.step_toward(last_offset)? {
+            report_progress();
+        }
+        self.probe(last_offset).map(drop)
+    }
+
+    /// Whether there is content at `offset`.
+    fn probe(&mut self, offset: u64) -> Result<bool, ReadError> {
+        match self.read_at(offset, &mut [0]) {
+            Err(ReadError::Damaged(_)) => Ok(false),
+            result => Ok(result? > 0),
         }
     }
 

@@ -80,9 +80,8 @@ impl Discovery {
 
 /// The stamp of a directory, or only the identity of the file that a symlink leads to.
 fn read_dependency(path: &Path) -> io::Result<Stamp> {
-    let metadata = fs::metadata(path)?;
-    let stamp = Stamp::new(&metadata);
-    Ok(if metadata.is_dir() { stamp } else { Stamp { size: 0, modified: 0, changed: 0, ..stamp } })
+    let stamp = Stamp::read(path)?;
+    Ok(if stamp.is_regular_file { Stamp { size: 0, modified: 0, changed: 0, ..stamp } } else { stamp })
 }
 
 struct Directory {

@@ -2,10 +2,11 @@
 
 use crate::mark::ContentMark;
 use crate::stamp::Stamp;
-use rustix::fs::{Mode, OFlags, SeekFrom};
+use rustix::fs::{Advice, Mode, OFlags, SeekFrom};
 use rustix::io::{Errno, ReadWriteFlags};
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io::{self, IoSliceMut};
+use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ pub(crate) struct LogFile {
     file: File,
     bytes_read: AtomicU64,
     supports_dont_cache: AtomicBool,
+    supports_no_wait: AtomicBool,
 }
 
 impl LogFile {
@@ -27,15 +29,16 @@ impl LogFile {
         // Without NONBLOCK, a FIFO that has taken the file's name would block the call.
         let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
         let file = rustix::fs::open(path, flags, Mode::empty())?.into();
-        Ok(Arc::new(LogFile { file, bytes_read: 0.into(), supports_dont_cache: true.into() }))
-    }
-
-    pub fn get_metadata(&self) -> io::Result<Metadata> {
-        self.file.metadata()
+        Ok(Arc::new(LogFile {
+            file,
+            bytes_read: 0.into(),
+            supports_dont_cache: true.into(),
+            supports_no_wait: true.into(),
+        }))
     }
 
     pub fn get_stamp(&self) -> io::Result<Stamp> {
-        Ok(Stamp::new(&self.get_metadata()?))
+        Ok(rustix::fs::fstat(&self.file)?.into())
     }
 
     /// Fills `buffer`, and returns less only at the end of the file.
@@ -57,13 +60,39 @@ impl LogFile {
     }
 
     fn read_uncached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.supports_dont_cache.load(Relaxed) {
-            match rustix::io::preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, DONT_CACHE) {
-                Err(Errno::OPNOTSUPP | Errno::NOSYS) => self.supports_dont_cache.store(false, Relaxed),
-                result => return Ok(result?),
+        if let Some(result) = self.read_with_flag(offset, buffer, DONT_CACHE, &self.supports_dont_cache) {
+            return result;
+        }
+        // Older kernels: find out whether the range is cached, and evict it afterwards if it was not. Pages
+        // from readahead would pass for the application's, so readahead is turned off.
+        rustix::fs::fadvise(&self.file, 0, None, Advice::Random)?;
+        match self.read_with_flag(offset, buffer, ReadWriteFlags::NOWAIT, &self.supports_no_wait) {
+            Some(Err(error)) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Some(result) => return result,
+            None => return self.file.read_at(buffer, offset),
+        }
+        let count = self.file.read_at(buffer, offset)?;
+        let start = offset - offset % rustix::param::page_size() as u64;
+        let length = NonZeroU64::new(offset + count as u64 - start).unwrap_or(NonZeroU64::MIN);
+        rustix::fs::fadvise(&self.file, start, Some(length), Advice::DontNeed)?;
+        Ok(count)
+    }
+
+    /// `None` if the kernel or the file system lacks `flag`.
+    fn read_with_flag(
+        &self,
+        offset: u64,
+        buffer: &mut [u8],
+        flag: ReadWriteFlags,
+        is_supported: &AtomicBool,
+    ) -> Option<io::Result<usize>> {
+        if is_supported.load(Relaxed) {
+            match rustix::io::preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, flag) {
+                Err(Errno::OPNOTSUPP | Errno::NOSYS) => is_supported.store(false, Relaxed),
+                result => return Some(result.map_err(io::Error::from)),
             }
         }
-        self.file.read_at(buffer, offset)
+        None
     }
 
     /// Marks the file's own bytes, which for a compressed file are not its content.

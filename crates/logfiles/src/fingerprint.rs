@@ -39,20 +39,19 @@ pub(crate) struct Fingerprint {
     pub decoded_end: Arc<Mutex<Option<DecodedEnd>>>,
     /// Marks that the content is known to have. Shared with the fingerprints of the same file as it grows.
     marks: Arc<Mutex<HashSet<ContentMark>>>,
-    /// Held during a pass that builds checkpoints.
-    #[serde(skip)]
-    pub pass_lock: Arc<Mutex<()>>,
+    /// The last four bytes of a gzip file: if it is complete, the length of its last member modulo 2^32.
+    trailer_length: Option<u32>,
 }
 
 impl Fingerprint {
     /// Reads as little as `previous`, a fingerprint of the same inode, allows. [`ReadError::Gone`] means that
     /// the file was truncated meanwhile.
     pub fn read(file: &Arc<LogFile>, previous: Option<&Fingerprint>) -> Result<Fingerprint, ReadError> {
-        let metadata = file.get_metadata()?;
-        if !metadata.is_file() {
+        let stamp = file.get_stamp()?;
+        if !stamp.is_regular_file {
             return Err(ReadError::Gone);
         }
-        let stamp = Stamp::new(&metadata);
+
         let is_settled = stamp.is_settled();
         let read_anchor = |offset| file.read_mark(offset)?.ok_or(ReadError::Gone);
         let end_anchor = read_anchor(stamp.size)?;
@@ -86,7 +85,7 @@ impl Fingerprint {
             is_binary: is_binary(&prefix),
             decoded_end,
             marks,
-            pass_lock: Arc::default(),
+            trailer_length: read_trailer_length(file, stamp.size, compression)?,
         };
         if fingerprint.has_anchors(file)? { Ok(fingerprint) } else { Err(ReadError::Gone) }
     }
@@ -151,6 +150,26 @@ impl Fingerprint {
         }
     }
 
+    /// Takes over the end and the marks of `plain` if this gzip file has its start and its exact length, so that
+    /// compressing an indexed file costs no query a pass. The pass that builds checkpoints verifies the end.
+    pub fn inherit_from(&self, plain: &Fingerprint) {
+        let is_compressed_form = plain.compression.is_none()
+            && self.trailer_length == Some(plain.stamp.size as u32)
+            && self.prefix_hash.is_some()
+            && (self.start, self.prefix_hash) == (plain.start, plain.prefix_hash);
+        if is_compressed_form {
+            let end = DecodedEnd {
+                mark: plain.anchors[1],
+                damage: None,
+                has_checkpoints: false,
+                is_verified: false,
+            };
+            self.decoded_end.lock().get_or_insert(end);
+            let marks = plain.marks.lock().clone();
+            self.marks.lock().extend(marks);
+        }
+    }
+
     /// Identifies the bytes of a compressed file, whose end holds a checksum of its content.
     pub fn get_archive_key(&self) -> u64 {
         self.anchors[0].get_hash().rotate_left(32) ^ self.anchors[1].get_hash() ^ self.stamp.size
@@ -192,6 +211,17 @@ fn mark_head(start: u64, head: &[u8]) -> ContentMark {
     let mut preceding = vec![0; start.min(MARK_LENGTH as u64) as usize];
     preceding.extend(head);
     ContentMark::new(start + head.len() as u64, &preceding)
+}
+
+fn read_trailer_length(
+    file: &LogFile,
+    size: u64,
+    compression: Option<Compression>,
+) -> io::Result<Option<u32>> {
+    let mut bytes = [0; 4];
+    let is_read =
+        compression == Some(Compression::Gzip) && file.read_at(size.saturating_sub(4), &mut bytes)? == 4;
+    Ok(is_read.then(|| u32::from_le_bytes(bytes)))
 }
 
 fn detect_compression(file: &LogFile) -> Result<Option<Compression>, ReadError> {

@@ -5,7 +5,7 @@ use crate::catalog::SharedCatalog;
 use crate::decode::{Compression, SPACING};
 use crate::error::ReadError;
 use crate::fingerprint::Fingerprint;
-use crate::mark::ContentMark;
+use crate::mark::{ContentMark, MARK_LENGTH};
 use crate::reader::ContentReader;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
@@ -40,9 +40,19 @@ impl Generation {
     /// Whether the content before the mark's offset is still what was marked. False past the listed length.
     /// Needs no read if the file has only grown since the last check, for compressed files also after a restart.
     pub fn has_mark(self: &Arc<Self>, mark: &ContentMark) -> bool {
+        self.has_mark_with_progress(mark, &|| ())
+    }
+
+    /// Like [`Generation::has_mark`], and calls `report_progress` often if that takes a pass over an archive.
+    pub fn has_mark_with_progress(self: &Arc<Self>, mark: &ContentMark, report_progress: &dyn Fn()) -> bool {
         self.fingerprint.look_up_mark(mark).unwrap_or_else(|| {
             // With checkpoints, the file's other marks cost a short read each instead of a pass each.
-            self.build_checkpoints().is_ok() && self.open_reader().has_mark(mark)
+            let is_readable = self.run_checkpoint_pass(report_progress).is_ok();
+            let mut reader = self.open_reader();
+            while reader.step_toward(mark.offset.saturating_sub(MARK_LENGTH as u64)) == Ok(true) {
+                report_progress();
+            }
+            is_readable && reader.has_mark(mark)
         })
     }
 
@@ -55,11 +65,16 @@ impl Generation {
 
     /// Makes a gzip file seekable, by one pass over it. Does nothing for other files, or without a cache directory.
     pub fn build_checkpoints(self: &Arc<Self>) -> Result<(), ReadError> {
-        if self.fingerprint.compression != Some(Compression::Gzip) || !self.cache.is_enabled() {
+        self.run_checkpoint_pass(&|| ())
+    }
+
+    fn run_checkpoint_pass(self: &Arc<Self>, report_progress: &dyn Fn()) -> Result<(), ReadError> {
+        if self.fingerprint.compression != Some(Compression::Gzip)
+            || !self.cache.is_enabled()
+            || self.is_seekable()
+        {
             return Ok(());
         }
-        // Concurrent callers wait for one pass instead of each making their own.
-        let _guard = self.fingerprint.pass_lock.lock();
-        if self.is_seekable() { Ok(()) } else { self.open_reader().decode_to_end() }
+        self.open_reader().decode_to_end(report_progress)
     }
 }

@@ -9,7 +9,7 @@
 //! 2. `fingerprint` identifies the content of each file whose `stamp` has changed.
 //! 3. `copies` drops the files whose content another file of the stream holds too.
 //! 4. `catalog` repeats this for each stream in which a file was renamed meanwhile.
-//! 5. `stream` gives each remaining file the ID that its content had before, or a new one.
+//! 5. `identity` gives each remaining file the ID that its content had before, or a new one.
 //!
 //! A `cursor` reads one file, through `decode` if it is compressed, and checks after each read that the file
 //! still has its fingerprint. If not, the [`ContentReader`] lists again and continues where the content went.
@@ -25,6 +25,7 @@ mod error;
 mod file;
 mod fingerprint;
 mod generation;
+mod identity;
 mod mark;
 mod names;
 mod pattern;

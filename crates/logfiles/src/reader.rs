@@ -51,8 +51,14 @@ impl ContentReader {
         known.unwrap_or_else(|| self.call_cursor(|cursor| cursor.has_mark(mark)) == Ok(true))
     }
 
-    pub(crate) fn decode_to_end(&mut self) -> Result<(), ReadError> {
-        self.call_cursor(FileCursor::decode_to_end)
+    /// Decodes one short step of the way to `offset` in a file that is not seekable, and returns whether more
+    /// steps may be needed. A read takes all the steps itself; this lets a caller report progress or give up.
+    pub fn step_toward(&mut self, offset: u64) -> Result<bool, ReadError> {
+        Ok(self.current.is_compressed && self.call_cursor(|cursor| cursor.step_toward(offset))?)
+    }
+
+    pub(crate) fn decode_to_end(&mut self, report_progress: &dyn Fn()) -> Result<(), ReadError> {
+        self.call_cursor(|cursor| cursor.decode_to_end(report_progress))
     }
 
     fn call_cursor<T>(

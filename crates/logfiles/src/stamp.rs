@@ -1,8 +1,10 @@
 //! File metadata that proves, without a read, that a file has not changed.
 
+use rustix::fs::{AtFlags, CWD, FileType, Stat};
 use serde::{Deserialize, Serialize};
-use std::fs::Metadata;
-use std::os::unix::fs::MetadataExt;
+use std::io;
+use std::os::fd::AsFd;
+use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 const SECOND_NANOS: i64 = 1_000_000_000;
@@ -17,18 +19,31 @@ pub(crate) struct Stamp {
     pub size: u64,
     pub modified: i64,
     pub changed: i64,
+    pub is_regular_file: bool,
+}
+
+impl From<Stat> for Stamp {
+    fn from(stat: Stat) -> Stamp {
+        let to_nanos = |seconds: i64, nanos: i64| seconds.saturating_mul(SECOND_NANOS).saturating_add(nanos);
+        Stamp {
+            device: stat.st_dev as _,
+            inode: stat.st_ino as _,
+            size: stat.st_size as _,
+            modified: to_nanos(stat.st_mtime as _, stat.st_mtime_nsec as _),
+            changed: to_nanos(stat.st_ctime as _, stat.st_ctime_nsec as _),
+            is_regular_file: FileType::from_raw_mode(stat.st_mode).is_file(),
+        }
+    }
 }
 
 impl Stamp {
-    pub fn new(metadata: &Metadata) -> Stamp {
-        let to_nanos = |seconds: i64, nanos: i64| seconds.saturating_mul(SECOND_NANOS).saturating_add(nanos);
-        Stamp {
-            device: metadata.dev(),
-            inode: metadata.ino(),
-            size: metadata.size(),
-            modified: to_nanos(metadata.mtime(), metadata.mtime_nsec()),
-            changed: to_nanos(metadata.ctime(), metadata.ctime_nsec()),
-        }
+    pub fn read(path: &Path) -> io::Result<Stamp> {
+        Stamp::read_at(CWD, path)
+    }
+
+    /// Follows symlinks. A relative `path` saves the kernel the walk to `directory`.
+    pub fn read_at(directory: impl AsFd, path: &Path) -> io::Result<Stamp> {
+        Ok(rustix::fs::statat(directory, path, AtFlags::empty())?.into())
     }
 
     /// Whether any change from now on gives another stamp. A second change within one step of the file

@@ -1,25 +1,27 @@
-//! Turns the files of one stream into generations, each with the ID that its content had before.
+//! Turns the files of one stream into generations.
 
 use crate::cache::Cache;
 use crate::catalog::SharedCatalog;
 use crate::copies::{Candidate, have_same_base_name, remove_copies};
-use crate::cursor::FileCursor;
-use crate::decode::{MAGIC_LENGTH, SPACING};
+use crate::decode::MAGIC_LENGTH;
 use crate::discovery::{Member, StreamFiles};
 use crate::error::{Problem, ReadError};
 use crate::file::LogFile;
-use crate::fingerprint::{Fingerprint, find_timed_line_end};
+use crate::fingerprint::Fingerprint;
 use crate::generation::Generation;
+use crate::identity::{Identity, assign_ids};
 use crate::names::{has_compression_extension, strip_compression, strip_log_extension};
 use crate::service::derive_service;
 use crate::stamp::Stamp;
 use foldhash::{HashMap, HashSet};
+use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
-use std::fs;
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// From this number of files, opening their directory costs less than walking its path for each.
+const MIN_FILES_PER_OPEN_DIRECTORY: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct Stream {
@@ -43,25 +45,43 @@ impl Stream {
 pub(crate) struct Observation {
     pub files: Arc<StreamFiles>,
     /// Indexes into `files.members`.
-    contents: Vec<(usize, Arc<Fingerprint>)>,
+    pub contents: Vec<(usize, Arc<Fingerprint>)>,
+    /// Of all members.
+    inodes: Vec<u64>,
     pub problems: Vec<Problem>,
 }
 
-/// What a catalog remembers about one stream.
-#[derive(Default, Serialize, Deserialize)]
+/// What a catalog remembers about one stream. Both maps are by inode.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "StoredStream", into = "StoredStream")]
 pub(crate) struct StreamState {
-    /// By inode, for copies too.
+    /// Of copies too.
     fingerprints: HashMap<u64, Arc<Fingerprint>>,
-    /// The generations of the last listing, by inode.
+    /// Of the generations in the last listing.
     identities: HashMap<u64, Identity>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Identity {
-    id: u64,
-    fingerprint: Arc<Fingerprint>,
-    #[serde(skip)]
-    generation: Option<Arc<Generation>>,
+/// Each fingerprint, with its ID if it was listed.
+type StoredStream = Vec<(Arc<Fingerprint>, Option<u64>)>;
+
+impl From<StreamState> for StoredStream {
+    fn from(StreamState { mut fingerprints, identities }: StreamState) -> StoredStream {
+        fingerprints.retain(|inode, _| !identities.contains_key(inode));
+        let listed = identities.into_values().map(|identity| (identity.fingerprint, Some(identity.id)));
+        listed.chain(fingerprints.into_values().map(|fingerprint| (fingerprint, None))).collect()
+    }
+}
+
+impl From<StoredStream> for StreamState {
+    fn from(stored: StoredStream) -> StreamState {
+        let mut state = StreamState::default();
+        for (fingerprint, id) in stored {
+            let inode = fingerprint.stamp.inode;
+            state.identities.extend(id.map(|id| (inode, Identity::new(id, &fingerprint))));
+            state.fingerprints.insert(inode, fingerprint);
+        }
+        state
+    }
 }
 
 impl StreamState {
@@ -73,8 +93,18 @@ impl StreamState {
         // truncated, the copy is complete by the time that it is examined.
         let mut members: Vec<_> = files.members.iter().enumerate().collect();
         members.sort_by_key(|(_, member)| member.real_path.as_os_str().len());
+        let directory = open_directory(files);
+        let mut inodes = Vec::with_capacity(members.len());
         for (member_index, member) in members {
-            match self.examine_member(member, &files.real_path, cache) {
+            let stamp = match &directory {
+                Some(directory) => Stamp::read_at(directory, member.get_name().as_ref()),
+                None => Stamp::read(&member.real_path),
+            };
+            inodes.extend(stamp.as_ref().map(|stamp| stamp.inode));
+            match stamp
+                .map_err(ReadError::from)
+                .and_then(|stamp| self.examine_member(member, stamp, &files.real_path, cache))
+            {
                 Ok(Some(fingerprint)) => candidates.push(Candidate { member_index, member, fingerprint }),
                 Ok(None) => {}
                 Err(ReadError::Gone) => return None,
@@ -97,17 +127,17 @@ impl StreamState {
         }
         candidates.sort_unstable_by_key(|candidate| candidate.member_index);
         let contents = candidates.into_iter().map(|file| (file.member_index, file.fingerprint)).collect();
-        Some(Observation { files: files.clone(), contents, problems })
+        Some(Observation { files: files.clone(), contents, inodes, problems })
     }
 
     /// The member's fingerprint, or `None` if it is empty or no log.
     fn examine_member(
         &mut self,
         member: &Member,
+        stamp: Stamp,
         stream_path: &Path,
         cache: &Cache,
     ) -> Result<Option<Arc<Fingerprint>>, ReadError> {
-        let stamp = Stamp::new(&fs::metadata(&member.real_path)?);
         if stamp.size == 0 {
             return Ok(None);
         }
@@ -143,31 +173,22 @@ impl StreamState {
 
     /// Makes an observation, during which no file was renamed, the stream's current state.
     pub fn commit(&mut self, observation: &Observation, catalog: &Arc<SharedCatalog>) -> Stream {
-        let cache = &catalog.cache;
-        let Observation { files, contents, .. } = observation;
-        let mut previous = std::mem::take(&mut self.identities);
-        self.identities.reserve(contents.len());
-        let mut identities: Vec<_> =
-            contents.iter().map(|(_, file)| take_same_file(&mut previous, file)).collect();
-        if !previous.is_empty() || identities.iter().any(Option::is_none) {
-            assign_identities(&mut identities, previous.into_values().collect(), observation, cache);
-            cache.mark_dirty();
-        }
-        if self.fingerprints.len() > files.members.len() {
-            let inodes: HashSet<u64> = files.members.iter().filter_map(read_inode).collect();
+        let Observation { files, contents, inodes, .. } = observation;
+        assign_ids(&mut self.identities, observation, &catalog.cache);
+        if self.fingerprints.len() > contents.len() {
+            let inodes: HashSet<_> = inodes.iter().collect();
             self.fingerprints.retain(|inode, _| inodes.contains(inode));
         }
-        let mut generations = Vec::with_capacity(contents.len());
-        for ((member_index, fingerprint), identity) in contents.iter().zip(identities.into_iter().flatten()) {
+        let get_generation = |(member_index, fingerprint): &(usize, Arc<Fingerprint>)| {
             let member = &files.members[*member_index];
-            let generation = identity.generation.filter(|known| is_unchanged(known, member, fingerprint));
-            let generation =
-                generation.unwrap_or_else(|| create_generation(identity.id, member, fingerprint, catalog));
-            generations.push(generation.clone());
-            let identity =
-                Identity { id: identity.id, fingerprint: fingerprint.clone(), generation: Some(generation) };
-            self.identities.insert(fingerprint.stamp.inode, identity);
-        }
+            let identity = self.identities.get_mut(&fingerprint.stamp.inode)?;
+            if !identity.generation.as_ref().is_some_and(|known| is_unchanged(known, member, fingerprint)) {
+                identity.generation = Some(create_generation(identity.id, member, fingerprint, catalog));
+                identity.fingerprint = fingerprint.clone();
+            }
+            identity.generation.clone()
+        };
+        let generations = contents.iter().filter_map(get_generation).collect();
         Stream { source_index: files.source_index, path: files.path.clone(), generations }
     }
 
@@ -176,81 +197,21 @@ impl StreamState {
     }
 }
 
-fn read_inode(member: &Member) -> Option<u64> {
-    Some(Stamp::new(&fs::metadata(&member.real_path).ok()?).inode)
+fn open_directory(files: &StreamFiles) -> Option<OwnedFd> {
+    let path = files.real_path.parent().filter(|_| files.members.len() >= MIN_FILES_PER_OPEN_DIRECTORY)?;
+    rustix::fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()
 }
 
 fn describe(member: &Member, error: ReadError) -> Problem {
-    let modified =
-        fs::metadata(&member.real_path).ok().map(|metadata| Stamp::new(&metadata).get_modified_micros());
+    let modified = Stamp::read(&member.real_path).ok().map(|stamp| stamp.get_modified_micros());
     Problem { path: member.path.clone(), modified, error }
-}
-
-/// Removes the identity of the same inode, if that file has at most grown.
-fn take_same_file(previous: &mut HashMap<u64, Identity>, fingerprint: &Fingerprint) -> Option<Identity> {
-    let is_same = previous.get(&fingerprint.stamp.inode)?.fingerprint.has_same_lineage(fingerprint);
-    is_same.then(|| previous.remove(&fingerprint.stamp.inode))?
-}
-
-/// Gives each file without an identity that of an `orphan` whose content it has taken over, or else a new one.
-fn assign_identities(
-    identities: &mut [Option<Identity>],
-    mut orphans: Vec<Identity>,
-    observation: &Observation,
-    cache: &Arc<Cache>,
-) {
-    let Observation { files, contents, .. } = observation;
-    let mut used_ids: HashSet<u64> =
-        identities.iter().flatten().chain(&orphans).map(|known| known.id).collect();
-    // The longest orphan matches first, since one that is only a banner starts every other file too.
-    orphans
-        .sort_by_key(|orphan| (Reverse(orphan.fingerprint.get_end_mark().map(|end| end.offset)), orphan.id));
-    let stream_hash = xxh3_64(files.real_path.as_os_str().as_encoded_bytes());
-    let unassigned = identities.iter_mut().zip(contents).filter(|(identity, _)| identity.is_none());
-    for (identity, (member_index, fingerprint)) in unassigned {
-        let path = &files.members[*member_index].real_path;
-        let is_source = |orphan: &Identity| has_taken_over(path, fingerprint, &orphan.fingerprint, cache);
-        let sources: Vec<usize> = (0..orphans.len()).filter(|&index| is_source(&orphans[index])).collect();
-        // Verifying has left the mark of each orphan that the file holds in full, which beats a short copy.
-        let is_held_in_full = |index: &&usize| fingerprint.is_known_to_hold(&orphans[**index].fingerprint);
-        let id = match sources.iter().find(is_held_in_full).or(sources.first()) {
-            Some(&index) => orphans.remove(index).id,
-            None => derive_id(stream_hash, &fingerprint.head, &mut used_ids),
-        };
-        *identity = Some(Identity { id, fingerprint: fingerprint.clone(), generation: None });
-    }
-}
-
-/// Whether the file at `path` holds the content of `orphan`. Where the proof would cost a pass over an archive,
-/// equal starts suffice: an ID only names content, and readers and marks verify it again.
-fn has_taken_over(
-    path: &Path,
-    fingerprint: &Arc<Fingerprint>,
-    orphan: &Fingerprint,
-    cache: &Arc<Cache>,
-) -> bool {
-    let is_cheap =
-        fingerprint.compression.is_none() || orphan.get_end_mark().is_some_and(|end| end.offset <= SPACING);
-    let verify = || FileCursor::open(path, fingerprint, cache)?.continues(orphan);
-    orphan.starts_like(fingerprint) && (!is_cheap || verify() != Ok(false))
-}
-
-/// Hashes as little of `head` as tells generations apart, so that the result does not change as a file grows.
-fn derive_id(stream_hash: u64, head: &[u8], used_ids: &mut HashSet<u64>) -> u64 {
-    let first_line_end = || memchr::memchr(b'\n', head).map(|index| index + 1);
-    let length = find_timed_line_end(head).or_else(first_line_end).unwrap_or(head.len());
-    let mut id = xxh3_64_with_seed(&head[..length], stream_hash);
-    while !used_ids.insert(id) {
-        id = xxh3_64_with_seed(head, id);
-    }
-    id
 }
 
 fn is_unchanged(generation: &Generation, member: &Member, fingerprint: &Arc<Fingerprint>) -> bool {
     Arc::ptr_eq(&generation.fingerprint, fingerprint)
         && generation.path.as_os_str() == member.path.as_os_str()
         && generation.real_path.as_os_str() == member.real_path.as_os_str()
-        && (generation.length.is_some() || fingerprint.get_length().is_none())
+        && generation.length == fingerprint.get_length()
 }
 
 fn create_generation(

@@ -5,6 +5,7 @@ use super::checkpoints::{Checkpoint, CheckpointWriter};
 use super::inflate::{Inflater, Stop, WINDOW_LENGTH};
 use crate::file::FileRange;
 use std::io::{self, BufRead, BufReader, Read};
+use std::sync::LazyLock;
 
 /// The CRC and length after a member's deflate data.
 const TRAILER_LENGTH: usize = 8;
@@ -128,17 +129,18 @@ impl Read for GzipDecoder {
 /// Inflates twice, with two windows that differ in every byte and together spell each byte's index. An output
 /// byte that differs between the runs was copied from the window, and names its source.
 fn clear_unreferenced(window: &mut Vec<u8>, following: &[u8], bit_index: u32) -> io::Result<()> {
+    static MARKER_WINDOWS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
+        let encode_high = |index: usize| (index >> 8) as u8 | (!(index as u8) & 0x80);
+        [(0..WINDOW_LENGTH).map(|index| index as u8).collect(), (0..WINDOW_LENGTH).map(encode_high).collect()]
+    });
     let Some((&first_byte, input)) = following.split_first() else { return Ok(()) };
     let mut inflater = Inflater::new()?;
-    let mut inflate_with = |encode_index: fn(usize) -> u8| {
-        let marker_window: Vec<u8> = (0..window.len()).map(encode_index).collect();
-        inflater.resume(first_byte, bit_index, &marker_window);
+    let [low_bytes, high_bytes] = MARKER_WINDOWS.each_ref().map(|marker_window| {
+        inflater.resume(first_byte, bit_index, &marker_window[..window.len()]);
         let mut output = vec![0; WINDOW_LENGTH];
         let progress = inflater.inflate(input, &mut output, false);
         (progress.produced == WINDOW_LENGTH || matches!(progress.stop, Stop::End)).then_some(output)
-    };
-    let low_bytes = inflate_with(|index| index as u8);
-    let high_bytes = inflate_with(|index| (index >> 8) as u8 | (!(index as u8) & 0x80));
+    });
     if let (Some(low_bytes), Some(high_bytes)) = (low_bytes, high_bytes) {
         let mut sparse_window = vec![0; window.len()];
         for (low, high) in low_bytes.into_iter().zip(high_bytes).filter(|(low, high)| low != high) {

@@ -21,6 +21,8 @@ use std::sync::Arc;
 pub(crate) const MAGIC_LENGTH: usize = 5;
 /// About the compressed size of the content between two checkpoints.
 const INPUT_BUFFER_LENGTH: usize = 128 << 10;
+/// Tens of milliseconds of decoding.
+const STEP_LENGTH: u64 = 8 << 20;
 const SKIP_BUFFER_LENGTH: usize = 256 << 10;
 /// Decoded content that is kept for short steps backward. Without checkpoints, the last read is kept as well.
 const HISTORY_LENGTH: usize = 64 << 10;
@@ -63,6 +65,8 @@ pub(crate) struct DecodedEnd {
     /// Why decoding stopped early.
     pub damage: Option<String>,
     pub has_checkpoints: bool,
+    /// False if the end is only inferred from the plain file that was compressed.
+    pub is_verified: bool,
 }
 
 /// A compressed file, and what all of its readers know about it.
@@ -97,7 +101,7 @@ impl Decompressor {
     /// Fills `buffer`, and returns less only at the end of the content or before damage.
     pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
         let known_end = self.archive.end.lock().clone();
-        if let Some(end) = known_end.as_ref().filter(|end| offset >= end.mark.offset) {
+        if let Some(end) = known_end.as_ref().filter(|end| end.is_verified && offset >= end.mark.offset) {
             return end.damage.clone().map_or(Ok(0), |cause| Err(ReadError::Damaged(cause)));
         }
         let has_checkpoints = known_end.as_ref().is_some_and(|end| end.has_checkpoints);
@@ -117,6 +121,17 @@ impl Decompressor {
         }
     }
 
+    /// An offset on the way to `offset`, if reading there would have to decode more than one step's content.
+    pub fn find_step_toward(&self, offset: u64) -> Option<u64> {
+        let known_end = self.archive.end.lock();
+        let is_direct = known_end
+            .as_ref()
+            .is_some_and(|end| end.has_checkpoints || (end.is_verified && offset >= end.mark.offset));
+        let is_ahead = offset >= self.position - self.history.len() as u64;
+        let step = if is_ahead { self.position + STEP_LENGTH } else { STEP_LENGTH };
+        (step < offset && !is_direct && !(is_ahead && self.reached_end.is_some())).then_some(step)
+    }
+
     /// Shares the end and the checkpoints, if the decoder has reached the end, and returns whether they are
     /// new. The caller has verified that the file did not change while it was decoded.
     pub fn publish_end(&mut self) -> bool {
@@ -130,7 +145,7 @@ impl Decompressor {
                 result.inspect_err(|error| tracing::warn!(%error, "cannot store gzip checkpoints")).is_ok();
         }
         let mut known_end = self.archive.end.lock();
-        let is_new = known_end.is_none() || end.has_checkpoints;
+        let is_new = known_end.as_ref().is_none_or(|known| !known.is_verified) || end.has_checkpoints;
         if is_new {
             *known_end = Some(end);
         }
@@ -230,6 +245,7 @@ impl Decompressor {
                 mark: ContentMark::new(self.position, self.history.make_contiguous()),
                 damage: damage.map(|error| format!("{error} at content offset {}", self.position)),
                 has_checkpoints: false,
+                is_verified: true,
             });
         }
         Ok(filled)

@@ -60,6 +60,46 @@ fn compression_keeps_id_marks_and_late_lines() {
 }
 
 #[test]
+fn compressing_a_known_file_needs_no_pass_until_checkpoints_verify_it() {
+    let content = generate_lines(0..120_000);
+    for is_damaged in [false, true] {
+        let logs = LogDirectory::new();
+        logs.write("a.log.1", &content);
+        let catalog = logs.open_catalog();
+        let mark = list_generations(&catalog)[0].open_reader().create_mark(9_000_000).unwrap();
+        let mut archive = compress_gzip_at(content.as_bytes(), 1);
+        let checksum_index = archive.len() - 8;
+        archive[checksum_index] ^= u8::from(is_damaged);
+        logs.write("a.log.2.gz", archive);
+        logs.remove("a.log.1");
+        let check_listing = || {
+            let generation = list_generations(&catalog).remove(0);
+            assert!(generation.has_mark(&mark) && generation.length == Some(content.len() as u64));
+        };
+        assert!(count_bytes_read(check_listing) < 200_000);
+        list_generations(&catalog)[0].build_checkpoints().unwrap();
+        let generation = list_generations(&catalog).remove(0);
+        assert_eq!((generation.is_seekable(), generation.length.is_none()), (true, is_damaged));
+    }
+}
+
+#[test]
+fn far_offset_of_a_sequential_archive_is_reached_in_steps() {
+    let logs = LogDirectory::new();
+    let content = generate_lines(0..1000).repeat(300);
+    logs.write("a.log.1.zst", zstd::encode_all(content.as_bytes(), 1).unwrap());
+    let mut reader = list_generations(&logs.open_catalog())[0].open_reader();
+    for (offset, expected_step_count) in [(20_000_000, 2), (20_000_050, 0), (9_000_000, 1), (1 << 40, 1)] {
+        let step_count =
+            std::iter::from_fn(|| reader.step_toward(offset as u64).unwrap().then_some(())).count();
+        let mut buffer = [0; 100];
+        let length = reader.read_at(offset as u64, &mut buffer).unwrap();
+        assert_eq!(step_count, expected_step_count, "offset {offset}");
+        assert_eq!(&buffer[..length], content.as_bytes().get(offset..offset + 100).unwrap_or_default());
+    }
+}
+
+#[test]
 fn unfinished_archive_adds_nothing_while_its_source_exists() {
     let content = generate_lines(0..8000);
     for (extension, archive) in compress_with_each_format(content.as_bytes()) {

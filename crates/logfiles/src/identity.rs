@@ -1,0 +1,99 @@
+//! Gives each generation an ID: the one that its content had in the last listing, or one derived from its start.
+
+use crate::cache::Cache;
+use crate::cursor::FileCursor;
+use crate::decode::SPACING;
+use crate::fingerprint::{Fingerprint, find_timed_line_end};
+use crate::generation::Generation;
+use crate::stream::Observation;
+use foldhash::{HashMap, HashSet};
+use std::cmp::Reverse;
+use std::path::Path;
+use std::sync::Arc;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+#[derive(Clone)]
+pub(crate) struct Identity {
+    pub id: u64,
+    pub fingerprint: Arc<Fingerprint>,
+    /// Reused while the file is unchanged.
+    pub generation: Option<Arc<Generation>>,
+}
+
+impl Identity {
+    pub fn new(id: u64, fingerprint: &Arc<Fingerprint>) -> Identity {
+        Identity { id, fingerprint: fingerprint.clone(), generation: None }
+    }
+}
+
+/// Updates `identities`, which are by inode, to the observed files.
+pub(crate) fn assign_ids(
+    identities: &mut HashMap<u64, Identity>,
+    observation: &Observation,
+    cache: &Arc<Cache>,
+) {
+    let Observation { files, contents, .. } = observation;
+    let is_known = |file: &Fingerprint| {
+        identities.get(&file.stamp.inode).is_some_and(|identity| identity.fingerprint.has_same_lineage(file))
+    };
+    if identities.len() == contents.len() && contents.iter().all(|(_, file)| is_known(file)) {
+        return;
+    }
+    cache.mark_dirty();
+    let mut used_ids: HashSet<u64> = identities.values().map(|identity| identity.id).collect();
+    let (known, unknown): (Vec<_>, Vec<_>) = contents.iter().partition(|(_, file)| is_known(file));
+    let known_inodes: HashSet<u64> = known.iter().map(|(_, file)| file.stamp.inode).collect();
+    // An orphan's file was deleted or truncated. Its content may live on in a copy or an archive.
+    let mut orphans: Vec<_> =
+        identities.extract_if(|inode, _| !known_inodes.contains(inode)).map(|entry| entry.1).collect();
+    // The longest orphan matches first, since one that is only a banner starts every other file too.
+    orphans
+        .sort_by_key(|orphan| (Reverse(orphan.fingerprint.get_end_mark().map(|end| end.offset)), orphan.id));
+    let stream_hash = xxh3_64(files.real_path.as_os_str().as_encoded_bytes());
+    for (member_index, fingerprint) in unknown {
+        let id = take_orphan_id(&mut orphans, &files.members[*member_index].real_path, fingerprint, cache);
+        let id = id.unwrap_or_else(|| derive_id(stream_hash, &fingerprint.head, &mut used_ids));
+        identities.insert(fingerprint.stamp.inode, Identity::new(id, fingerprint));
+    }
+}
+
+/// Removes the orphan whose content the file at `path` holds.
+fn take_orphan_id(
+    orphans: &mut Vec<Identity>,
+    path: &Path,
+    fingerprint: &Arc<Fingerprint>,
+    cache: &Arc<Cache>,
+) -> Option<u64> {
+    let is_source = |index: &usize| has_taken_over(path, fingerprint, &orphans[*index].fingerprint, cache);
+    let sources: Vec<usize> = (0..orphans.len()).filter(is_source).collect();
+    // Verifying has left the mark of each orphan that the file holds in full, which beats a short copy.
+    let is_held_in_full = |index: &&usize| fingerprint.is_known_to_hold(&orphans[**index].fingerprint);
+    let orphan = orphans.remove(*sources.iter().find(is_held_in_full).or(sources.first())?);
+    fingerprint.inherit_from(&orphan.fingerprint);
+    Some(orphan.id)
+}
+
+/// Whether the file at `path` holds the content of `orphan`. Where the proof would cost a pass over an archive,
+/// equal starts suffice: an ID only names content, and readers and marks verify it again.
+fn has_taken_over(
+    path: &Path,
+    fingerprint: &Arc<Fingerprint>,
+    orphan: &Fingerprint,
+    cache: &Arc<Cache>,
+) -> bool {
+    let is_cheap =
+        fingerprint.compression.is_none() || orphan.get_end_mark().is_some_and(|end| end.offset <= SPACING);
+    let verify = || FileCursor::open(path, fingerprint, cache)?.continues(orphan);
+    orphan.starts_like(fingerprint) && (!is_cheap || verify() != Ok(false))
+}
+
+/// Hashes as little of `head` as tells generations apart, so that the result does not change as a file grows.
+fn derive_id(stream_hash: u64, head: &[u8], used_ids: &mut HashSet<u64>) -> u64 {
+    let first_line_end = || memchr::memchr(b'\n', head).map(|index| index + 1);
+    let length = find_timed_line_end(head).or_else(first_line_end).unwrap_or(head.len());
+    let mut id = xxh3_64_with_seed(&head[..length], stream_hash);
+    while !used_ids.insert(id) {
+        id = xxh3_64_with_seed(head, id);
+    }
+    id
+}
