@@ -1,0 +1,39 @@
+# Evaluating a pattern under clock skew
+
+## Problem
+
+Order is by file position within a stream, by timestamp within a node, and by timestamp plus or minus the skew
+across nodes. That relation is not transitive: with a 500 ms bound, 400 ms may precede 0, and 0 may precede -400 ms,
+but 400 ms cannot precede -400 ms. So the usual greedy pass ("take the earliest event that fits") is not exact, and
+`times N within D` becomes a clique search. Two loads pull in opposite directions: a broad join evaluates millions
+of traces of two or three events, and one hot trace may have 500,000.
+
+## What was tried
+
+The oracle throughout is an exhaustive search in `crates/join/tests/join/exhaustive.rs` (30,000 random cases).
+
+1. **One backtracking search for all sizes**, with reused buffers. Exact, but its candidate lists and slot stack cost
+   as much as decoding and grouping together in the broad join: 88 to 91 ns per tuple for `{a} then {b} within 20ms`,
+   and 68 to 90 ns for three steps (`cargo bench -p insitu-join`, one core of a busy machine).
+2. **A second search for up to 8 events**, with sets as bit masks and recursion. Three steps fell to 41 ns at best. The
+   two-step case hardly moved (83 ns), which was a surprise until the profile showed page faults: see `tuple-batches.md`.
+   Without them it is 50 ns. Kept. Both searches call the same two tests in `clocks.rs`.
+
+The large search needed four separate devices. Each one answers a family of traces on which the others are quadratic or worse,
+and `large_traces.rs` has a case for each.
+
+| Trace | Why it was slow | Device |
+| --- | --- | --- |
+| All `b` before all `a`, within one second | Every pair is within the skew, so a time range excludes nothing | Drop events without a successor, from the two latest ends per stream and node (`pruning.rs`) |
+| Dense events on one node, `within` just too short | The range was widened by 500 ms of skew that cannot apply | Skew counts only where the events change nodes (`slack.rs`) |
+| `a then (b times 2 within 20ms)`, where the end never matches | The end was searched again for each `a` | Remember from which candidate on a group has failed |
+| `a times 20 then b times 21`, one event short | Every subset of the `a` was tried | Drop events with too few successors, once |
+
+A wrong guess: testing for enough successors when an event is *chosen* looked sufficient. It reached the step limit on the
+last row, because each subset of the 19 good events went on to reject the same 499,000 others. The test has to remove them from the list.
+
+## The step limit
+
+No device makes a clique search polynomial, so a search stops after 4 million steps plus 200 per event. If it had already
+found a possible match, only the upgrade to `certain` is lost. Otherwise the trace is returned as `possible` with the reason
+"too many combinations", and the count is not exact. Dropping it instead would hide a match that may be real.

@@ -1,0 +1,29 @@
+# Tuples on the wire and at the owner
+
+Figures are from `cargo bench -p insitu-join`: 7.2 million tuples in 8 partitions, one core of a machine that was busy
+with builds, so differences under 30% mean little.
+
+## What a tuple must carry
+
+Fingerprint, time, steps, resolution, stream and file position. Spelled out that is over 24 bytes, and the flagship's budget at
+1,000 nodes is 6 MB for everything. Only the order of positions matters, and only within one trace, whose tuples all go to one
+partition. So tuples travel in file order, and the position is the tuple's index: no bytes. Stream, steps and resolution are
+sent when they change. That leaves **10.7 bytes**, of which 8 are the fingerprint.
+
+| Time delta | Bytes per tuple | Encoding, ns per tuple |
+| --- | --- | --- |
+| LEB128 | 10.7 | 16 to 25 |
+| 2, 3, 4 or 8 bytes with a 2-bit length, written as one 16-byte store | 10.7 | 13 to 22 |
+| The same, with an allocator that keeps its pages | 10.7 | 7 to 15 |
+
+Sorting by fingerprint to shorten it (about 1.5 bytes at 100,000 tuples) was not built: it gives up the free position and the small time deltas.
+
+## The owner
+
+Batches stay encoded until all have arrived. That is 11 bytes a tuple instead of 24, and the batches of a node that never sent its end marker are simply left out.
+They are then decoded into buckets of about 6,000 tuples, and each bucket is grouped with a hash table that fits the L2 cache.
+Past 16 MB of batches the owner makes one pass per hash range, so its memory is bounded.
+
+I expected the hash table to be the cost. It is not: with glibc's defaults, page faults on freshly mapped buckets were about 40% of
+the join (83 to 101 ns per tuple, against 50 with `MALLOC_TRIM_THRESHOLD_` and `MALLOC_MMAP_THRESHOLD_` raised). A third of what remains in
+`join_batches` is the cache miss on the store into a bucket.
