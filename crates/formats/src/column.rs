@@ -19,7 +19,10 @@ pub struct Column<'a> {
 /// The index of the next column at or after `index`.
 #[inline]
 pub fn skip_separators(line: &[u8], index: usize) -> usize {
-    skip_while(line, index, |byte| matches!(byte, b' ' | b'\t' | b'|' | b']' | b','))
+    // Between the quoted values of a CSV line, the quotes are separators too.
+    let is_quoted_csv = matches!(line[index..], [b'"', b',' | b';', b'"', ..]);
+    let start = if is_quoted_csv { index + 3 } else { index };
+    skip_while(line, start, |byte| matches!(byte, b' ' | b'\t' | b'|' | b']' | b',' | b';'))
 }
 
 impl<'a> Column<'a> {
@@ -44,6 +47,11 @@ impl<'a> Column<'a> {
         Column { start, end, text, is_bracketed, is_delimited }
     }
 
+    /// Whether a quoted string starts in the column, so that the next columns may be inside it.
+    pub fn has_quoted_value(&self) -> bool {
+        !self.is_bracketed && find_any(self.text, 0, [b'"']) < self.text.len()
+    }
+
     /// Whether the column is a word of a sentence.
     #[inline]
     pub fn is_prose(&self) -> bool {
@@ -52,6 +60,14 @@ impl<'a> Column<'a> {
             && !self.is_delimited
             && !word.is_empty()
             && word.iter().all(|&byte| byte.is_ascii_alphabetic() || !byte.is_ascii())
+    }
+
+    /// Whether the column may be a logger's name or source location, such as `c.e.Pay` or `shop:run:7`.
+    pub fn is_logger_name(&self) -> bool {
+        let [first, rest @ ..] = self.text else { return false };
+        first.is_ascii_alphabetic()
+            && rest.iter().all(|byte| byte.is_ascii_alphanumeric() || b".:$#_".contains(byte))
+            && rest.iter().any(|byte| !byte.is_ascii_lowercase())
     }
 
     /// Finds a level name: `INFO`, `[warn]`, `WARNING:root:text`, `app.ERROR:`, `[core:error]`. A bare word that
@@ -67,11 +83,14 @@ impl<'a> Column<'a> {
             [] | [b']'] => is_uppercase && !matches!(name, b"LOG" | b"HTTP" | b"NOTE" | b"FAIL" | b"ALERT"),
             [b':'] | [b'1'..=b'5', b':'] if !is_common_word(name) => is_uppercase || is_first,
             [b':'] => name == b"LOG" || (is_first && matches!(name, b"fail" | b"CONFIG")),
-            [b':' | b'/' | b'[' | b']' | b' ' | b',' | b'+', ..] => is_uppercase && !is_common_word(name),
+            [b':' | b'/' | b'[' | b']' | b' ' | b',' | b';' | b'"' | b'+', ..] => {
+                is_uppercase && !is_common_word(name)
+            }
             _ => false,
         };
         let is_first_word = is_first && rest.is_empty() && !is_common_word(name);
-        let end = if self.is_bracketed || rest.len() <= 2 { self.end } else { self.start + name.len() };
+        let is_whole_column = self.is_bracketed || rest.len() <= 2 || rest.ends_with(b"]") && rest[0] != b'[';
+        let end = if is_whole_column { self.end } else { self.start + name.len() };
         (is_marked || is_first_word).then_some(LevelColumn { level, name, end, is_marked })
     }
 

@@ -2,9 +2,9 @@
 
 use crate::Level;
 use crate::column::{Column, IdColumn, skip_separators};
-use crate::scan::{find_any, is_blank, skip_while};
+use crate::scan::{find_any, is_blank, is_word_byte, skip_while};
 use crate::syslog::{self, SyslogHeader};
-use crate::timestamp::{Date, Timestamp};
+use crate::timestamp::{Date, Timestamp, Zone};
 use std::ops::Range;
 
 /// How much of a line can be its header.
@@ -39,14 +39,20 @@ impl<'a> Header<'a> {
             return header;
         }
         let priority = syslog::parse_priority(line);
-        header.priority_level = priority.map(|priority| priority.level);
-        header.message_start = priority.map_or(0, |priority| priority.length);
-        header.find_time(line);
+        let start = priority.map_or(0, |priority| priority.length);
+        let is_rfc5424 = priority.is_some_and(|priority| priority.is_rfc5424);
+        (header.priority_level, header.message_start) = (priority.map(|priority| priority.level), start);
+        if is_rfc5424 && line[start..].starts_with(b"- ") {
+            header.syslog = SyslogHeader::parse_rfc5424(line, start + 1);
+        } else {
+            header.find_time(line);
+        }
         if let Some((timestamp, range)) = &header.time {
             header.message_start = range.end;
-            let is_rfc5424 = priority.is_some_and(|priority| priority.is_rfc5424);
-            if range.start == priority.map_or(0, |priority| priority.length) {
-                header.syslog = SyslogHeader::parse(line, timestamp, range.clone(), is_rfc5424);
+            if is_rfc5424 {
+                header.syslog = SyslogHeader::parse_rfc5424(line, range.end);
+            } else if range.start == start {
+                header.syslog = SyslogHeader::parse(line, timestamp, range.clone());
             }
         }
         if let Some(syslog) = &header.syslog {
@@ -74,41 +80,39 @@ impl<'a> Header<'a> {
         Some(())
     }
 
-    /// Searches the first columns for a timestamp. One word may precede it, such as a host name.
+    /// Searches the first columns for a timestamp.
     #[inline]
     fn find_time(&mut self, line: &'a [u8]) {
         let mut index = self.message_start;
         let (mut word_count, mut level, mut ids) = (0, None, None);
         for column_index in 0..MAX_COLUMN_COUNT {
             index = skip_separators(line, index);
-            let Some(first_byte) = line.get(index) else { return };
+            let Some(&first_byte) = line.get(index).filter(|_| word_count <= 3) else { return };
             let start = index + usize::from(matches!(first_byte, b'[' | b'(' | b'"' | b'<'));
-            let found = Timestamp::parse_prefix(&line[start..])
-                .filter(|(timestamp, _)| {
-                    timestamp.date != Date::Absent || (word_count == 0 && column_index < 3)
-                })
-                .or_else(|| Timestamp::parse_epoch(&line[start..]).filter(|_| column_index == 0))
-                .filter(|(_, length)| !line.get(start + length).is_some_and(|&byte| is_word_byte(byte)));
-            if let Some((timestamp, length)) = found {
-                self.time = Some((timestamp, start..start + length));
-                // An access log has words, the host and user, before its timestamp in brackets.
-                self.is_time_leading = word_count == 0 || *first_byte == b'[';
-                (self.level, self.ids) = (level, ids);
+            if let Some((timestamp, length)) = parse_timestamp_column(&line[start..], column_index) {
+                // An access log has up to three words before its timestamp. Otherwise, one word may be a
+                // host name, but more words, or one after the level, are a sentence that mentions a time.
+                self.is_time_leading =
+                    word_count == 0 || (first_byte == b'[' && timestamp.zone != Zone::Absent);
+                if self.is_time_leading
+                    || (word_count == 1 && level.is_none() && timestamp.date != Date::Absent)
+                {
+                    (self.time, self.level, self.ids) =
+                        (Some((timestamp, start..start + length)), level, ids);
+                }
                 return;
             }
             let column = Column::parse(line, index);
-            match column.find_level(column_index == 0) {
-                Some(found) if level.is_none() => level = Some((found.level, found.name)),
-                // Ruby writes `I, [2024-…`.
-                _ => word_count += usize::from(column.is_prose() && column.text.len() > 2),
+            index = column.end;
+            if let Some(found) = column.find_level(column_index == 0).filter(|_| level.is_none()) {
+                (level, index) = (Some((found.level, found.name)), found.end);
+            } else if column.has_quoted_value() {
+                return;
+            } else if column.is_prose() && !matches!(column.text, [b'A'..=b'Z', b',']) {
+                // The exception is Ruby's `I, [2024-…`.
+                word_count += 1;
             }
             ids = ids.or_else(|| column.find_ids());
-            if word_count > usize::from(level.is_none()) + usize::from(column.is_delimited) && word_count > 0
-                || (!column.is_bracketed && column.text.contains(&b'"'))
-            {
-                return;
-            }
-            index = column.end;
         }
     }
 
@@ -116,8 +120,8 @@ impl<'a> Header<'a> {
     #[inline]
     fn scan_columns(&mut self, line: &'a [u8]) {
         let mut index = self.message_start;
-        // Columns that belong to the message unless a separator follows them.
-        let (mut word_count, mut bare_count) = (0, 0);
+        let mut word_count = 0;
+        let mut previous = None;
         for column_index in 0..MAX_COLUMN_COUNT {
             index = skip_separators(line, index);
             if matches!(line[index..], [] | [b'"' | b'{', ..]) {
@@ -125,37 +129,38 @@ impl<'a> Header<'a> {
             }
             let column = Column::parse(line, index);
             index = column.end;
-            match column.text {
-                b"-" | b":" | b"--" if !column.is_bracketed && line[..column.start].ends_with(b" ") => {
-                    if word_count == 0 && bare_count <= 2 && self.level.is_some() {
-                        self.message_start = index;
-                        if bare_count > 0 {
-                            return;
-                        }
-                    }
+            if self.level.is_none() && self.take_level(&column, column_index == 0, word_count == 0) {
+                if self.message_start != column.end {
+                    return;
                 }
-                b"---" => self.service = self.service.or_else(|| find_spring_service(line, index)),
-                _ if self.level.is_none() && self.take_level(&column, column_index == 0, word_count == 0) => {
-                    if word_count > 0 || self.message_start != column.end {
+                previous = None;
+                continue;
+            }
+            match &line[column.start.saturating_sub(1)..column.end] {
+                // The columns between the level and a separator are header, unless they may be a sentence.
+                separator @ (b" -" | b" :" | b" --") if self.level.is_some() && word_count == 0 => {
+                    let is_header =
+                        |last: Column| last.is_bracketed || last.is_logger_name() || separator == b" :";
+                    if previous.is_none_or(is_header) {
+                        self.message_start = index;
+                    }
+                    if previous.is_some_and(|last| !last.is_bracketed) {
                         return;
                     }
-                    bare_count = 0;
                 }
+                b" ---" => self.service = self.service.or_else(|| find_spring_service(line, index)),
                 _ if column.is_prose() => {
                     word_count += 1;
                     if self.level.is_some() || word_count > 2 {
                         return;
                     }
                 }
-                text if !column.is_bracketed && (text.starts_with(b"level=") || text.contains(&b'"')) => {
-                    return;
-                }
-                _ => {
-                    bare_count += usize::from(!column.is_bracketed && !column.text[0].is_ascii_digit());
-                    if word_count == 0 {
-                        self.ids = self.ids.or_else(|| column.find_ids());
-                    }
-                }
+                _ if column.has_quoted_value() || column.text.starts_with(b"level=") => return,
+                _ if word_count == 0 => self.ids = self.ids.or_else(|| column.find_ids()),
+                _ => {}
+            }
+            if !matches!(column.text, b"-" | b":" | b"--") {
+                previous = Some(column);
             }
         }
     }
@@ -181,13 +186,18 @@ impl<'a> Header<'a> {
     }
 }
 
-fn is_word_byte(byte: u8) -> bool {
-    byte.is_ascii_alphanumeric() || !byte.is_ascii()
+/// A time of day counts only in the first columns, and a number since the epoch only in the first.
+#[inline]
+fn parse_timestamp_column(text: &[u8], column_index: usize) -> Option<(Timestamp, usize)> {
+    Timestamp::parse_prefix(text)
+        .filter(|(timestamp, _)| timestamp.date != Date::Absent || column_index < 3)
+        .or_else(|| Timestamp::parse_epoch(text).filter(|_| column_index == 0))
+        .filter(|&(_, length)| !text.get(length).is_some_and(|&byte| is_word_byte(byte)))
 }
 
 /// Skips the separators between the header and the message.
 fn skip_punctuation(line: &[u8], start: usize) -> usize {
-    let index = skip_while(line, start, |byte| b" \t|]):,>".contains(&byte));
+    let index = skip_while(line, start, |byte| b" \t|]):,;>".contains(&byte));
     if line[index..].starts_with(b"- ") { skip_while(line, index + 1, is_blank) } else { index }
 }
 

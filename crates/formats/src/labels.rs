@@ -5,7 +5,7 @@ use crate::json::Scalar;
 use crate::logfmt::is_key_byte;
 use crate::names::{Meaning, priority};
 use crate::record::Record;
-use crate::scan::{find_any, find_closing_quote, skip_while};
+use crate::scan::{find_any, find_closing_quote, is_word_byte, skip_while};
 use crate::trace_id::is_uuid;
 use memchr::memmem::Finder;
 use std::sync::LazyLock;
@@ -127,9 +127,7 @@ fn add_labelled_id<'a>(record: &mut Record<'a>, text: &'a [u8], separator: usize
     // After an empty ID comes the next word or label, which has no digit.
     let is_id = (id.iter().any(u8::is_ascii_digit)
         || (id.len() >= 16 && id.iter().all(u8::is_ascii_hexdigit)))
-        && !text
-            .get(end)
-            .is_some_and(|&byte| byte == b'=' || byte.is_ascii_alphanumeric() || !byte.is_ascii());
+        && !text.get(end).is_some_and(|&byte| byte == b'=' || is_word_byte(byte));
     is_id.then(|| record.add(key, id, true, meaning))?;
     Some(end)
 }
@@ -166,12 +164,12 @@ fn add_unlabelled_id<'a>(record: &mut Record<'a>, text: &'a [u8]) {
     if text.len() < 40 || record.get_priority(Role::TraceId) >= priority::CARRIER {
         return;
     }
-    let is_word_byte = |byte: &u8| byte.is_ascii_alphanumeric() || !byte.is_ascii();
+
     for form in &*FORMS {
         let found = form.finder.find_iter(text).find_map(|start| {
             let (id, after) = text[start..].split_at_checked(form.length)?;
-            let is_delimited =
-                !text[..start].last().is_some_and(is_word_byte) && !after.first().is_some_and(is_word_byte);
+            let is_delimited = !text[..start].last().copied().is_some_and(is_word_byte)
+                && !after.first().copied().is_some_and(is_word_byte);
             (is_delimited && (form.is_valid)(id)).then_some(id)
         });
         if let Some(id) = found {

@@ -10,6 +10,8 @@ pub enum Encoding {
     Nanoseconds,
     /// OpenTelemetry's level number.
     SeverityNumber,
+    /// A name that is also used for other things, so a number is not a level.
+    LevelName,
     /// Datadog's decimal ID.
     Decimal,
     /// A name that is also used for per-process counters, so only a long value is an ID.
@@ -54,6 +56,10 @@ const MAX_KNOWN_NAME_BYTES: usize = 96;
 fn find_default_meaning(name: &[u8]) -> Meaning {
     if name.len() > MAX_KNOWN_NAME_BYTES {
         return Meaning::NONE;
+    }
+    // journald's syslog severity. In any other spelling, a numeric priority is not a level.
+    if name == b"PRIORITY" {
+        return Meaning::new(Role::Level, priority::ALTERNATIVE);
     }
     let fold = |name: &[u8]| -> String {
         let kept = name.iter().filter(|byte| !b"_-. ".contains(byte));
@@ -134,6 +140,7 @@ fn match_other_name(folded: &str) -> Option<Meaning> {
             (Role::Level, USUAL)
         }
         "lvl" | "sev" | "errorseverity" | "recordlevelname" => (Role::Level, ALTERNATIVE),
+        "s" | "l" | "priority" => return Some(Meaning::new(Role::Level, FALLBACK).with(Encoding::LevelName)),
         "severitynumber" => return Some(Meaning::new(Role::Level, FALLBACK).with(Encoding::SeverityNumber)),
         "message" | "msg" | "@m" | "@message" => (Role::Message, USUAL),
         "@mt" | "fieldsmessage" | "shortmessage" | "renderedmessage" | "textpayload"

@@ -199,6 +199,7 @@ impl<'a> Record<'a> {
         let (arena, canonical) = (self.arena, &mut self.canonical);
         let value = match meaning.encoding {
             Encoding::Decimal => parse_decimal(value).map_or(value, |number| arena.alloc(format_hex(number))),
+            Encoding::LevelName => Some(value).filter(|value| parse_decimal(value).is_none())?,
             Encoding::LongId => Some(value).filter(|value| is_long_id(value))?,
             _ => value,
         };

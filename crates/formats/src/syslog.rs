@@ -36,17 +36,17 @@ pub struct SyslogHeader<'a> {
 }
 
 impl<'a> SyslogHeader<'a> {
+    /// Parses the header that follows a timestamp that ends at `time_end`, in a line with `<PRI>1`.
+    pub fn parse_rfc5424(line: &'a [u8], time_end: usize) -> Option<Self> {
+        let (host, index) = take_word(line, time_end)?;
+        parse_rfc5424_columns(line, host, index)
+    }
+
+    /// Recognises either header after the timestamp at `time`.
     #[inline]
-    pub fn parse(
-        line: &'a [u8],
-        timestamp: &Timestamp,
-        time: Range<usize>,
-        is_rfc5424: bool,
-    ) -> Option<Self> {
+    pub fn parse(line: &'a [u8], timestamp: &Timestamp, time: Range<usize>) -> Option<Self> {
         let (host, index) = take_word(line, time.end)?;
-        if is_rfc5424 {
-            return parse_rfc5424(line, host, index);
-        }
+
         if !host[0].is_ascii_alphanumeric() || Level::parse(host.strip_suffix(b":").unwrap_or(host)).is_some()
         {
             return None;
@@ -61,7 +61,7 @@ impl<'a> SyslogHeader<'a> {
         let (word, end) = take_word(line, index)?;
         let Some(header) = parse_tag(word, end) else {
             let is_process_id = |id: &[u8]| id.iter().all(u8::is_ascii_digit) && Level::parse(word).is_none();
-            return parse_rfc5424(line, host, index)
+            return parse_rfc5424_columns(line, host, index)
                 .filter(|header| timestamp.zone != Zone::Absent && is_process_id(header.process_id));
         };
         // `connection failed: timeout` has the form of a host and a tag too. So without a process ID, the
@@ -102,7 +102,7 @@ fn parse_tag(word: &[u8], end: usize) -> Option<SyslogHeader<'_>> {
 }
 
 /// `host app pid msgid [structured data]`, each of which may be `-`.
-fn parse_rfc5424<'a>(line: &'a [u8], host: &'a [u8], index: usize) -> Option<SyslogHeader<'a>> {
+fn parse_rfc5424_columns<'a>(line: &'a [u8], host: &'a [u8], index: usize) -> Option<SyslogHeader<'a>> {
     let (tag, index) = take_word(line, index)?;
     let (process_id, index) = take_word(line, index)?;
     let (message_id, index) = take_word(line, index)?;

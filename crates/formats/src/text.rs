@@ -6,7 +6,7 @@
 use crate::header::Header;
 use crate::names::{Meaning, priority};
 use crate::record::Record;
-use crate::scan::find_any;
+use crate::scan::{find_any, is_word_byte};
 use crate::timestamp::Date;
 use crate::{Role, access, json, labels, logfmt};
 
@@ -108,6 +108,6 @@ fn add_header<'a>(record: &mut Record<'a>, line: &'a [u8], header: &Header<'a>, 
 
 /// `text` without surrounding white space, or nothing if it has no word.
 fn trim_punctuation(text: &[u8]) -> &[u8] {
-    let has_word = text.iter().any(|&byte| byte.is_ascii_alphanumeric() || !byte.is_ascii());
+    let has_word = text.iter().any(|&byte| is_word_byte(byte));
     if has_word { text.trim_ascii() } else { b"" }
 }

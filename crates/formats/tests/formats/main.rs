@@ -1,0 +1,12 @@
+//! Tests of the public interface. Expected values are written by hand, except that `serde_json` is the oracle
+//! for the JSON scanner and `jiff` for dates.
+
+mod config;
+mod framing;
+mod invariants;
+mod layouts;
+mod limits;
+mod properties;
+mod support;
+mod times;
+mod trace_ids;

@@ -1,0 +1,56 @@
+//! Which spellings of an ID share a join key.
+
+use crate::support::expand_ids;
+use insitu_formats::{fingerprint_trace_id, normalize_trace_id};
+
+#[test]
+fn spellings_of_one_id_share_a_key_and_other_ids_do_not() {
+    let groups: [&[&str]; 8] = [
+        &[
+            "TRACE_ID",
+            " 4BF92F3577B34DA6A3CE929D0E0E4736\n",
+            "4bf92f35-77b3-4da6-a3ce-929d0e0e4736",
+            "req-4bf92f35-77b3-4da6-a3ce-929d0e0e4736",
+            "0xTRACE_ID",
+            "00-TRACE_ID-SPAN_ID-01",
+            "TRACE_ID-SPAN_ID-1",
+            "TRACE_ID/7;o=1",
+            "1-4bf92f35-77b34da6a3ce929d0e0e4736",
+            "Self=1-0-0;Root=1-4bf92f35-77b34da6a3ce929d0e0e4736;Sampled=1",
+            "projects/shop/traces/TRACE_ID",
+        ],
+        &["a3ce929d0e0e4736", "0000000000000000a3ce929d0e0e4736", "11803532876627986230"],
+        &["SPAN_ID", "f067aa0ba902b7", "67667974448284343"],
+        &["5bf92f3577b34da6a3ce929d0e0e4736"],
+        &["1-23"],
+        &["12-3"],
+        &["xYz1"],
+        &["xyz1"],
+    ];
+    let mut keys = Vec::new();
+    for group in groups {
+        let identify =
+            |id: &str| (normalize_trace_id(id.as_bytes()).unwrap(), fingerprint_trace_id(1, id.as_bytes()));
+        let key = identify(&expand_ids(group[0]));
+        group.iter().for_each(|spelling| assert_eq!(identify(&expand_ids(spelling)), key, "{spelling}"));
+        assert_eq!(normalize_trace_id(&key.0).as_ref(), Some(&key.0));
+        assert!(!keys.contains(&key), "{group:?}");
+        keys.push(key);
+    }
+}
+
+#[test]
+fn placeholders_mean_no_trace() {
+    let zeros = ["0", "0000000000000000", "00000000-0000-0000-0000-000000000000", "0x0"];
+    let traceparent = "00-00000000000000000000000000000000-0000000000000000-00";
+    for id in
+        zeros.into_iter().chain(["", "-", "null", "None", "undefined", "N/A", "%X{traceId}", traceparent])
+    {
+        assert_eq!(normalize_trace_id(id.as_bytes()), None, "{id}");
+    }
+}
+
+#[test]
+fn the_seed_changes_the_fingerprint() {
+    assert_ne!(fingerprint_trace_id(1, b"abc1"), fingerprint_trace_id(2, b"abc1"));
+}
