@@ -43,6 +43,10 @@ pub enum LogFormat {
 }
 
 impl LogFormat {
+    pub fn has_parent_span_ids(self) -> bool {
+        !matches!(self, LogFormat::ShortLogfmt | LogFormat::Docker)
+    }
+
     /// The unit that timestamps are truncated to.
     pub fn get_resolution(self) -> Micros {
         match self {

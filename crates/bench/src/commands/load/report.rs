@@ -1,0 +1,223 @@
+//! Judges a stage's answers and prints its figures.
+
+use super::mix::QueryClass;
+use crate::model::{Model, ModelQuery};
+use crate::observation::{Observation, format_traffic};
+use crate::statistics::{Sample, format_bytes, to_milliseconds};
+use anyhow::Result;
+use insitu_testkit::answer::Status;
+use jiff::Timestamp;
+use rayon::prelude::*;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::time::Duration;
+
+/// An answer may lack one healthy node in this many.
+const NODES_PER_TOLERATED_GAP: usize = 1_000;
+const MAX_LISTED_NODES: usize = 12;
+const MAX_LISTED_CAUSES: usize = 3;
+
+pub struct Outcome {
+    pub class: QueryClass,
+    pub user: usize,
+    /// From the start of the stage to `due_time`.
+    pub offset: Duration,
+    pub due_time: Timestamp,
+    pub query: ModelQuery,
+    pub result: Result<Observation>,
+}
+
+/// Every verdict but `Right` makes a query infinitely slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Verdict {
+    Right,
+    /// Right for its coverage, which lacks more than 0.1% of the healthy nodes.
+    Uncovered,
+    Truncated,
+    Refused,
+    /// The client got no summary.
+    Failed,
+    Wrong,
+}
+
+struct JudgedOutcome {
+    outcome: Outcome,
+    verdict: Verdict,
+    cause: Option<String>,
+}
+
+pub struct StageReport {
+    user_count: usize,
+    duration: Duration,
+    outcomes: Vec<JudgedOutcome>,
+}
+
+fn judge(model: &Model, faulty_nodes: &[String], outcome: Outcome) -> JudgedOutcome {
+    let (verdict, cause) = match &outcome.result {
+        Err(error) => (Verdict::Failed, Some(format!("{error:#}"))),
+        Ok(observation) if observation.status == Status::Refused => {
+            (Verdict::Refused, observation.reason.clone())
+        }
+        Ok(observation) if observation.status == Status::Truncated => {
+            (Verdict::Truncated, observation.reason.clone())
+        }
+        Ok(observation) => {
+            let healthy_count = model.fleet.nodes.len().saturating_sub(faulty_nodes.len());
+            let gap_count =
+                observation.uncovered_nodes.iter().filter(|node| !faulty_nodes.contains(&node.name)).count();
+            match model.check(&outcome.query, observation) {
+                Err(error) => (Verdict::Wrong, Some(format!("{error:#}: {}", outcome.query.query))),
+                Ok(()) if gap_count * NODES_PER_TOLERATED_GAP > healthy_count => (Verdict::Uncovered, None),
+                Ok(()) => (Verdict::Right, None),
+            }
+        }
+    };
+    JudgedOutcome { outcome, verdict, cause }
+}
+
+impl JudgedOutcome {
+    fn get_observation(&self) -> Option<&Observation> {
+        self.outcome.result.as_ref().ok()
+    }
+
+    fn get_elapsed_ms(&self) -> Option<f64> {
+        self.get_observation().map(|observation| to_milliseconds(observation.elapsed))
+    }
+
+    fn get_effective_latency(&self) -> f64 {
+        self.get_elapsed_ms().filter(|_| self.verdict == Verdict::Right).unwrap_or(f64::INFINITY)
+    }
+}
+
+impl StageReport {
+    /// `faulty_nodes` do not count as healthy.
+    pub fn new(
+        model: &Model,
+        faulty_nodes: &[String],
+        user_count: usize,
+        duration: Duration,
+        outcomes: Vec<Outcome>,
+    ) -> StageReport {
+        let outcomes = outcomes.into_par_iter().map(|outcome| judge(model, faulty_nodes, outcome)).collect();
+        StageReport { user_count, duration, outcomes }
+    }
+
+    pub fn count_wrong_answers(&self) -> usize {
+        self.outcomes.iter().filter(|judged| judged.verdict == Verdict::Wrong).count()
+    }
+
+    /// Right answers per second, over the stage and the time that its last right answer took beyond it.
+    fn get_throughput(&self) -> f64 {
+        let right = self.outcomes.iter().filter(|judged| judged.verdict == Verdict::Right);
+        let ends: Vec<Duration> = right
+            .filter_map(|judged| Some(judged.outcome.offset + judged.get_observation()?.elapsed))
+            .collect();
+        ends.len() as f64 / ends.iter().fold(self.duration, |latest, &end| latest.max(end)).as_secs_f64()
+    }
+
+    pub fn print(&self) {
+        let start = self.outcomes.first().map(|judged| judged.outcome.due_time - judged.outcome.offset);
+        let observations = self.outcomes.iter().filter_map(JudgedOutcome::get_observation);
+        println!(
+            "== {} users from {:.3}: {:.2} queries/s offered, {:.2} right answers/s, {} reported in all",
+            self.user_count,
+            start.unwrap_or_default(),
+            self.outcomes.len() as f64 / self.duration.as_secs_f64(),
+            self.get_throughput(),
+            format_bytes(observations.map(|observation| observation.network_bytes as f64).sum())
+        );
+        let mut classes: BTreeMap<QueryClass, Vec<&JudgedOutcome>> = BTreeMap::new();
+        for judged in &self.outcomes {
+            classes.entry(judged.outcome.class).or_default().push(judged);
+        }
+        for (class, outcomes) in classes {
+            print_class(class, &outcomes);
+        }
+        self.print_uncovered_nodes();
+    }
+
+    fn print_uncovered_nodes(&self) {
+        let mut offsets_by_node: BTreeMap<String, Vec<f64>> = BTreeMap::new();
+        for judged in self.outcomes.iter().filter(|judged| judged.verdict != Verdict::Refused) {
+            for node in judged.get_observation().iter().flat_map(|observation| &observation.uncovered_nodes) {
+                let label = format!(
+                    "{} {:?} ({})",
+                    node.name,
+                    node.status,
+                    node.reason.as_deref().unwrap_or("no reason")
+                );
+                offsets_by_node.entry(label).or_default().push(judged.outcome.offset.as_secs_f64());
+            }
+        }
+        let mut nodes: Vec<_> = offsets_by_node.into_iter().collect();
+        nodes.sort_by_key(|(_, offsets)| std::cmp::Reverse(offsets.len()));
+        for (label, offsets) in nodes.iter().take(MAX_LISTED_NODES) {
+            println!(
+                "{label} in {} queries due from {:.1} s to {:.1} s",
+                offsets.len(),
+                offsets[0],
+                offsets[offsets.len() - 1]
+            );
+        }
+        if nodes.len() > MAX_LISTED_NODES {
+            println!("and {} more pairs of a node and a reason", nodes.len() - MAX_LISTED_NODES);
+        }
+    }
+
+    pub fn write_records(&self, output: &mut impl Write) -> Result<()> {
+        for judged in &self.outcomes {
+            let record = serde_json::json!({
+                "users": self.user_count,
+                "user": judged.outcome.user,
+                "class": judged.outcome.class,
+                "due_time": judged.outcome.due_time.to_string(),
+                "query": judged.outcome.query.query.to_string(),
+                "elapsed_ms": judged.get_elapsed_ms(),
+                "verdict": judged.verdict,
+                "cause": judged.cause,
+                "answer": judged.get_observation(),
+            });
+            output.write_all(format!("{record}\n").as_bytes())?;
+        }
+        Ok(())
+    }
+}
+
+fn print_class(class: QueryClass, outcomes: &[&JudgedOutcome]) {
+    let mut verdict_counts: BTreeMap<Verdict, usize> = BTreeMap::new();
+    for judged in outcomes {
+        *verdict_counts.entry(judged.verdict).or_default() += 1;
+    }
+    let latencies: Sample = outcomes.iter().map(|judged| judged.get_effective_latency()).collect();
+    println!("{class:?} {verdict_counts:?}: {}", latencies.format_latencies());
+    for &verdict in verdict_counts.keys().filter(|_| latencies.get_max().is_infinite()) {
+        let same_verdict = outcomes.iter().filter(|judged| judged.verdict == verdict);
+        let elapsed: Sample = same_verdict.clone().filter_map(|judged| judged.get_elapsed_ms()).collect();
+        println!("  {verdict:?} alone: {}", elapsed.format_latencies());
+        let mut causes: Vec<&String> = same_verdict.filter_map(|judged| judged.cause.as_ref()).collect();
+        causes.dedup();
+        causes.iter().take(MAX_LISTED_CAUSES).for_each(|cause| println!("    {cause:.700}"));
+    }
+    let right = outcomes.iter().filter(|judged| judged.verdict == Verdict::Right);
+    let observations: Vec<&Observation> = right.filter_map(|judged| judged.get_observation()).collect();
+    if let Some(last) = observations.last() {
+        println!("  {}", format_traffic(&observations));
+        println!("  last: {} matches; {:.200}", last.count, last.plan.as_deref().unwrap_or("no plan"));
+    }
+}
+
+/// Compares the stages of an overload test.
+pub fn print_throughput(stages: &[StageReport]) {
+    let peak = stages.iter().map(StageReport::get_throughput).fold(0.0, f64::max);
+    for stage in stages.iter().filter(|_| stages.len() > 1) {
+        let offered = stage.outcomes.len() as f64 / stage.duration.as_secs_f64();
+        println!(
+            "{} users: offered {:.1} times the peak of {peak:.2}/s, and got {:.0}% of it",
+            stage.user_count,
+            offered / peak,
+            100.0 * stage.get_throughput() / peak
+        );
+    }
+}

@@ -1,0 +1,50 @@
+//! Sends queries through a client with an open connection.
+
+use crate::observation::Observation;
+use anyhow::Result;
+use insitu_query::request::{Operation, Options, PlanOverrides, Request};
+use insitu_query::time::Window;
+use insitu_testkit::Query;
+use std::path::Path;
+use std::time::Instant;
+
+#[derive(Clone)]
+pub struct Connection {
+    client: insitu_cluster::Client,
+    plan: PlanOverrides,
+}
+
+impl Connection {
+    /// Must be called inside a Tokio runtime. It connects on the first query.
+    pub fn new(config_path: Option<&Path>, plan: PlanOverrides) -> Result<Connection> {
+        Ok(Connection { client: insitu::load_client(config_path)?, plan })
+    }
+
+    /// The observed time runs from `start` until the last record has arrived.
+    pub async fn run_query(&self, query: &Query, start: Instant) -> Result<Observation> {
+        let mut response = self.client.run(self.create_request(query));
+        let mut records = Vec::new();
+        while let Some(record) = response.next_record().await? {
+            records.push(record);
+        }
+        Observation::from_records(records, start.elapsed())
+    }
+
+    fn create_request(&self, query: &Query) -> Request {
+        let operation = match query.operation.clone() {
+            insitu_testkit::Operation::Search { filter } => Operation::Search { filter, context: 0 },
+            insitu_testkit::Operation::Traces { pattern } => Operation::Traces { pattern, aggregate: None },
+            insitu_testkit::Operation::Trace { trace_id } => Operation::Trace { trace_id },
+        };
+        let options = Options {
+            limit: query.limit.map(|limit| limit as u64),
+            lookback: query.lookback,
+            margin: query.margin,
+            clock_skew: query.clock_skew,
+            explain: true,
+            plan: self.plan.clone(),
+            ..Options::default()
+        };
+        Request { operation, window: Window { since: query.window.start, until: query.window.end }, options }
+    }
+}

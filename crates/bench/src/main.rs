@@ -1,0 +1,27 @@
+//! Benchmarks of insitu in which every answer is checked.
+//!
+//! The logs come from `insitu-generator`, and `model` computes each query's true answer from the generator's
+//! parameters. `connection` times a query and keeps an `observation` of its answer, which is checked after
+//! the timing. `testbed` generates logs and runs `insitu local` on them. Each benchmark is in `commands`.
+
+mod commands;
+mod connection;
+mod model;
+mod observation;
+mod statistics;
+mod system;
+mod testbed;
+
+use clap::Parser;
+
+/// Benchmarks of insitu in which every answer is checked.
+#[derive(Parser)]
+#[command(name = "insitu-bench")]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> anyhow::Result<()> {
+    CommandLine::parse().command.run()
+}

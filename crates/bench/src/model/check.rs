@@ -1,0 +1,190 @@
+//! Compares an observed answer with the model's.
+
+use super::evaluate::{Evaluator, Match, Matches};
+use super::{Model, ModelQuery};
+use crate::observation::{LineDigest, Observation, TraceDigest, digest_line};
+use anyhow::{Context, Result, bail, ensure};
+use insitu_generator::{Event, Renderer, Request, Variant};
+use insitu_testkit::answer::{NodeStatus, Status};
+use std::collections::HashMap;
+
+impl Model {
+    /// Returns the first way in which `observation` differs from what the nodes in its coverage hold.
+    ///
+    /// A partial node may have contributed any of its events. Then the count and the timelines are checked
+    /// against both bounds, and each result must be a match, but need not be one of the newest.
+    pub fn check(&self, query: &ModelQuery, observation: &Observation) -> Result<()> {
+        let node_count = self.fleet.nodes.len();
+        ensure!(
+            observation.node_count == node_count,
+            "coverage has {} of {node_count} nodes",
+            observation.node_count
+        );
+        let statuses: HashMap<&str, NodeStatus> =
+            observation.uncovered_nodes.iter().map(|node| (node.name.as_str(), node.status)).collect();
+        let get_status = |node: &insitu_generator::Node| statuses.get(node.name.as_str()).copied();
+        let is_complete: Vec<bool> = self.fleet.nodes.iter().map(|node| get_status(node).is_none()).collect();
+        let has_answered: Vec<bool> =
+            self.fleet.nodes.iter().map(|node| get_status(node) != Some(NodeStatus::Missing)).collect();
+        ensure!(
+            (observation.status == Status::Complete) == statuses.is_empty(),
+            "the status is {:?} with {} uncovered nodes",
+            observation.status,
+            statuses.len()
+        );
+        let checker = Checker {
+            lower: Evaluator { model: self, query, is_searched: &is_complete },
+            upper: Evaluator { model: self, query, is_searched: &has_answered },
+            is_exact: is_complete == has_answered,
+        };
+        checker.check(observation)
+    }
+
+    /// Checks complete answers to one query. An answer that equals the previous one needs no evaluation.
+    pub fn check_repeats(&self, query: &ModelQuery, observations: &[Observation]) -> Result<()> {
+        let is_same = |left: &Observation, right: &Observation| {
+            (left.count, &left.lines, &left.traces) == (right.count, &right.lines, &right.traces)
+        };
+        let check_first =
+            |run: &[Observation]| self.check(query, &run[0]).with_context(|| query.query.to_string());
+        observations.chunk_by(is_same).try_for_each(check_first)
+    }
+
+    fn digest_event(&self, renderer: &mut Renderer, event: &Event) -> LineDigest {
+        let mut text = Vec::new();
+        renderer.append_event(event, &mut text);
+        text.pop();
+        digest_line(&self.fleet.nodes[self.fleet.get_stream(event).node].name, &text)
+    }
+}
+
+struct Checker<'a> {
+    /// Sees the events that the answer must reflect.
+    lower: Evaluator<'a>,
+    /// Sees the events that the answer may reflect.
+    upper: Evaluator<'a>,
+    is_exact: bool,
+}
+
+impl Checker<'_> {
+    fn check(&self, observation: &Observation) -> Result<()> {
+        /// With partial nodes, results are looked up among this many times the limit of the newest matches.
+        const PARTIAL_SEARCH_FACTOR: usize = 1_000;
+        let limit = self.upper.query.query.limit.unwrap_or(usize::MAX);
+        let matches = self.upper.find_matches(if self.is_exact {
+            limit
+        } else {
+            limit.saturating_mul(PARTIAL_SEARCH_FACTOR)
+        })?;
+        let min_count = if self.is_exact { matches.count } else { self.lower.find_matches(0)?.count };
+        ensure!(
+            (min_count..=matches.count).contains(&observation.count),
+            "the count is {}, expected {min_count} to {}",
+            observation.count,
+            matches.count
+        );
+        let result_count = observation.lines.len() + observation.traces.len();
+        let expected_count = limit.min(observation.count as usize);
+        ensure!(
+            result_count == expected_count || !self.is_exact,
+            "{result_count} results, expected {expected_count}"
+        );
+
+        let model = self.upper.model;
+        let mut renderer = Renderer::new(&model.fleet);
+        self.identify_results(&matches, &observation.lines, |found| {
+            Some(model.digest_event(&mut renderer, &found.event?))
+        })?;
+        let trace_ids: Vec<String> = observation.traces.iter().map(|trace| trace.trace_id.clone()).collect();
+        let requests =
+            self.identify_results(&matches, &trace_ids, |found| Some(model.format_trace_id(&found.request)))?;
+        for (trace, request) in observation.traces.iter().zip(requests) {
+            self.check_timeline(trace, &request).with_context(|| format!("trace {}", trace.trace_id))?;
+        }
+        Ok(())
+    }
+
+    /// Checks that `keys` name distinct matches, newest first, and returns the matches' requests.
+    fn identify_results<Key: Eq + std::hash::Hash + std::fmt::Debug>(
+        &self,
+        matches: &Matches,
+        keys: &[Key],
+        mut get_key: impl FnMut(&Match) -> Option<Key>,
+    ) -> Result<Vec<Request>> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut unused: HashMap<Key, &Match> =
+            matches.newest.iter().filter_map(|found| Some((get_key(found)?, found))).collect();
+        let identify = |(index, key): (usize, &Key)| {
+            let found = unused.remove(key).with_context(|| {
+                format!("result {index} ({key:?}) is repeated or not among the newest matches")
+            })?;
+            let expected_time = matches.newest[index].time;
+            ensure!(
+                found.time == expected_time || !self.is_exact,
+                "result {index} has the time {}, expected {expected_time}",
+                found.time
+            );
+            Ok(found.request)
+        };
+        keys.iter().enumerate().map(identify).collect()
+    }
+
+    fn check_timeline(&self, trace: &TraceDigest, request: &Request) -> Result<()> {
+        let (model, fleet) = (self.upper.model, &self.upper.model.fleet);
+        let mut renderer = Renderer::new(fleet);
+        let mut unused: HashMap<LineDigest, Event> = self
+            .upper
+            .list_timeline(request)
+            .into_iter()
+            .map(|event| (model.digest_event(&mut renderer, &event), event))
+            .collect();
+        let mut events = Vec::new();
+        let mut previous_events: HashMap<u32, Event> = HashMap::new();
+        for (index, digest) in trace.lines.iter().enumerate() {
+            let event = unused
+                .remove(digest)
+                .with_context(|| format!("event {index} is repeated or not in the logs"))?;
+            ensure!(
+                previous_events.insert(event.stream, event) < Some(event),
+                "event {index} is not in file order"
+            );
+            events.push(event);
+        }
+        let is_required = |event: &&Event| {
+            self.lower.is_searched[fleet.get_stream(event).node]
+                && event.clock_time < self.lower.query.written_until
+        };
+        if let Some(absent) = unused.values().find(is_required) {
+            let mut text = Vec::new();
+            renderer.append_event(absent, &mut text);
+            let node = &fleet.nodes[fleet.get_stream(absent).node].name;
+            bail!("the timeline lacks this event of {node}: {}", String::from_utf8_lossy(&text).trim_end());
+        }
+        // Otherwise a parent's first event may follow its child's in one file.
+        if events.len() == fleet.get_flow(request).lines.len()
+            && !fleet.config.has_variant(Variant::OneLinePerSpan)
+        {
+            self.check_span_order(&events, request)?;
+        }
+        Ok(())
+    }
+
+    fn check_span_order(&self, events: &[Event], request: &Request) -> Result<()> {
+        let fleet = &self.upper.model.fleet;
+        let flow = fleet.get_flow(request);
+        let mut has_started = vec![false; flow.spans.len()];
+        for (index, event) in events.iter().enumerate() {
+            let span = flow.lines[event.line as usize].span;
+            has_started[span] = true;
+            let parent =
+                flow.spans[span].parent.filter(|_| fleet.get_stream(event).format.has_parent_span_ids());
+            ensure!(
+                parent.is_none_or(|parent| has_started[parent]),
+                "event {index} precedes the first event of its parent span"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,196 @@
+//! A compact digest of one answer, so that checking can wait until timing has ended.
+
+use crate::statistics::{Sample, format_bytes};
+use anyhow::{Context, Result};
+use insitu_query::coverage::{self, Round};
+use insitu_query::record;
+use insitu_query::record::{Line, Record};
+use insitu_testkit::Answer;
+use insitu_testkit::answer::{self, NodeStatus, Status};
+use serde::Serialize;
+use std::time::Duration;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// A hash of a line's node and bytes.
+pub type LineDigest = u64;
+
+pub fn digest_line(node: &str, text: &[u8]) -> LineDigest {
+    xxh3_64_with_seed(text, xxh3_64(node.as_bytes()))
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Observation {
+    #[serde(skip)]
+    pub elapsed: Duration,
+    pub status: Status,
+    pub reason: Option<String>,
+    pub count: u64,
+    /// The number of nodes in the coverage.
+    pub node_count: usize,
+    pub uncovered_nodes: Vec<UncoveredNode>,
+    pub network_bytes: u64,
+    pub max_node_bytes: u64,
+    pub log_bytes_read: u64,
+    pub index_bytes_read: u64,
+    /// The total length of the returned lines.
+    pub returned_bytes: u64,
+    /// Empty unless the query ran with `explain` on an open connection.
+    pub rounds: Vec<record::RoundStats>,
+    pub plan: Option<String>,
+    #[serde(skip)]
+    pub lines: Vec<LineDigest>,
+    #[serde(skip)]
+    pub traces: Vec<TraceDigest>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct UncoveredNode {
+    pub name: String,
+    pub status: NodeStatus,
+    pub reason: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TraceDigest {
+    pub trace_id: String,
+    pub lines: Vec<LineDigest>,
+}
+
+impl Observation {
+    pub fn from_records(records: Vec<Record>, elapsed: Duration) -> Result<Observation> {
+        let (mut lines, mut traces, mut summary) = (Vec::new(), Vec::new(), None);
+        let mut returned_bytes = 0;
+        let mut digest = |line: &Line| {
+            returned_bytes += line.text.len() as u64;
+            digest_line(&line.key.node, &line.text)
+        };
+        for record in records {
+            match record {
+                Record::Line(line) => lines.push(digest(&line)),
+                Record::Trace(trace) => {
+                    traces.push(TraceDigest {
+                        lines: trace.events.iter().map(&mut digest).collect(),
+                        trace_id: trace.trace_id,
+                    });
+                }
+                Record::Summary(last) => summary = Some(*last),
+                _ => {}
+            }
+        }
+        let summary = summary.context("the result has no summary")?;
+        let describe_uncovered = |node: &coverage::NodeCoverage| {
+            let status = match node.status {
+                coverage::NodeStatus::Missing => NodeStatus::Missing,
+                coverage::NodeStatus::Partial => NodeStatus::Partial,
+                coverage::NodeStatus::Complete | coverage::NodeStatus::Excluded => return None,
+            };
+            let reason = node.reason.or(node.gaps.last().map(|gap| gap.reason));
+            Some(UncoveredNode {
+                name: node.node.clone(),
+                status,
+                reason: reason.map(|reason| format!("{reason:?}").to_lowercase()),
+            })
+        };
+        Ok(Observation {
+            elapsed,
+            status: match summary.status {
+                record::Status::Complete => Status::Complete,
+                record::Status::Partial => Status::Partial,
+                record::Status::Truncated => Status::Truncated,
+                record::Status::Refused => Status::Refused,
+            },
+            reason: summary.reason,
+            count: summary.count.total,
+            node_count: summary.coverage.nodes.len(),
+            uncovered_nodes: summary.coverage.nodes.iter().filter_map(describe_uncovered).collect(),
+            network_bytes: summary.stats.network_bytes,
+            max_node_bytes: summary.stats.max_node_bytes,
+            log_bytes_read: summary.stats.log_bytes_read,
+            index_bytes_read: summary.stats.index_bytes_read,
+            returned_bytes,
+            plan: summary.plan.as_ref().map(|plan| plan.description.clone()),
+            rounds: summary.plan.map(|plan| plan.rounds).unwrap_or_default(),
+            lines,
+            traces,
+        })
+    }
+
+    /// Generated logs are UTF-8, so every line of `answer` has its `text`.
+    pub fn from_answer(answer: &Answer, elapsed: Duration) -> Observation {
+        fn get_text(line: &answer::Line) -> &[u8] {
+            line.text.as_deref().unwrap_or_default().as_bytes()
+        }
+        let digest_lines = |lines: &[answer::Line]| {
+            lines.iter().map(|line| digest_line(&line.node, get_text(line))).collect()
+        };
+        let summary = &answer.summary;
+        let uncovered_nodes = summary
+            .coverage
+            .nodes
+            .iter()
+            .filter(|node| matches!(node.status, NodeStatus::Missing | NodeStatus::Partial));
+        Observation {
+            elapsed,
+            status: summary.status,
+            reason: summary.reason.clone(),
+            count: summary.count.total,
+            node_count: summary.coverage.nodes.len(),
+            uncovered_nodes: uncovered_nodes
+                .map(|node| UncoveredNode {
+                    name: node.node.clone(),
+                    status: node.status,
+                    reason: node.reason.clone(),
+                })
+                .collect(),
+            network_bytes: summary.stats.network_bytes,
+            max_node_bytes: summary.stats.max_node_bytes,
+            log_bytes_read: summary.stats.log_bytes_read,
+            index_bytes_read: summary.stats.index_bytes_read,
+            returned_bytes: answer.get_all_lines().map(|line| get_text(line).len() as u64).sum(),
+            rounds: Vec::new(),
+            plan: None,
+            lines: digest_lines(&answer.lines),
+            traces: answer
+                .traces
+                .iter()
+                .map(|trace| TraceDigest {
+                    trace_id: trace.trace_id.clone(),
+                    lines: digest_lines(&trace.events),
+                })
+                .collect(),
+        }
+    }
+}
+
+/// Two lines of medians per query. The figures for the busiest agent are maxima.
+pub fn format_traffic(observations: &[&Observation]) -> String {
+    let collect = |get_bytes: &dyn Fn(&Observation) -> u64| -> Sample {
+        observations.iter().map(|observation| get_bytes(observation) as f64).collect()
+    };
+    let format_median =
+        |get_bytes: &dyn Fn(&Observation) -> u64| format_bytes(collect(get_bytes).get_median());
+    let rounds = [Round::Count, Round::Join, Round::Fetch].map(|round| {
+        let get_stats = |observation: &Observation| {
+            let entry = observation.rounds.iter().find(|entry| entry.round == round);
+            entry.map(|entry| entry.stats.clone()).unwrap_or_default()
+        };
+        let elapsed: Sample =
+            observations.iter().map(|observation| get_stats(observation).elapsed_ms).collect();
+        format!(
+            "{round:?} {:.1} ms, {} (busiest {})",
+            elapsed.get_median(),
+            format_median(&|observation| get_stats(observation).network_bytes),
+            format_bytes(collect(&|observation| get_stats(observation).max_node_bytes).get_max()),
+        )
+    });
+    format!(
+        "network {} (max {}), busiest agent {}, returned lines {}; read {} of logs, {} of index\n  rounds: {}",
+        format_median(&|observation| observation.network_bytes),
+        format_bytes(collect(&|observation| observation.network_bytes).get_max()),
+        format_bytes(collect(&|observation| observation.max_node_bytes).get_max()),
+        format_median(&|observation| observation.returned_bytes),
+        format_median(&|observation| observation.log_bytes_read),
+        format_median(&|observation| observation.index_bytes_read),
+        rounds.join("; ")
+    )
+}

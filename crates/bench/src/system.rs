@@ -1,0 +1,70 @@
+//! What Linux reports about this machine and its processes.
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use std::collections::HashSet;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+/// The number after `key:` in a file such as /proc/meminfo.
+fn read_proc_value(path: &str, key: &str) -> Result<u64> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?;
+    let value =
+        text.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(':')?.split_whitespace().next());
+    Ok(value.with_context(|| format!("{path} has no {key}"))?.parse()?)
+}
+
+pub fn get_available_memory() -> Result<u64> {
+    Ok(read_proc_value("/proc/meminfo", "MemAvailable")? * 1024)
+}
+
+pub fn get_free_space(directory: &Path) -> Result<u64> {
+    let statistics =
+        rustix::fs::statvfs(directory).with_context(|| format!("cannot inspect {}", directory.display()))?;
+    Ok(statistics.f_bavail * statistics.f_frsize)
+}
+
+/// The cores that the calling thread may use.
+pub fn list_cores() -> Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
+}
+
+/// Restricts the calling thread, and the threads and processes that it starts later, to its last
+/// `core_count` cores. Returns how many it then has.
+pub fn restrict_cores(core_count: usize) -> Result<usize> {
+    let mut selected = CpuSet::new();
+    list_cores()?.into_iter().rev().take(core_count).for_each(|core| selected.set(core));
+    sched_setaffinity(None, &selected)?;
+    Ok(selected.count() as usize)
+}
+
+/// User plus system time of all threads, past and present.
+pub fn get_cpu_time(pid: Pid) -> Result<Duration> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
+    let fields = stat.rsplit_once(") ").context("a stat file has no command name")?.1.split(' ');
+    let tick_count = fields.skip(11).take(2).map(str::parse::<u64>).sum::<Result<u64, _>>()?;
+    Ok(Duration::from_secs_f64(tick_count as f64 / rustix::param::clock_ticks_per_second() as f64))
+}
+
+pub fn get_peak_memory(pid: Pid) -> Result<u64> {
+    Ok(read_proc_value(&format!("/proc/{pid}/status"), "VmHWM")? * 1024)
+}
+
+/// The TCP payload that the open sockets of `pids` have received, from the kernel's counters.
+pub fn count_received_bytes(pids: &[Pid]) -> Result<u64> {
+    let output =
+        Command::new("ss").args(["--tcp", "--info", "--numeric", "--processes", "--oneline"]).output();
+    let output = output.context("cannot run ss, which is in the package iproute2")?;
+    ensure!(output.status.success(), "ss failed: {}", String::from_utf8_lossy(&output.stderr));
+    let pids: HashSet<u64> = pids.iter().map(|pid| pid.as_raw_pid() as u64).collect();
+    let find_number = |line: &str, key: &str| -> Option<u64> {
+        line.split_once(key)?.1.split([' ', ',']).next()?.parse().ok()
+    };
+    let text = String::from_utf8_lossy(&output.stdout);
+    let sockets =
+        text.lines().filter(|line| find_number(line, "pid=").is_some_and(|pid| pids.contains(&pid)));
+    Ok(sockets.filter_map(|line| find_number(line, "bytes_received:")).sum())
+}
