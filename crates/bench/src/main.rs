@@ -2,10 +2,12 @@
 //!
 //! The logs come from `insitu-generator`, and `model` computes each query's true answer from the generator's
 //! parameters. `connection` times a query and keeps an `observation` of its answer, which is checked after
-//! the timing. `testbed` generates logs and runs `insitu local` on them. Each benchmark is in `commands`.
+//! the timing. `dataset` generates logs, and `testbed` runs `insitu local` on them. Each benchmark is in
+//! `commands`.
 
 mod commands;
 mod connection;
+mod dataset;
 mod model;
 mod observation;
 mod statistics;

@@ -115,6 +115,10 @@ impl Observation {
         })
     }
 
+    pub fn has_same_results(&self, other: &Observation) -> bool {
+        (self.count, &self.lines, &self.traces) == (other.count, &other.lines, &other.traces)
+    }
+
     /// Generated logs are UTF-8, so every line of `answer` has its `text`.
     pub fn from_answer(answer: &Answer, elapsed: Duration) -> Observation {
         fn get_text(line: &answer::Line) -> &[u8] {

@@ -4,9 +4,11 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::collections::HashSet;
-use std::path::Path;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
+use walkdir::{DirEntry, WalkDir};
 
 /// The number after `key:` in a file such as /proc/meminfo.
 fn read_proc_value(path: &str, key: &str) -> Result<u64> {
@@ -51,6 +53,36 @@ pub fn get_cpu_time(pid: Pid) -> Result<Duration> {
 
 pub fn get_peak_memory(pid: Pid) -> Result<u64> {
     Ok(read_proc_value(&format!("/proc/{pid}/status"), "VmHWM")? * 1024)
+}
+
+pub fn get_resident_memory(pid: Pid) -> Result<u64> {
+    Ok(read_proc_value(&format!("/proc/{pid}/status"), "VmRSS")? * 1024)
+}
+
+/// The number of read system calls, and the bytes that the kernel fetched from the disk for the process.
+pub fn count_reads(pid: Pid) -> Result<[u64; 2]> {
+    let path = format!("/proc/{pid}/io");
+    Ok([read_proc_value(&path, "syscr")?, read_proc_value(&path, "read_bytes")?])
+}
+
+/// All files below `directory`.
+pub fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    let entries = WalkDir::new(directory).sort_by_file_name().into_iter().collect::<Result<Vec<_>, _>>()?;
+    Ok(entries.into_iter().filter(|entry| entry.file_type().is_file()).map(DirEntry::into_path).collect())
+}
+
+pub fn sum_file_sizes(directory: &Path) -> Result<u64> {
+    list_files(directory)?.iter().map(|path| Ok(path.metadata()?.len())).sum()
+}
+
+/// Removes the files below `directory` from the page cache, and no others.
+pub fn evict_files(directory: &Path) -> Result<()> {
+    for path in list_files(directory)? {
+        let file = File::open(path)?;
+        file.sync_data()?;
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
+    Ok(())
 }
 
 /// The TCP payload that the open sockets of `pids` have received, from the kernel's counters.

@@ -1,12 +1,12 @@
 //! `insitu-bench main-job`: the flagship query on a local cluster.
 
+use crate::dataset::Layout;
 use crate::model::ModelQuery;
 use crate::observation::{Observation, format_traffic};
 use crate::statistics::{format_bytes, to_milliseconds};
 use crate::system;
 use crate::testbed::{Interface, Testbed, TestbedArguments, collect_latencies};
 use anyhow::{Context, Result};
-use insitu_generator::Rotation;
 use insitu_query::time::MILLISECOND;
 
 #[derive(clap::Args)]
@@ -22,7 +22,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let dataset = arguments.testbed.prepare_dataset(Rotation::default())?;
+    let dataset = arguments.testbed.dataset.prepare_dataset(&Layout::default())?;
     let core_count = system::restrict_cores(arguments.testbed.cores)?;
     let testbed = arguments.testbed.start_testbed(&dataset)?;
     // Each window ends 1 ms earlier than the last one, so no two queries are equal.
@@ -47,7 +47,7 @@ fn measure_queries(
     interface: Interface,
 ) -> Result<Vec<Observation>> {
     let mut observations =
-        queries.iter().map(|query| testbed.run_query(query, interface)).collect::<Result<Vec<_>>>()?;
+        queries.iter().map(|query| testbed.run_query(&query.query, interface)).collect::<Result<Vec<_>>>()?;
     for (query, observation) in queries.iter().zip(&observations) {
         testbed.model.check(query, observation).with_context(|| query.query.to_string())?;
     }
@@ -79,7 +79,7 @@ fn compare_with_kernel(testbed: &Testbed, queries: &[ModelQuery]) -> Result<Stri
     let received_before = system::count_received_bytes(&pids)?;
     let mut reported_bytes = 0;
     for query in queries {
-        reported_bytes += testbed.run_query(query, Interface::OpenConnection)?.network_bytes;
+        reported_bytes += testbed.run_query(&query.query, Interface::OpenConnection)?.network_bytes;
     }
     let kernel_bytes = system::count_received_bytes(&pids)?.saturating_sub(received_before);
     Ok(format!(

@@ -1,14 +1,26 @@
 //! One module per subcommand, each with its `Arguments` and a `run` function.
 
+mod classes;
+mod host;
 mod inventory;
-mod load;
+pub mod load;
 mod main_job;
+mod peers;
+mod retention;
 mod traffic;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Time the flagship query on a local cluster
     MainJob(main_job::Arguments),
+    /// Compare with ClickHouse, DuckDB and ripgrep on the same logs and cores
+    Peers(peers::Arguments),
+    /// Time every class of query on a tenth of the logs and on all of them
+    Classes(classes::Arguments),
+    /// Measure what one agent costs its host: CPU, memory, disk, and the log writer's latency
+    Host(host::Arguments),
+    /// Time queries over days of compressed logs on one node, with a cold page cache
+    Retention(retention::Arguments),
     /// Send an open-loop load to a running cluster that serves generated logs
     Load(load::Arguments),
     /// Print the inventory file of a generated fleet, for `insitu init`
@@ -21,6 +33,10 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Command::MainJob(arguments) => main_job::run(arguments),
+            Command::Peers(arguments) => peers::run(arguments),
+            Command::Classes(arguments) => classes::run(arguments),
+            Command::Host(arguments) => host::run(arguments),
+            Command::Retention(arguments) => retention::run(arguments),
             Command::Load(arguments) => load::run(arguments),
             Command::Inventory(arguments) => inventory::run(arguments),
             Command::Traffic(arguments) => traffic::run(arguments),

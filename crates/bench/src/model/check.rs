@@ -36,25 +36,17 @@ impl Model {
             lower: Evaluator { model: self, query, is_searched: &is_complete },
             upper: Evaluator { model: self, query, is_searched: &has_answered },
             is_exact: is_complete == has_answered,
+            serving_node: None,
         };
         checker.check(observation)
     }
 
-    /// Checks complete answers to one query. An answer that equals the previous one needs no evaluation.
-    pub fn check_repeats(&self, query: &ModelQuery, observations: &[Observation]) -> Result<()> {
-        let is_same = |left: &Observation, right: &Observation| {
-            (left.count, &left.lines, &left.traces) == (right.count, &right.lines, &right.traces)
-        };
-        let check_first =
-            |run: &[Observation]| self.check(query, &run[0]).with_context(|| query.query.to_string());
-        observations.chunk_by(is_same).try_for_each(check_first)
-    }
-
-    fn digest_event(&self, renderer: &mut Renderer, event: &Event) -> LineDigest {
-        let mut text = Vec::new();
-        renderer.append_event(event, &mut text);
-        text.pop();
-        digest_line(&self.fleet.nodes[self.fleet.get_stream(event).node].name, &text)
+    /// Checks the complete answer of one agent that serves the logs of `nodes` under the first one's name.
+    pub fn check_merged(&self, query: &ModelQuery, observation: &Observation, nodes: &[usize]) -> Result<()> {
+        let is_searched: Vec<bool> = (0..self.fleet.nodes.len()).map(|node| nodes.contains(&node)).collect();
+        let evaluator = Evaluator { model: self, query, is_searched: &is_searched };
+        Checker { lower: evaluator, upper: evaluator, is_exact: true, serving_node: Some(nodes[0]) }
+            .check(observation)
     }
 }
 
@@ -64,6 +56,8 @@ struct Checker<'a> {
     /// Sees the events that the answer may reflect.
     upper: Evaluator<'a>,
     is_exact: bool,
+    /// Set if one agent serves every stream.
+    serving_node: Option<usize>,
 }
 
 impl Checker<'_> {
@@ -93,7 +87,7 @@ impl Checker<'_> {
         let model = self.upper.model;
         let mut renderer = Renderer::new(&model.fleet);
         self.identify_results(&matches, &observation.lines, |found| {
-            Some(model.digest_event(&mut renderer, &found.event?))
+            Some(self.digest_event(&mut renderer, &found.event?))
         })?;
         let trace_ids: Vec<String> = observation.traces.iter().map(|trace| trace.trace_id.clone()).collect();
         let requests =
@@ -102,6 +96,14 @@ impl Checker<'_> {
             self.check_timeline(trace, &request).with_context(|| format!("trace {}", trace.trace_id))?;
         }
         Ok(())
+    }
+
+    fn digest_event(&self, renderer: &mut Renderer, event: &Event) -> LineDigest {
+        let fleet = &self.upper.model.fleet;
+        let mut text = Vec::new();
+        renderer.append_event(event, &mut text);
+        text.pop();
+        digest_line(&fleet.nodes[self.serving_node.unwrap_or(fleet.get_stream(event).node)].name, &text)
     }
 
     /// Checks that `keys` name distinct matches, newest first, and returns the matches' requests.
@@ -132,13 +134,13 @@ impl Checker<'_> {
     }
 
     fn check_timeline(&self, trace: &TraceDigest, request: &Request) -> Result<()> {
-        let (model, fleet) = (self.upper.model, &self.upper.model.fleet);
+        let fleet = &self.upper.model.fleet;
         let mut renderer = Renderer::new(fleet);
         let mut unused: HashMap<LineDigest, Event> = self
             .upper
             .list_timeline(request)
             .into_iter()
-            .map(|event| (model.digest_event(&mut renderer, &event), event))
+            .map(|event| (self.digest_event(&mut renderer, &event), event))
             .collect();
         let mut events = Vec::new();
         let mut previous_events: HashMap<u32, Event> = HashMap::new();

@@ -44,6 +44,7 @@ impl Matches {
 type Candidate = (usize, usize);
 
 /// Evaluates one query as if only the nodes with a true `is_searched` existed.
+#[derive(Clone, Copy)]
 pub struct Evaluator<'a> {
     pub model: &'a Model,
     pub query: &'a ModelQuery,

@@ -3,6 +3,8 @@
 mod check;
 mod evaluate;
 mod step;
+#[cfg(test)]
+mod tests;
 
 pub use step::Step;
 

@@ -22,7 +22,6 @@ impl Step {
     pub const RETRY: Step = Step::new("payment", "retrying");
     pub const FAILURE: Step = Step { service: Some("checkout"), level: Some(Level::Error), ..Step::ANY };
     pub const RECEIVED: Step = Step::new("gateway", "request received");
-    pub const COMPLETED: Step = Step::new("checkout", "checkout completed");
 
     pub const fn new(service: &'static str, phrase: &'static str) -> Step {
         Step { service: Some(service), phrase: Some(phrase), ..Step::ANY }

@@ -3,7 +3,7 @@
 //! A query's latency counts from the time at which it was due, so a slow cluster cannot slow the load down.
 //! Answers are checked after each stage.
 
-mod mix;
+pub mod mix;
 mod report;
 
 use crate::connection::Connection;

@@ -1,0 +1,262 @@
+"""Loads JSON logs into ClickHouse or DuckDB, and times queries on request.
+
+Usage: worker.py clickhouse|duckdb DATABASE_DIRECTORY THREAD_COUNT LOG_GLOB
+
+After loading, the worker prints one JSON line. It then answers each JSON line on stdin, such as
+{"name": "trace", "argument": "5e41..."}, with a list of results: one per configuration of the engine.
+
+The queries favour the peers. They know each step's level and whole message, have no time predicate,
+and return parsed columns instead of source lines. Decoding the rows is not timed.
+"""
+
+import json
+import sys
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from typing import Any
+
+import chdb.session
+import duckdb
+
+LIMIT = 100
+RETRY = "service = 'payment' AND level = 'warn' AND msg = 'retrying charge after gateway timeout'"
+FAILURE = "service = 'checkout' AND level = 'error'"
+RECEIVED = "service = 'gateway' AND level = 'info' AND msg = 'request received'"
+COMPLETED = "service = 'checkout' AND level = 'info' AND msg = 'checkout completed'"
+SERVER_ERROR = "level = 'error' AND status >= 500"
+TENANT_REGEX = "tenant t-8[0-9]{2}$"
+
+ID_COLUMNS = ["trace_id", "span_id", "parent_span_id"]
+CATEGORY_COLUMNS = ["level", "service", "host", "method", "route", "tenant", "version", "currency", "provider"]
+TEXT_COLUMNS = ["msg", "user"]
+NUMBER_COLUMNS = [
+    *["status", "duration_ms", "item_count", "depot", "weight_kg", "sku"],
+    *["amount_cents", "attempt", "shard", "pause_ms", "heap_mb"],
+]
+
+# The node and the timestamp in microseconds of a returned line.
+LineKey = tuple[str, int]
+# The count, and the undecoded rows.
+RawResult = tuple[int, Any]
+
+
+class Engine(ABC):
+    """Both pattern queries are two statements: the count with the newest IDs, then a fetch by ID."""
+
+    configurations: tuple[str, ...]
+
+    @abstractmethod
+    def configure(self, configuration: str) -> None: ...
+
+    @abstractmethod
+    def find_flagship(self) -> tuple[int, list[str]]: ...
+
+    @abstractmethod
+    def find_broad_join(self) -> tuple[int, list[str]]: ...
+
+    @abstractmethod
+    def fetch_traces(self, trace_ids: list[str]) -> Any: ...
+
+    @abstractmethod
+    def search_lines(self, condition: str) -> RawResult: ...
+
+    @abstractmethod
+    def search_order(self, order: str) -> RawResult: ...
+
+    @abstractmethod
+    def count_regex(self) -> int: ...
+
+    @abstractmethod
+    def decode_rows(self, rows: Any) -> list[LineKey]: ...
+
+    def run_pattern(self, find: Callable[[], tuple[int, list[str]]]) -> RawResult:
+        count, trace_ids = find()
+        return count, self.fetch_traces(trace_ids) if trace_ids else None
+
+    def time_query(self, name: str, argument: str, configuration: str) -> dict[str, Any]:
+        queries: dict[str, Callable[[], RawResult]] = {
+            "flagship": lambda: self.run_pattern(self.find_flagship),
+            "broad join": lambda: self.run_pattern(self.find_broad_join),
+            "trace by ID": lambda: (1, self.fetch_traces([argument])),
+            "field search": lambda: self.search_lines(SERVER_ERROR),
+            "rare token": lambda: self.search_order(argument),
+            "message regex": lambda: (self.count_regex(), None),
+        }
+        self.configure(configuration)
+        start = time.perf_counter()
+        count, rows = queries[name]()
+        elapsed_ms = (time.perf_counter() - start) * 1000
+        lines = [] if rows is None else self.decode_rows(rows)
+        return {"peer": configuration, "elapsed_ms": elapsed_ms, "count": count, "lines": lines}
+
+
+class ClickHouse(Engine):
+    configurations = ("ClickHouse", "ClickHouse + projection")
+    SELECT_ROWS = "SELECT host, toUnixTimestamp64Micro(ts), * FROM logs"
+
+    def __init__(self, directory: str, thread_count: int, log_glob: str) -> None:
+        self.session = chdb.session.Session(directory)
+        # The condition cache would remember which granules matched in the previous repetition.
+        self.execute(
+            f"SET max_threads = {thread_count}, max_insert_threads = {thread_count}, use_query_cache = 0,"
+            " use_query_condition_cache = 0, use_query_condition_cache_for_top_k = 0,"
+            " exact_rows_before_limit = 1, date_time_input_format = 'best_effort'"
+        )
+        plain_columns = {
+            **dict.fromkeys(CATEGORY_COLUMNS, "LowCardinality(String)"),
+            **dict.fromkeys(TEXT_COLUMNS, "String"),
+            **dict.fromkeys(NUMBER_COLUMNS, "UInt32"),
+        }
+        self.execute(f"""
+            CREATE TABLE logs (
+                ts DateTime64(6, 'UTC') CODEC(Delta, ZSTD(1)), trace_id UInt128, span_id UInt64, parent_span_id UInt64,
+                {", ".join(f"{name} {kind} CODEC(ZSTD(1))" for name, kind in plain_columns.items())},
+                INDEX trace_index trace_id TYPE bloom_filter(0.0001) GRANULARITY 1,
+                INDEX msg_index msg TYPE text(tokenizer = 'splitByNonAlpha')
+            ) ENGINE = MergeTree ORDER BY (service, level, ts) SETTINGS old_parts_lifetime = 1""")
+        structure = {"ts": "DateTime64(6, \\'UTC\\')", **dict.fromkeys(ID_COLUMNS, "String"), **plain_columns}
+        self.execute(f"""
+            INSERT INTO logs SELECT ts, reinterpretAsUInt128(reverse(unhex(trace_id))),
+                reinterpretAsUInt64(reverse(unhex(span_id))), reinterpretAsUInt64(reverse(unhex(parent_span_id))),
+                {", ".join(plain_columns)}
+            FROM file('{log_glob}', JSONEachRow,
+                '{", ".join(f"{name} {kind}" for name, kind in structure.items())}')""")
+        self.execute("OPTIMIZE TABLE logs FINAL")
+        self.execute(
+            "ALTER TABLE logs ADD PROJECTION by_trace (SELECT * ORDER BY trace_id)"
+            " WITH SETTINGS (index_granularity = 1024)"
+        )
+        self.execute("ALTER TABLE logs MATERIALIZE PROJECTION by_trace SETTINGS mutations_sync = 1")
+
+    def execute(self, statement: str) -> bytes:
+        return bytes(self.session.query(statement, "JSONCompact").bytes())
+
+    def configure(self, configuration: str) -> None:
+        self.execute(f"SET optimize_use_projections = {int(configuration.endswith('projection'))}")
+
+    def find_traces(self, statement: str) -> tuple[int, list[str]]:
+        result = json.loads(self.execute(f"{statement} ORDER BY match_time DESC LIMIT {LIMIT}"))
+        return result["rows_before_limit_at_least"], [f"{int(row[0]):032x}" for row in result["data"]]
+
+    def find_flagship(self) -> tuple[int, list[str]]:
+        select = "SELECT trace_id, toUnixTimestamp64Micro(ts) t"
+        return self.find_traces(f"""
+            WITH arraySort(groupArrayIf(t, is_retry)) AS retries, maxIf(t, NOT is_retry) AS failure
+            SELECT trace_id, max(t) match_time FROM (
+                {select}, true is_retry FROM logs WHERE {RETRY}
+                UNION ALL {select}, false is_retry FROM logs WHERE {FAILURE})
+            GROUP BY trace_id
+            HAVING arrayExists((retry, distance, index) -> index > 1 AND distance <= 2000000 AND retry <= failure,
+                retries, arrayDifference(retries), arrayEnumerate(retries))""")
+
+    def find_broad_join(self) -> tuple[int, list[str]]:
+        select = "SELECT trace_id, toUnixTimestamp64Micro(ts) t FROM logs"
+        return self.find_traces(f"""
+            SELECT c.trace_id, max(c.t) match_time
+            FROM ({select} WHERE {COMPLETED}) c JOIN ({select} WHERE {RECEIVED}) g ON c.trace_id = g.trace_id
+            WHERE c.t - g.t BETWEEN 0 AND 50000 GROUP BY 1""")
+
+    def fetch_traces(self, trace_ids: list[str]) -> bytes:
+        numbers = ", ".join(f"'{int(trace_id, 16)}'" for trace_id in trace_ids)
+        return self.execute(f"{self.SELECT_ROWS} WHERE trace_id IN ({numbers})")
+
+    def search_lines(self, condition: str) -> RawResult:
+        # The top-k filters skip rows, and would make the count inexact.
+        rows = self.execute(
+            f"{self.SELECT_ROWS} WHERE {condition} ORDER BY ts DESC LIMIT {LIMIT}"
+            " SETTINGS use_skip_indexes_for_top_k = 0, use_top_k_dynamic_filtering = 0"
+        )
+        return int(rows.rpartition(b'"rows_before_limit_at_least":')[2].partition(b",")[0]), rows
+
+    def search_order(self, order: str) -> RawResult:
+        return self.search_lines(f"hasToken(msg, '{order.removeprefix('o-')}') AND position(msg, '{order}')")
+
+    def count_regex(self) -> int:
+        condition = f"hasToken(msg, 'tenant') AND msg LIKE '%tenant t-8%' AND match(msg, '{TENANT_REGEX}')"
+        return int(json.loads(self.execute(f"SELECT count() FROM logs WHERE {condition}"))["data"][0][0])
+
+    def decode_rows(self, rows: bytes) -> list[LineKey]:
+        return [(row[0], int(row[1])) for row in json.loads(rows)["data"]]
+
+
+class DuckDb(Engine):
+    configurations = ("DuckDB",)
+    SELECT_ROWS = "SELECT host, epoch_us(ts), * EXCLUDE (host, ts) FROM logs"
+
+    def __init__(self, directory: str, thread_count: int, log_glob: str) -> None:
+        self.connection = duckdb.connect(f"{directory}/logs.duckdb", config={"threads": thread_count})
+        self.execute("SET enable_progress_bar = false")
+        columns = {
+            "ts": "TIMESTAMP",
+            **dict.fromkeys(ID_COLUMNS + CATEGORY_COLUMNS + TEXT_COLUMNS, "VARCHAR"),
+            **dict.fromkeys(NUMBER_COLUMNS, "INTEGER"),
+        }
+        self.execute(f"""
+            CREATE TABLE logs AS SELECT * REPLACE (trace_id::UUID AS trace_id,
+                ('0x' || span_id)::UBIGINT AS span_id, ('0x' || parent_span_id)::UBIGINT AS parent_span_id)
+            FROM read_json('{log_glob}', format = 'newline_delimited', columns = {columns})""")
+        self.execute("CREATE INDEX trace_index ON logs (trace_id)")
+        self.execute("CHECKPOINT")
+
+    def execute(self, statement: str) -> list[tuple[Any, ...]]:
+        return list(self.connection.execute(statement).fetchall())
+
+    def configure(self, configuration: str) -> None:
+        """The only configuration needs no setting."""
+
+    def find_traces(self, statement: str) -> tuple[int, list[str]]:
+        count, trace_ids = self.execute(f"SELECT count(*), max_by(trace_id, t, {LIMIT}) FROM ({statement})")[0]
+        return count, [trace_id.hex for trace_id in trace_ids or []]
+
+    def find_flagship(self) -> tuple[int, list[str]]:
+        return self.find_traces(f"""
+            WITH r AS (
+                SELECT trace_id, ts, ts - lag(ts) OVER (PARTITION BY trace_id ORDER BY ts) distance
+                FROM logs WHERE {RETRY})
+            SELECT trace_id, max(f.ts) t FROM (SELECT trace_id, ts FROM logs WHERE {FAILURE}) f JOIN r USING (trace_id)
+            WHERE distance <= INTERVAL 2 SECOND AND f.ts >= r.ts GROUP BY 1""")
+
+    def find_broad_join(self) -> tuple[int, list[str]]:
+        select = "SELECT trace_id, ts FROM logs"
+        return self.find_traces(f"""
+            SELECT trace_id, max(c.ts) t FROM ({select} WHERE {COMPLETED}) c
+            JOIN ({select} WHERE {RECEIVED}) g USING (trace_id)
+            WHERE epoch_us(c.ts) - epoch_us(g.ts) BETWEEN 0 AND 50000 GROUP BY 1""")
+
+    def fetch_traces(self, trace_ids: list[str]) -> list[tuple[Any, ...]]:
+        literals = ", ".join(f"'{trace_id}'::UUID" for trace_id in trace_ids)
+        return self.execute(f"{self.SELECT_ROWS} WHERE trace_id IN ({literals})")
+
+    def count_lines(self, condition: str) -> int:
+        return int(self.execute(f"SELECT count(*) FROM logs WHERE {condition}")[0][0])
+
+    def search_lines(self, condition: str) -> RawResult:
+        rows = self.execute(f"{self.SELECT_ROWS} WHERE {condition} ORDER BY ts DESC LIMIT {LIMIT}")
+        return len(rows) if len(rows) < LIMIT else self.count_lines(condition), rows
+
+    def search_order(self, order: str) -> RawResult:
+        return self.search_lines(f"contains(msg, '{order}')")
+
+    def count_regex(self) -> int:
+        return self.count_lines(f"contains(msg, 'tenant t-8') AND regexp_matches(msg, '{TENANT_REGEX}')")
+
+    def decode_rows(self, rows: list[tuple[Any, ...]]) -> list[LineKey]:
+        return [(row[0], row[1]) for row in rows]
+
+
+def main() -> None:
+    engine_name, directory, thread_count, log_glob = sys.argv[1:]
+    engine_classes: dict[str, Callable[[str, int, str], Engine]] = {"clickhouse": ClickHouse, "duckdb": DuckDb}
+    start, cpu_start = time.perf_counter(), time.process_time()
+    engine = engine_classes[engine_name](directory, int(thread_count), log_glob)
+    load = {"seconds": time.perf_counter() - start, "cpu_seconds": time.process_time() - cpu_start}
+    print(json.dumps(load), flush=True)
+    for line in sys.stdin:
+        request = json.loads(line)
+        results = [engine.time_query(request["name"], request["argument"], name) for name in engine.configurations]
+        print(json.dumps(results), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,230 @@
+//! `insitu-bench peers`: insitu, ClickHouse, DuckDB and ripgrep in turn, on the same logs and cores.
+
+mod engines;
+
+use crate::dataset::{Dataset, Layout};
+use crate::observation::Observation;
+use crate::statistics::{Sample, format_bytes, to_milliseconds};
+use crate::system;
+use crate::testbed::{Interface, Testbed, TestbedArguments};
+use anyhow::{Result, ensure};
+use engines::{PeerResult, Ripgrep, SqlEngine, install_sql_engines};
+use insitu_generator::{FLAGSHIP_PATTERN, Variant};
+use insitu_testkit::{Answer, Operation, Query};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+const BROAD_JOIN_PATTERN: &str =
+    r#"{service:gateway "request received"} then {service:checkout "checkout completed"} within 50ms"#;
+/// The peers take timestamps as logged, so the nodes' clocks must be close for the broad join to have matches.
+const CLOCK_SKEW_MS: u32 = 4;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    testbed: TestbedArguments,
+    /// The number of timed runs of each query and peer, after one warm-up
+    #[arg(long, value_name = "N", default_value_t = 9)]
+    repeats: usize,
+    /// Use this ripgrep instead of building one
+    #[arg(long, value_name = "FILE")]
+    ripgrep: Option<PathBuf>,
+    /// Leave out ClickHouse and DuckDB, whose loading takes minutes
+    #[arg(long)]
+    no_sql: bool,
+    /// Leave out the scans of gzip files, which need a second set of logs
+    #[arg(long)]
+    no_gzip: bool,
+}
+
+/// One question, in each tool's terms.
+struct Case {
+    /// Also the name of the query in the SQL engines' worker.
+    name: &'static str,
+    query: Query,
+    /// `None` if the SQL engines do not run it.
+    sql_argument: Option<String>,
+    /// Empty if ripgrep does not run it.
+    ripgrep_arguments: Vec<String>,
+}
+
+impl Case {
+    fn new(name: &'static str, query: Query, sql_argument: Option<&str>, ripgrep_arguments: &[&str]) -> Case {
+        let ripgrep_arguments = ripgrep_arguments.iter().map(ToString::to_string).collect();
+        Case {
+            name,
+            query: query.with_clock_skew(0),
+            sql_argument: sql_argument.map(str::to_owned),
+            ripgrep_arguments,
+        }
+    }
+}
+
+fn list_indexed_cases(dataset: &Dataset) -> Vec<Case> {
+    let window = || dataset.model.history.clone();
+    let (trace_id, order) = dataset.choose_keys();
+    let server_error = r#""level":"error".*"status":[5-9][0-9][0-9]"#;
+    vec![
+        Case::new("flagship", Query::traces(FLAGSHIP_PATTERN, window()), Some(""), &[]),
+        Case::new("broad join", Query::traces(BROAD_JOIN_PATTERN, window()), Some(""), &[]),
+        Case::new("trace by ID", Query::trace(&trace_id, window()), Some(&trace_id), &["-F", &trace_id]),
+        Case::new(
+            "field search",
+            Query::search("level:error status>=500", window()),
+            Some(""),
+            &[server_error],
+        ),
+        Case::new("rare token", Query::search(&order, window()), Some(&order), &["-F", &order]),
+    ]
+}
+
+/// Searches that only count, like ripgrep. The SQL engines hold no source lines to scan.
+fn list_scan_cases(dataset: &Dataset) -> Vec<Case> {
+    let count = |filter: &str| Query::search(filter, dataset.model.history.clone()).with_limit(Some(0));
+    let raw_regex = "[0-9]{3}77,.currency";
+    vec![
+        Case::new(
+            "message regex",
+            count(r#"message~"tenant t-8[0-9]{2}$""#),
+            Some(""),
+            &[r#"tenant t-8[0-9]{2}""#],
+        ),
+        Case::new("raw regex", count(&format!("~\"{raw_regex}\"")), None, &[raw_regex]),
+        Case::new("substring", count("*c0ffee*"), None, &["-F", "--ignore-case", "c0ffee"]),
+    ]
+}
+
+struct Peers {
+    sql_engines: Vec<SqlEngine>,
+    ripgrep: Ripgrep,
+    thread_count: usize,
+}
+
+pub fn run(mut arguments: Arguments) -> Result<()> {
+    let python = (!arguments.no_sql).then(install_sql_engines).transpose()?;
+    let ripgrep = arguments.ripgrep.take().map_or_else(Ripgrep::install, |binary| Ok(Ripgrep { binary }))?;
+    let options = &mut arguments.testbed.dataset;
+    options.fleet.variants.push(Variant::JsonOnly);
+    options.fleet.clock_skew_ms = CLOCK_SKEW_MS;
+    options.history = Some(options.choose_history()?);
+    let has_gzip = !arguments.no_gzip && options.logs.is_none();
+    let dataset = options.prepare_dataset(&Layout::default())?;
+    ensure!(
+        dataset.model.fleet.config.variants == [Variant::JsonOnly],
+        "the peers load only --variant json-only"
+    );
+    let compressed_dataset = has_gzip.then(|| options.prepare_dataset(&Layout::compressed())).transpose()?;
+
+    let thread_count = system::restrict_cores(arguments.testbed.cores)?;
+    let mut peers = Peers { sql_engines: Vec::new(), ripgrep, thread_count };
+    if let Some(python) = &python {
+        for name in ["clickhouse", "duckdb"] {
+            let scratch_directory = dataset.scratch_directory.path();
+            peers.sql_engines.push(SqlEngine::load(
+                python,
+                name,
+                scratch_directory,
+                thread_count,
+                &dataset.log_directory,
+            )?);
+        }
+    }
+    println!(
+        "{} of logs, {thread_count} cores; milliseconds as median (range)",
+        format_bytes(dataset.byte_count as f64)
+    );
+    let mut cases = list_indexed_cases(&dataset);
+    cases.extend(list_scan_cases(&dataset));
+    peers.compare(&arguments, &dataset, &cases)?;
+    if let Some(dataset) = &compressed_dataset {
+        println!("gzip files:");
+        peers.sql_engines.clear();
+        peers.compare(&arguments, dataset, &list_scan_cases(dataset))?;
+    }
+    println!("all answers agree");
+    Ok(())
+}
+
+impl Peers {
+    fn compare(&mut self, arguments: &Arguments, dataset: &Dataset, cases: &[Case]) -> Result<()> {
+        let testbed = arguments.testbed.start_testbed(dataset)?;
+        println!("insitu indexed the logs with {:.0} s of CPU", testbed.get_cpu_time()?.as_secs_f64());
+        cases.iter().try_for_each(|case| self.compare_case(&testbed, dataset, case, arguments.repeats))
+    }
+
+    fn compare_case(
+        &mut self,
+        testbed: &Testbed,
+        dataset: &Dataset,
+        case: &Case,
+        repeat_count: usize,
+    ) -> Result<()> {
+        let answer = testbed.cluster.client.run_query(&case.query)?;
+        let expected = Observation::from_answer(&answer, Default::default());
+        let (mut open_times, mut cli_times) = (Vec::new(), Vec::new());
+        let mut peer_times: BTreeMap<String, Vec<f64>> = BTreeMap::new();
+        for _ in 0..=repeat_count {
+            for (interface, times) in
+                [(Interface::OpenConnection, &mut open_times), (Interface::CommandLine, &mut cli_times)]
+            {
+                times.push(to_milliseconds(testbed.repeat_query(&case.query, interface, &expected)?.elapsed));
+            }
+            for result in self.run_case(dataset, case)? {
+                check_agreement(case, &answer, &result)?;
+                peer_times.entry(result.peer).or_default().push(result.elapsed_ms);
+            }
+        }
+        let drop_warm_up = |times: Vec<f64>| times.into_iter().skip(1).collect::<Sample>();
+        let open_times = drop_warm_up(open_times);
+        println!("{} ({}): insitu {open_times}, CLI {}", case.name, expected.count, drop_warm_up(cli_times));
+        let describe_peer = |(peer, times): (String, Vec<f64>)| {
+            let times = drop_warm_up(times);
+            format!("{peer} {times} {:.1}x", times.get_median() / open_times.get_median())
+        };
+        println!("  {}", peer_times.into_iter().map(describe_peer).collect::<Vec<_>>().join("; "));
+        Ok(())
+    }
+
+    fn run_case(&mut self, dataset: &Dataset, case: &Case) -> Result<Vec<PeerResult>> {
+        let mut results = Vec::new();
+        if let Some(argument) = &case.sql_argument {
+            for engine in &mut self.sql_engines {
+                results.extend(engine.run_query(case.name, argument)?);
+            }
+        }
+        if !case.ripgrep_arguments.is_empty() {
+            results.push(self.ripgrep.count_lines(
+                &case.ripgrep_arguments,
+                self.thread_count,
+                &dataset.log_directory,
+            )?);
+        }
+        Ok(results)
+    }
+}
+
+fn check_agreement(case: &Case, answer: &Answer, result: &PeerResult) -> Result<()> {
+    let mut lines: Vec<_> = answer.get_all_lines().map(|line| (line.node.clone(), line.time)).collect();
+    let counts_timeline = result.lines.is_none() && matches!(case.query.operation, Operation::Trace { .. });
+    let count = if counts_timeline { lines.len() as u64 } else { answer.summary.count.total };
+    ensure!(
+        result.count == count,
+        "{}: {} counts {}, and insitu {count}",
+        case.name,
+        result.peer,
+        result.count
+    );
+    if let Some(mut peer_lines) = result.lines.clone() {
+        peer_lines.sort();
+        lines.sort();
+        ensure!(
+            peer_lines == lines,
+            "{}: the {} lines of {} differ from the {} of insitu",
+            case.name,
+            peer_lines.len(),
+            result.peer,
+            lines.len()
+        );
+    }
+    Ok(())
+}

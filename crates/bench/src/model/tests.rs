@@ -1,0 +1,143 @@
+//! Holds the model to the reference evaluator, which reads the written logs.
+
+use super::{Model, ModelQuery};
+use crate::commands::load::mix::{QueryClass, QuerySource};
+use crate::observation::Observation;
+use clap::ValueEnum;
+use insitu_generator::{Fleet, FleetConfig, LogWriter, SECOND, Variant};
+use insitu_testkit::answer::{Line, NodeCoverage, NodeStatus, Status, Trace};
+use insitu_testkit::{Answer, Reference};
+use rand::{SeedableRng, rngs::StdRng};
+use std::time::Duration;
+use tempfile::TempDir;
+
+struct Fixture {
+    model: Model,
+    directory: TempDir,
+}
+
+impl Fixture {
+    fn new(node_count: usize, variants: Vec<Variant>) -> Fixture {
+        let config = FleetConfig {
+            node_count,
+            gigabytes_per_day: 0.2,
+            failure_scale: 30.0,
+            variants,
+            ..FleetConfig::default()
+        };
+        let model = Model {
+            fleet: Fleet::new(config).unwrap(),
+            history: 1_700_000_000 * SECOND..1_700_000_200 * SECOND,
+        };
+        let directory = TempDir::new().unwrap();
+        LogWriter::new(&model.fleet, directory.path()).write_history(model.history.clone()).unwrap();
+        Fixture { model, directory }
+    }
+
+    fn draw_query(&self, class: QueryClass, seed: u64) -> ModelQuery {
+        let source = QuerySource { model: &self.model, max_window: 150 * SECOND, write_lag: 0 };
+        source.draw_query(class, &mut StdRng::seed_from_u64(seed))
+    }
+
+    /// The reference's result, with each timeline in the order of true time.
+    fn observe_reference(&self, query: &ModelQuery, missing_nodes: &[&str]) -> Observation {
+        let reference = Reference::open(self.directory.path()).unwrap().with_missing_nodes(missing_nodes);
+        let expected = reference.evaluate(&query.query).unwrap();
+        let nodes = &self.model.fleet.nodes;
+        let mut answer = Answer::default();
+        answer.summary.count = expected.count;
+        answer.summary.status = if missing_nodes.is_empty() { Status::Complete } else { Status::Partial };
+        for node in nodes {
+            let status = if missing_nodes.contains(&node.name.as_str()) {
+                NodeStatus::Missing
+            } else {
+                NodeStatus::Complete
+            };
+            answer.summary.coverage.nodes.push(NodeCoverage {
+                node: node.name.clone(),
+                status,
+                ..NodeCoverage::default()
+            });
+        }
+        answer.lines = expected
+            .lines
+            .into_iter()
+            .map(|expected| expected.line)
+            .take(query.query.limit.unwrap())
+            .collect();
+        for trace in expected.traces {
+            let mut events: Vec<Line> = trace.events.into_iter().map(|expected| expected.line).collect();
+            events.sort_by_key(|line| {
+                line.time - nodes.iter().find(|node| node.name == line.node).unwrap().clock_offset
+            });
+            answer.traces.push(Trace {
+                trace_id: events[0].trace_id.clone().unwrap(),
+                events,
+                ..Trace::default()
+            });
+        }
+        Observation::from_answer(&answer, Duration::ZERO)
+    }
+}
+
+#[test]
+fn model_accepts_the_reference_answers() {
+    for node_count in [8, 12] {
+        let fixture = Fixture::new(node_count, vec![Variant::JsonOnly]);
+        for &class in QueryClass::value_variants() {
+            let mut match_count = 0;
+            for (seed, missing_nodes) in [(1, &[][..]), (2, &[]), (3, &["payment-1", "gateway-2"])] {
+                let query = fixture.draw_query(class, seed);
+                let observation = fixture.observe_reference(&query, missing_nodes);
+                fixture
+                    .model
+                    .check(&query, &observation)
+                    .unwrap_or_else(|error| panic!("{error:#}: {}", query.query));
+                match_count += observation.count;
+            }
+            assert!(match_count > 0, "{class:?} has no matches on {node_count} nodes");
+        }
+    }
+}
+
+#[test]
+fn model_counts_like_the_reference_in_every_format() {
+    let fixture = Fixture::new(12, Vec::new());
+    for &class in QueryClass::value_variants() {
+        let mut query = fixture.draw_query(class, 1);
+        query.query.limit = Some(0);
+        let mut observation = fixture.observe_reference(&query, &[]);
+        observation.traces.clear();
+        fixture
+            .model
+            .check(&query, &observation)
+            .unwrap_or_else(|error| panic!("{error:#}: {}", query.query));
+    }
+}
+
+#[test]
+fn model_rejects_each_kind_of_wrong_answer() {
+    let fixture = Fixture::new(8, vec![Variant::JsonOnly]);
+    let query = fixture.draw_query(QueryClass::Flagship, 1);
+    let right = fixture.observe_reference(&query, &[]);
+    let check = |corrupt: fn(&mut Observation), expected_message: &str| {
+        let mut observation = right.clone();
+        corrupt(&mut observation);
+        let message = format!("{:#}", fixture.model.check(&query, &observation).unwrap_err());
+        assert!(message.contains(expected_message), "{message}");
+    };
+    check(|observation| observation.count += 1, "the count is");
+    check(|observation| observation.node_count -= 1, "coverage has 7 of 8");
+    check(|observation| observation.status = Status::Partial, "the status is");
+    check(|observation| drop(observation.traces.pop()), "results, expected");
+    check(|observation| observation.traces.swap(0, 1), "result 0 has the time");
+    check(|observation| observation.traces[1] = observation.traces[0].clone(), "is repeated");
+    check(|observation| observation.traces[0].lines[3] ^= 1, "not in the logs");
+    check(|observation| observation.traces[0].lines.truncate(5), "lacks this event");
+    check(|observation| observation.traces[0].lines.swap(0, 1), "not in file order");
+    check(|observation| observation.traces[0].lines[..3].rotate_right(1), "parent span");
+
+    let mut silent_gap = fixture.observe_reference(&query, &["payment-1"]);
+    (silent_gap.status, silent_gap.uncovered_nodes) = (Status::Complete, Vec::new());
+    assert!(fixture.model.check(&query, &silent_gap).is_err());
+}
