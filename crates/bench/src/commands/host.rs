@@ -145,8 +145,8 @@ async fn overload_agent(testbed: &Testbed<'_>) -> Result<Vec<Status>> {
     ];
     let deadline = Instant::now() + OVERLOAD_ROUND_DURATION;
     let mut clients = JoinSet::new();
-    for query in queries.iter().cycle().take(OVERLOAD_CLIENT_COUNT).cloned() {
-        let connection = testbed.connection.clone();
+    for query in queries.iter().cycle().take(OVERLOAD_CLIENT_COUNT) {
+        let (connection, query) = (testbed.connection.clone(), query.clone());
         clients.spawn(async move {
             let mut statuses = Vec::new();
             while let Ok(result) =

@@ -104,7 +104,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     let python = (!arguments.no_sql).then(install_sql_engines).transpose()?;
     let ripgrep = arguments.ripgrep.take().map_or_else(Ripgrep::install, |binary| Ok(Ripgrep { binary }))?;
     let options = &mut arguments.testbed.dataset;
-    options.fleet.variants.push(Variant::JsonOnly);
+    options.fleet.variants = vec![Variant::JsonOnly];
     options.fleet.clock_skew_ms = CLOCK_SKEW_MS;
     options.history = Some(options.choose_history()?);
     let has_gzip = !arguments.no_gzip && options.logs.is_none();
