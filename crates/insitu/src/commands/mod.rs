@@ -8,6 +8,7 @@ mod local;
 mod node;
 mod publish;
 mod query;
+mod serve;
 mod show;
 mod user;
 
@@ -38,6 +39,8 @@ pub enum Command {
     Cancel(query::Arguments<arguments::CancelArguments>),
     /// Render a result that was saved with --output ndjson
     Show(show::Arguments),
+    /// Serve the web UI and the HTTP APIs
+    Serve(serve::Arguments),
     /// Print the completion script for a shell
     Completions(completions::Arguments),
     /// Run the daemon that indexes this server's logs and answers queries
@@ -68,6 +71,7 @@ impl Command {
             Command::Queries(arguments) => block_on(query::run(arguments)),
             Command::Cancel(arguments) => block_on(query::run(arguments)),
             Command::Show(arguments) => show::run(arguments),
+            Command::Serve(arguments) => serve::run(arguments),
             Command::Completions(arguments) => completions::run(arguments),
             Command::Agent(arguments) => agent::run(arguments),
             Command::Local(arguments) => block_on(local::run(arguments)),

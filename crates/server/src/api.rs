@@ -1,0 +1,71 @@
+//! The query commands over HTTP. Parameters are the CLI's flags, and the body is its NDJSON output.
+
+use crate::error::ApiError;
+use axum::Router;
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use futures::{StreamExt, stream};
+use insitu_client::arguments::{
+    BuildQuery, ContextArguments, FieldsArguments, QueriesArguments, SearchArguments, StatsArguments,
+    StatusArguments, TraceArguments, TracesArguments, ValuesArguments, parse_parameters,
+};
+use insitu_client::{CancellationToken, run_query};
+use insitu_cluster::Client;
+use insitu_query::display::EventParser;
+use insitu_query::ndjson::write_record;
+use insitu_query::record::Record;
+use insitu_query::request::Request;
+use serde_json::json;
+use std::io;
+use tokio::sync::mpsc;
+
+pub(crate) fn create_router() -> Router<Client> {
+    Router::new()
+        .route("/api/v1/search", get(stream_result::<SearchArguments>))
+        .route("/api/v1/traces", get(stream_result::<TracesArguments>))
+        .route("/api/v1/trace", get(stream_result::<TraceArguments>))
+        .route("/api/v1/stats", get(stream_result::<StatsArguments>))
+        .route("/api/v1/fields", get(stream_result::<FieldsArguments>))
+        .route("/api/v1/values", get(stream_result::<ValuesArguments>))
+        .route("/api/v1/context", get(stream_result::<ContextArguments>))
+        .route("/api/v1/status", get(stream_result::<StatusArguments>))
+        .route("/api/v1/queries", get(stream_result::<QueriesArguments>))
+}
+
+/// A slow reader slows the query down, and one that disconnects cancels it, since the body owns the receiver.
+async fn stream_result<Arguments: BuildQuery>(
+    State(client): State<Client>,
+    parameters: Result<Query<Vec<(String, String)>>, QueryRejection>,
+) -> Result<Response, ApiError> {
+    let Query(mut parameters) = parameters?;
+    let is_readable =
+        parameters.extract_if(.., |(name, _)| name == "readable").any(|(_, value)| value != "false");
+    let now = jiff::ZonedDateTime::now();
+    let query = parse_parameters::<Arguments>(&parameters, &now).map_err(ApiError::bad_request)?;
+    let request = query.request.clone();
+    let (sender, mut receiver) = mpsc::channel(1);
+    let task =
+        tokio::spawn(async move { run_query(&client, &query, sender, &CancellationToken::new()).await });
+    let batches = stream::poll_fn(move |context| receiver.poll_recv(context));
+    // The status line has been sent by the time a query fails, so the failure is the last record.
+    let failure = stream::once(task).map(|result| match result? {
+        Ok(()) => Ok(Vec::new()),
+        Err(error) => {
+            Ok(format!("{}\n", json!({ "type": "error", "error": error.to_string() })).into_bytes())
+        }
+    });
+    let body = Body::from_stream(
+        batches.map(move |batch| encode_batch(batch, &request, is_readable)).chain(failure),
+    );
+    Ok(([(CONTENT_TYPE, "application/x-ndjson"), (CACHE_CONTROL, "no-store")], body).into_response())
+}
+
+fn encode_batch(batch: Vec<Record>, request: &Request, is_readable: bool) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut parser) = (Vec::new(), is_readable.then(EventParser::default));
+    batch.into_iter().try_for_each(|record| write_record(record, request, parser.as_mut(), &mut bytes))?;
+    Ok(bytes)
+}

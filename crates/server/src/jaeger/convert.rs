@@ -1,0 +1,103 @@
+//! A timeline as a Jaeger trace. Each event becomes a log record of its span.
+
+use insitu_query::Level;
+use insitu_query::coverage::NodeStatus;
+use insitu_query::display::EventParser;
+use insitu_query::record::{Line, Span, Status, Summary, Trace};
+use insitu_query::timeline::SpanKey;
+use serde::Serialize;
+use serde_json::{Map, Value, json};
+use std::collections::HashMap;
+
+const MAX_OPERATION_NAME_CHARACTERS: usize = 80;
+const MAX_NAMED_NODES: usize = 50;
+
+pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
+    let mut events_by_span: HashMap<SpanKey<'_>, Vec<&Line>> = HashMap::new();
+    for event in &trace.events {
+        events_by_span.entry(SpanKey::from_line(event)).or_default().push(event);
+    }
+    let mut parser = EventParser::default();
+    let mut processes = Map::new();
+    let mut ancestor_ids: Vec<String> = Vec::new();
+    let mut spans = Vec::new();
+    for (index, span) in trace.spans.iter().enumerate() {
+        let events = events_by_span.remove(&SpanKey::from_span(span)).unwrap_or_default();
+        let span_id = span.span_id.clone().unwrap_or_else(|| format!("{:016x}", index + 1));
+        let process_id = format!("{}@{}", span.service, span.node);
+        processes.insert(
+            process_id.clone(),
+            json!({ "serviceName": span.service, "tags": [create_tag("node", &span.node)] }),
+        );
+        ancestor_ids.truncate(span.depth as usize);
+        let parent = ancestor_ids
+            .last()
+            .map(|id| json!({ "refType": "CHILD_OF", "traceID": trace.trace_id, "spanID": id }));
+        let (mut tags, mut warnings) = (list_span_tags(span, &events), Vec::new());
+        // Grafana ignores warnings on the trace, so coverage goes on the root span.
+        if index == 0 {
+            tags.push(create_tag("insitu.status", summary.status));
+            tags.push(create_tag("insitu.coverage", describe_coverage(summary)));
+            warnings.extend((summary.status != Status::Complete).then(|| describe_coverage(summary)));
+        }
+        spans.push(json!({
+            "traceID": trace.trace_id,
+            "spanID": span_id,
+            "processID": process_id,
+            "operationName": events.first().map(|event| get_operation_name(event, &mut parser)),
+            "references": Vec::from_iter(parent),
+            "startTime": span.start,
+            "duration": span.end - span.start,
+            "tags": tags,
+            "logs": Vec::from_iter(events.into_iter().map(convert_event)),
+            "warnings": warnings,
+        }));
+        ancestor_ids.push(span_id);
+    }
+    json!({ "traceID": trace.trace_id, "spans": spans, "processes": processes })
+}
+
+pub(super) fn describe_coverage(summary: &Summary) -> String {
+    let nodes = &summary.coverage.nodes;
+    let incomplete =
+        nodes.iter().filter(|node| matches!(node.status, NodeStatus::Partial | NodeStatus::Missing));
+    let names: Vec<&str> = incomplete.map(|node| node.node.as_str()).collect();
+    let mut description = format!("{} of {} nodes complete", nodes.len() - names.len(), nodes.len());
+    if !names.is_empty() {
+        description += &format!("; not covered: {}", names[..names.len().min(MAX_NAMED_NODES)].join(", "));
+    }
+    summary.reason.iter().fold(description, |description, reason| format!("{description}; {reason}"))
+}
+
+fn list_span_tags(span: &Span, events: &[&Line]) -> Vec<Value> {
+    let has_error = events.iter().any(|event| event.level >= Some(Level::Error));
+    let flags = [("error", has_error), ("insitu.nesting_inferred", span.is_inferred)];
+    flags
+        .into_iter()
+        .filter(|flag| flag.1)
+        .map(|(key, _)| json!({ "key": key, "type": "bool", "value": true }))
+        .collect()
+}
+
+fn get_operation_name(event: &Line, parser: &mut EventParser) -> String {
+    parser
+        .parse_line(event)
+        .message
+        .lines()
+        .next()
+        .unwrap_or_default()
+        .chars()
+        .take(MAX_OPERATION_NAME_CHARACTERS)
+        .collect()
+}
+
+fn convert_event(event: &Line) -> Value {
+    let mut fields =
+        vec![create_tag("line", String::from_utf8_lossy(&event.text)), create_tag("path", &event.path)];
+    fields.extend(event.level.map(|level| create_tag("level", level)));
+    json!({ "timestamp": event.key.time, "fields": fields })
+}
+
+fn create_tag(key: &str, value: impl Serialize) -> Value {
+    json!({ "key": key, "type": "string", "value": value })
+}

@@ -1,0 +1,120 @@
+// The HTTP APIs and their access rules, against a real cluster.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { get } from "node:http";
+import { text } from "node:stream/consumers";
+import { after, before, test } from "node:test";
+import { runCommand, startCluster } from "./cluster.js";
+
+const TRACE_ID = "4bf92f3577b34da6a3ce929d0e0e4736";
+const START = Date.parse("2026-03-01T10:00:00Z");
+
+let cluster;
+
+before(async () => {
+  const createEvent = (milliseconds, level, msg, span_id, parent_span_id) => {
+    const time = new Date(START + milliseconds).toISOString();
+    return { time, level, msg, trace_id: TRACE_ID, span_id, parent_span_id };
+  };
+  const [root, child] = ["a".repeat(16), "b".repeat(16)];
+  cluster = await startCluster({
+    gateway: [createEvent(0, "info", "received", root), createEvent(90, "info", "answered", root)],
+    payment: [createEvent(20, "error", "declined", child, root)],
+    idle: [{ time: new Date(START).toISOString(), msg: "started" }],
+  });
+});
+
+after(() => cluster?.stop());
+
+/** Uses `node:http`, since `fetch` does not send a caller's `Host` header. */
+async function call(path, headers = {}) {
+  const authorization = `Bearer ${cluster.url.hash.replace("#token=", "")}`;
+  const [response] = await once(
+    get(new URL(path, cluster.url), { headers: { authorization, ...headers } }),
+    "response",
+  );
+  const body = await text(response);
+  return { status: response.statusCode, body, headers: response.headers };
+}
+
+const parseRecords = (ndjson) =>
+  ndjson
+    .trim()
+    .split("\n")
+    .map((line) => JSON.parse(line));
+
+test("a query returns the same records as the CLI", async () => {
+  for (const [command, query] of [
+    ["search", "*"],
+    ["traces", "{received} then {declined}"],
+    ["trace", TRACE_ID],
+    ["stats", "*"],
+  ]) {
+    const actual = parseRecords(
+      (await call(`/api/v1/${command}?${new URLSearchParams({ query, since: "all" })}`)).body,
+    );
+    const expected = parseRecords(
+      runCommand(command, query, "--since=all", "--output=ndjson", "--config", cluster.config),
+    );
+    assert.deepEqual(actual.pop().count, expected.pop().count);
+    assert.deepEqual(actual, expected);
+    assert.ok(actual.length > 0);
+  }
+});
+
+test("bad parameters are named", async () => {
+  const cases = { "query=(a": /\^/, "query=a&snice=1h": /snice/, "query=a&since=never": /never/ };
+  for (const [parameters, expected] of Object.entries(cases)) {
+    const { status, body } = await call(`/api/v1/search?${parameters}`);
+    assert.equal(status, 400);
+    assert.match(JSON.parse(body).error, expected);
+  }
+});
+
+test("the token, the host and the origin are checked", async () => {
+  for (const path of ["/api/v1/status", "/api/services"]) {
+    assert.equal((await call(path, { origin: cluster.url.origin })).status, 200);
+    assert.equal((await call(path, { host: `localhost:${cluster.url.port}` })).status, 200);
+    assert.equal((await call(path, { authorization: "" })).status, 401);
+    assert.equal((await call(path, { authorization: `Bearer ${"0".repeat(32)}` })).status, 401);
+    assert.equal((await call(path, { host: "rebound.example" })).status, 403);
+    assert.equal((await call(path, { origin: "https://other.example" })).status, 403);
+  }
+  assert.match((await call("/")).headers["content-security-policy"], /default-src 'self'/);
+});
+
+test("an address other than loopback is refused without TLS", () => {
+  assert.throws(
+    () => runCommand("serve", "--config", cluster.config, "--listen=0.0.0.0:0"),
+    /needs --tls-certificate/,
+  );
+});
+
+test("Jaeger's API returns services, and spans with their parents", async () => {
+  const callJson = async (path) => JSON.parse((await call(path)).body).data;
+  assert.deepEqual(await callJson("/api/services"), ["gateway", "idle", "payment"]);
+  const [trace] = await callJson(`/api/traces/${TRACE_ID}`);
+  const [root, child] = trace.spans;
+  assert.deepEqual(
+    [root.startTime, root.duration, root.logs.length, root.warnings],
+    [START * 1000, 90_000, 2, []],
+  );
+  assert.deepEqual(child.references, [{ refType: "CHILD_OF", traceID: TRACE_ID, spanID: root.spanID }]);
+  assert.deepEqual(
+    [child.operationName, trace.processes[child.processID].serviceName],
+    ["declined", "payment"],
+  );
+  const search = (service) =>
+    callJson(`/api/traces?${new URLSearchParams({ service, start: 0, tags: '{"error":"true"}' })}`);
+  assert.deepEqual(await search("payment"), [trace]);
+  assert.deepEqual(await search("gateway"), []);
+  assert.equal((await call("/api/traces/1234567812345678")).status, 404);
+});
+
+test("Jaeger's API never hides a missing node", async () => {
+  cluster.killAgent("idle");
+  const [root] = JSON.parse((await call(`/api/traces/${TRACE_ID}`)).body).data[0].spans;
+  assert.deepEqual(root.warnings, ["2 of 3 nodes complete; not covered: idle"]);
+  assert.equal((await call("/api/traces/1234567812345678")).status, 503);
+});
