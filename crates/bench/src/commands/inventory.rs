@@ -4,8 +4,11 @@ use anyhow::Result;
 use insitu_generator::{Fleet, FleetConfig};
 use serde::Serialize;
 
-/// In a template, {index} is the node's index for `insitu generate --only`, and {name} is its name.
 #[derive(clap::Args)]
+#[command(
+    after_help = "In a template, {index} is the node's index for `insitu generate --only`, {name} is its \
+                        name, and {port} is --first-port plus its index."
+)]
 pub struct Arguments {
     #[command(flatten)]
     fleet: FleetConfig,
@@ -18,12 +21,11 @@ pub struct Arguments {
     /// Such as /data/state
     #[arg(long, value_name = "TEMPLATE")]
     state_directory: String,
+    #[arg(long, value_name = "PORT", default_value_t = 7400)]
+    first_port: u16,
     /// Give each agent the clock offset that its generated logs have
     #[arg(long)]
     simulate_clock_offsets: bool,
-    /// Print the nodes' names instead, one per line in the order of their indexes
-    #[arg(long)]
-    names: bool,
 }
 
 #[derive(Serialize)]
@@ -42,13 +44,14 @@ struct NodeTable {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let fleet = Fleet::new(arguments.fleet)?;
-    if arguments.names {
-        fleet.nodes.iter().for_each(|node| println!("{}", node.name));
-        return Ok(());
-    }
     let tables = fleet.nodes.iter().enumerate().map(|(index, node)| {
-        let expand =
-            |template: &str| template.replace("{index}", &index.to_string()).replace("{name}", &node.name);
+        let port = (usize::from(arguments.first_port) + index).to_string();
+        let expand = |template: &str| {
+            template
+                .replace("{index}", &index.to_string())
+                .replace("{name}", &node.name)
+                .replace("{port}", &port)
+        };
         NodeTable {
             name: node.name.clone(),
             address: expand(&arguments.address),
