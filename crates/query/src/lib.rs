@@ -1,4 +1,11 @@
-//! The query language, and the requests and results that every other crate exchanges. No I/O.
+//! The query language, and the requests and results that every other crate exchanges. It opens no file or socket.
+//!
+//! - **Language.** [`syntax`] parses text into a [`filter`], which tests one event, or a [`pattern`], which tests
+//!   one trace. [`words`] and [`number`] define what a word and a number are, for filters and the index alike.
+//! - **Contracts.** A client sends a [`request`], and gets back [`record`]s that end with their [`coverage`].
+//!   [`store`] is what the cluster asks of one node's logs.
+//! - **Results.** [`timeline`] stitches a trace's lines, and [`aggregate`] merges counts and percentiles.
+//!   [`ndjson`] writes and reads records, and [`display`] extracts an event's readable text.
 
 pub mod aggregate;
 pub mod coverage;

@@ -1,0 +1,90 @@
+use crate::build_line;
+use insitu_query::record::Line;
+use insitu_query::timeline::stitch_timeline;
+use rand::prelude::*;
+use std::collections::HashMap;
+
+/// `events` holds the node, time, span and parent of each line in file order. An empty ID is absent.
+fn build_lines(events: &[(&str, i64, &str, &str)]) -> Vec<Line> {
+    let to_id = |id: &str| (!id.is_empty()).then(|| id.to_owned());
+    let lines = events.iter().zip(0..).map(|((node, time, span, parent), position)| Line {
+        span_id: to_id(span),
+        parent_span_id: to_id(parent),
+        ..build_line(node, position, *time)
+    });
+    lines.collect::<Vec<_>>().into_iter().rev().collect()
+}
+
+/// The expected order as indexes into `events`, and the expected spans as their ID and depth.
+#[track_caller]
+fn check(events: &[(&str, i64, &str, &str)], expected_order: &[u64], expected_spans: &str) {
+    let (lines, spans) = stitch_timeline(build_lines(events));
+    assert_eq!(lines.iter().map(|line| line.position).collect::<Vec<_>>(), expected_order);
+    let spans = spans.iter().map(|span| {
+        format!(
+            "{}{}{}",
+            span.span_id.as_deref().unwrap_or("-"),
+            span.depth,
+            if span.is_inferred { "?" } else { "" }
+        )
+    });
+    assert_eq!(spans.collect::<Vec<_>>().join(" "), expected_spans);
+}
+
+#[test]
+fn a_child_with_an_early_clock_waits_for_its_parent() {
+    check(&[("x", 10, "a", ""), ("x", 30, "a", ""), ("y", 5, "b", "a")], &[0, 2, 1], "a0 b1");
+}
+
+#[test]
+fn file_order_wins_over_timestamps_and_parents() {
+    check(&[("x", 20, "b", "a"), ("x", 10, "a", ""), ("y", 5, "c", "a")], &[0, 1, 2], "a0 b1 c1");
+}
+
+#[test]
+fn a_deadlock_releases_only_a_stream_on_its_cycle() {
+    let events =
+        [("w", 1, "e", "b"), ("x", 5, "c", "b"), ("x", 6, "a", "r"), ("y", 7, "d", "a"), ("y", 8, "b", "r")];
+    check(&events, &[1, 2, 3, 4, 0], "a0 d1 b0 c1 e1");
+}
+
+#[test]
+fn cycles_of_parents_become_trees() {
+    check(&[("x", 1, "a", "b"), ("y", 2, "b", "a"), ("z", 3, "c", "c")], &[0, 1, 2], "a0 b1 c0");
+}
+
+#[test]
+fn nesting_is_inferred_when_no_parent_is_logged() {
+    check(
+        &[("x", 1, "a", ""), ("x", 9, "a", ""), ("y", 2, "", ""), ("y", 4, "", ""), ("z", 5, "c", "")],
+        &[0, 2, 3, 4, 1],
+        "a0? -1? c1?",
+    );
+}
+
+/// Each parent is logged before its children, so no clock offset may put a child first.
+#[test]
+fn large_and_deep_traces_keep_both_orders() {
+    let mut random = StdRng::seed_from_u64(3);
+    for max_parent_distance in [1, 1_000] {
+        let offsets: Vec<i64> = (0..300).map(|_| random.random_range(0..500_000)).collect();
+        let lines = (1..=100_000_u64).map(|span| {
+            let node = random.random_range(0..offsets.len());
+            let parent = span.saturating_sub(random.random_range(1..=max_parent_distance));
+            let line = build_line(&node.to_string(), span, span as i64 + offsets[node]);
+            Line { span_id: Some(span.to_string()), parent_span_id: Some(parent.to_string()), ..line }
+        });
+        let (lines, spans) = stitch_timeline(lines.collect());
+        assert_eq!((lines.len(), spans.len()), (100_000, 100_000));
+        let mut positions = HashMap::new();
+        assert!(
+            lines.iter().all(|line| positions.insert(&line.key.node, line.position) < Some(line.position))
+        );
+        let event_ids = lines.iter().map(|line| (&line.span_id, &line.parent_span_id)).collect::<Vec<_>>();
+        for ids in [event_ids, spans.iter().map(|span| (&span.span_id, &span.parent_span_id)).collect()] {
+            let indexes: HashMap<_, _> =
+                ids.iter().enumerate().map(|(index, (span, _))| (span, index)).collect();
+            assert!(ids.iter().enumerate().all(|(index, (_, parent))| indexes.get(parent) < Some(&index)));
+        }
+    }
+}
