@@ -5,14 +5,13 @@
 //! changed, and drops the lines that it has already returned.
 
 use crate::runner::{Runner, Stop};
-use foldhash::HashSet;
+use foldhash::HashMap;
 use insitu_query::Micros;
 use insitu_query::aggregate::AggregateSpec;
 use insitu_query::coverage::{Coverage, Round};
-use insitu_query::record::{Line, LineKey, Progress, Record, Status, Summary};
+use insitu_query::record::{EventId, Line, LineKey, Progress, Record, Status, Summary};
 use insitu_query::request::{Operation, Options, Request};
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -26,14 +25,6 @@ const OUTAGE_HORIZON: Micros = HOUR;
 /// The number of lines that one fetch holds in memory to reverse them, unless a single second has more.
 const FETCH_LINE_COUNT: u64 = 20_000;
 
-#[derive(Default)]
-struct Bucket {
-    /// The number of matches when the second was last fetched.
-    fetched_count: u64,
-    /// Hashes would be smaller, but a collision would lose a line.
-    returned_keys: HashSet<LineKey>,
-}
-
 struct Follower<'a> {
     runner: &'a Runner<'a>,
     request: &'a Request,
@@ -42,7 +33,10 @@ struct Follower<'a> {
     first_key: Option<LineKey>,
     /// Earlier lines are no longer looked for.
     horizon: Micros,
-    buckets: BTreeMap<Micros, Bucket>,
+    /// The number of matches in each second when it was last fetched.
+    fetched_counts: HashMap<Micros, u64>,
+    /// The time of each returned line. It is no part of the key, since it changes if it is the file's.
+    returned_lines: HashMap<(String, EventId), Micros>,
     returned_count: u64,
     has_abandoned_gap: bool,
 }
@@ -97,7 +91,8 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         filter,
         first_key,
         horizon: horizon.max(request.window.since),
-        buckets: BTreeMap::new(),
+        fetched_counts: HashMap::default(),
+        returned_lines: HashMap::default(),
         returned_count: 0,
         has_abandoned_gap: false,
     };
@@ -140,7 +135,7 @@ impl Follower<'_> {
             Record::Row(row) => Some((row.time?, row.count)),
             _ => None,
         });
-        let get_fetched_count = |second| self.buckets.get(&second).map_or(0, |bucket| bucket.fetched_count);
+        let get_fetched_count = |second| self.fetched_counts.get(&second).copied().unwrap_or(0);
         let changed: Vec<_> = counts.filter(|(second, count)| *count != get_fetched_count(*second)).collect();
         let mut line_count = 0;
         let runs = changed.chunk_by(|(previous, count), (next, _)| {
@@ -165,10 +160,10 @@ impl Follower<'_> {
         let (records, summary) = self.runner.collect(self.build_request(operation, window)).await?;
         let mut lines = select_lines(records);
         for (second, _) in counts {
-            self.buckets.entry(*second).or_default().fetched_count = 0;
+            self.fetched_counts.remove(second);
         }
         for line in &lines {
-            self.buckets.entry(floor_to_second(line.key.time)).or_default().fetched_count += 1;
+            *self.fetched_counts.entry(floor_to_second(line.key.time)).or_default() += 1;
         }
         lines.retain(|line| self.first_key.as_ref().is_none_or(|first| line.key >= *first));
         self.send_new_lines(lines).await?;
@@ -177,12 +172,8 @@ impl Follower<'_> {
 
     /// `lines` is newest first.
     async fn send_new_lines(&mut self, mut lines: Vec<Line>) -> Result<(), Stop> {
-        lines.retain(|line| {
-            self.buckets
-                .entry(floor_to_second(line.key.time))
-                .or_default()
-                .returned_keys
-                .insert(line.key.clone())
+        lines.retain(|Line { key, .. }| {
+            self.returned_lines.insert((key.node.clone(), key.id), key.time).is_none()
         });
         self.returned_count += lines.len() as u64;
         self.runner.send(lines.into_iter().rev().map(Record::Line).collect()).await
@@ -193,7 +184,8 @@ impl Follower<'_> {
         if horizon > self.horizon {
             self.has_abandoned_gap |= !is_complete;
             self.horizon = horizon;
-            self.buckets = self.buckets.split_off(&horizon);
+            self.fetched_counts.retain(|second, _| *second >= horizon);
+            self.returned_lines.retain(|_, time| *time >= horizon);
         }
     }
 
