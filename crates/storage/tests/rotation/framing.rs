@@ -1,0 +1,172 @@
+//! Events whose bytes are awkward, or are split between index segments or files.
+
+use crate::support::{Node, append, compress_gzip, list_gaps, mark_idle, search_lines};
+use insitu_query::record::Line;
+use insitu_query::time::Window;
+use std::fs;
+
+const TRACE_ID: &str = "5e41c0ffee5e41c0ffee5e41c0ffee01";
+
+/// What separates the pieces of a scenario.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Boundary {
+    /// The store reads, and indexes, what is there before the next piece is appended.
+    Append,
+    Rotation,
+    CompressedRotation,
+}
+
+const ALL_BOUNDARIES: [Boundary; 3] = [Boundary::Append, Boundary::Rotation, Boundary::CompressedRotation];
+
+/// Enough ordinary lines, in the given minute, for the indexer to take them on.
+fn generate_filler(minute: u32) -> Vec<u8> {
+    let format_line =
+        |index| format!("2027-01-07T10:{minute:02}:00.{index:06}Z INFO filler line number={index}\n");
+    (0..3000).map(format_line).collect::<String>().into()
+}
+
+/// Writes `pieces` with `boundary` between them, and returns the lines that `filter` matches. They must be the
+/// same with and without an index, and again after a restart.
+fn search_pieces(pieces: &[&[u8]], boundary: Boundary, filter: &str) -> Vec<Line> {
+    let mut answers = Vec::new();
+    for is_indexed in [false, true] {
+        let mut node = Node::new(is_indexed);
+        let path = node.get_log_path("a.log");
+        for (index, piece) in pieces.iter().enumerate() {
+            if index > 0 && boundary != Boundary::Append {
+                let rotated_path = node.get_log_path(&format!("a.log-2027010{index}"));
+                fs::rename(&path, &rotated_path).unwrap();
+                if boundary == Boundary::CompressedRotation {
+                    append(
+                        &rotated_path.with_added_extension("gz"),
+                        &compress_gzip(&fs::read(&rotated_path).unwrap()),
+                    );
+                    fs::remove_file(rotated_path).unwrap();
+                }
+            }
+            append(&path, piece);
+            mark_idle(&path);
+            node.wait_until_indexed();
+            search_lines(&*node.open_snapshot(), filter, Window::ALL);
+        }
+        for _ in 0..2 {
+            let snapshot = node.open_snapshot();
+            let (count, lines) = search_lines(&*snapshot, filter, Window::ALL);
+            assert_eq!(
+                (count, list_gaps(&*snapshot)),
+                (lines.len() as u64, vec![]),
+                "{filter}, {boundary:?}"
+            );
+            answers.push(lines);
+            drop(snapshot);
+            node.close_store();
+        }
+    }
+    let summarize = |lines: &[Line]| -> Vec<_> {
+        lines
+            .iter()
+            .map(|line| (line.key.time, line.key.id.offset, line.trace_id.clone(), line.text.clone()))
+            .collect()
+    };
+    assert!(answers.iter().all(|lines| summarize(lines) == summarize(&answers[0])), "{filter}, {boundary:?}");
+    answers.remove(0)
+}
+
+#[track_caller]
+fn assert_one_event(lines: &[Line], expected_text: &[u8]) {
+    let texts: Vec<_> =
+        lines.iter().map(|line| format!("{:.300}", line.text.escape_ascii().to_string())).collect();
+    assert!(lines.len() == 1 && lines[0].text == expected_text, "{texts:#?}");
+}
+
+#[test]
+fn last_line_without_a_newline_is_returned_and_can_be_completed() {
+    let start = [&generate_filler(0)[..], b"2027-01-07T10:01:00Z ERROR card decl"].concat();
+    let lines = search_pieces(&[&start], Boundary::Append, "level:error");
+    assert_one_event(&lines, b"2027-01-07T10:01:00Z ERROR card decl");
+    assert!(lines[0].is_unterminated);
+
+    let pieces = [&start[..], &[b"ined\n", &generate_filler(2)[..]].concat()];
+    let lines = search_pieces(&pieces, Boundary::Append, "declined");
+    assert_one_event(&lines, b"2027-01-07T10:01:00Z ERROR card declined");
+    assert!(!lines[0].is_unterminated);
+    assert_eq!(search_pieces(&pieces, Boundary::Append, "decl or ined"), []);
+}
+
+#[test]
+fn unterminated_line_of_a_rotated_file_does_not_swallow_the_next_event() {
+    let pieces: [&[u8]; 2] = [b"2027-01-07T10:01:00Z ERROR cut short", b"2027-01-07T10:01:01Z WARN next\n"];
+    for boundary in [Boundary::Rotation, Boundary::CompressedRotation] {
+        assert_one_event(&search_pieces(&pieces, boundary, "level:error"), pieces[0]);
+        assert_one_event(&search_pieces(&pieces, boundary, "next"), pieces[1].trim_ascii_end());
+    }
+}
+
+#[test]
+fn very_long_line_matches_anywhere_and_spares_its_neighbours() {
+    let long_line =
+        format!("2027-01-07T10:01:00Z WARN payload {} needle", "0123456789 abcde ".repeat(200_000));
+    let pieces = [&[&generate_filler(0)[..], long_line.as_bytes(), b"\n"].concat()[..], &generate_filler(2)];
+    for boundary in [Boundary::Append, Boundary::CompressedRotation] {
+        assert_one_event(&search_pieces(&pieces, boundary, "needle"), long_line.as_bytes());
+        assert_eq!(search_pieces(&pieces, boundary, "filler").len(), 6000);
+    }
+}
+
+#[test]
+fn awkward_bytes_are_searched_and_returned_exactly() {
+    let with_trace = |text: &str| text.replace("TRACE", TRACE_ID).into_bytes();
+    let invalid_utf8 =
+        [&b"2027-01-07T09:00:00Z ERROR caf\xe9 declined "[..], &with_trace("trace_id=TRACE")].concat();
+    let marked = with_trace(
+        "\u{feff}{\"time\":\"2027-01-07T09:00:00Z\",\"level\":\"error\",\"msg\":\"declined\",\"trace_id\":\"TRACE\"}\r",
+    );
+    let carriage_return = with_trace("time=2027-01-07T09:00:00Z level=error msg=declined trace_id=TRACE\r");
+    let coloured = with_trace(
+        "2027-01-07T09:00:00Z \x1b[31mlevel\x1b[0m=error msg=de\x1b[1mclined \x1b[2mtrace_id\x1b[0m\x1b[2m=\x1b[0mTRACE",
+    );
+    for line in [invalid_utf8, marked, carriage_return, coloured] {
+        let pieces = [&[&line[..], b"\n", &generate_filler(0)].concat()[..], &generate_filler(1)];
+        for boundary in [Boundary::Append, Boundary::CompressedRotation] {
+            let filter = format!("declined level:error trace_id:{TRACE_ID}");
+            assert_one_event(&search_pieces(&pieces, boundary, &filter), &line);
+        }
+    }
+}
+
+#[test]
+fn stack_trace_is_one_event_across_segments_and_files() {
+    let record = [
+        format!("2027-01-07 10:01:00,000 ERROR charge failed trace_id={TRACE_ID}\n"),
+        "java.lang.IllegalStateException: closed\n\tat com.freight.Pool.get(Pool.java:7)\n".to_owned(),
+        "Caused by: java.net.SocketTimeoutException\n\t... 12 more\n".to_owned(),
+    ];
+    let first = [&generate_filler(0), record[0].as_bytes()].concat();
+    let last = [record[2].as_bytes(), &generate_filler(2)].concat();
+    let pieces = [&first[..], record[1].as_bytes(), &last];
+    for boundary in ALL_BOUNDARIES {
+        for filter in ["SocketTimeoutException", "Pool level:error", "not filler"] {
+            let lines = search_pieces(&pieces, boundary, filter);
+            assert_one_event(&lines, record.concat().trim_end().as_bytes());
+            assert_eq!(lines[0].trace_id.as_deref(), Some(TRACE_ID));
+            assert_eq!(lines[0].parts.len(), if boundary == Boundary::Append { 0 } else { 3 });
+        }
+    }
+}
+
+#[test]
+fn cri_pieces_join_around_a_line_of_the_other_output() {
+    let filler =
+        |minute| String::from_utf8(generate_filler(minute)).unwrap().replace("Z INFO", "Z stdout F INFO");
+    let first_piece = "2027-01-07T10:01:00.1Z stdout P {\"level\":\"error\",\"msg\":\"connec\n";
+    let between = "2027-01-07T10:01:00.2Z stderr F unrelated warning\n";
+    let last_piece = format!("2027-01-07T10:01:00.3Z stdout F tion reset\",\"trace_id\":\"{TRACE_ID}\"}}");
+    let pieces = [filler(0) + first_piece, format!("{between}{last_piece}\n{}", filler(2))];
+    let pieces = pieces.each_ref().map(String::as_bytes);
+    for boundary in ALL_BOUNDARIES {
+        let lines = search_pieces(&pieces, boundary, "\"connection reset\" level:error");
+        assert_one_event(&lines, (first_piece.to_owned() + &last_piece).as_bytes());
+        assert_eq!((lines[0].trace_id.as_deref(), lines[0].parts.len()), (Some(TRACE_ID), 2));
+        assert_one_event(&search_pieces(&pieces, boundary, "unrelated"), between.trim_end().as_bytes());
+    }
+}

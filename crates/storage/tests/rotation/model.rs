@@ -1,0 +1,271 @@
+//! Runs seeded sequences of writes, rotations, restarts and queries, and compares each answer with a model.
+//!
+//! `INSITU_MODEL_SEEDS=100..5000` chooses other seeds.
+
+use crate::model_log::{ModelEvent, ModelLog, format_trace_id, get_event_time};
+use crate::support::{FINGERPRINT_SEED, Node, list_gaps, search_lines};
+use insitu_formats::fingerprint_trace_id;
+use insitu_query::record::{EventId, Line};
+use insitu_query::store::{Snapshot, StepScan};
+use insitu_query::syntax::parse_filter;
+use insitu_query::time::Window;
+use parking_lot::Mutex;
+use rand::prelude::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::ops::{ControlFlow, Range};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+const ACTION_COUNT: usize = 120;
+/// Each filter, and the text that exactly its events contain.
+const FILTERS: [(&str, &str); 5] = [
+    ("*", ""),
+    ("retrying", "retrying"),
+    ("level:warn", " WARN "),
+    ("Gateway", "Gateway"),
+    ("outcome:completed", "outcome="),
+];
+
+#[derive(Clone, Copy, Debug)]
+enum Action {
+    Write,
+    WriteBurst,
+    WriteFragment,
+    ContinueEvent,
+    Rename,
+    WriteAfterRename,
+    StartCopyTruncate,
+    StartCompression,
+    FinishCopy,
+    DiscardLiveFile,
+    DeleteOldestFile,
+    RestoreFile,
+    Restart,
+    RestartWithDamagedIndex,
+    WaitUntilIndexed,
+    Query,
+    QueryHeldSnapshot,
+}
+
+const WEIGHTED_ACTIONS: [(Action, u32); 17] = [
+    (Action::Write, 24),
+    (Action::WriteBurst, 2),
+    (Action::WriteFragment, 3),
+    (Action::ContinueEvent, 5),
+    (Action::Rename, 3),
+    (Action::WriteAfterRename, 2),
+    (Action::StartCopyTruncate, 5),
+    (Action::StartCompression, 6),
+    (Action::FinishCopy, 8),
+    (Action::DiscardLiveFile, 1),
+    (Action::DeleteOldestFile, 2),
+    (Action::RestoreFile, 1),
+    (Action::Restart, 2),
+    (Action::RestartWithDamagedIndex, 1),
+    (Action::WaitUntilIndexed, 6),
+    (Action::Query, 14),
+    (Action::QueryHeldSnapshot, 12),
+];
+
+/// A snapshot, and the events that were on disk when it was opened.
+struct HeldSnapshot {
+    snapshot: Arc<dyn Snapshot>,
+    events: Vec<ModelEvent>,
+}
+
+struct Run {
+    held: Option<HeldSnapshot>,
+    node: Node,
+    logs: [ModelLog; 2],
+    random: SmallRng,
+    next_number: u64,
+    /// The ID that each event had when it was first returned, by its time.
+    ids: BTreeMap<i64, EventId>,
+    history: Vec<String>,
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.history.join(", "));
+        }
+    }
+}
+
+impl Run {
+    fn new(seed: u64, is_indexed: bool) -> Run {
+        let node = Node::new(is_indexed);
+        let logs = ["a.log", "b.log"].map(|name| ModelLog::new(node.get_log_path(name)));
+        let (random, history) = (SmallRng::seed_from_u64(seed), vec![format!("seed {seed}")]);
+        Run { held: None, node, logs, random, next_number: 0, ids: BTreeMap::new(), history }
+    }
+
+    fn apply(&mut self, action: Action) {
+        let log_index = usize::from(self.random.random_ratio(1, 5));
+        self.history.push(format!("{action:?} {log_index}"));
+        let (log, random) = (&mut self.logs[log_index], &mut self.random);
+        let mut take_numbers = |count: u64| {
+            self.next_number += count;
+            self.next_number - count..self.next_number
+        };
+        match action {
+            Action::Write => log.write_events(take_numbers(1 << random.random_range(0..8)), random),
+            Action::WriteBurst => log.write_events(take_numbers(random.random_range(1000..25_000)), random),
+            Action::WriteFragment => log.write_fragment(take_numbers(2).start, random),
+            Action::ContinueEvent => log.continue_event(),
+            Action::Rename => log.rename(),
+            Action::WriteAfterRename => {
+                log.write_events(take_numbers(1), random);
+                log.write_late_events(take_numbers(3), random);
+            }
+            Action::StartCopyTruncate => log.start_copytruncate(random),
+            Action::StartCompression => log.start_compression(random),
+            Action::FinishCopy => log.finish_copy(),
+            Action::DiscardLiveFile => log.discard_live_file(random.random()),
+            Action::DeleteOldestFile => log.delete_oldest_file(),
+            Action::RestoreFile => log.restore_file(random),
+            Action::Restart | Action::RestartWithDamagedIndex => {
+                self.held = None;
+                self.node.close_store();
+                // The files differ between runs of one seed, and must not change the actions that follow.
+                let mut damage_random = SmallRng::from_rng(random);
+                if matches!(action, Action::RestartWithDamagedIndex) {
+                    list_files(&self.node.get_index_path())
+                        .iter()
+                        .for_each(|path| damage_file(path, &mut damage_random));
+                }
+            }
+            Action::WaitUntilIndexed => self.node.wait_until_indexed(),
+            Action::Query | Action::QueryHeldSnapshot => {
+                let held = self.held.take().filter(|_| matches!(action, Action::QueryHeldSnapshot));
+                let held = held.unwrap_or_else(|| HeldSnapshot {
+                    snapshot: self.node.open_snapshot(),
+                    events: self.list_events(),
+                });
+                self.check_queries(&held);
+                self.held = Some(held);
+            }
+        }
+    }
+
+    fn list_events(&self) -> Vec<ModelEvent> {
+        let mut events: Vec<_> = self.logs.iter().flat_map(ModelLog::list_events).cloned().collect();
+        events.sort_by_key(|event| event.number);
+        events
+    }
+
+    fn check_queries(&mut self, held: &HeldSnapshot) {
+        let (filter, text) = *FILTERS.choose(&mut self.random).unwrap();
+        let [since, length] = [0; 2].map(|_| self.random.random_range(0..=self.next_number));
+        let window = match self.random.random() {
+            true => Window::ALL,
+            false => Window { since: get_event_time(since), until: get_event_time(since + length) },
+        };
+        self.history.push(format!("{filter} in {window:?}"));
+        let is_match = |event: &ModelEvent| window.contains(event.get_time()) && event.text.contains(text);
+        let (count, lines) = search_lines(&*held.snapshot, filter, window);
+        let step_count =
+            held.snapshot.count_steps(&[StepScan { filter: parse_filter(filter).unwrap(), window }])[0];
+        self.check_answer(held, is_match, &lines, &[count, step_count]);
+
+        let trace_id = format_trace_id(since);
+        let fingerprint = fingerprint_trace_id(FINGERPRINT_SEED, trace_id.as_bytes()).unwrap();
+        let lines = Mutex::new(Vec::new());
+        held.snapshot.read_traces(&[fingerprint], Window::ALL, &[], &|batch| {
+            lines.lock().extend(batch.into_iter().map(|(_, line)| line));
+            ControlFlow::Continue(())
+        });
+        let mut lines = lines.into_inner();
+        lines.sort_by_key(|line| line.key.time);
+        self.check_answer(held, |event| event.number / 5 == since / 5, &lines, &[]);
+    }
+
+    /// An event that has been deleted since the snapshot may be left out, but only with a gap that covers it.
+    fn check_answer(
+        &mut self,
+        held: &HeldSnapshot,
+        is_match: impl Fn(&ModelEvent) -> bool,
+        lines: &[Line],
+        counts: &[u64],
+    ) {
+        let on_disk: BTreeSet<u64> =
+            self.logs.iter().flat_map(ModelLog::list_events).map(|event| event.number).collect();
+        let gaps = list_gaps(&*held.snapshot);
+        assert!(
+            gaps.is_empty() || held.events.iter().any(|event| !on_disk.contains(&event.number)),
+            "{gaps:?}"
+        );
+        let expected: Vec<_> = held.events.iter().filter(|event| is_match(event)).collect();
+        let mut remaining = lines.iter().peekable();
+        let mut last_positions = BTreeMap::new();
+        for event in &expected {
+            let Some(line) = remaining.next_if(|line| line.key.time == event.get_time()) else {
+                assert!(
+                    !on_disk.contains(&event.number),
+                    "{event:?} is missing; next is {:?}; {gaps:?}",
+                    remaining.peek()
+                );
+                assert!(
+                    gaps.iter().any(|gap| gap.window.contains(event.get_time())),
+                    "no gap for {event:?}: {gaps:?}"
+                );
+                continue;
+            };
+            assert_eq!(String::from_utf8_lossy(&line.text), event.text);
+            assert_eq!(*self.ids.entry(line.key.time).or_insert(line.key.id), line.key.id, "{event:?}");
+            assert!(
+                last_positions.insert(line.stream, line.position) < Some(line.position),
+                "{event:?} is out of order"
+            );
+        }
+        assert_eq!(remaining.next(), None);
+        let min_count =
+            expected.iter().filter(|event| gaps.is_empty() || on_disk.contains(&event.number)).count();
+        let allowed = min_count as u64..=expected.len() as u64;
+        assert!(counts.iter().all(|count| allowed.contains(count)), "{counts:?} is not within {allowed:?}");
+    }
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}
+
+/// Does to a file what a power loss or a bad disk may do.
+fn damage_file(path: &Path, random: &mut SmallRng) {
+    let mut bytes = fs::read(path).unwrap();
+    let Some(index) = (0..bytes.len()).choose(random) else { return };
+    match random.random_range(0..6) {
+        0 => return fs::remove_file(path).unwrap(),
+        1 => bytes.truncate(index),
+        2 => bytes[index..].iter_mut().take(4096).for_each(|byte| *byte = 0),
+        3 | 4 => bytes[index] ^= 1 << random.random_range(0..8),
+        _ => {}
+    }
+    fs::write(path, bytes).unwrap();
+}
+
+fn run_seeds(default_seeds: Range<u64>, is_indexed: bool) {
+    let parse_range = |text: String| {
+        text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?))
+    };
+    let seeds = std::env::var("INSITU_MODEL_SEEDS").map_or(Some(default_seeds), parse_range);
+    for seed in seeds.expect("INSITU_MODEL_SEEDS has the form 100..200") {
+        let mut run = Run::new(seed, is_indexed);
+        for _ in 0..ACTION_COUNT {
+            let action = WEIGHTED_ACTIONS.choose_weighted(&mut run.random, |(_, weight)| *weight).unwrap().0;
+            run.apply(action);
+        }
+    }
+}
+
+#[test]
+fn scans_equal_the_model() {
+    run_seeds(0..6, false);
+}
+
+#[test]
+fn indexed_answers_equal_the_model() {
+    run_seeds(6..12, true);
+}
