@@ -2,6 +2,7 @@
 
 mod agent;
 mod completions;
+mod demo;
 mod generate;
 mod init;
 mod local;
@@ -45,6 +46,8 @@ pub enum Command {
     Completions(completions::Arguments),
     /// Run the daemon that indexes this server's logs and answers queries
     Agent(agent::Arguments),
+    /// Generate a live fleet, start its agents, run a query and serve the web UI
+    Demo(demo::Arguments),
     /// Start a cluster on this machine, with one agent for each subdirectory of logs
     Local(local::Arguments),
     /// Create or update a cluster's authority, credentials and configs from an inventory file
@@ -74,6 +77,7 @@ impl Command {
             Command::Serve(arguments) => serve::run(arguments),
             Command::Completions(arguments) => completions::run(arguments),
             Command::Agent(arguments) => agent::run(arguments),
+            Command::Demo(arguments) => block_on(demo::run(arguments)),
             Command::Local(arguments) => block_on(local::run(arguments)),
             Command::Init(arguments) => init::run(arguments),
             Command::Node(arguments) => block_on(node::run(arguments)),
