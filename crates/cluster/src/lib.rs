@@ -1,73 +1,36 @@
 //! Runs one query across all agents. Knows no file format.
+//!
+//! A [`Client`] signs a request and sends it to any agent, which becomes the query's *coordinator*. The
+//! coordinator makes a few *calls*. A call names a task and its target nodes, travels down a tree of *relays*,
+//! runs on each *leaf*, and returns as one merged reply that accounts for every target.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `client` | Chooses a coordinator, and fails over to another without repeating a record |
+//! | `coordinator` | The calls of each operation, the join plan, coverage, and the summary |
+//! | `fanout` | One call to many nodes: the relay tree, stall detection, and hedging |
+//! | `owner` | Pulls one hash partition of the tuples through its own tree, and joins it |
+//! | `leaf` | Runs a task on this node's log store |
+//! | `agent` | Sessions, admission, pings, suspects and clock offsets |
+//! | `protocol` | The messages, and how replies merge |
+//!
+//! The network, the log store, trust and the [`Runtime`] are traits, so `tests/simulation` runs this same code
+//! on virtual time.
 
-use insitu_query::Micros;
-use insitu_query::record::Record;
-use insitu_query::request::Request;
-use insitu_query::store::LogStore;
-use insitu_transport::{Incoming, Network};
-use insitu_trust::{Signer, Verifier};
-use std::sync::Arc;
-use tokio::sync::mpsc;
+mod agent;
+mod client;
+mod config;
+mod coordinator;
+mod fanout;
+mod grid;
+mod leaf;
+mod owner;
+mod protocol;
+mod runtime;
+mod statement;
+mod timing;
 
-pub struct AgentConfig {
-    pub node: String,
-    /// The bound on the difference between two nodes' clocks.
-    pub clock_skew: Micros,
-    /// Added to the system clock, so that one machine can run agents with skewed clocks.
-    pub simulated_clock_offset: Micros,
-    /// Where the history of clock offsets is kept.
-    pub state_directory: Option<std::path::PathBuf>,
-    pub limits: Limits,
-}
-
-#[derive(Clone, Debug, Default)]
-pub struct Limits {}
-
-/// Serves `incoming` until it closes.
-pub async fn run_agent(
-    _config: AgentConfig,
-    _store: Arc<dyn LogStore>,
-    _verifier: Arc<dyn Verifier>,
-    _network: Arc<dyn Network>,
-    _incoming: mpsc::Receiver<Incoming>,
-) {
-    todo!()
-}
-
-/// Keeps its connections open, and fails over between coordinators.
-#[derive(Clone)]
-pub struct Client {}
-
-impl Client {
-    /// `coordinators` holds the name and address of each agent that may be used.
-    pub fn new(
-        _network: Arc<dyn Network>,
-        _signer: Arc<dyn Signer>,
-        _coordinators: Vec<(String, String)>,
-    ) -> Client {
-        todo!()
-    }
-
-    /// Starts `request`. Dropping the response cancels the query on every node.
-    pub fn run(&self, _request: Request) -> Response {
-        todo!()
-    }
-}
-
-pub struct Response {}
-
-impl Response {
-    /// The next record, or `None` after the summary. Safe to cancel.
-    pub async fn next_record(&mut self) -> Result<Option<Record>, ClientError> {
-        todo!()
-    }
-
-    /// Ends the query early: the remaining records hold what is covered so far, with status `truncated`.
-    pub fn interrupt(&mut self) {
-        todo!()
-    }
-}
-
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct ClientError(pub String);
+pub use agent::{run_agent, run_agent_on};
+pub use client::{Client, ClientError, Response};
+pub use config::{AgentConfig, Limits, Metrics};
+pub use runtime::{JobKind, Runtime};

@@ -50,6 +50,7 @@ pub struct Line {
     pub span_id: Option<String>,
     pub parent_span_id: Option<String>,
     /// The exact bytes, without the final newline.
+    #[serde(with = "serde_bytes")]
     pub text: Vec<u8>,
     /// Empty unless the event's lines are not adjacent.
     pub parts: Vec<Part>,

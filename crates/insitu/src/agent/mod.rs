@@ -130,6 +130,7 @@ fn build_agent_config(config: &AgentFile, node: &Node) -> AgentConfig {
         simulated_clock_offset: config.simulated_clock_offset.0,
         state_directory: Some(config.state_directory.clone()),
         limits: Limits::default(),
+        metrics: Arc::default(),
     }
 }
 

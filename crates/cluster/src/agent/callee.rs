@@ -1,0 +1,177 @@
+//! The receiving end of a link: runs each call of another agent, as a leaf, a relay, an owner or a forwarder.
+
+use super::session::{Refusal, Session, VerifiedQuery};
+use super::sessions::Attachment;
+use super::{Agent, find_node};
+use crate::fanout::{CallControl, Tree};
+use crate::owner::join_partition;
+use crate::protocol::{Call, Hello, NodeIndex, Open, Reply, Start, Task, ToCallee, ToCaller, Wire};
+use crate::runtime::to_duration;
+use crate::timing::{Ticker, run_until};
+use insitu_query::coverage::GapReason;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// How long a session outlives a link that closed without an end, so that a new relay finds the snapshot.
+const LINGER_DURATION: Duration = Duration::from_secs(10);
+/// How long a link outlives its query's timeout, which covers the rounds that follow the deadline.
+const IDLE_MARGIN: Duration = Duration::from_secs(5);
+const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) async fn serve_caller(agent: &Arc<Agent>, caller: &str, mut open: Open, mut wire: Wire) {
+    if let Some(start) = &mut open.start {
+        start.clock_offset = agent.compose_offset(caller, start.clock_offset);
+    }
+    if let Some(callee) = open.forward_to.take() {
+        forward_link(agent, callee, open, wire).await.ok();
+        return;
+    }
+    let attachment = match (agent.sessions.attach(open.query_id), open.start) {
+        (Some(attachment), _) => Ok(attachment),
+        (None, Some(start)) => {
+            open_session(agent, open.query_id, start, &mut wire).await.map_err(|refusal| {
+                agent.record_refusal(caller, &refusal.cause);
+                refusal.reason
+            })
+        }
+        // This agent has restarted since the first round, and the snapshot is gone.
+        (None, None) => Err(GapReason::Unreachable),
+    };
+    match attachment {
+        Ok(attachment) => serve_session(attachment, caller, open.call, wire).await,
+        Err(reason) => wire.writer.send(&ToCaller::Refusal(reason)).await.unwrap_or_default(),
+    }
+}
+
+async fn forward_link(
+    agent: &Agent,
+    callee: NodeIndex,
+    open: Open,
+    mut inbound: Wire,
+) -> Result<(), GapReason> {
+    let mut outbound = agent.open_wire(&agent.verifier.get_inventory(), callee).await?;
+    outbound.writer.send(&Hello::Open(Box::new(open))).await?;
+    run_until(inbound.reader.copy_to(&mut outbound.writer), outbound.reader.copy_to(&mut inbound.writer))
+        .await;
+    Ok(())
+}
+
+async fn open_session(
+    agent: &Arc<Agent>,
+    query_id: u64,
+    start: Start,
+    wire: &mut Wire,
+) -> Result<Attachment, Refusal> {
+    if start.parameters.inventory_serial > agent.verifier.get_inventory().serial
+        && wire.writer.send(&ToCaller::NeedInventory).await.is_ok()
+        && let Ok(Ok(ToCallee::Inventory(signed))) = timeout(INVENTORY_TIMEOUT, wire.reader.receive()).await
+    {
+        agent.import_inventory(&signed);
+    }
+    let verified = VerifiedQuery::verify(agent, &start.signed_query)?;
+    if verified.query.id != query_id {
+        return Err(Refusal::new(GapReason::Unauthorized, "the query ID differs from the signed one"));
+    }
+    Session::open(agent, verified, start, None)
+}
+
+async fn serve_session(attachment: Attachment, caller: &str, first_call: Call, wire: Wire) {
+    let session = attachment.session.clone();
+    let mut callee =
+        Callee { session: &session, caller, wire, tree: Tree::new(&session, true), has_replied: false };
+    run_until(callee.serve_calls(first_call), session.ended.cancelled()).await;
+    let has_replied = callee.has_replied;
+    drop((callee, attachment));
+    if has_replied {
+        run_until(session.ended.cancelled(), sleep(LINGER_DURATION)).await;
+    }
+}
+
+struct Callee<'a> {
+    session: &'a Arc<Session>,
+    caller: &'a str,
+    wire: Wire,
+    tree: Tree,
+    has_replied: bool,
+}
+
+impl Callee<'_> {
+    /// Returns when the link or the query has ended.
+    async fn serve_calls(&mut self, mut call: Call) -> Option<()> {
+        loop {
+            let answer = match self.run_call(&call).await? {
+                Ok(reply) => ToCaller::Reply(Box::new(reply)),
+                Err(reason) => ToCaller::Refusal(reason),
+            };
+            let writer = &mut self.wire.writer;
+            run_until(writer.send(&answer), wait_for_idle_timeout(self.session, self.caller)).await?.ok()?;
+            drop(answer);
+            self.has_replied = true;
+            call = self.receive_call().await?;
+        }
+    }
+
+    async fn receive_call(&mut self) -> Option<Call> {
+        loop {
+            let idle_timeout = wait_for_idle_timeout(self.session, self.caller);
+            match run_until(self.wire.reader.receive(), idle_timeout).await?.ok()? {
+                ToCallee::Call(call) => return Some(call),
+                ToCallee::End { stalled } => return end_session(self.session, stalled),
+                ToCallee::Stop | ToCallee::Inventory(_) => {}
+            }
+        }
+    }
+
+    async fn run_call(&mut self, call: &Call) -> Option<Result<Reply, GapReason>> {
+        let (session, control) = (self.session, CallControl::default());
+        let work = async {
+            match &call.task {
+                Task::Join(task) => join_partition(session, call, task, &control).await,
+                _ => Ok(self.tree.gather(call, &control, &[]).await),
+            }
+        };
+        tokio::pin!(work);
+        let mut ticker = Ticker::new(session.timing.get_heartbeat_period(call.is_hedged));
+        loop {
+            // The caller comes first, so that a call that it abandoned during a pause is not started.
+            tokio::select! {
+                biased;
+                message = self.wire.reader.receive() => match message.ok()? {
+                    ToCallee::Stop => control.stop.cancel(),
+                    ToCallee::End { stalled } => return end_session(session, stalled),
+                    ToCallee::Call(_) | ToCallee::Inventory(_) => return None,
+                },
+                result = &mut work => return Some(result),
+                _ = ticker.tick() => {
+                    let heartbeat = ToCaller::Heartbeat(control.get_pending());
+                    let idle_timeout = wait_for_idle_timeout(session, self.caller);
+                    run_until(self.wire.writer.send(&heartbeat), idle_timeout).await?.ok()?;
+                }
+            }
+        }
+    }
+}
+
+/// Always `None`.
+fn end_session<T>(session: &Session, stalled: Vec<NodeIndex>) -> Option<T> {
+    for &node in &stalled {
+        session.agent.peers.add_suspect(node, session.timing.stall_timeout);
+    }
+    session.end(stalled);
+    None
+}
+
+/// Returns once a caller that neither calls nor reads can no longer need the session. An export has no
+/// deadline, so there the caller must also have stopped answering pings.
+async fn wait_for_idle_timeout(session: &Session, caller: &str) {
+    let options = &session.get_request().options;
+    loop {
+        sleep(to_duration(options.timeout) + IDLE_MARGIN).await;
+        if options.limit.is_some()
+            || find_node(&session.inventory, caller).is_none_or(|node| session.agent.peers.is_suspect(node))
+        {
+            return;
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The measured offsets of the peers' clocks over time.
+//!
+//! A ping bounds an offset to an interval as wide as its round trip. While the intervals overlap, the offset
+//! is taken as constant and they are intersected. An interval that does not overlap starts a new segment.
+
+use crate::protocol::{decode, encode};
+use insitu_join::ClockOffset;
+use insitu_query::Micros;
+use insitu_query::time::{SECOND, Window};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::path::Path;
+
+/// A measurement is taken to hold for this long on either side, which is two ping periods.
+const VALIDITY: Micros = 30 * SECOND;
+/// What two disciplined clocks may drift apart between pings.
+const DRIFT_MARGIN: Micros = 200;
+const MAX_SEGMENTS_PER_PEER: usize = 128;
+const FILE_NAME: &str = "clock-offsets-v1";
+
+/// By peer, in time order: this node's clock minus the peer's.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ClockHistory(BTreeMap<String, Vec<ClockOffset>>);
+
+impl ClockHistory {
+    /// Records that the peer's clock showed `peer_time` between `sent` and `received` on this node's clock.
+    pub fn add_sample(&mut self, peer: &str, sent: Micros, peer_time: Micros, received: Micros) {
+        let (low, high) = (sent.saturating_sub(peer_time), received.saturating_sub(peer_time));
+        if low > high {
+            return;
+        }
+        let window = Window { since: sent, until: received }.widen(VALIDITY, VALIDITY);
+        let segments = self.0.entry(peer.into()).or_default();
+        match segments.last_mut() {
+            Some(last) if last.window.overlaps(window) && low <= last.high && last.low <= high => {
+                (last.low, last.high) = (last.low.max(low), last.high.min(high));
+                last.window.until = last.window.until.max(window.until);
+            }
+            _ => segments.push(ClockOffset { low, high, window }),
+        }
+        if segments.len() > MAX_SEGMENTS_PER_PEER {
+            shrink_segments(segments);
+        }
+    }
+
+    /// Turns the peer's offset to some reference clock into this node's. The result holds for the latest
+    /// part of the given offset's window that the history covers without interruption.
+    pub fn compose(&self, peer: &str, peer_offset: ClockOffset) -> Option<ClockOffset> {
+        let segments = self.0.get(peer)?.iter().rev();
+        let mut relevant = segments.filter(|segment| segment.window.overlaps(peer_offset.window));
+        let mut own = *relevant.next()?;
+        for segment in relevant {
+            if segment.window.overlaps(own.window) {
+                own = get_hull(&own, segment);
+            }
+        }
+        Some(ClockOffset {
+            low: peer_offset.low.saturating_add(own.low).saturating_sub(DRIFT_MARGIN),
+            high: peer_offset.high.saturating_add(own.high).saturating_add(DRIFT_MARGIN),
+            window: Window {
+                since: own.window.since.max(peer_offset.window.since),
+                until: own.window.until.min(peer_offset.window.until),
+            },
+        })
+    }
+
+    /// An absent or damaged file gives an empty history, which only makes fewer matches certain.
+    pub fn load(directory: &Path) -> ClockHistory {
+        let bytes = std::fs::read(directory.join(FILE_NAME)).unwrap_or_default();
+        let Some((checksum, content)) = bytes.split_first_chunk() else { return ClockHistory::default() };
+        let is_intact = *checksum == crc32fast::hash(content).to_le_bytes();
+        decode(content).ok().filter(|_| is_intact).unwrap_or_default()
+    }
+
+    pub fn save(&self, directory: &Path) -> std::io::Result<()> {
+        let content = encode(self);
+        let temporary_path = directory.join(FILE_NAME).with_extension("tmp");
+        std::fs::write(&temporary_path, [&crc32fast::hash(&content).to_le_bytes(), &content[..]].concat())?;
+        std::fs::rename(temporary_path, directory.join(FILE_NAME))
+    }
+}
+
+fn get_hull(first: &ClockOffset, second: &ClockOffset) -> ClockOffset {
+    let since = first.window.since.min(second.window.since);
+    let window = Window { since, until: first.window.until.max(second.window.until) };
+    ClockOffset { low: first.low.min(second.low), high: first.high.max(second.high), window }
+}
+
+/// Merges the two adjacent segments that give the narrowest interval, or else drops the oldest segment.
+fn shrink_segments(segments: &mut Vec<ClockOffset>) {
+    let pairs = segments.array_windows().enumerate().filter(|(_, [a, b])| a.window.overlaps(b.window));
+    let hulls = pairs.map(|(index, [first, second])| (index, get_hull(first, second)));
+    let narrowest = hulls.min_by_key(|(_, hull)| hull.high.saturating_sub(hull.low));
+    if let Some((index, hull)) = narrowest {
+        segments[index + 1] = hull;
+    }
+    segments.remove(narrowest.map_or(0, |(index, _)| index));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_history(samples: impl Iterator<Item = (Micros, Micros)>) -> ClockHistory {
+        let mut history = ClockHistory::default();
+        for (second, offset) in samples {
+            history.add_sample("a", second * SECOND - 100, second * SECOND - offset, second * SECOND + 100);
+        }
+        history
+    }
+
+    fn get_offset(history: &ClockHistory, since: Micros, until: Micros) -> Option<ClockOffset> {
+        let window = Window { since: since * SECOND, until: until * SECOND };
+        history.compose("a", ClockOffset { low: 0, high: 0, window })
+    }
+
+    #[test]
+    fn clock_step_widens_only_the_windows_around_it() {
+        let history = build_history((0..100).map(|index| (index * 15, if index < 50 { 0 } else { 400_000 })));
+        let get_bounds = |since, until| get_offset(&history, since, until).map(|it| (it.low, it.high));
+        assert_eq!(get_bounds(100, 600), Some((-300, 300)));
+        assert_eq!(get_bounds(600, 900), Some((-300, 400_300)));
+        assert_eq!(get_bounds(900, 1400), Some((399_700, 400_300)));
+        assert_eq!(get_bounds(-500, -100), None);
+    }
+
+    #[test]
+    fn offset_does_not_cover_an_interruption() {
+        let history = build_history([0, 15, 1000, 1015].into_iter().map(|second| (second, 0)));
+        assert!(get_offset(&history, 0, 2000).unwrap().window.since > 960 * SECOND);
+    }
+
+    #[test]
+    fn drifting_clock_stays_within_a_bounded_history() {
+        let history = build_history((0..2000).map(|index| (index * 15, index * 1000)));
+        assert_eq!(history.0["a"].len(), MAX_SEGMENTS_PER_PEER);
+        for index in 0..2000 {
+            let offset = get_offset(&history, index * 15, index * 15 + 1).unwrap();
+            assert!((offset.low..=offset.high).contains(&(index * 1000)));
+        }
+    }
+
+    #[test]
+    fn saved_history_loads_unless_damaged() {
+        let (history, directory) = (build_history([(0, 5)].into_iter()), tempfile::tempdir().unwrap());
+        history.save(directory.path()).unwrap();
+        assert_eq!(ClockHistory::load(directory.path()), history);
+        let path = directory.path().join(FILE_NAME);
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[8] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        assert_eq!(ClockHistory::load(directory.path()), ClockHistory::default());
+    }
+}

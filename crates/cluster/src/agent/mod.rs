@@ -1,0 +1,175 @@
+//! The state that all queries on one node share, and the loop that accepts channels.
+
+pub(crate) mod admission;
+mod callee;
+mod clock_history;
+mod peers;
+mod pings;
+pub(crate) mod session;
+pub(crate) mod sessions;
+
+use crate::config::AgentConfig;
+use crate::coordinator::serve_client;
+use crate::grid::Grid;
+use crate::leaf::StoreCalls;
+use crate::protocol::{Hello, NodeIndex, ToCaller, ToClient, Wire, WireError};
+use crate::runtime::{Runtime, SystemRuntime};
+use crate::timing::{run_until, run_with};
+use admission::{MemoryBudget, ScanQueue};
+use clock_history::ClockHistory;
+use futures::future::join;
+use insitu_join::ClockOffset;
+use insitu_query::coverage::GapReason;
+use insitu_query::store::LogStore;
+use insitu_transport::{Incoming, Network, Peer, TransportError};
+use insitu_trust::{Inventory, Verifier};
+use parking_lot::Mutex;
+use peers::Peers;
+use sessions::Sessions;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+/// How long a new channel may stay without its first message.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(crate) struct Agent {
+    pub config: AgentConfig,
+    pub runtime: Arc<dyn Runtime>,
+    pub store: Arc<dyn LogStore>,
+    pub verifier: Arc<dyn Verifier>,
+    network: Arc<dyn Network>,
+    pub sessions: Sessions,
+    pub peers: Peers,
+    pub scan_queue: Arc<ScanQueue>,
+    pub memory: MemoryBudget,
+    pub store_calls: Arc<StoreCalls>,
+    clock_history: Mutex<ClockHistory>,
+    shutdown: CancellationToken,
+}
+
+/// Serves `incoming` until it closes.
+pub async fn run_agent(
+    config: AgentConfig,
+    store: Arc<dyn LogStore>,
+    verifier: Arc<dyn Verifier>,
+    network: Arc<dyn Network>,
+    incoming: mpsc::Receiver<Incoming>,
+) {
+    let runtime = Arc::new(SystemRuntime { clock_offset: config.simulated_clock_offset });
+    run_agent_on(runtime, config, store, verifier, network, incoming).await;
+}
+
+/// [`run_agent`] with another clock, randomness and threads than the system's.
+pub async fn run_agent_on(
+    runtime: Arc<dyn Runtime>,
+    config: AgentConfig,
+    store: Arc<dyn LogStore>,
+    verifier: Arc<dyn Verifier>,
+    network: Arc<dyn Network>,
+    mut incoming: mpsc::Receiver<Incoming>,
+) {
+    let (limits, metrics) = (&config.limits, &config.metrics);
+    let agent = Arc::new(Agent {
+        sessions: Sessions::new(limits.clone(), metrics.clone()),
+        peers: Peers::new(metrics.clone()),
+        scan_queue: ScanQueue::new(limits.max_running_scans, 2 * limits.max_queries),
+        memory: MemoryBudget { max_bytes: limits.query_memory_bytes, metrics: metrics.clone() },
+        store_calls: Arc::default(),
+        clock_history: Mutex::new(
+            config.state_directory.as_deref().map(ClockHistory::load).unwrap_or_default(),
+        ),
+        shutdown: CancellationToken::new(),
+        config,
+        runtime,
+        store,
+        verifier,
+        network,
+    });
+    let _shutdown_guard = agent.shutdown.clone().drop_guard();
+    let accept_channels = async {
+        while let Some(incoming) = incoming.recv().await {
+            agent.spawn(serve_channel(agent.clone(), incoming));
+        }
+    };
+    run_with(accept_channels, join(pings::ping_peers(&agent), pings::save_history_periodically(&agent)))
+        .await;
+    pings::save_history(&agent).await;
+}
+
+async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) {
+    let mut wire = Wire::new(channel);
+    let Ok(hello) = tokio::time::timeout(HELLO_TIMEOUT, wire.reader.receive()).await else { return };
+    match (&peer, hello) {
+        (Peer::User(user), Ok(Hello::Query { signed_query, silent_coordinators })) => {
+            Box::pin(serve_client(&agent, user, signed_query, silent_coordinators, wire)).await;
+        }
+        (Peer::Node(name), Ok(Hello::Open(open))) => {
+            Box::pin(callee::serve_caller(&agent, name, *open, wire)).await;
+        }
+        (Peer::Node(name), Ok(Hello::Pings)) => pings::answer_pings(&agent, name, wire).await,
+        (_, Err(WireError::Closed | WireError::Transport(TransportError::Unreachable(_)))) => {}
+        (Peer::Node(name), hello) => {
+            let (reason, cause) = match hello {
+                Ok(_) => (GapReason::Unauthorized, "a node's credential cannot start a query".into()),
+                Err(error) => (GapReason::Version, error.to_string()),
+            };
+            agent.record_refusal(name, &cause);
+            wire.writer.send(&ToCaller::Refusal(reason)).await.ok();
+        }
+        (Peer::User(user), hello) => {
+            let cause = match hello {
+                Ok(_) => "a user's credential cannot act as a node".into(),
+                Err(error) => error.to_string(),
+            };
+            agent.record_refusal(user, &cause);
+            wire.writer.send(&ToClient::Error(cause)).await.ok();
+        }
+    }
+}
+
+pub(crate) fn find_node(inventory: &Inventory, name: &str) -> Option<NodeIndex> {
+    inventory.nodes.iter().position(|node| node.name == name).map(|index| index as NodeIndex)
+}
+
+impl Agent {
+    /// Runs `task` until it completes or the agent stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let shutdown = self.shutdown.clone().cancelled_owned();
+        self.runtime.spawn(Box::pin(async {
+            run_until(task, shutdown).await;
+        }));
+    }
+
+    pub async fn open_wire(&self, inventory: &Inventory, node: NodeIndex) -> Result<Wire, GapReason> {
+        let node = inventory.nodes.get(node as usize).ok_or(GapReason::Unreachable)?;
+        Ok(Wire::new(self.network.open(&node.name, &node.address).await.map_err(WireError::from)?))
+    }
+
+    pub fn record_refusal(&self, peer: &str, cause: &str) {
+        self.config.metrics.refused_query_count.fetch_add(1, Relaxed);
+        tracing::warn!(target: "audit", peer, reason = cause, "refused");
+    }
+
+    /// This node's clock minus the coordinator's, given the offset of `caller`.
+    fn compose_offset(&self, caller: &str, offset: Option<ClockOffset>) -> Option<ClockOffset> {
+        self.clock_history.lock().compose(caller, offset?)
+    }
+
+    fn import_inventory(&self, signed_inventory: &[u8]) {
+        if let Err(error) = self.verifier.import_inventory(signed_inventory) {
+            tracing::warn!(%error, "cannot adopt a peer's inventory");
+        }
+    }
+
+    fn list_peers(&self) -> Vec<NodeIndex> {
+        let inventory = self.verifier.get_inventory();
+        let Some(own_node) = find_node(&inventory, &self.config.node) else { return Vec::new() };
+        let grid = Grid::new(inventory.nodes.len() as u32);
+        let active_nodes = (0..).zip(&inventory.nodes).filter(|(_, node)| node.retired.is_none());
+        let indexes = active_nodes.map(|(index, _)| index);
+        indexes.filter(|&index| index != own_node && grid.are_peers(own_node, index)).collect()
+    }
+}

@@ -1,0 +1,149 @@
+//! One node's state for one query, which all of the node's roles in that query share.
+
+use super::admission::Rank;
+use super::sessions::Attachment;
+use super::{Agent, find_node};
+use crate::grid::Grid;
+use crate::leaf::Leaf;
+use crate::protocol::{NodeIndex, Query, Start, decode};
+use crate::runtime::to_duration;
+use crate::statement::Statement;
+use crate::timing::Timing;
+use insitu_query::coverage::GapReason;
+use insitu_query::request::Request;
+use insitu_trust::{Inventory, Node};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use tokio_util::sync::CancellationToken;
+
+pub(crate) struct Session {
+    pub agent: Arc<Agent>,
+    pub user: String,
+    pub query: Query,
+    /// What this node sends to its callees, so `clock_offset` is this node's.
+    pub start: Start,
+    pub inventory: Arc<Inventory>,
+    pub own_node: NodeIndex,
+    pub grid: Grid,
+    pub timing: Timing,
+    pub leaf: Arc<Leaf>,
+    /// Present on the coordinator. Cancelling it ends the query with what is covered so far.
+    pub interrupt: Option<CancellationToken>,
+    pub ended: CancellationToken,
+    /// Set when the query ends.
+    pub stalled_nodes: OnceLock<Vec<NodeIndex>>,
+}
+
+/// Why a node does not take part in a query.
+pub(crate) struct Refusal {
+    pub reason: GapReason,
+    pub cause: String,
+}
+
+impl Refusal {
+    pub fn new(reason: GapReason, cause: impl ToString) -> Refusal {
+        Refusal { reason, cause: cause.to_string() }
+    }
+}
+
+pub(crate) struct VerifiedQuery {
+    pub user: String,
+    pub query: Query,
+    pub statement: Statement,
+}
+
+impl VerifiedQuery {
+    pub fn verify(agent: &Agent, signed_query: &[u8]) -> Result<VerifiedQuery, Refusal> {
+        let verified = agent.verifier.verify_request(signed_query, agent.runtime.get_time());
+        let verified = verified.map_err(|error| Refusal::new(GapReason::Unauthorized, error))?;
+        let query: Query =
+            decode(&verified.payload).map_err(|error| Refusal::new(GapReason::Version, error))?;
+        let statement = Statement::parse(&query.request.operation)
+            .map_err(|error| Refusal::new(GapReason::Version, error))?;
+        Ok(VerifiedQuery { user: verified.user, query, statement })
+    }
+}
+
+impl Session {
+    pub fn open(
+        agent: &Arc<Agent>,
+        VerifiedQuery { user, query, statement }: VerifiedQuery,
+        start: Start,
+        interrupt: Option<CancellationToken>,
+    ) -> Result<Attachment, Refusal> {
+        let (inventory, parameters) = (agent.verifier.get_inventory(), start.parameters);
+        let is_usable = |&node: &NodeIndex| {
+            node < parameters.node_count
+                && parameters.node_count as usize <= inventory.nodes.len()
+                && parameters.inventory_serial <= inventory.serial
+        };
+        let own_node = find_node(&inventory, &agent.config.node).filter(is_usable).ok_or_else(|| {
+            Refusal::new(GapReason::Version, "this node lacks the query's inventory, or is not in it")
+        })?;
+        let session = Arc::new(Session {
+            agent: agent.clone(),
+            leaf: Arc::new(Leaf::new(agent, own_node, query.request.clone(), statement, start.clock_offset)),
+            grid: Grid::new(parameters.node_count),
+            timing: Timing::new(to_duration(parameters.stall_timeout)),
+            ended: CancellationToken::new(),
+            stalled_nodes: OnceLock::new(),
+            user,
+            query,
+            start,
+            inventory,
+            own_node,
+            interrupt,
+        });
+        let attachment = agent.sessions.insert(&session);
+        let attachment = attachment
+            .map_err(|reason| Refusal::new(reason, "too many queries, or this one has already ended"))?;
+        if Arc::ptr_eq(&attachment.session, &session) {
+            session.write_audit_event();
+        }
+        Ok(attachment)
+    }
+
+    fn write_audit_event(&self) {
+        let window = self.get_request().window;
+        tracing::info!(
+            target: "audit",
+            user = self.user,
+            query_id = format_args!("{:016x}", self.query.id),
+            text = crate::statement::describe_operation(&self.get_request().operation),
+            since = window.since,
+            until = window.until,
+            is_coordinator = self.interrupt.is_some(),
+            "query"
+        );
+    }
+
+    pub fn get_request(&self) -> &Request {
+        &self.query.request
+    }
+
+    /// The nodes of the inventory that the coordinator pinned.
+    pub fn get_nodes(&self) -> &[Node] {
+        &self.inventory.nodes[..self.start.parameters.node_count as usize]
+    }
+
+    pub fn get_rank(&self) -> Rank {
+        let parameters = self.start.parameters;
+        Rank { user_share: parameters.user_share, started: parameters.started, query_id: self.query.id }
+    }
+
+    /// Stops this node's work. Each link of the session passes the end on when it is dropped.
+    pub fn end(&self, stalled_nodes: Vec<NodeIndex>) {
+        if self.stalled_nodes.set(stalled_nodes).is_ok() {
+            self.leaf.work.is_cancelled.store(true, Relaxed);
+            self.agent.sessions.remove(self.query.id, true);
+            self.ended.cancel();
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.leaf.work.is_cancelled.store(true, Relaxed);
+        self.agent.sessions.remove(self.query.id, false);
+    }
+}

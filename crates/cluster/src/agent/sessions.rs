@@ -1,0 +1,142 @@
+//! The table of the queries that one node takes part in.
+//!
+//! Nearly every query has a session on every node, so this table is also the node's view of the whole
+//! fleet's load. A coordinator admits queries by it, and refuses the excess before it costs any other node.
+
+use super::session::Session;
+use crate::config::{Limits, Metrics};
+use insitu_query::coverage::GapReason;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::sync::{Notify, Semaphore};
+
+/// Coordinators that admit at the same moment overshoot `max_queries`, so a node accepts this many times more.
+const SESSION_LIMIT_FACTOR: usize = 8;
+/// The number of ended queries that are remembered, so that a relay that wakes up cannot start them again.
+const ENDED_QUERY_COUNT: usize = 256;
+
+pub(crate) struct Sessions {
+    limits: Limits,
+    metrics: Arc<Metrics>,
+    table: Mutex<Table>,
+    queue_slots: Semaphore,
+    load_decreased: Notify,
+}
+
+#[derive(Default)]
+struct Table {
+    entries: BTreeMap<u64, Entry>,
+    ended_ids: VecDeque<u64>,
+}
+
+struct Entry {
+    session: Weak<Session>,
+    user: String,
+    attachment_count: usize,
+}
+
+/// Keeps a session alive, and counts it as load.
+pub(crate) struct Attachment {
+    pub session: Arc<Session>,
+}
+
+impl Sessions {
+    pub fn new(limits: Limits, metrics: Arc<Metrics>) -> Sessions {
+        let queue_slots = Semaphore::new(limits.max_queued_queries.min(Semaphore::MAX_PERMITS));
+        Sessions { limits, metrics, table: Mutex::default(), queue_slots, load_decreased: Notify::new() }
+    }
+
+    /// Waits until this node may coordinate another query of `user`, and returns the number of that user's
+    /// running queries. `None` refuses the query.
+    pub async fn admit(&self, user: &str) -> Option<u32> {
+        let is_queue_empty = self.queue_slots.available_permits() == self.limits.max_queued_queries;
+        if let Some(user_share) = self.try_admit(user).filter(|&share| is_queue_empty || share == 0) {
+            return Some(user_share);
+        }
+        let _slot = self.queue_slots.try_acquire().ok()?;
+        let wait_for_capacity = async {
+            loop {
+                self.load_decreased.notified().await;
+                if let Some(user_share) = self.try_admit(user) {
+                    return user_share;
+                }
+            }
+        };
+        let queue_timeout = Duration::from_millis(self.limits.queue_timeout_ms);
+        tokio::time::timeout(queue_timeout, wait_for_capacity).await.ok().or_else(|| self.try_admit(user))
+    }
+
+    /// A user without a running query may exceed the limit, so that one user cannot lock out the others.
+    fn try_admit(&self, user: &str) -> Option<u32> {
+        let table = self.table.lock();
+        let active = table.entries.values().filter(|entry| entry.attachment_count > 0);
+        let user_share = active.clone().filter(|entry| entry.user == user).count();
+        let max_count = self.limits.max_queries * if user_share == 0 { 2 } else { 1 };
+        (active.count() < max_count).then_some(user_share as u32)
+    }
+
+    pub fn attach(&self, query_id: u64) -> Option<Attachment> {
+        self.table.lock().entries.get_mut(&query_id)?.attach()
+    }
+
+    /// Attaches to `session`, or to an earlier session of the same query if there is one.
+    pub fn insert(&self, session: &Arc<Session>) -> Result<Attachment, GapReason> {
+        let mut table = self.table.lock();
+        if let Some(attachment) = table.entries.get_mut(&session.query.id).and_then(Entry::attach) {
+            return Ok(attachment);
+        }
+        if table.ended_ids.contains(&session.query.id) {
+            return Err(GapReason::Failed);
+        }
+        if table.entries.len() >= self.limits.max_queries.saturating_mul(SESSION_LIMIT_FACTOR) {
+            return Err(GapReason::Overloaded);
+        }
+        let entry =
+            Entry { session: Arc::downgrade(session), user: session.user.clone(), attachment_count: 1 };
+        table.entries.insert(session.query.id, entry);
+        self.metrics.query_count.fetch_add(1, Relaxed);
+        self.metrics.active_query_count.store(table.entries.len() as u64, Relaxed);
+        Ok(Attachment { session: session.clone() })
+    }
+
+    /// Call when a session of `query_id` ends or is dropped.
+    pub fn remove(&self, query_id: u64, is_ended: bool) {
+        let mut table = self.table.lock();
+        if is_ended || table.entries.get(&query_id).is_some_and(|entry| entry.session.strong_count() == 0) {
+            table.entries.remove(&query_id);
+            self.metrics.active_query_count.store(table.entries.len() as u64, Relaxed);
+        }
+        if is_ended {
+            table.ended_ids.truncate(ENDED_QUERY_COUNT - 1);
+            table.ended_ids.push_front(query_id);
+            self.load_decreased.notify_one();
+        }
+    }
+
+    pub fn list_sessions(&self) -> Vec<Arc<Session>> {
+        self.table.lock().entries.values().filter_map(|entry| entry.session.upgrade()).collect()
+    }
+}
+
+impl Entry {
+    fn attach(&mut self) -> Option<Attachment> {
+        let session = self.session.upgrade()?;
+        self.attachment_count += 1;
+        Some(Attachment { session })
+    }
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        let sessions = &self.session.agent.sessions;
+        if let Some(entry) = sessions.table.lock().entries.get_mut(&self.session.query.id) {
+            entry.attachment_count -= 1;
+            if entry.attachment_count == 0 {
+                sessions.load_decreased.notify_one();
+            }
+        }
+    }
+}

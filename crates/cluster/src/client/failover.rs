@@ -1,0 +1,233 @@
+//! Runs a query on one coordinator after another until one of them completes it.
+//!
+//! A silent coordinator is hedged, and the first to speak again continues. Each new one resumes strictly after
+//! the last record that the user has.
+
+use super::attempt::Attempt;
+use super::{ClientError, ClientState};
+use crate::protocol::{Cursor, Hello, Query, Resume, ToClient, WireError, encode};
+use crate::runtime::{to_duration, to_micros};
+use crate::statement::Statement;
+use crate::timing::{MAX_HEDGE_DELAY, Ticker};
+use futures::StreamExt;
+use futures::future::select_all;
+use insitu_query::Micros;
+use insitu_query::record::{Record, Status, Summary};
+use insitu_query::request::{Operation, Request};
+use insitu_query::time::SECOND;
+use std::collections::{HashSet, VecDeque};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+/// How long a signed request may start sessions, which allows for wrong clocks.
+const REQUEST_LIFETIME: Micros = 600 * SECOND;
+const MAX_CONCURRENT_ATTEMPTS: usize = 16;
+/// The client gives up once every coordinator that it may try has been silent for this long.
+const MAX_SILENCE: Duration = Duration::from_secs(10);
+/// A later attempt gets the rest of the timeout, but at least this.
+const MIN_RETRY_TIMEOUT: Micros = SECOND;
+const TICKS_PER_HEDGE_DELAY: u32 = 8;
+
+type BatchSender = mpsc::Sender<Result<Vec<Record>, ClientError>>;
+
+pub(super) struct Failover {
+    client: Arc<ClientState>,
+    request: Request,
+    interrupt: CancellationToken,
+    started: (Instant, Micros),
+    attempts: Vec<Attempt>,
+    /// The indexes of the coordinators that may still be tried.
+    candidates: VecDeque<usize>,
+    /// Each coordinator gets a second try, since a pooled connection may be stale.
+    failed_coordinators: HashSet<usize>,
+    last_error: Option<String>,
+    resume: Option<Resume>,
+    is_resumed: bool,
+    /// The hashes of the returned trace IDs. Without a lost node's events, a trace can fall behind the cursor.
+    returned_traces: (HashSet<u64>, RandomState),
+}
+
+impl Failover {
+    pub fn new(client: Arc<ClientState>, request: Request, interrupt: CancellationToken) -> Failover {
+        let mut candidates: VecDeque<usize> = (0..client.coordinators.len()).collect();
+        candidates.rotate_left(client.preferred_coordinator.load(Relaxed));
+        Failover {
+            started: (Instant::now(), client.runtime.get_time()),
+            client,
+            request,
+            interrupt,
+            attempts: Vec::new(),
+            candidates,
+            failed_coordinators: HashSet::new(),
+            last_error: None,
+            resume: None,
+            is_resumed: false,
+            returned_traces: Default::default(),
+        }
+    }
+
+    pub async fn run(mut self, output: &BatchSender) -> Result<(), ClientError> {
+        Statement::parse(&self.request.operation).map_err(|error| ClientError(error.to_string()))?;
+        let mut ticker = Ticker::new(MAX_HEDGE_DELAY / TICKS_PER_HEDGE_DELAY);
+        loop {
+            self.hedge()?;
+            let next_message = select_all(self.attempts.iter_mut().map(|attempt| attempt.messages.next()));
+            let (message, index) = tokio::select! {
+                biased;
+                (message, index, _) = next_message => (message, index),
+                elapsed = ticker.tick() => {
+                    self.attempts.iter_mut().for_each(|attempt| attempt.silence += elapsed);
+                    continue;
+                }
+            };
+            let records = match message.unwrap_or(Err(WireError::Closed)) {
+                Ok(Some(ToClient::Error(cause))) => {
+                    return Err(ClientError(self.describe_error(index, &cause)));
+                }
+                Ok(message) => self.accept_message(index, message),
+                Err(cause) => {
+                    self.remove_failed_attempt(index, &cause.to_string());
+                    continue;
+                }
+            };
+            let is_last = matches!(records.last(), Some(Record::Summary(_)));
+            if (!records.is_empty() && output.send(Ok(records)).await.is_err()) || is_last {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Starts another attempt if all running ones are silent.
+    fn hedge(&mut self) -> Result<(), ClientError> {
+        let silence = self.attempts.iter().map(|attempt| attempt.silence).min().unwrap_or(Duration::MAX);
+        let hedge_delay = if self.attempts.len() > 1 { MAX_HEDGE_DELAY / 2 } else { MAX_HEDGE_DELAY };
+        let options = &self.request.options;
+        let max_silence = MAX_SILENCE.min(to_duration(options.timeout) + 2 * MAX_HEDGE_DELAY);
+        if silence >= hedge_delay
+            && self.attempts.len() < MAX_CONCURRENT_ATTEMPTS
+            && let Some(coordinator_index) = self.candidates.pop_front()
+        {
+            let hello = self.build_hello();
+            self.is_resumed |= self.resume.is_some();
+            self.attempts.push(Attempt::start(
+                self.client.clone(),
+                coordinator_index,
+                hello,
+                self.interrupt.clone(),
+            ));
+        } else if silence >= max_silence.max(to_duration(options.stall_timeout.unwrap_or(0))) {
+            let cause = match self.attempts.is_empty() {
+                true => self.last_error.take().unwrap_or_else(|| "the config names none".into()),
+                false => self.describe_error(0, "it does not answer"),
+            };
+            return Err(ClientError(format!("no coordinator is available: {cause}")));
+        }
+        Ok(())
+    }
+
+    fn build_hello(&self) -> Hello {
+        let (client, mut request) = (&self.client, self.request.clone());
+        let timeout = request.options.timeout;
+        if request.options.limit.is_some() {
+            let remaining = timeout.saturating_sub(to_micros(self.started.0.elapsed()));
+            request.options.timeout = remaining.max(timeout.min(MIN_RETRY_TIMEOUT));
+        }
+        let query =
+            Query { id: client.runtime.get_random(), request, resume: self.resume.clone().map(Box::new) };
+        let expiry = client.runtime.get_time() + REQUEST_LIFETIME;
+        let get_silence =
+            |it: &Attempt| (client.coordinators[it.coordinator_index].0.clone(), to_micros(it.silence));
+        Hello::Query {
+            signed_query: client.signer.sign_request(&encode(&query), expiry).into(),
+            silent_coordinators: self.attempts.iter().map(get_silence).collect(),
+        }
+    }
+
+    fn describe_error(&self, index: usize, cause: &str) -> String {
+        let (name, address) = &self.client.coordinators[self.attempts[index].coordinator_index];
+        format!("{name} ({address}): {cause}")
+    }
+
+    fn remove_failed_attempt(&mut self, index: usize, cause: &str) {
+        self.last_error = Some(self.describe_error(index, cause));
+        let coordinator_index = self.attempts.remove(index).coordinator_index;
+        if self.failed_coordinators.insert(coordinator_index) {
+            self.candidates.push_back(coordinator_index);
+        }
+    }
+
+    /// Makes the attempt at `index` the only one, and returns the records for the user.
+    fn accept_message(&mut self, index: usize, message: Option<ToClient>) -> Vec<Record> {
+        self.attempts.swap(0, index);
+        self.candidates.extend(self.attempts.drain(1..).map(|attempt| attempt.coordinator_index));
+        let attempt = &mut self.attempts[0];
+        attempt.silence = Duration::ZERO;
+        self.client.preferred_coordinator.store(attempt.coordinator_index, Relaxed);
+        match message {
+            Some(ToClient::Progress(progress)) => return vec![Record::Progress(progress)],
+            Some(ToClient::Records(records)) => return self.accept_records(records),
+            Some(ToClient::Lost(lost)) => attempt.lost = lost,
+            _ => {}
+        }
+        Vec::new()
+    }
+
+    fn accept_records(&mut self, mut records: Vec<Record>) -> Vec<Record> {
+        let (hashes, hasher) = &mut self.returned_traces;
+        records.retain(|record| match record {
+            Record::Trace(trace) => hashes.insert(hasher.hash_one(&trace.trace_id)) || !self.is_resumed,
+            _ => true,
+        });
+        let cursor = match records.last_mut() {
+            Some(Record::Line(line)) => Cursor::Line(line.key.clone()),
+            Some(Record::Trace(trace)) => {
+                Cursor::Trace { match_time: trace.match_time, trace_id: trace.trace_id.clone() }
+            }
+            Some(Record::Summary(summary)) => {
+                self.check_resumed_summary(summary);
+                records.splice(..0, std::mem::take(&mut self.attempts[0].held_records));
+                return records;
+            }
+            _ => {
+                self.attempts[0].held_records.append(&mut records);
+                return records;
+            }
+        };
+        let result_count =
+            records.iter().filter(|it| !matches!(it, Record::Line(line) if line.is_context)).count();
+        let previous = self.resume.take();
+        let returned_count =
+            previous.as_ref().map_or(0, |resume| resume.returned_count) + result_count as u64;
+        // A batch of context lines may be newer than the batch before it.
+        let cursor = previous.map(|resume| resume.cursor).into_iter().fold(cursor, Ord::min);
+        self.resume = Some(Resume {
+            cursor,
+            returned_count,
+            lost: self.attempts[0].lost.clone(),
+            started: self.started.1,
+        });
+        self.failed_coordinators.remove(&self.attempts[0].coordinator_index);
+        records
+    }
+
+    /// A trace that got a newer event between two coordinators' snapshots may have moved ahead of the cursor.
+    fn check_resumed_summary(&self, summary: &mut Summary) {
+        let (true, Some(resume), Operation::Traces { .. }) =
+            (self.is_resumed, &self.resume, &self.request.operation)
+        else {
+            return;
+        };
+        summary.returned = resume.returned_count;
+        let expected_count = summary.count.total.min(self.request.options.limit.unwrap_or(u64::MAX));
+        if summary.returned < expected_count && summary.status < Status::Truncated {
+            summary.status = Status::Truncated;
+            summary.reason =
+                Some("the coordinator failed, and the matches changed before another took over".into());
+        }
+    }
+}

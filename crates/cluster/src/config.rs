@@ -1,0 +1,74 @@
+//! An agent's settings and counters.
+
+use insitu_query::Micros;
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+pub struct AgentConfig {
+    pub node: String,
+    /// The bound on the difference between two nodes' clocks.
+    pub clock_skew: Micros,
+    /// Added to the system clock, so that one machine can run agents with skewed clocks.
+    pub simulated_clock_offset: Micros,
+    /// Where the history of clock offsets is kept.
+    pub state_directory: Option<PathBuf>,
+    pub limits: Limits,
+    pub metrics: Arc<Metrics>,
+}
+
+/// The query limits of the `[limits]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// A coordinator starts no query while its node takes part in this many.
+    pub max_queries: usize,
+    /// The queries that may wait at a coordinator. Further ones are refused.
+    pub max_queued_queries: usize,
+    /// How long a query waits at a coordinator before it is refused.
+    pub queue_timeout_ms: u64,
+    /// The queries whose first round may read this node's logs at the same time.
+    pub max_running_scans: usize,
+    /// The memory for tuples and timelines that all queries share.
+    pub query_memory_bytes: u64,
+    /// A pattern query with more tuples in the fleet gets a later `since`.
+    pub max_join_tuples: u64,
+    /// The default of `--stall-timeout`.
+    pub stall_timeout_ms: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            max_queries: 16,
+            max_queued_queries: 128,
+            queue_timeout_ms: 2_000,
+            max_running_scans: 8,
+            query_memory_bytes: 160 << 20,
+            max_join_tuples: 250_000_000,
+            stall_timeout_ms: 700,
+        }
+    }
+}
+
+/// Counters since the agent started, except where a field says "current".
+#[derive(Debug, Default)]
+pub struct Metrics {
+    /// The queries that this agent took part in, in any role.
+    pub query_count: AtomicU64,
+    pub coordinated_query_count: AtomicU64,
+    pub refused_query_count: AtomicU64,
+    /// The calls repeated because a relay or an owner was silent or failed.
+    pub hedge_count: AtomicU64,
+    /// The calls to the log store that stopped making progress.
+    pub stalled_store_call_count: AtomicU64,
+    pub log_bytes_read: AtomicU64,
+    pub index_bytes_read: AtomicU64,
+    /// Current.
+    pub active_query_count: AtomicU64,
+    /// Current: the peers that do not answer.
+    pub suspect_count: AtomicU64,
+    /// Current: the reserved part of `query_memory_bytes`.
+    pub reserved_memory_bytes: AtomicU64,
+}

@@ -1,0 +1,155 @@
+//! The coordinator's side of a client's channel: admission, heartbeats, records, and cancellation.
+
+use super::{Activity, Coordinator, build_refusal};
+use crate::agent::Agent;
+use crate::agent::session::{Refusal, Session, VerifiedQuery};
+use crate::agent::sessions::Attachment;
+use crate::protocol::{FromClient, Parameters, Start, ToClient, Wire, WireReader, WireWriter};
+use crate::runtime::to_duration;
+use crate::statement::is_administrative;
+use crate::timing::{MAX_HEDGE_DELAY, Ticker, run_until, run_with};
+use bytes::Bytes;
+use insitu_join::ClockOffset;
+use insitu_query::Micros;
+use insitu_query::coverage::GapReason;
+use insitu_query::record::Record;
+use insitu_query::request::{Operation, Request};
+use insitu_query::time::{MILLISECOND, Window};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+const HEARTBEATS_PER_HEDGE_DELAY: u32 = 4;
+const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
+/// A client that reads nothing for its query's timeout, or at least this long, loses its coordinator.
+const MIN_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) async fn serve_client(
+    agent: &Arc<Agent>,
+    user: &str,
+    signed_query: Bytes,
+    silent_coordinators: Vec<(String, Micros)>,
+    Wire { mut writer, mut reader }: Wire,
+) {
+    let (sender, receiver) = mpsc::channel(1);
+    let (activity, interrupt) = (Activity::default(), CancellationToken::new());
+    let verified = match verify_query(agent, user, &signed_query) {
+        Ok(verified) => verified,
+        Err(Refusal { cause, .. }) => {
+            agent.record_refusal(user, &cause);
+            return writer.send(&ToClient::Error(cause)).await.unwrap_or_default();
+        }
+    };
+    let request = verified.query.request.clone();
+    let run_query = async {
+        let (sender, started) = (sender, Instant::now());
+        let message = match start_session(agent, verified, signed_query, interrupt.clone()).await {
+            Ok(attachment) => {
+                let session = &attachment.session;
+                let mut coordinator =
+                    Coordinator::new(session, &sender, &activity, started, &silent_coordinators);
+                let summary = Box::new(coordinator.run().await);
+                sender.send(ToClient::Records(vec![Record::Summary(summary)])).await.ok();
+                // The summary leaves before the end of the query is sent to the other nodes.
+                sender.reserve().await.ok();
+                return;
+            }
+            Err(Refusal { reason, cause }) => {
+                agent.record_refusal(user, &cause);
+                match reason {
+                    GapReason::Overloaded => ToClient::Records(vec![build_refusal(agent, &request, cause)]),
+                    _ => ToClient::Error(cause),
+                }
+            }
+        };
+        sender.send(message).await.ok();
+    };
+    let write_timeout = to_duration(request.options.timeout).max(MIN_WRITE_TIMEOUT);
+    let write_result = run_with(write_messages(&mut writer, receiver, &activity, write_timeout), run_query);
+    run_until(write_result, read_interrupts(&mut reader, &interrupt)).await;
+}
+
+fn verify_query(agent: &Agent, user: &str, signed_query: &[u8]) -> Result<VerifiedQuery, Refusal> {
+    let verified = VerifiedQuery::verify(agent, signed_query)?;
+    if verified.user != user {
+        return Err(Refusal::new(GapReason::Unauthorized, "the request is signed by another user"));
+    }
+    Ok(verified)
+}
+
+async fn start_session(
+    agent: &Arc<Agent>,
+    verified: VerifiedQuery,
+    signed_query: Bytes,
+    interrupt: CancellationToken,
+) -> Result<Attachment, Refusal> {
+    let (request, limits) = (&verified.query.request, &agent.config.limits);
+    let user_share = match is_administrative(&request.operation) {
+        true => 0,
+        false => agent.sessions.admit(&verified.user).await.ok_or_else(|| {
+            let cause = format!("overloaded: the cluster is at its limit of {} queries", limits.max_queries);
+            Refusal::new(GapReason::Overloaded, cause)
+        })?,
+    };
+    let (inventory, started) = (agent.verifier.get_inventory(), agent.runtime.get_time());
+    let default_stall_timeout = Micros::try_from(limits.stall_timeout_ms).unwrap_or(Micros::MAX);
+    let parameters = Parameters {
+        inventory_serial: inventory.serial,
+        node_count: inventory.nodes.len() as u32,
+        started,
+        user_share,
+        stall_timeout: request
+            .options
+            .stall_timeout
+            .unwrap_or(default_stall_timeout.saturating_mul(MILLISECOND)),
+    };
+    let clock_offset =
+        get_offset_window(&verified, started).map(|window| ClockOffset { low: 0, high: 0, window });
+    agent.config.metrics.coordinated_query_count.fetch_add(1, Relaxed);
+    Session::open(agent, verified, Start { signed_query, parameters, clock_offset }, Some(interrupt))
+}
+
+/// The range for which the query needs the nodes' clock offsets.
+fn get_offset_window(verified: &VerifiedQuery, now: Micros) -> Option<Window> {
+    let request @ Request { operation, options, .. } = &verified.query.request;
+    match operation {
+        Operation::Status => Some(Window { since: now, until: Micros::MAX }),
+        Operation::Traces { .. } if options.clock_skew.is_none() => {
+            Some(crate::leaf::get_searched_window(request, &verified.statement))
+        }
+        _ => None,
+    }
+}
+
+/// Returns when the client has gone.
+async fn read_interrupts(reader: &mut WireReader, interrupt: &CancellationToken) {
+    while let Ok(FromClient::Interrupt) = reader.receive().await {
+        interrupt.cancel();
+    }
+}
+
+/// Returns after the last message, or when the client has gone or stopped reading.
+async fn write_messages(
+    writer: &mut WireWriter,
+    mut messages: mpsc::Receiver<ToClient>,
+    activity: &Activity,
+    write_timeout: Duration,
+) -> Option<()> {
+    let mut ticker = Ticker::new(MAX_HEDGE_DELAY / HEARTBEATS_PER_HEDGE_DELAY);
+    let mut next_progress = Box::pin(sleep(PROGRESS_PERIOD));
+    loop {
+        let message = tokio::select! {
+            biased;
+            message = messages.recv() => message?,
+            () = &mut next_progress => {
+                next_progress.set(sleep(PROGRESS_PERIOD));
+                activity.get_progress().map_or(ToClient::Heartbeat, ToClient::Progress)
+            }
+            _ = ticker.tick() => ToClient::Heartbeat,
+        };
+        timeout(write_timeout, writer.send(&message)).await.ok()?.ok()?;
+    }
+}

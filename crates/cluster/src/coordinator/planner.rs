@@ -1,0 +1,113 @@
+//! Chooses the join plan from exact tuple counts. `journal/join-plans.md` has the measurements behind the
+//! thresholds.
+
+use crate::leaf::ENCODED_TUPLE_BYTES;
+use insitu_query::request::{PlanOverrides, SemiJoin};
+
+/// Up to this many tuples, the coordinator joins them all.
+const MAX_COORDINATOR_TUPLES: u64 = 250_000;
+/// Owners are added at this rate up to [`USUAL_MAX_OWNERS`], for their CPUs.
+const MIN_OWNER_TUPLES: u64 = 64_000;
+/// Each owner calls every sender, so beyond this many they are only added to bound their bytes.
+const USUAL_MAX_OWNERS: u64 = 48;
+const USUAL_OWNER_TUPLES: u64 = 250_000;
+const MAX_OWNERS: u64 = 256;
+/// What one pass may hold on an owner, and on a sender.
+const MAX_OWNER_TUPLES: u64 = 1_500_000;
+const MAX_SENDER_TUPLES: u64 = 3_000_000;
+/// The coordinator builds the filter, so it must receive the source steps' tuples.
+const MAX_SOURCE_TUPLES: u64 = 250_000;
+const FILTER_BYTES_PER_ID: f64 = 1.2;
+/// A filter must be this much smaller than a node's other tuples, which pays if at most half of them pass.
+const MIN_SAVING_FACTOR: f64 = 2.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Shuffle {
+    pub owner_count: u32,
+    /// The hash ranges that are joined one after another, each by all owners.
+    pub pass_count: u32,
+}
+
+/// The tuples that may ride on one node's count reply.
+pub(super) fn get_max_inline_tuples(overrides: &PlanOverrides, node_count: usize) -> u64 {
+    let is_forced =
+        overrides.owner_count.is_some_and(|count| count > 1) || get_forced_filter(overrides).is_some();
+    if is_forced { 0 } else { MAX_COORDINATOR_TUPLES / node_count.max(1) as u64 }
+}
+
+fn get_forced_filter(overrides: &PlanOverrides) -> Option<SemiJoin> {
+    overrides.semi_join.filter(|&kind| kind != SemiJoin::Off)
+}
+
+/// Whether a node with `other_tuple_count` tuples outside the source steps should get the filter.
+pub(super) fn is_filter_worthwhile(
+    overrides: &PlanOverrides,
+    total_tuple_count: u64,
+    source_tuple_count: u64,
+    other_tuple_count: u64,
+) -> bool {
+    let filter_bytes = source_tuple_count as f64 * FILTER_BYTES_PER_ID;
+    match overrides.semi_join {
+        Some(kind) => kind != SemiJoin::Off && other_tuple_count > 0,
+        None => {
+            total_tuple_count > MAX_COORDINATOR_TUPLES
+                && source_tuple_count <= MAX_SOURCE_TUPLES.min(total_tuple_count / 4)
+                && (other_tuple_count * ENCODED_TUPLE_BYTES) as f64 >= MIN_SAVING_FACTOR * filter_bytes
+        }
+    }
+}
+
+/// `None` makes the coordinator the only owner.
+pub(super) fn plan_shuffle(
+    overrides: &PlanOverrides,
+    tuple_counts: &[u64],
+    node_count: usize,
+) -> Option<Shuffle> {
+    let total: u64 = tuple_counts.iter().sum();
+    let owner_count = match overrides.owner_count {
+        Some(0 | 1) => return None,
+        Some(count) => u64::from(count),
+        None if total <= MAX_COORDINATOR_TUPLES => return None,
+        None => {
+            let count = total
+                .div_ceil(MIN_OWNER_TUPLES)
+                .min(USUAL_MAX_OWNERS)
+                .max(total.div_ceil(USUAL_OWNER_TUPLES));
+            count.min(node_count.max(1) as u64)
+        }
+    };
+    let owner_count = owner_count.min(MAX_OWNERS);
+    let sender_passes = tuple_counts.iter().max()?.div_ceil(MAX_SENDER_TUPLES);
+    let pass_count = total.div_ceil(owner_count * MAX_OWNER_TUPLES).max(sender_passes).max(1);
+    Some(Shuffle { owner_count: owner_count as u32, pass_count: pass_count as u32 })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn plan(tuple_counts: &[u64], node_count: usize) -> Option<(u32, u32)> {
+        let shuffle = plan_shuffle(&PlanOverrides::default(), tuple_counts, node_count)?;
+        Some((shuffle.owner_count, shuffle.pass_count))
+    }
+
+    #[test]
+    fn owners_and_passes_follow_the_counts() {
+        assert_eq!(plan(&[4_000; 30], 1_000), None);
+        assert_eq!(plan(&[900_000; 8], 8), Some((8, 1)));
+        assert_eq!(plan(&[10_000; 1_000], 1_000), Some((48, 1)));
+        assert_eq!(plan(&[100_000; 1_000], 1_000), Some((256, 1)));
+        assert_eq!(plan(&[20_000_000], 1_000), Some((80, 7)));
+        assert_eq!(plan(&[6_000_000], 1), Some((1, 4)));
+    }
+
+    #[test]
+    fn filter_goes_only_where_it_saves_bytes() {
+        let is_worthwhile =
+            |total, source, other| is_filter_worthwhile(&PlanOverrides::default(), total, source, other);
+        assert!(is_worthwhile(5_000_000, 2_000, 5_000));
+        assert!(!is_worthwhile(5_000_000, 2_000, 100));
+        assert!(!is_worthwhile(120_000, 2_000, 5_000));
+        assert!(!is_worthwhile(10_000_000, 5_000_000, 5_000));
+    }
+}

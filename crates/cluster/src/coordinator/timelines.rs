@@ -1,0 +1,323 @@
+//! The fetch round: collects the winners' events from every node within a byte budget, and builds timelines.
+
+use super::Coordinator;
+use crate::agent::session::Session;
+use crate::leaf::get_trace_event;
+use crate::owner::Matcher;
+use crate::protocol::{Cursor, FetchMode, NodeIndex, Output, Task, TraceSize};
+use crate::runtime::{JobKind, run_blocking};
+use insitu_join::{Match, TraceEvent, Verdict, Winner, find_match};
+use insitu_query::coverage::{GapReason, Round};
+use insitu_query::record::{Certainty, Line, Record, Trace};
+use insitu_query::timeline::stitch_timeline;
+use insitu_query::{Micros, fingerprint_trace_id, normalize_trace_id};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use tokio::time::Instant;
+
+const FIRST_PAGE_TRACES: usize = 128;
+/// Every node receives a page's fingerprints, so this bounds the page's traces times the nodes.
+const MAX_PAGE_FINGERPRINTS: usize = 1 << 20;
+const MAX_PAGE_TRACES: usize = 2_048;
+const PAGE_BYTES: u64 = 24 << 20;
+/// A page of one trace may be this large, which holds the default of 100,000 usual events.
+const MAX_TRACE_BYTES: u64 = 80 << 20;
+/// More traces with one match time are ordered by fingerprint instead of ID.
+const MAX_TIED_TRACES: usize = 20_000;
+
+/// What selects a trace's lines.
+#[derive(Clone)]
+enum Subject {
+    Pattern(Arc<Matcher>),
+    /// A normalized trace ID.
+    Id(Vec<u8>),
+}
+
+/// Turns one page's lines into timelines. It needs no I/O, so it can run on a blocking thread.
+struct TimelineBuilder {
+    session: Arc<Session>,
+    subject: Subject,
+    is_covered: bool,
+    /// For a trace that was too large to fetch whole: its step events and their match.
+    sampled_match: Option<(Vec<TraceEvent>, Option<Match>)>,
+}
+
+impl Coordinator<'_> {
+    pub(super) async fn look_up_trace(&mut self, trace_id: &str) {
+        self.findings.plan_description = "every node looks the trace's fingerprint up".into();
+        let fingerprint = fingerprint_trace_id(self.session.inventory.fingerprint_seed, trace_id.as_bytes());
+        let (Some(fingerprint), Some(key)) = (fingerprint, normalize_trace_id(trace_id.as_bytes())) else {
+            self.findings
+                .notices
+                .push(format!("{trace_id:?} means \"no trace\", so no event has it as its ID"));
+            self.fetch_traces(&[], FetchMode::StepEvents).await;
+            return;
+        };
+        let winner = Winner { match_time: Micros::MIN, fingerprint, verdict: Verdict::Certain };
+        self.emit_page(&[winner], &Subject::Id(key), false).await;
+    }
+
+    /// Emits the timelines of `winners`, which are newest first, up to the limit. Returns whether it did so in time.
+    pub(super) async fn emit_timelines(&mut self, mut winners: &[Winner], matcher: &Arc<Matcher>) -> bool {
+        let subject = Subject::Pattern(matcher.clone());
+        let max_length = (MAX_PAGE_FINGERPRINTS / self.session.get_nodes().len())
+            .clamp(FIRST_PAGE_TRACES, MAX_PAGE_TRACES);
+        let mut page_length = FIRST_PAGE_TRACES;
+        while !winners.is_empty() && self.get_remaining_count() > 0 {
+            let length = page_length.min(winners.len()).min(self.get_remaining_count() as usize);
+            let tied_length =
+                winners.partition_point(|winner| winner.match_time >= winners[length - 1].match_time);
+            if tied_length > length + MAX_TIED_TRACES {
+                self.findings.notices.push(format!(
+                    "over {MAX_TIED_TRACES} traces have the same match time, and are not ordered by ID"
+                ));
+                self.findings.notices.dedup();
+            }
+            let page;
+            (page, winners) = winners.split_at(tied_length.min(length + MAX_TIED_TRACES));
+            // Few ties are cheaper to fetch than to order first.
+            let needs_ids = page.len() > length + length / 4 + 1;
+            let has_more = !winners.is_empty();
+            if !self.emit_page(page, &subject, needs_ids).await
+                || (has_more && self.get_remaining_count() > 0 && !self.check_deadline())
+            {
+                return false;
+            }
+            page_length = (page_length * 2).min(max_length);
+        }
+        true
+    }
+
+    pub(super) fn report_too_many_ties(&mut self) {
+        self.truncate("too many traces have the same match time to list them all");
+    }
+
+    /// Usually one call returns all lines. Otherwise it returns each trace's ID and size, and the lines follow
+    /// in as many calls as the budget needs.
+    async fn emit_page(&mut self, page: &[Winner], subject: &Subject, needs_ids: bool) -> bool {
+        let max_bytes = if needs_ids { 0 } else { PAGE_BYTES };
+        let max_branch_bytes = (2 * max_bytes / u64::from(self.session.grid.get_fan_in())).min(max_bytes);
+        let output = self.fetch_traces(page, FetchMode::Lines { max_bytes, max_branch_bytes }).await;
+        if output.trace_sizes.is_empty() {
+            self.build_and_emit(page, output, subject, None).await;
+            return true;
+        }
+        let empty_size = TraceSize::default();
+        let get_size = |winner: &Winner| output.trace_sizes.get(&winner.fingerprint).unwrap_or(&empty_size);
+        let mut ordered = page.to_vec();
+        ordered.sort_by_key(|winner| Reverse((winner.match_time, &get_size(winner).trace_id)));
+        ordered.retain(|winner| self.is_after_cursor(winner.match_time, &get_size(winner).trace_id));
+        ordered.truncate(self.get_remaining_count().max(1) as usize);
+        let max_events = u64::from(self.request.options.max_timeline_events);
+        let is_oversized = |size: &TraceSize| size.event_count > max_events || size.byte_count > PAGE_BYTES;
+        let mut rest = &ordered[..];
+        while let Some(first) = rest.first() {
+            let totals =
+                rest.iter().map(get_size).take_while(|size| !is_oversized(size)).scan(0, |total, size| {
+                    *total += size.byte_count;
+                    Some(*total).filter(|&total| total <= PAGE_BYTES)
+                });
+            let (length, byte_count) = totals.fold((0, 0), |(length, _), total| (length + 1, total));
+            if length == 0 {
+                self.emit_large_trace(*first, get_size(first), subject).await;
+            } else {
+                self.emit_sized_page(&rest[..length], byte_count, subject).await;
+            }
+            rest = &rest[length.max(1)..];
+            if !rest.is_empty() && !self.check_deadline() {
+                return false;
+            }
+        }
+        true
+    }
+
+    async fn emit_sized_page(&mut self, page: &[Winner], byte_count: u64, subject: &Subject) {
+        let Ok(_reservation) = self.session.agent.memory.reserve(byte_count) else {
+            return self.truncate(self.describe_cut(GapReason::Budget));
+        };
+        let mode = FetchMode::Lines { max_bytes: u64::MAX, max_branch_bytes: u64::MAX };
+        let output = self.fetch_traces(page, mode).await;
+        self.build_and_emit(page, output, subject, None).await;
+    }
+
+    async fn emit_large_trace(&mut self, winner: Winner, size: &TraceSize, subject: &Subject) {
+        let event_fraction = f64::from(self.request.options.max_timeline_events) / size.event_count as f64;
+        let fraction = event_fraction.min(MAX_TRACE_BYTES as f64 / size.byte_count as f64);
+        if fraction >= 1.0 {
+            return self.emit_sized_page(&[winner], size.byte_count, subject).await;
+        }
+        let Ok(_reservation) = self.session.agent.memory.reserve((size.byte_count as f64 * fraction) as u64)
+        else {
+            return self.truncate(self.describe_cut(GapReason::Budget));
+        };
+        let (mut events, mut found) = (Vec::new(), None);
+        if let Subject::Pattern(matcher) = subject {
+            let step_events = self.fetch_traces(&[winner], FetchMode::StepEvents).await.step_events;
+            let (leaf, matcher) = (self.session.leaf.clone(), matcher.clone());
+            let find = move || {
+                let found = leaf
+                    .statement
+                    .get_pattern()
+                    .and_then(|it| find_match(matcher.get_context(it), &step_events));
+                (step_events, found)
+            };
+            (events, found) =
+                run_blocking(&*self.session.agent.runtime, JobKind::Compute, find).await.unwrap_or_default();
+        }
+        let matched_events = found.iter().flat_map(|found| &found.events).map(|&index| events[index]);
+        let required = matched_events.map(|event| (event.node, event.stream, event.position)).collect();
+        let output = self.fetch_traces(&[winner], FetchMode::Sample { fraction, required }).await;
+        self.build_and_emit(&[winner], output, subject, Some((events, found))).await;
+    }
+
+    async fn fetch_traces(&mut self, winners: &[Winner], mode: FetchMode) -> Output {
+        let fingerprints = winners.iter().map(|winner| winner.fingerprint.to_le_bytes()).collect();
+        self.gather_from_all(Round::Fetch, Task::FetchTraces { fingerprints, mode }).await
+    }
+
+    fn is_after_cursor(&self, match_time: Micros, trace_id: &str) -> bool {
+        match self.get_cursor() {
+            Some(Cursor::Trace { match_time: last_time, trace_id: last_id }) => {
+                (match_time, trace_id) < (*last_time, last_id)
+            }
+            _ => true,
+        }
+    }
+
+    async fn build_and_emit(
+        &mut self,
+        page: &[Winner],
+        output: Output,
+        subject: &Subject,
+        sampled_match: Option<(Vec<TraceEvent>, Option<Match>)>,
+    ) {
+        let (session, is_covered) = (self.session.clone(), self.ledger.is_complete());
+        let builder = TimelineBuilder { session, subject: subject.clone(), is_covered, sampled_match };
+        let (page, started) = (page.to_vec(), Instant::now());
+        let build = move || builder.build_page(&page, output.trace_lines);
+        let Ok(mut traces) = run_blocking(&*self.session.agent.runtime, JobKind::Compute, build).await else {
+            return self.truncate(self.describe_cut(GapReason::Failed));
+        };
+        self.ledger.add_elapsed(Round::Fetch, started.elapsed());
+        if let Subject::Id(_) = subject {
+            self.set_total(traces.len() as u64);
+        }
+        traces.retain(|trace| self.is_after_cursor(trace.match_time, &trace.trace_id));
+        traces.truncate(self.get_remaining_count() as usize);
+        if let Some(trace) = traces.iter().find(|trace| trace.is_truncated) {
+            self.truncate(format!(
+                "the timeline of {} is cut to {} events",
+                trace.trace_id,
+                trace.events.len()
+            ));
+        }
+        self.emit(traces.into_iter().map(Record::Trace).collect()).await;
+    }
+}
+
+impl TimelineBuilder {
+    /// In the order of the result.
+    fn build_page(&self, page: &[Winner], lines: Vec<([u8; 8], Line)>) -> Vec<Trace> {
+        let mut by_fingerprint: HashMap<u64, Vec<Line>> = HashMap::new();
+        for (fingerprint, line) in lines {
+            by_fingerprint.entry(u64::from_le_bytes(fingerprint)).or_default().push(line);
+        }
+        let nodes = self.session.get_nodes().iter().map(|node| node.name.as_str()).zip(0..).collect();
+        let mut traces = Vec::new();
+        for winner in page {
+            let lines = by_fingerprint.remove(&winner.fingerprint).unwrap_or_default();
+            self.build_traces(winner, lines, &nodes, &mut traces);
+        }
+        traces.sort_by(|left, right| {
+            (right.match_time, &right.trace_id).cmp(&(left.match_time, &left.trace_id))
+        });
+        traces
+    }
+
+    /// Appends one trace, unless different IDs share the winner's fingerprint.
+    fn build_traces(
+        &self,
+        winner: &Winner,
+        lines: Vec<Line>,
+        nodes: &HashMap<&str, NodeIndex>,
+        traces: &mut Vec<Trace>,
+    ) {
+        let mut by_id = group_by_trace_id(lines);
+        let (matcher, pattern) = match (&self.subject, self.session.leaf.statement.get_pattern()) {
+            (Subject::Pattern(matcher), Some(pattern)) => (matcher, pattern),
+            (Subject::Id(key), _) => {
+                return traces.extend(by_id.remove(key).map(|lines| {
+                    let match_time = lines.iter().map(|line| line.key.time).max().unwrap_or_default();
+                    self.build_trace(&Winner { match_time, ..*winner }, lines, None)
+                }));
+            }
+            _ => return,
+        };
+        if by_id.is_empty() {
+            return traces.push(self.build_trace(winner, Vec::new(), None));
+        }
+        let has_collision = by_id.len() > 1;
+        for mut lines in by_id.into_values() {
+            let get_event =
+                |line: &Line| get_trace_event(nodes.get(line.key.node.as_str()).map_or(0, |&it| it), line);
+            let events: Vec<TraceEvent> = lines.iter().map(get_event).collect();
+            let found = match &self.sampled_match {
+                None => find_match(matcher.get_context(pattern), &events),
+                Some((all_events, found)) => found.clone().map(|found| {
+                    let find_index =
+                        |&index: &usize| events.iter().position(|event| *event == all_events[index]);
+                    Match { events: found.events.iter().filter_map(find_index).collect(), ..found }
+                }),
+            };
+            let winner = match &found {
+                Some(found) if has_collision => {
+                    Winner { match_time: found.match_time, verdict: found.verdict, ..*winner }
+                }
+                None if has_collision => continue,
+                _ => *winner,
+            };
+            found.iter().flat_map(|found| &found.events).for_each(|&index| lines[index].is_matched = true);
+            traces.push(self.build_trace(&winner, lines, found.and_then(|found| found.reason)));
+        }
+    }
+
+    fn build_trace(&self, winner: &Winner, mut lines: Vec<Line>, reason: Option<String>) -> Trace {
+        let mut size = TraceSize::default();
+        lines.iter().for_each(|line| size.add_line(line));
+        let trace_id =
+            if lines.is_empty() { format!("unknown-{:016x}", winner.fingerprint) } else { size.trace_id };
+        let max_events = self.session.get_request().options.max_timeline_events as usize;
+        let is_truncated = self.sampled_match.is_some() || lines.len() > max_events;
+        if lines.len() > max_events {
+            lines.sort_by(|left, right| (right.is_matched, &left.key).cmp(&(left.is_matched, &right.key)));
+            lines.truncate(max_events.max(lines.partition_point(|line| line.is_matched)));
+        }
+        for line in lines.iter_mut().filter(|line| line.trace_id.as_ref() != Some(&trace_id)) {
+            line.trace_id = Some(trace_id.clone());
+        }
+        let certainty = winner.verdict.get_certainty(self.is_covered);
+        let reason = (certainty == Certainty::Possible).then(|| {
+            reason.unwrap_or_else(|| "the events that decide the match could not all be fetched".into())
+        });
+        let (events, spans) = stitch_timeline(lines);
+        Trace { trace_id, certainty, reason, match_time: winner.match_time, is_truncated, spans, events }
+    }
+}
+
+/// By normalized ID.
+fn group_by_trace_id(lines: Vec<Line>) -> BTreeMap<Vec<u8>, Vec<Line>> {
+    let normalize = |line: &Line| {
+        line.trace_id.as_ref().and_then(|id| normalize_trace_id(id.as_bytes())).unwrap_or_default()
+    };
+    if let Some(first) = lines.first()
+        && lines.iter().all(|line| line.trace_id == first.trace_id)
+    {
+        return BTreeMap::from([(normalize(first), lines)]);
+    }
+    let mut groups: BTreeMap<Vec<u8>, Vec<Line>> = BTreeMap::new();
+    for line in lines {
+        groups.entry(normalize(&line)).or_default().push(line);
+    }
+    groups
+}

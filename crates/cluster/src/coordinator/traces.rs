@@ -1,0 +1,370 @@
+//! The count and join rounds of a pattern query.
+
+use super::planner::{Shuffle, get_max_inline_tuples, is_filter_worthwhile, plan_shuffle};
+use super::{Coordinator, run_call};
+use crate::agent::session::Session;
+use crate::fanout::{CallControl, Link, Links, race_attempts};
+use crate::leaf::ENCODED_TUPLE_BYTES;
+use crate::owner::{
+    MAX_TIED_WINNERS, Matcher, borrow_batches, get_join_memory, join_locally, join_partition,
+};
+use crate::protocol::{
+    Batch, Call, Cursor, JoinTask, NodeIndex, NodeTuples, Output, Partition, Reply, SemiJoinFilter, Task,
+};
+use crate::runtime::{JobKind, run_blocking};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use insitu_join::{IdFilter, JoinResult, choose_source_steps, read_fingerprints};
+use insitu_query::Micros;
+use insitu_query::aggregate::AggregateSpec;
+use insitu_query::coverage::{GapReason, Round};
+use insitu_query::pattern::StepMask;
+use insitu_query::request::SemiJoin;
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::sync::Arc;
+use tokio::time::Instant;
+
+/// The winners that all owners together return from one join. An export joins again for each such page.
+const WINNERS_PER_JOIN: u64 = 400_000;
+const MAX_OWNER_ATTEMPTS: usize = 3;
+const MAX_WINDOW_REDUCTIONS: usize = 4;
+
+/// What the nodes have selected for the join.
+#[derive(Default)]
+struct Selections {
+    since: Micros,
+    by_node: BTreeMap<NodeIndex, NodeTuples>,
+    /// The tuples of the nodes that are marked inline.
+    batches: Vec<Batch>,
+}
+
+/// The result of one join. Only the winners down to `min_match_time` are all known.
+struct JoinPage {
+    result: JoinResult,
+    min_match_time: Option<Micros>,
+}
+
+impl Selections {
+    fn add(&mut self, output: Output) {
+        self.by_node.extend(output.tuples.into_iter().map(|tuples| (tuples.node, tuples)));
+        self.batches.extend(output.batches);
+    }
+
+    fn list_nodes(&self, is_included: impl Fn(&NodeTuples) -> bool) -> Vec<NodeIndex> {
+        self.by_node.values().filter(|tuples| is_included(tuples)).map(|tuples| tuples.node).collect()
+    }
+
+    fn count_tuples(&self) -> u64 {
+        self.by_node.values().map(|tuples| tuples.tuple_count).sum()
+    }
+
+    fn count_steps(&self, step_count: usize) -> Vec<u64> {
+        let count_step = |step: usize| self.by_node.values().filter_map(|it| it.step_counts.get(step)).sum();
+        (0..step_count).map(count_step).collect()
+    }
+}
+
+impl JoinPage {
+    fn add_partition(&mut self, result: JoinResult, limit: u64) {
+        if result.winners.len() as u64 >= limit {
+            self.min_match_time =
+                self.min_match_time.max(result.winners.last().map(|winner| winner.match_time));
+        }
+        self.result.merge(result, usize::MAX);
+        self.result.winners.retain(|winner| Some(winner.match_time) >= self.min_match_time);
+    }
+}
+
+impl Coordinator<'_> {
+    pub(super) async fn search_traces(&mut self, aggregate: Option<&AggregateSpec>) {
+        let mut selections = self.select_within_budget().await;
+        let mut task = self.build_join_task(&selections);
+        let matcher = Arc::new(Matcher::new(self.session, &task));
+        let mut page = self.join_tuples(&mut selections, &task).await;
+        let mut winners = std::mem::take(&mut page.result.winners);
+        let mut min_match_time = page.min_match_time;
+        while self.emit_timelines(&winners, &matcher).await
+            && self.get_remaining_count() > 0
+            && let Some(previous_min) = min_match_time
+            && self.check_deadline()
+        {
+            task.max_match_time = previous_min.saturating_sub(1);
+            let next_page = self.join_tuples(&mut selections, &task).await;
+            (winners, min_match_time) = (next_page.result.winners, next_page.min_match_time);
+        }
+        self.findings.count = page.result.get_count(self.ledger.is_complete());
+        self.findings.first_seen = page.result.first_match_time;
+        if page.result.undecided_count > 0 {
+            let count = page.result.undecided_count;
+            self.truncate(format!(
+                "{count} traces have too many events to test every combination, and count as possible"
+            ));
+        }
+        if let Some(spec) = aggregate {
+            let trace_count = self.findings.returned_count;
+            self.emit_rows(page.result.aggregate, spec).await;
+            self.findings.returned_count = trace_count;
+        }
+    }
+
+    /// Moves `since` until the fleet's tuples fit the budget.
+    async fn select_within_budget(&mut self) -> Selections {
+        let (window, max_count) = (self.request.window, self.session.agent.config.limits.max_join_tuples);
+        let mut selections = self.select_tuples(window.since).await;
+        for _ in 0..MAX_WINDOW_REDUCTIONS {
+            let tuple_count = selections.count_tuples();
+            let until = window.until.min(self.session.start.parameters.started);
+            if tuple_count <= max_count || until <= selections.since {
+                break;
+            }
+            let since = selections.since.max(self.ledger.get_oldest_log_time()).min(until - 1);
+            let length = until.saturating_sub(since) as f64 * 0.9 * max_count as f64 / tuple_count as f64;
+            let since = until - (length as Micros).max(1);
+            self.ledger.move_since(since);
+            self.truncate(format!(
+                "the steps match over {max_count} events, so only the end of the window is searched"
+            ));
+            selections = self.select_tuples(since).await;
+        }
+        selections
+    }
+
+    async fn select_tuples(&mut self, since: Micros) -> Selections {
+        let mut selections = Selections { since, ..Selections::default() };
+        let Some(pattern) = self.session.leaf.statement.get_pattern() else { return selections };
+        let max_inline_tuples =
+            get_max_inline_tuples(&self.request.options.plan, self.session.get_nodes().len());
+        let task = Task::SelectTuples { since, filter: None, max_inline_tuples };
+        selections.add(self.gather_from_all(Round::Count, task).await);
+        selections.by_node.retain(|&node, _| self.ledger.is_live(node));
+        self.findings.step_counts = selections.count_steps(pattern.steps.len());
+        self.findings.plan_description =
+            format!("{} tuples on {} nodes", selections.count_tuples(), selections.by_node.len());
+        match choose_source_steps(&pattern.root, &self.findings.step_counts) {
+            (_, 0) => {
+                self.findings.plan_description += "; a required step has none, so there is no join";
+                return Selections { since, ..Selections::default() };
+            }
+            (steps, tuple_count) => self.reduce_by_semi_join(&mut selections, steps, tuple_count).await,
+        }
+        selections
+    }
+
+    /// Sends the IDs of the source steps to the nodes where that saves more bytes than it costs.
+    async fn reduce_by_semi_join(
+        &mut self,
+        selections: &mut Selections,
+        source_steps: StepMask,
+        source_count: u64,
+    ) {
+        let (overrides, total) = (&self.request.options.plan, selections.count_tuples());
+        let count_sources = |tuples: &NodeTuples| -> u64 {
+            (0..StepMask::BITS)
+                .zip(&tuples.step_counts)
+                .filter(|(step, _)| source_steps >> step & 1 == 1)
+                .map(|it| it.1)
+                .sum()
+        };
+        let targets = selections.list_nodes(|tuples| {
+            let other_count = tuples.tuple_count.saturating_sub(count_sources(tuples));
+            !tuples.is_inline && is_filter_worthwhile(overrides, total, source_count, other_count)
+        });
+        if targets.is_empty() {
+            return;
+        }
+        let sources = selections.list_nodes(|tuples| !tuples.is_inline && count_sources(tuples) > 0);
+        let mut batches =
+            self.gather(Round::Join, Task::ReadTuples { steps: source_steps }, sources).await.batches;
+        batches.extend(selections.batches.iter().cloned());
+        let is_bloom = overrides.semi_join == Some(SemiJoin::Bloom);
+        let encode_ids = if is_bloom { IdFilter::encode_bloom } else { IdFilter::encode_sorted_set };
+        let build =
+            move || read_fingerprints(&borrow_batches(&batches), source_steps).map(|ids| encode_ids(&ids));
+        let Ok(Ok(encoded_ids)) = run_blocking(&*self.session.agent.runtime, JobKind::Compute, build).await
+        else {
+            return;
+        };
+        let (kind, byte_count) = (if is_bloom { "Bloom filter" } else { "sorted ID set" }, encoded_ids.len());
+        let filter = Some(SemiJoinFilter { source_steps, encoded_ids: encoded_ids.into() });
+        let max_inline_tuples = get_max_inline_tuples(overrides, selections.by_node.len());
+        selections.by_node.retain(|node, _| targets.binary_search(node).is_err());
+        let task = Task::SelectTuples { since: selections.since, filter, max_inline_tuples };
+        let node_count = targets.len();
+        selections.add(self.gather(Round::Join, task, targets).await);
+        let remaining_count = selections.count_tuples();
+        let description = &mut self.findings.plan_description;
+        write!(
+            description,
+            "; semi-join: a {kind} of {byte_count} bytes to {node_count} nodes leaves {remaining_count}"
+        )
+        .ok();
+    }
+
+    /// The fields that all partitions and pages share.
+    fn build_join_task(&mut self, selections: &Selections) -> JoinTask {
+        let clock_offsets: Vec<_> =
+            selections.by_node.values().filter_map(|it| Some((it.node, it.clock_offset?))).collect();
+        for (node, offset) in &clock_offsets {
+            self.check_clock_offset(*node, 0.min(offset.high).max(offset.low));
+        }
+        JoinTask {
+            partition: Partition { index: 0, count: 1, count_per_pass: 1 },
+            senders: Vec::new(),
+            lost: Vec::new(),
+            expected_bytes: 0,
+            since: selections.since,
+            clock_skew: self.request.options.clock_skew.unwrap_or(self.session.agent.config.clock_skew),
+            clock_offsets,
+            limit: 0,
+            max_match_time: match self.get_cursor() {
+                Some(Cursor::Trace { match_time, .. }) => *match_time,
+                _ => Micros::MAX,
+            },
+        }
+    }
+
+    async fn join_tuples(&mut self, selections: &mut Selections, task: &JoinTask) -> JoinPage {
+        let mut page = JoinPage { result: JoinResult::default(), min_match_time: None };
+        selections.by_node.retain(|&node, tuples| tuples.is_inline || self.ledger.is_live(node));
+        if selections.by_node.is_empty() {
+            return page;
+        }
+        let tuple_counts: Vec<u64> = selections.by_node.values().map(|tuples| tuples.tuple_count).collect();
+        let shuffle =
+            plan_shuffle(&self.request.options.plan, &tuple_counts, self.ledger.list_live_nodes().len());
+        let partition_count =
+            shuffle.map_or(1, |shuffle| u64::from(shuffle.owner_count * shuffle.pass_count));
+        let task = JoinTask {
+            expected_bytes: selections.count_tuples() * ENCODED_TUPLE_BYTES / partition_count,
+            limit: self.get_remaining_count().min(WINNERS_PER_JOIN.div_ceil(partition_count)),
+            ..task.clone()
+        };
+        let (results, description) = match shuffle {
+            None => (
+                vec![self.join_on_coordinator(selections, &task).await],
+                "; one owner, the coordinator".into(),
+            ),
+            Some(shuffle @ Shuffle { owner_count, pass_count }) => (
+                self.join_on_owners(selections, &task, shuffle).await,
+                format!("; hash partitions on {owner_count} owners, passes: {pass_count}"),
+            ),
+        };
+        if !self.findings.plan_description.ends_with(&description) {
+            self.findings.plan_description += &description;
+        }
+        for result in results {
+            match result {
+                Ok(result) => {
+                    if result.winners.len() >= task.limit as usize + MAX_TIED_WINNERS {
+                        self.report_too_many_ties();
+                    }
+                    page.add_partition(result, task.limit);
+                }
+                Err(reason) => {
+                    self.ledger.add_gaps(&selections.list_nodes(|_| true), reason, Round::Join);
+                    self.truncate(self.describe_cut(reason));
+                }
+            }
+        }
+        page
+    }
+
+    async fn join_on_coordinator(
+        &mut self,
+        selections: &mut Selections,
+        task: &JoinTask,
+    ) -> Result<JoinResult, GapReason> {
+        let _reservation = self.session.agent.memory.reserve(get_join_memory(task.expected_bytes))?;
+        let senders = selections.list_nodes(|tuples| !tuples.is_inline);
+        let mut batches =
+            self.gather(Round::Join, Task::ReadTuples { steps: StepMask::MAX }, senders).await.batches;
+        batches.extend(selections.batches.iter().cloned());
+        let started = Instant::now();
+        let result = join_locally(self.session, task.clone(), batches).await;
+        self.ledger.add_elapsed(Round::Join, started.elapsed());
+        result
+    }
+
+    /// Returns the result of each partition.
+    async fn join_on_owners(
+        &mut self,
+        selections: &Selections,
+        task: &JoinTask,
+        Shuffle { owner_count, pass_count }: Shuffle,
+    ) -> Vec<Result<JoinResult, GapReason>> {
+        let mut results = Vec::new();
+        for pass in 0..pass_count {
+            if pass > 0 && !self.check_deadline() {
+                results.push(Err(GapReason::Deadline));
+                break;
+            }
+            let senders = selections.list_nodes(|tuples| self.ledger.is_live(tuples.node));
+            let task = JoinTask { senders, lost: self.ledger.list_lost_nodes(), ..task.clone() };
+            let (call, control) = self.start_call(Round::Join, Task::Aggregate, (0..owner_count).collect());
+            let (session, live_nodes, started) =
+                (self.session, self.ledger.list_live_nodes(), Instant::now());
+            let call_pass_owner = |owner: u32| {
+                let (index, count) = (pass * owner_count + owner, pass_count * owner_count);
+                let partition = Partition { index, count, count_per_pass: owner_count };
+                call_owner(
+                    session,
+                    call.number,
+                    JoinTask { partition, ..task.clone() },
+                    &live_nodes,
+                    &control,
+                )
+            };
+            let replies =
+                (0..owner_count).map(call_pass_owner).collect::<FuturesUnordered<_>>().collect::<Vec<_>>();
+            let mut merged = Reply::default();
+            for reply in run_call(session, replies, self.stop_when_due(&control)).await {
+                results.push(reply.and_then(|mut reply| {
+                    let result = reply.output.join_result.take();
+                    merged.merge_bookkeeping(reply);
+                    result.map(|result| *result).ok_or(GapReason::Failed)
+                }));
+            }
+            self.finish_call(Round::Join, started, merged);
+        }
+        results
+    }
+}
+
+/// Owners are spaced evenly over `live_nodes`, and so over the grid's layers, from a start that varies by query.
+async fn call_owner(
+    session: &Arc<Session>,
+    number: u32,
+    task: JoinTask,
+    live_nodes: &[NodeIndex],
+    control: &CallControl,
+) -> Result<Reply, GapReason> {
+    let Partition { index, count_per_pass, .. } = task.partition;
+    let (owner_index, node_count) = (index % count_per_pass, live_nodes.len());
+    let first =
+        session.query.id as u32 as usize + owner_index as usize * node_count / count_per_pass as usize;
+    let candidates = (first..first + node_count).map(|index| live_nodes[index % node_count]);
+    let remote_candidates = candidates.take_while(|&node| node != session.own_node);
+    let links =
+        remote_candidates.filter_map(|node| Link::route(session, node, &task.lost)).take(MAX_OWNER_ATTEMPTS);
+    let targets = vec![owner_index];
+    control.start_branch(&targets);
+    let call = Call {
+        number,
+        task: Task::Join(Box::new(task.clone())),
+        targets,
+        is_hedged: true,
+        silences: Vec::new(),
+    };
+    let task = &task;
+    let join_here = |call: Call| {
+        let join = async move {
+            let own_control = CallControl::with_stop(control.stop.clone());
+            Ok((join_partition(session, &call, task, &own_control).await?, Links::Leaves(Vec::new())))
+        };
+        join.boxed()
+    };
+    let result = race_attempts(session, call, control, links, join_here).await;
+    control.finish_branch(owner_index);
+    result.map(|(reply, _)| reply)
+}

@@ -1,0 +1,89 @@
+//! Gives a role to further nodes while all that have it are silent. The first reply wins.
+
+use super::{CallControl, Link};
+use crate::agent::session::Session;
+use crate::protocol::{Call, NodeIndex, Reply};
+use crate::runtime::to_micros;
+use crate::timing::{Silence, Ticker};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use insitu_query::coverage::GapReason;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// The links that produced a reply, which later calls should use.
+pub(crate) enum Links {
+    /// Another node took the role.
+    Delegate(Link),
+    Leaves(Vec<Link>),
+}
+
+pub(crate) type Attempt<'a> = BoxFuture<'a, Result<(Reply, Links), GapReason>>;
+
+struct Candidate {
+    node: NodeIndex,
+    silence: Arc<Silence>,
+    has_failed: bool,
+}
+
+/// Makes `call` on each of `links` in turn. The last resort is `run_locally`, where this node takes the role.
+pub(crate) async fn race_attempts<'a>(
+    session: &Session,
+    mut call: Call,
+    control: &'a CallControl,
+    mut links: impl Iterator<Item = Link>,
+    run_locally: impl FnOnce(Call) -> Attempt<'a>,
+) -> Result<(Reply, Links), GapReason> {
+    let mut run_locally = Some(run_locally);
+    let mut candidates: Vec<Candidate> = Vec::new();
+    let mut attempts = FuturesUnordered::new();
+    let mut ticker = Ticker::new(session.timing.tick_period);
+    let (mut time_since_stop, mut local_result) = (Duration::ZERO, None);
+    loop {
+        // A first hedge is rarely silent by chance, so the next one follows sooner.
+        let hedge_delay = session.timing.hedge_delay / if candidates.len() > 1 { 2 } else { 1 };
+        let are_all_silent =
+            |delay| candidates.iter().all(|it| it.has_failed || it.silence.get_duration() >= delay);
+        if run_locally.is_some() && are_all_silent(hedge_delay) {
+            session.agent.config.metrics.hedge_count.fetch_add(u64::from(!candidates.is_empty()), Relaxed);
+            let silent = candidates.iter().filter(|candidate| !candidate.has_failed);
+            call.silences.extend(silent.map(|it| (it.node, to_micros(it.silence.get_duration()))));
+            let attempt = match links.next() {
+                Some(link) => {
+                    let silence = Arc::new(Silence::default());
+                    candidates.push(Candidate {
+                        node: link.node,
+                        silence: silence.clone(),
+                        has_failed: false,
+                    });
+                    Some((Some(candidates.len() - 1), call_link(link, call.clone(), control, silence)))
+                }
+                None => run_locally.take().map(|run| (None, run(call.clone()))),
+            };
+            attempts.extend(attempt.map(|(index, attempt)| attempt.map(move |result| (index, result))));
+        } else if let Some(reason) = local_result.filter(|_| are_all_silent(session.timing.stall_timeout)) {
+            return Err(reason);
+        }
+        tokio::select! {
+            biased;
+            Some((index, result)) = attempts.next() => match (result, index) {
+                (Ok(output), _) => return Ok(output),
+                (Err(_), Some(index)) => candidates[index].has_failed = true,
+                (Err(reason), None) => local_result = Some(reason),
+            },
+            elapsed = ticker.tick() => {
+                candidates.iter().for_each(|candidate| candidate.silence.add(elapsed));
+                time_since_stop += if control.stop.is_cancelled() { elapsed } else { Duration::ZERO };
+                if time_since_stop > session.timing.hedge_delay {
+                    return Err(GapReason::Deadline);
+                }
+            }
+        }
+    }
+}
+
+fn call_link(mut link: Link, call: Call, control: &CallControl, silence: Arc<Silence>) -> Attempt<'_> {
+    Box::pin(async move { Ok((link.call(call, control, &silence).await?, Links::Delegate(link))) })
+}

@@ -1,0 +1,143 @@
+//! The calling end of a channel to another agent's session.
+
+use super::CallControl;
+use crate::agent::session::Session;
+use crate::protocol::{Call, Hello, NodeIndex, Open, Reply, ToCallee, ToCaller, Wire};
+use crate::runtime::to_duration;
+use crate::timing::{SUSPECT_TIMEOUT, Silence, Ticker, run_until};
+use insitu_query::coverage::GapReason;
+use std::sync::Arc;
+use std::time::Duration;
+
+const END_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// It is opened by its first call and lasts through the query's rounds, so the request is sent once.
+pub(crate) struct Link {
+    session: Arc<Session>,
+    pub node: NodeIndex,
+    /// The peer that copies the messages, if `node` is not a peer.
+    pub forwarder: Option<NodeIndex>,
+    wire: Option<Wire>,
+}
+
+impl Link {
+    pub fn new(session: &Arc<Session>, node: NodeIndex) -> Link {
+        Link { session: session.clone(), node, forwarder: None, wire: None }
+    }
+
+    /// A link for a role that another node could take, over connections that already exist. `None` if the
+    /// node or both of its forwarders are retired, suspects or in `lost`.
+    pub fn route(session: &Arc<Session>, node: NodeIndex, lost: &[NodeIndex]) -> Option<Link> {
+        let is_usable = |&node: &NodeIndex| {
+            session.get_nodes()[node as usize].retired.is_none()
+                && !session.agent.peers.is_suspect(node)
+                && !lost.contains(&node)
+        };
+        let mut link = Link::new(session, Some(node).filter(is_usable)?);
+        if !session.grid.are_peers(session.own_node, node) {
+            link.forwarder =
+                Some(session.grid.get_forwarders(session.own_node, node).into_iter().find(is_usable)?);
+        }
+        Some(link)
+    }
+
+    pub fn has_suspect_hop(&self) -> bool {
+        self.session.agent.peers.is_suspect(self.forwarder.unwrap_or(self.node))
+    }
+
+    /// Calls a node for its own logs, which no other node has, so it is awaited for as long as it is heard.
+    pub async fn call_leaf(&mut self, call: Call, control: &CallControl) -> Result<Reply, GapReason> {
+        let (session, node, silence) = (self.session.clone(), self.node, Silence::default());
+        // The earlier callers may have had a broken path, so the node keeps time for two heartbeats.
+        let earlier_waits = call.silences.iter().filter(|entry| entry.0 == node).map(|entry| entry.1);
+        silence.add(to_duration(earlier_waits.max().unwrap_or(0)).min(session.timing.stall_timeout * 3 / 5));
+        tokio::select! {
+            biased;
+            result = self.call(call, control, &silence) => result,
+            () = control.stop.cancelled() => Err(GapReason::Deadline),
+            () = wait_for_stall(&session, node, &silence) => Err(GapReason::Stalled),
+        }
+    }
+
+    /// Waits for the reply without a timeout, and resets `silence` on every message.
+    pub async fn call(
+        &mut self,
+        call: Call,
+        control: &CallControl,
+        silence: &Silence,
+    ) -> Result<Reply, GapReason> {
+        let first_target = call.targets[0];
+        let wire = match &mut self.wire {
+            Some(wire) => {
+                wire.writer.send(&ToCallee::Call(call)).await?;
+                wire
+            }
+            None => {
+                let first_hop = self.forwarder.unwrap_or(self.node);
+                let wire = self.session.agent.open_wire(&self.session.inventory, first_hop).await?;
+                let wire = self.wire.insert(wire);
+                let start = (call.number == 0).then(|| self.session.start.clone());
+                let forward_to = self.forwarder.map(|_| self.node);
+                let open = Open { query_id: self.session.query.id, forward_to, start, call };
+                wire.writer.send(&Hello::Open(Box::new(open))).await?;
+                wire
+            }
+        };
+        let mut is_stop_sent = false;
+        loop {
+            let message = tokio::select! {
+                biased;
+                message = wire.reader.receive_part() => message?,
+                () = control.stop.cancelled(), if !is_stop_sent => {
+                    is_stop_sent = true;
+                    wire.writer.send(&ToCallee::Stop).await?;
+                    continue;
+                }
+            };
+            silence.reset();
+            self.session.agent.peers.clear_suspect(self.node);
+            match message {
+                None => {}
+                Some(ToCaller::Heartbeat(pending)) => control.update_branch(first_target, pending),
+                Some(ToCaller::NeedInventory) => {
+                    let signed_inventory = self.session.agent.verifier.export_inventory().into();
+                    wire.writer.send(&ToCallee::Inventory(signed_inventory)).await?;
+                }
+                Some(ToCaller::Refusal(reason)) => return Err(reason),
+                Some(ToCaller::Reply(mut reply)) => {
+                    let sent = std::mem::take(&mut wire.writer.byte_count);
+                    let received = std::mem::take(&mut wire.reader.byte_count);
+                    reply.received_bytes.extend([(self.node, sent), (self.session.own_node, received)]);
+                    reply.received_bytes.extend(self.forwarder.map(|node| (node, sent + received)));
+                    return Ok(*reply);
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        if let (Some(mut wire), Some(stalled)) = (self.wire.take(), self.session.stalled_nodes.get()) {
+            let end = ToCallee::End { stalled: stalled.clone() };
+            self.session.agent.spawn(async move {
+                run_until(wire.writer.send(&end), tokio::time::sleep(END_TIMEOUT)).await;
+            });
+        }
+    }
+}
+
+async fn wait_for_stall(session: &Session, node: NodeIndex, silence: &Silence) {
+    let (peers, timing) = (&session.agent.peers, session.timing);
+    let mut ticker =
+        Ticker::new(if peers.is_suspect(node) { SUSPECT_TIMEOUT / 2 } else { timing.tick_period });
+    let mut own_wait = Duration::ZERO;
+    while own_wait < SUSPECT_TIMEOUT
+        || silence.get_duration() + peers.get_silence(node) < timing.stall_timeout
+    {
+        let elapsed = ticker.tick().await;
+        own_wait += elapsed;
+        silence.add(elapsed);
+    }
+    peers.add_suspect(node, timing.stall_timeout);
+}

@@ -1,0 +1,55 @@
+//! Sends one call to many nodes and merges their replies, through relays and around stalled ones.
+//!
+//! A branch of the tree has a fixed set of targets and yields exactly one reply for them. A hedge repeats
+//! the whole branch, and only the first reply is used, so no node can be counted twice.
+
+mod hedge;
+mod link;
+mod tree;
+
+pub(crate) use hedge::{Links, race_attempts};
+pub(crate) use link::Link;
+pub(crate) use tree::Tree;
+
+use crate::protocol::{NodeIndex, Pending};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use tokio_util::sync::CancellationToken;
+
+const MAX_NAMED_PENDING_NODES: usize = 5;
+
+/// Lets the holder observe and stop a call that is running.
+#[derive(Default)]
+pub(crate) struct CallControl {
+    /// Once cancelled, the call returns what it has.
+    pub stop: CancellationToken,
+    /// By the first target of each unfinished branch.
+    pending: Mutex<BTreeMap<NodeIndex, Pending>>,
+}
+
+impl CallControl {
+    pub fn with_stop(stop: CancellationToken) -> CallControl {
+        CallControl { stop, ..CallControl::default() }
+    }
+
+    pub fn get_pending(&self) -> Pending {
+        let branches = self.pending.lock();
+        let nodes = branches.values().flat_map(|branch| &branch.nodes).take(MAX_NAMED_PENDING_NODES);
+        let node_count = branches.values().fold(0, |sum, branch| branch.node_count.saturating_add(sum));
+        Pending { node_count, nodes: nodes.copied().collect() }
+    }
+
+    /// `targets` must not be empty.
+    pub fn start_branch(&self, targets: &[NodeIndex]) {
+        let nodes = targets.iter().take(MAX_NAMED_PENDING_NODES).copied().collect();
+        self.pending.lock().insert(targets[0], Pending { node_count: targets.len() as u32, nodes });
+    }
+
+    fn update_branch(&self, first_target: NodeIndex, pending: Pending) {
+        self.pending.lock().entry(first_target).and_modify(|branch| *branch = pending);
+    }
+
+    pub fn finish_branch(&self, first_target: NodeIndex) {
+        self.pending.lock().remove(&first_target);
+    }
+}

@@ -1,0 +1,168 @@
+//! The messages between clients and agents. `docs/protocol.md` describes their order.
+
+mod reply;
+mod task;
+mod wire;
+
+pub(crate) use reply::{Batch, CompactKey, NodeKeys, NodeTuples, Output, Reply, TraceSize};
+pub(crate) use task::{FetchMode, JoinTask, KeyPage, Partition, SemiJoinFilter, Task};
+pub(crate) use wire::{Wire, WireError, WireReader, WireWriter, decode, encode};
+
+use bytes::Bytes;
+use insitu_join::ClockOffset;
+use insitu_query::Micros;
+use insitu_query::coverage::GapReason;
+use insitu_query::record::{LineKey, Progress, Record};
+use insitu_query::request::Request;
+use serde::{Deserialize, Serialize};
+
+/// A node's index in the inventory.
+pub(crate) type NodeIndex = u32;
+
+/// The first message of every channel.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Hello {
+    /// From a user. `silent_coordinators` are the agents that the client has already waited for.
+    Query {
+        signed_query: Bytes,
+        silent_coordinators: Vec<(String, Micros)>,
+    },
+    Open(Box<Open>),
+    /// [`Ping`] and [`Pong`] follow in turn.
+    Pings,
+}
+
+/// What a user signs.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Query {
+    /// Random, and new for each coordinator that the client tries.
+    pub id: u64,
+    pub request: Request,
+    pub resume: Option<Box<Resume>>,
+}
+
+/// Continues a result whose first records came from another coordinator.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Resume {
+    pub cursor: Cursor,
+    pub returned_count: u64,
+    /// When the client started the query.
+    pub started: Micros,
+    /// The nodes that the earlier records lack, which stay missing.
+    pub lost: Vec<(NodeIndex, GapReason)>,
+}
+
+/// The sort key of the last record that the user has.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Cursor {
+    Line(LineKey),
+    Trace { match_time: Micros, trace_id: String },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ToClient {
+    Heartbeat,
+    Progress(Progress),
+    /// The nodes that are lost so far. It precedes the records that lack them.
+    Lost(Vec<(NodeIndex, GapReason)>),
+    Records(Vec<Record>),
+    Error(String),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum FromClient {
+    Interrupt,
+}
+
+/// Attaches a channel to the callee's session of a query, and makes the first call.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Open {
+    pub query_id: u64,
+    /// The receiver only copies messages to and from this node.
+    pub forward_to: Option<NodeIndex>,
+    /// Present in the first round, which alone may create a session.
+    pub start: Option<Start>,
+    pub call: Call,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Start {
+    pub signed_query: Bytes,
+    pub parameters: Parameters,
+    /// The sender's clock minus the coordinator's.
+    pub clock_offset: Option<ClockOffset>,
+}
+
+/// What the coordinator fixes for all nodes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Parameters {
+    pub inventory_serial: u64,
+    pub node_count: u32,
+    pub started: Micros,
+    /// The number of queries that the user had running when this one started.
+    pub user_share: u32,
+    pub stall_timeout: Micros,
+}
+
+/// Asks the callee to have `targets` run `task`, and to merge their replies.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Call {
+    /// Counts the query's calls from 0. A hedged call repeats the number.
+    pub number: u32,
+    pub task: Task,
+    /// In increasing order.
+    pub targets: Vec<NodeIndex>,
+    /// The caller replaces a callee that is silent, so heartbeats must be frequent.
+    pub is_hedged: bool,
+    /// How long callers have already waited for these nodes.
+    pub silences: Vec<(NodeIndex, Micros)>,
+}
+
+impl Call {
+    /// The share of this call for `targets`, which are in increasing order.
+    pub fn restrict(&self, targets: Vec<NodeIndex>, is_hedged: bool) -> Call {
+        let task = self.task.restrict(&targets);
+        Call { number: self.number, task, targets, is_hedged, silences: self.silences.clone() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ToCallee {
+    Call(Call),
+    /// Asks for the reply to the current call now, with the unfinished nodes as lost.
+    Stop,
+    Inventory(Bytes),
+    /// The query is over. `stalled` are the nodes that it waited for in vain.
+    End {
+        stalled: Vec<NodeIndex>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ToCaller {
+    Heartbeat(Pending),
+    NeedInventory,
+    Reply(Box<Reply>),
+    /// The callee cannot take its role.
+    Refusal(GapReason),
+}
+
+/// The nodes that a call still waits for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Pending {
+    pub node_count: u32,
+    /// The first few of them.
+    pub nodes: Vec<NodeIndex>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ping {
+    pub inventory_serial: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Pong {
+    pub time: Micros,
+    /// Present if the ping's serial number was lower.
+    pub signed_inventory: Option<Bytes>,
+}

@@ -1,0 +1,142 @@
+//! Typed messages on a channel.
+//!
+//! A large message is sent in chunks, so that its receiver sees progress on a slow network, and so that it
+//! does not hold up the other channels of its connection.
+
+use bytes::Bytes;
+use insitu_query::coverage::GapReason;
+use insitu_transport::{Channel, Receiver, Sender, TransportError};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const CHUNK_BYTES: usize = 256 << 10;
+const MAX_MESSAGE_BYTES: usize = 128 << 20;
+/// What the transport adds to a message: its frame header, and a TLS record's header and tag.
+const FRAME_OVERHEAD_BYTES: u64 = 32;
+/// Starts the frame that announces the length of a chunked message. Any other frame starts with an enum
+/// variant or, for a ping, is shorter than this frame.
+const CHUNKED_TAG: [u8; 12] = [0xff; 12];
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum WireError {
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("the peer closed the channel")]
+    Closed,
+    #[error("a message is malformed or of another version")]
+    Malformed,
+    #[error("a message exceeds {MAX_MESSAGE_BYTES} bytes")]
+    TooLarge,
+}
+
+pub(crate) struct Wire {
+    pub writer: WireWriter,
+    pub reader: WireReader,
+}
+
+pub(crate) struct WireWriter {
+    sender: Box<dyn Sender>,
+    pub byte_count: u64,
+}
+
+pub(crate) struct WireReader {
+    receiver: Box<dyn Receiver>,
+    /// The chunks so far of a message, and its full length.
+    partial: Option<(Vec<u8>, usize)>,
+    pub byte_count: u64,
+}
+
+impl Wire {
+    pub fn new(channel: Channel) -> Wire {
+        Wire {
+            writer: WireWriter { sender: channel.sender, byte_count: 0 },
+            reader: WireReader { receiver: channel.receiver, partial: None, byte_count: 0 },
+        }
+    }
+}
+
+impl WireWriter {
+    pub async fn send(&mut self, message: &(impl Serialize + Sync)) -> Result<(), WireError> {
+        let mut bytes = encode(message);
+        if bytes.len() > CHUNK_BYTES {
+            self.send_frame([&CHUNKED_TAG[..], &(bytes.len() as u64).to_le_bytes()].concat().into()).await?;
+        }
+        while !bytes.is_empty() {
+            self.send_frame(bytes.split_to(bytes.len().min(CHUNK_BYTES))).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_frame(&mut self, frame: Bytes) -> Result<(), WireError> {
+        self.byte_count += frame.len() as u64 + FRAME_OVERHEAD_BYTES;
+        Ok(self.sender.send(frame).await?)
+    }
+}
+
+impl WireReader {
+    /// The next message. Safe to cancel.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
+        loop {
+            if let Some(message) = self.receive_part().await? {
+                return Ok(message);
+            }
+        }
+    }
+
+    /// Like [`Self::receive`], but returns `None` for each chunk that does not complete a message.
+    pub async fn receive_part<T: DeserializeOwned>(&mut self) -> Result<Option<T>, WireError> {
+        let frame = self.receive_frame().await?;
+        if let Some((mut bytes, length)) = self.partial.take() {
+            bytes.extend_from_slice(&frame);
+            if bytes.len() >= length {
+                return decode(&bytes).map(Some);
+            }
+            self.partial = Some((bytes, length));
+        } else if let Some(length) = frame.strip_prefix(&CHUNKED_TAG) {
+            let length = length.try_into().map(u64::from_le_bytes).map_err(|_| WireError::Malformed)?;
+            if length > MAX_MESSAGE_BYTES as u64 {
+                return Err(WireError::TooLarge);
+            }
+            self.partial = Some((Vec::with_capacity(length as usize), length as usize));
+        } else {
+            return decode(&frame).map(Some);
+        }
+        Ok(None)
+    }
+
+    /// Copies frames to `writer` until either channel ends.
+    pub async fn copy_to(&mut self, writer: &mut WireWriter) {
+        while let Ok(frame) = self.receive_frame().await
+            && writer.send_frame(frame).await.is_ok()
+        {}
+    }
+
+    async fn receive_frame(&mut self) -> Result<Bytes, WireError> {
+        let frame = self.receiver.receive().await?.ok_or(WireError::Closed)?;
+        self.byte_count += frame.len() as u64 + FRAME_OVERHEAD_BYTES;
+        Ok(frame)
+    }
+}
+
+pub(crate) fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_vec(message).expect("every message type has a known length").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {
+    postcard::from_bytes_exact(bytes).map_err(|_| WireError::Malformed)
+}
+
+impl From<WireError> for GapReason {
+    fn from(error: WireError) -> GapReason {
+        tracing::debug!(%error, "channel failed");
+        match error {
+            WireError::Closed | WireError::Transport(TransportError::Unreachable(_)) => {
+                GapReason::Unreachable
+            }
+            WireError::Malformed | WireError::Transport(TransportError::Version) => GapReason::Version,
+            WireError::Transport(TransportError::Unauthorized(_)) => GapReason::Unauthorized,
+            WireError::Transport(TransportError::Protocol(_)) => GapReason::Failed,
+            WireError::TooLarge => GapReason::Budget,
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The clock, randomness and threads, behind a trait so that the protocol can run in a simulation.
+
+use futures::future::BoxFuture;
+use insitu_query::Micros;
+use insitu_query::coverage::GapReason;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::{Duration, SystemTime};
+use tokio::sync::oneshot;
+
+/// Timers are tokio's, which a simulation can pause.
+pub trait Runtime: Send + Sync {
+    /// This node's wall clock.
+    fn get_time(&self) -> Micros;
+
+    fn get_random(&self) -> u64;
+
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobKind {
+    /// A call to the log store, which blocks for as long as the disk does.
+    Store,
+    Compute,
+}
+
+pub(crate) struct SystemRuntime {
+    pub clock_offset: Micros,
+}
+
+impl Runtime for SystemRuntime {
+    fn get_time(&self) -> Micros {
+        to_micros(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()) + self.clock_offset
+    }
+
+    fn get_random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn spawn_blocking(&self, _kind: JobKind, job: Box<dyn FnOnce() + Send>) {
+        tokio::task::spawn_blocking(job);
+    }
+}
+
+/// Starts `job` at once. A panic in it becomes [`GapReason::Failed`].
+pub(crate) fn run_blocking<T: Send + 'static, Job: FnOnce() -> T + Send + 'static>(
+    runtime: &dyn Runtime,
+    kind: JobKind,
+    job: Job,
+) -> impl Future<Output = Result<T, GapReason>> + use<T, Job> {
+    let (sender, receiver) = oneshot::channel();
+    let run_job = move || {
+        if let Ok(output) = catch_unwind(AssertUnwindSafe(job)) {
+            sender.send(output).ok();
+        }
+    };
+    runtime.spawn_blocking(kind, Box::new(run_job));
+    async { receiver.await.map_err(|_| GapReason::Failed) }
+}
+
+pub(crate) fn to_micros(duration: Duration) -> Micros {
+    Micros::try_from(duration.as_micros()).unwrap_or(Micros::MAX)
+}
+
+/// Clamps `micros` to between 0 and a year, which any timer can add to the current instant.
+pub(crate) fn to_duration(micros: Micros) -> Duration {
+    Duration::from_micros(micros.max(0).cast_unsigned()).min(Duration::from_secs(365 * 86_400))
+}

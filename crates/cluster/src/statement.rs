@@ -1,0 +1,54 @@
+//! A request's operation with its text parsed.
+
+use insitu_query::filter::Filter;
+use insitu_query::pattern::Pattern;
+use insitu_query::request::Operation;
+use insitu_query::syntax::{SyntaxError, parse_filter, parse_pattern};
+
+pub(crate) enum Statement {
+    Filter(Filter),
+    Pattern(Pattern),
+    /// The operation has no text to parse.
+    Plain,
+}
+
+impl Statement {
+    pub fn parse(operation: &Operation) -> Result<Statement, SyntaxError> {
+        match operation {
+            Operation::Search { filter, .. } | Operation::Stats { filter, .. } => {
+                parse_filter(filter).map(Statement::Filter)
+            }
+            Operation::Traces { pattern, .. } => parse_pattern(pattern).map(Statement::Pattern),
+            _ => Ok(Statement::Plain),
+        }
+    }
+
+    pub fn get_filter(&self) -> Option<&Filter> {
+        if let Statement::Filter(filter) = self { Some(filter) } else { None }
+    }
+
+    pub fn get_pattern(&self) -> Option<&Pattern> {
+        if let Statement::Pattern(pattern) = self { Some(pattern) } else { None }
+    }
+}
+
+/// Whether `operation` is about the cluster itself. It reads no log, so overload must not keep it out.
+pub(crate) fn is_administrative(operation: &Operation) -> bool {
+    matches!(operation, Operation::Status | Operation::ListQueries | Operation::Cancel { .. })
+}
+
+/// For the audit log and the list of running queries.
+pub(crate) fn describe_operation(operation: &Operation) -> String {
+    match operation {
+        Operation::Search { filter, .. } => format!("search {filter}"),
+        Operation::Traces { pattern, .. } => format!("traces {pattern}"),
+        Operation::Trace { trace_id } => format!("trace {trace_id}"),
+        Operation::Stats { filter, .. } => format!("stats {filter}"),
+        Operation::Context { key, count } => {
+            format!("context {count} around {}:{:x}:{}", key.node, key.id.generation, key.id.offset)
+        }
+        Operation::Status => "status".into(),
+        Operation::ListQueries => "queries".into(),
+        Operation::Cancel { query_id } => format!("cancel {query_id:016x}"),
+    }
+}
