@@ -29,18 +29,17 @@ const ERASE_LINE: &str = "\r\x1b[K";
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Format {
-    /// For people
     Text,
-    /// One JSON object per line, and last a summary
+
     Ndjson,
-    /// The source bytes only
+
     Raw,
 }
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Output options")]
 pub struct OutputArguments {
-    /// Format of the results
+    /// Format of the results; raw is the source bytes only
     #[arg(long, short, value_name = "FORMAT", default_value = "text")]
     output: Format,
     /// In text output, show every event of a timeline in full, without folding
@@ -99,11 +98,12 @@ impl Printer {
             is_following: false,
             format: arguments.output,
             is_full: arguments.full,
+            line_writer: LineWriter::new(&request),
             request,
             stdout: BufWriter::with_capacity(BUFFER_BYTES, io::stdout()),
             terminal: Terminal::detect(io::stdout(), arguments.color, zone.clone()),
             error_terminal: Terminal::detect(io::stderr(), arguments.color, zone),
-            line_writer: LineWriter::default(),
+
             context_lines: Vec::new(),
             rows: Vec::new(),
             nodes: Vec::new(),

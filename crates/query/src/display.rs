@@ -1,7 +1,7 @@
 //! The readable part of an event: its message and its other fields, without JSON syntax or an envelope.
 
 use crate::record::Line;
-use insitu_formats::{Event, EventReader, Format, FormatConfig, ReadState, Role};
+use insitu_formats::{Event, EventReader, Format, FormatConfig, Level, ReadState, Role};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -11,6 +11,8 @@ const ENVELOPE_FIELDS: [&[u8]; 2] = [b"stream", b"time"];
 /// Untrusted text, with invalid UTF-8 replaced.
 #[derive(Default)]
 pub struct EventText {
+    /// The columns of a text line before its message, such as the thread and the logger.
+    pub header: String,
     /// With its continuation lines.
     pub message: String,
     /// `name=value` for each field that has no column of its own.
@@ -64,7 +66,7 @@ impl EventParser {
         }
         let text =
             text.filter(|text| event_count == 1 && !(text.message.is_empty() && text.fields.is_empty()));
-        text.unwrap_or_else(|| EventText { message: format_message(&line.text), fields: String::new() })
+        text.unwrap_or_else(|| EventText { message: format_message(&line.text), ..EventText::default() })
     }
 }
 
@@ -73,11 +75,14 @@ fn format_message(message: &[u8]) -> String {
 }
 
 fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
-    let mut fields = String::new();
+    let (mut header, mut fields) = (String::new(), String::new());
     for field in event.fields().filter(|field| field.role == Role::Other && !field.is_derived) {
         let value = field.value.trim_ascii();
-        if ENVELOPE_FIELDS.contains(&field.name) || value == line.key.node.as_bytes() || field.name.is_empty()
-        {
+        if field.name.is_empty() {
+            header.extend([" ", &String::from_utf8_lossy(value)]);
+            continue;
+        }
+        if ENVELOPE_FIELDS.contains(&field.name) || value == line.key.node.as_bytes() {
             continue;
         }
         let quote = if value.is_empty() || value.contains(&b' ') { "\"" } else { "" };
@@ -91,5 +96,13 @@ fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
             quote,
         ]);
     }
-    EventText { message: format_message(event.message), fields }
+    let is_level = |column: &str| Level::parse(column.trim_matches(['[', ']', ':']).as_bytes()).is_some();
+    let columns = header
+        .split_whitespace()
+        .filter(|column| column.contains(char::is_alphanumeric) && !is_level(column));
+    EventText {
+        header: columns.collect::<Vec<_>>().join(" "),
+        message: format_message(event.message),
+        fields,
+    }
 }

@@ -1,8 +1,13 @@
 //! Search results as text.
 
-use super::style::{ACCENT, BOLD, DIM, PLAIN, Terminal, escape_lines, escape_text};
+use super::style::{ACCENT, BOLD, DIM, HIGHLIGHT, PLAIN, Terminal, escape_lines, escape_text};
+use anstyle::Style;
 use insitu_query::display::EventParser;
+use insitu_query::filter::{RequiredWord, Test};
 use insitu_query::record::Line;
+use insitu_query::request::{Operation, Request};
+use insitu_query::syntax::parse_filter;
+use insitu_query::words::{find_words, with_folded_case};
 use std::io::{self, Write};
 
 /// The number of lines that are arranged in blocks at a time.
@@ -10,8 +15,9 @@ pub const MAX_CONTEXT_LINES: usize = 100_000;
 /// Blank lines up to this many bytes may lie between the events of a block.
 const MAX_BLOCK_GAP_BYTES: u64 = 8;
 
-#[derive(Default)]
 pub struct LineWriter {
+    /// The words that the filter looks for, which are highlighted.
+    searched_words: Vec<RequiredWord>,
     pub parser: EventParser,
     /// The widest source so far. The column can only grow, since lines stream.
     source_width: usize,
@@ -20,10 +26,49 @@ pub struct LineWriter {
 /// The node, preceded by the service unless the node is named after it.
 pub fn format_source(line: &Line) -> String {
     let (service, node) = (escape_text(&line.service), escape_text(&line.key.node));
-    if node.starts_with(&*service) { node.into_owned() } else { [&*service, "@", &*node].concat() }
+    let is_replica = node.strip_prefix(&*service).is_some_and(|suffix| !suffix.contains(char::is_alphabetic));
+    if is_replica { node.into_owned() } else { [&*service, "@", &*node].concat() }
 }
 
 impl LineWriter {
+    pub fn new(request: &Request) -> LineWriter {
+        let mut searched_words = Vec::new();
+        if let Operation::Search { filter, .. } = &request.operation
+            && let Ok(filter) = parse_filter(filter)
+        {
+            let tests = filter.get_predicates().into_iter().map(|predicate| &predicate.test);
+            searched_words.extend(
+                tests.filter(|test| matches!(test, Test::Phrase(_))).flat_map(Test::get_required_words),
+            );
+        }
+        LineWriter { searched_words, parser: EventParser::default(), source_width: 0 }
+    }
+
+    /// Writes untrusted `text` in `style`, with the searched words highlighted.
+    fn write_text(
+        &self,
+        output: &mut impl Write,
+        terminal: &Terminal,
+        style: Style,
+        text: &str,
+    ) -> io::Result<()> {
+        let text = escape_lines(text.as_bytes());
+        let mut written_length = 0;
+        if terminal.has_color {
+            for range in find_words(text.as_bytes()) {
+                let word = &text[range.clone()];
+                if with_folded_case(word.as_bytes(), |word| {
+                    self.searched_words.iter().any(|searched| searched.matches(word))
+                }) {
+                    let before = &text[written_length..range.start];
+                    write!(output, "{}{}", terminal.paint(style, before), terminal.paint(HIGHLIGHT, word))?;
+                    written_length = range.end;
+                }
+            }
+        }
+        write!(output, "{}", terminal.paint(style, &text[written_length..]))
+    }
+
     pub fn write_line(
         &mut self,
         output: &mut impl Write,
@@ -34,25 +79,32 @@ impl LineWriter {
         let text = self.parser.parse_line(line);
         let source = format_source(line);
         self.source_width = self.source_width.max(source.chars().count()).min(48);
-        let mut lines = text.message.lines().map(|line| escape_lines(line.as_bytes()));
+        let mut lines = text.message.lines();
         let first_line = lines.next().unwrap_or_default();
         write!(
             output,
-            "{marker}{} {} {:width$} {}",
+            "{marker}{} {} {:width$}",
             terminal.paint(DIM, terminal.format_time(line.key.time, 3)),
             terminal.format_level(line.level),
             terminal.paint(ACCENT, source),
-            terminal.paint(if marker.starts_with('>') { BOLD } else { PLAIN }, &first_line),
             width = self.source_width,
         )?;
-        if !text.fields.is_empty() {
-            write!(output, " {}", terminal.paint(DIM, escape_text(&text.fields)))?;
+        let message_style = if marker.starts_with('>') { BOLD } else { PLAIN };
+        let fields = escape_text(&text.fields);
+        let header = escape_text(&text.header);
+        let parts = [(DIM, &*header), (message_style, first_line), (DIM, &*fields)];
+        for (style, part) in parts.into_iter().filter(|(_, part)| !part.is_empty()) {
+            output.write_all(b" ")?;
+            self.write_text(output, terminal, style, part)?;
         }
         if let Some(id) = line.trace_id.as_ref().filter(|id| !first_line.contains(*id)) {
             write!(output, " {}", terminal.paint(DIM, format_args!("trace_id={}", escape_text(id))))?;
         }
-        writeln!(output)?;
-        lines.try_for_each(|continuation| writeln!(output, "    {continuation}"))
+        for continuation in lines {
+            output.write_all(b"\n    ")?;
+            self.write_text(output, terminal, PLAIN, continuation)?;
+        }
+        writeln!(output)
     }
 
     /// Writes each run of adjacent events in file order under its path, the run with the newest event first.

@@ -101,7 +101,7 @@ impl<'a> Cursor<'a> {
                 _ => content.push(character),
             }
         }
-        Err(SyntaxError::new(start, "expected a closing `\"` for the string that starts here"))
+        Err(SyntaxError::new(start, "expected a closing quote for the string that starts here"))
     }
 
     /// Reads adjacent quoted and unquoted text, split at each unquoted `*`.

@@ -98,7 +98,7 @@ fn parse_repetition(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Ex
     };
     let token = cursor.peek_token();
     let count = token.parse().ok().filter(|count| (1..=MAX_TIMES).contains(count));
-    group.count = count.ok_or_else(|| cursor.fail_expecting(&format!("a count from 1 to {MAX_TIMES}")))?;
+    group.count = count.ok_or_else(|| cursor.fail_expecting(&format!("a number from 1 to {MAX_TIMES}")))?;
     cursor.advance(token.len());
     Ok(operand)
 }

@@ -55,7 +55,7 @@ fn errors_name_the_position_and_what_was_expected() {
     check_error(parse_filter, "^", "expected a word");
     check_error(parse_filter, "a and ^or b", "found `or`");
     check_error(parse_filter, "(a b^", "expected `)`");
-    check_error(parse_filter, "a ^\"b c", "closing `\"`");
+    check_error(parse_filter, "a ^\"b c", "closing quote");
     check_error(parse_filter, "service: ^and b", "a value after `:`");
     check_error(parse_filter, "status>^2s", "expected a number");
     check_error(parse_filter, "level>=^loud", "warn, error or fatal");
@@ -65,7 +65,7 @@ fn errors_name_the_position_and_what_was_expected() {
     check_error(parse_pattern, "^level:error", "as in {level:error}");
     check_error(parse_pattern, "{a} ^{b}", "`then`");
     check_error(parse_pattern, "{a then ^{b}", "close the step");
-    check_error(parse_pattern, "{a} times ^0", "a count");
+    check_error(parse_pattern, "{a} times ^0", "a number");
     check_error(parse_pattern, "{a} then {b} within ^2", "a duration");
     check_error(parse_pattern, "{a} then ^({b} or {c})", "cannot contain");
     check_error(parse_pattern, "({a} then {b}) ^times 2", "single step");
