@@ -35,6 +35,15 @@ impl Output {
 }
 
 impl Client {
+    /// The same user with a second config, which allows only `nodes` as coordinators.
+    pub fn with_coordinators(&self, nodes: &[String]) -> Result<Client> {
+        let mut settings: toml::Table = std::fs::read_to_string(&self.config)?.parse()?;
+        settings.insert("coordinators".into(), nodes.to_vec().into());
+        let config = self.config.with_file_name(format!("client-{}.toml", nodes.join("-")));
+        std::fs::write(&config, settings.to_string())?;
+        Ok(Client { binary: self.binary.clone(), config })
+    }
+
     /// The binary with this client's config, for callers that need the process itself.
     pub fn build_command(&self, arguments: &[impl AsRef<OsStr>]) -> Command {
         let mut command = Command::new(&self.binary);

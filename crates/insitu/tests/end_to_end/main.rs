@@ -1,0 +1,9 @@
+//! Tests that drive the `insitu` binary and real agent processes. docs/testing.md describes them.
+
+mod errors;
+mod promises;
+mod properties;
+mod samples;
+mod scale;
+mod stalls;
+mod support;

@@ -1,0 +1,94 @@
+//! A real cluster equals the reference over random logs, queries and plans.
+//!
+//! `INSITU_TEST_SEEDS=100..200` selects other seeds.
+
+use crate::support::{BINARY, read_variable, share_machine};
+use anyhow::{Context, Result};
+use insitu_testkit::random::{RandomLogs, draw_query};
+use insitu_testkit::time::Micros;
+use insitu_testkit::{Client, LocalCluster, Query, Reference};
+use rand::prelude::*;
+use std::io::Write;
+use std::ops::Range;
+use std::path::Path;
+
+const QUERIES_PER_STAGE: usize = 30;
+
+const PLAN_CHOICES: [&[&str]; 4] = [
+    &["--plan-owners=1", "--plan-owners=2", "--plan-owners=5"],
+    &["--plan-semi-join=off", "--plan-semi-join=sorted-set", "--plan-semi-join=bloom"],
+    &["--plan-flat-fan-out=true", "--plan-flat-fan-out=false"],
+    &["--plan-direct-shuffle=true", "--plan-direct-shuffle=false"],
+];
+
+fn get_seeds() -> Range<u64> {
+    let text = read_variable("INSITU_TEST_SEEDS").unwrap_or_else(|| String::from("0..8"));
+    let (start, end) = text.split_once("..").expect("INSITU_TEST_SEEDS is START..END");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn random_queries_equal_the_reference() {
+    let _machine = share_machine();
+    let mut result_count = 0;
+    for seed in get_seeds() {
+        let directory = tempfile::tempdir().unwrap();
+        match check_seed(seed, directory.path()) {
+            Ok(count) => result_count += count,
+            Err(error) => panic!("seed {seed}, logs kept in {}: {error:?}", directory.keep().display()),
+        }
+    }
+    assert!(result_count > 0, "no query had a result");
+}
+
+/// Queries fresh logs, indexed logs, logs that grew and rotated past their index, and logs with a dead node.
+/// Returns the number of results that were compared.
+fn check_seed(seed: u64, directory: &Path) -> Result<u64> {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut logs = RandomLogs::create(rng, directory)?;
+    for node in logs.node_names.iter().filter(|_| rng.random_bool(0.2)) {
+        let mut settings =
+            std::fs::File::options().append(true).open(directory.join(node).join("insitu.toml"))?;
+        writeln!(settings, "\n[index]\nenabled = false")?;
+    }
+    logs.write_until(logs.window.start.midpoint(logs.window.end))?;
+    let mut cluster = LocalCluster::start(BINARY, directory)?;
+    let client = cluster.client.clone();
+    let mut result_count = 0;
+    for time in [Micros::MIN, Micros::MAX] {
+        logs.write_until(time)?;
+        let reference = Reference::open(directory)?;
+        result_count += check_queries(rng, &logs, &client, &reference).context("before indexing")?;
+        client.wait_until_indexed()?;
+        result_count += check_queries(rng, &logs, &client, &reference).context("after indexing")?;
+    }
+    if let [dead_node, _, ..] = logs.node_names.as_slice() {
+        cluster.kill_agent(dead_node)?;
+        let reference = Reference::open(directory)?.with_missing_nodes(&[dead_node]);
+        result_count += check_queries(rng, &logs, &client, &reference).context("with a dead node")?;
+    }
+    Ok(result_count)
+}
+
+fn check_queries(rng: &mut StdRng, logs: &RandomLogs, client: &Client, reference: &Reference) -> Result<u64> {
+    let mut result_count = 0;
+    for _ in 0..QUERIES_PER_STAGE {
+        let query = draw_query(rng, logs);
+        let plan: Vec<&str> = PLAN_CHOICES
+            .iter()
+            .filter_map(|flags| flags.get(rng.random_range(0..=flags.len())))
+            .copied()
+            .collect();
+        let query = query.with_arguments(&plan);
+        let answer = client.run_query(&query)?;
+        reference.evaluate(&query)?.check(&answer)?;
+        result_count += answer.summary.returned;
+        if query.limit == Some(7) && !answer.lines.is_empty() {
+            // The reference leaves the order of equal timestamps open, but it must not depend on the limit or plan.
+            let export =
+                client.run_query(&Query { limit: None, extra_arguments: Vec::new(), ..query.clone() })?;
+            anyhow::ensure!(export.lines.starts_with(&answer.lines), "{query} is no prefix of its export");
+        }
+    }
+    Ok(result_count)
+}

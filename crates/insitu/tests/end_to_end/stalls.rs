@@ -1,0 +1,199 @@
+//! A stalled node is named, costs only its own data, and is included again when it recovers.
+//!
+//! Nothing here asserts a latency. With `--nocapture`, each stall prints the slowest query's wall time.
+
+use crate::support::{BINARY, Fixture, reserve_machine, write_fleet};
+use insitu_generator::{FLAGSHIP_PATTERN, FleetConfig};
+use insitu_testkit::time::{MINUTE, Micros, SECOND};
+use insitu_testkit::{Client, LocalCluster, Query, Reference, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+fn write_logs(directory: &Path, node_count: usize) -> Range<Micros> {
+    let config =
+        FleetConfig { node_count, gigabytes_per_day: 1.0, failure_scale: 100.0, ..FleetConfig::default() };
+    write_fleet(directory, config, MINUTE)
+}
+
+/// With as many owners as nodes, a stalled node is an owner too.
+fn build_queries(window: &Range<Micros>, node_count: usize) -> Vec<Query> {
+    let owners = format!("--plan-owners={node_count}");
+    let flagship = Query::traces(FLAGSHIP_PATTERN, window.clone()).with_clock_skew(SECOND / 2);
+    vec![
+        flagship.clone(),
+        flagship.with_arguments(&[&owners, "--plan-semi-join=sorted-set"]),
+        Query::traces("{level:info} times 2", window.clone()).with_clock_skew(0).with_arguments(&[&owners]),
+        Query::search("level>=info", window.clone()),
+        Query::search("level>=warn", window.clone()).with_limit(None),
+    ]
+}
+
+/// Starts all queries at once, so that none knows of a stall from another. Returns the longest wall time.
+fn check_queries(client: &Client, reference: &Reference, queries: &[Query]) -> Duration {
+    let start = Instant::now();
+    let answers: Vec<_> = thread::scope(|scope| {
+        let threads: Vec<_> = queries.iter().map(|query| scope.spawn(|| client.run_query(query))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap().unwrap()).collect()
+    });
+    let elapsed = start.elapsed();
+    for (query, answer) in queries.iter().zip(&answers) {
+        reference.evaluate(query).unwrap().check(answer).unwrap();
+    }
+    elapsed
+}
+
+/// `set_stalled` starts and ends the fault.
+fn check_stall(
+    client: &Client,
+    reference: &Reference,
+    queries: &[Query],
+    nodes: &[String],
+    set_stalled: impl Fn(bool),
+) {
+    let healthy = check_queries(client, reference, queries);
+    set_stalled(true);
+    let without_nodes = reference.with_missing_nodes(nodes);
+    let first = check_queries(client, &without_nodes, queries);
+    let second = check_queries(client, &without_nodes, queries);
+    set_stalled(false);
+    let start = Instant::now();
+    let is_recovered = || Ok(client.run_query(&queries[0])?.get_uncovered_nodes().is_empty());
+    wait_until("the nodes are included again", Duration::from_secs(30), is_recovered).unwrap();
+    let recovery = start.elapsed();
+    check_queries(client, reference, queries);
+    println!(
+        "{nodes:?}: healthy {healthy:.0?}, stalled {first:.0?}, known suspect {second:.0?}, recovery {recovery:.0?}"
+    );
+}
+
+fn check_pause(fixture: &Fixture, client: &Client, queries: &[Query], nodes: &[String]) {
+    check_stall(client, &fixture.reference, queries, nodes, |is_stalled| {
+        for node in nodes {
+            if is_stalled { fixture.cluster.pause_agent(node) } else { fixture.cluster.resume_agent(node) }
+                .unwrap();
+        }
+    });
+}
+
+#[test]
+fn paused_node_in_any_role_is_named() {
+    let _machine = reserve_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let queries = build_queries(&write_logs(logs.path(), 9), 9);
+    let fixture = Fixture::start(logs.path());
+    let nodes = fixture.cluster.get_node_names();
+    // With a fixed coordinator, pausing every other node in turn reaches each relay and each leaf.
+    let client = fixture.cluster.client.with_coordinators(&nodes[..1]).unwrap();
+    for node in nodes[1..].chunks(1) {
+        check_pause(&fixture, &client, &queries, node);
+    }
+    // Whichever of two coordinators the client prefers, one of these pauses hits it.
+    let client = fixture.cluster.client.with_coordinators(&nodes[..2]).unwrap();
+    for node in nodes[..2].chunks(1) {
+        check_pause(&fixture, &client, &queries, node);
+    }
+}
+
+#[test]
+fn ten_paused_nodes_are_named() {
+    let _machine = reserve_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let queries = build_queries(&write_logs(logs.path(), 36), 36);
+    let fixture = Fixture::start(logs.path());
+    for nodes in fixture.cluster.get_node_names().chunks_exact(10) {
+        check_pause(&fixture, &fixture.cluster.client, &queries, nodes);
+    }
+}
+
+/// A FUSE mirror of a directory. While its process is stopped, every file operation below it hangs.
+struct FuseMirror {
+    process: Child,
+    mount_point: PathBuf,
+}
+
+impl FuseMirror {
+    fn mount(source: &Path, mount_point: &Path) -> anyhow::Result<FuseMirror> {
+        let options = ["-f", "--no-allow-other", "-o", "attr_timeout=0,entry_timeout=0"];
+        let process = Command::new("bindfs").args(options).arg(source).arg(mount_point).spawn()?;
+        let mut mirror = FuseMirror { process, mount_point: mount_point.into() };
+        wait_until("bindfs has mounted", Duration::from_secs(30), || {
+            anyhow::ensure!(mirror.process.try_wait()?.is_none(), "bindfs has exited");
+            Ok(mount_point.read_dir()?.next().is_some())
+        })?;
+        Ok(mirror)
+    }
+
+    fn set_hung(&self, is_hung: bool) {
+        kill_process(Pid::from_child(&self.process), if is_hung { Signal::STOP } else { Signal::CONT })
+            .unwrap();
+    }
+}
+
+impl Drop for FuseMirror {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+        let _ = Command::new("fusermount").arg("-uqz").arg(&self.mount_point).status();
+    }
+}
+
+#[test]
+fn hung_disk_under_a_live_agent_is_named() {
+    let _machine = reserve_machine();
+    let (logs, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let queries = build_queries(&write_logs(logs.path(), 8), 8);
+    let nodes = [String::from("payment-1")];
+    let (mount_point, source) = (logs.path().join(&nodes[0]), disk.path().join("logs"));
+    fs::rename(&mount_point, &source).unwrap();
+    fs::create_dir(&mount_point).unwrap();
+    let mirror = match FuseMirror::mount(&source, &mount_point) {
+        Ok(mirror) => mirror,
+        Err(error) => return eprintln!("skipped: this test needs FUSE and bindfs: {error}"),
+    };
+    let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+    let reference = Reference::open(logs.path()).unwrap();
+    // The second client makes the node with the hung disk coordinate.
+    let others = ["gateway-1".to_string()];
+    for coordinators in [&others, &nodes] {
+        let client = cluster.client.with_coordinators(coordinators).unwrap();
+        check_stall(&client, &reference, &queries, &nodes, |is_stalled| mirror.set_hung(is_stalled));
+    }
+}
+
+#[test]
+fn busy_cores_make_no_node_missing() {
+    struct StopOnDrop<'a>(&'a AtomicBool);
+    impl Drop for StopOnDrop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, Ordering::Relaxed);
+        }
+    }
+
+    let _machine = reserve_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let mut queries = build_queries(&write_logs(logs.path(), 16), 16);
+    queries.push(Query::search(r#"~"\d{3}[a-f]{5}""#, queries[0].window.clone()));
+    let fixture = Fixture::start(logs.path());
+    let is_stopped = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _stop = StopOnDrop(&is_stopped);
+        for _ in 0..2 * thread::available_parallelism().unwrap().get() {
+            scope.spawn(|| {
+                while !is_stopped.load(Ordering::Relaxed) {
+                    std::hint::spin_loop();
+                }
+            });
+        }
+        for _ in 0..4 {
+            println!(
+                "busy cores: {:.0?}",
+                check_queries(&fixture.cluster.client, &fixture.reference, &queries)
+            );
+        }
+    });
+}

@@ -1,0 +1,70 @@
+//! What the end-to-end tests share.
+
+use insitu_generator::{Fleet, FleetConfig, LogWriter};
+use insitu_testkit::time::{Micros, SECOND};
+use insitu_testkit::{Answer, Client, LocalCluster, Query, Reference};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_insitu");
+/// From 2000 to 2100.
+pub const ALL_TIME: Range<Micros> = 946_684_800 * SECOND..4_102_444_800 * SECOND;
+/// 2026-06-01T12:00:00Z.
+pub const FLEET_START: Micros = 1_780_315_200 * SECOND;
+
+/// Tests that start many processes or occupy every core run one at a time, which bounds their memory.
+static MACHINE: RwLock<()> = RwLock::new(());
+
+pub fn share_machine() -> RwLockReadGuard<'static, ()> {
+    MACHINE.read().unwrap_or_else(|poisoned| poisoned.into_inner())
+}
+
+pub fn reserve_machine() -> RwLockWriteGuard<'static, ()> {
+    MACHINE.write().unwrap_or_else(|poisoned| poisoned.into_inner())
+}
+
+pub fn read_variable<T: FromStr>(name: &str) -> Option<T> {
+    let text = std::env::var(name).ok()?;
+    Some(text.parse().unwrap_or_else(|_| panic!("{name} has the invalid value {text:?}")))
+}
+
+/// Returns `None`, with a message, if the samples are absent.
+pub fn find_sample(name: &str) -> Option<PathBuf> {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/samples").join(name);
+    path.canonicalize().inspect_err(|_| eprintln!("skipped: {} is absent", path.display())).ok()
+}
+
+/// Writes `duration` of the generated fleet's logs and returns their window.
+pub fn write_fleet(directory: &Path, config: FleetConfig, duration: Micros) -> Range<Micros> {
+    let window = FLEET_START..FLEET_START + duration;
+    LogWriter::new(&Fleet::new(config).unwrap(), directory).write_history(window.clone()).unwrap();
+    window
+}
+
+/// A running cluster and the reference for the same logs.
+pub struct Fixture {
+    pub cluster: LocalCluster,
+    pub reference: Reference,
+}
+
+impl Fixture {
+    pub fn start(logs_directory: &Path) -> Fixture {
+        let cluster = LocalCluster::start(BINARY, logs_directory).unwrap();
+        Fixture { cluster, reference: Reference::open(logs_directory).unwrap() }
+    }
+
+    #[track_caller]
+    pub fn check_query(&self, query: &Query) -> Answer {
+        check_query(&self.cluster.client, &self.reference, query)
+    }
+}
+
+/// Asserts that the cluster's answer equals the reference, and returns it.
+#[track_caller]
+pub fn check_query(client: &Client, reference: &Reference, query: &Query) -> Answer {
+    let answer = client.run_query(query).unwrap();
+    reference.evaluate(query).unwrap().check(&answer).unwrap();
+    answer
+}
