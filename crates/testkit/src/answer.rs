@@ -5,12 +5,16 @@ use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default)]
 pub struct Answer {
     pub exit_code: i32,
     pub lines: Vec<Line>,
+    /// The lines that `search -C` returns only as neighbours.
+    pub context_lines: Vec<Line>,
     pub traces: Vec<Trace>,
+    pub rows: Vec<Row>,
     /// Records of any other type.
     pub other_records: Vec<Value>,
     pub summary: Summary,
@@ -38,8 +42,6 @@ pub struct Line {
     pub unterminated: bool,
     #[serde(default, skip_serializing)]
     pub matched: bool,
-    #[serde(default, skip_serializing)]
-    pub context: bool,
 }
 
 impl Line {
@@ -73,6 +75,28 @@ pub struct Span {
     pub span_id: Option<String>,
     pub parent_span_id: Option<String>,
     pub depth: u32,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Row {
+    #[serde(default, with = "rfc3339::optional")]
+    pub time: Option<Micros>,
+    pub group: BTreeMap<String, Option<String>>,
+    pub count: u64,
+    pub value: Option<ValueSummary>,
+    pub partial: bool,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct ValueSummary {
+    pub count: usize,
+    pub sum: f64,
+    pub min: f64,
+    pub max: f64,
+    pub p50: f64,
+    pub p90: f64,
+    pub p95: f64,
+    pub p99: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -194,6 +218,8 @@ impl Answer {
     fn add_record(&mut self, text: &str) -> Result<bool> {
         let record: Value = serde_json::from_str(text)?;
         match record["type"].as_str() {
+            Some("line") if record["context"] == true => self.context_lines.push(Line::deserialize(record)?),
+            Some("row") => self.rows.push(Row::deserialize(record)?),
             Some("line") => self.lines.push(Line::deserialize(record)?),
             Some("trace") => self.traces.push(Trace::deserialize(record)?),
             Some("summary") => {

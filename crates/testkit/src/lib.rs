@@ -17,10 +17,9 @@ pub mod random;
 pub mod reference;
 mod rotation;
 pub mod time;
-mod timeline;
 
 pub use answer::Answer;
 pub use client::{Client, Output};
 pub use cluster::{LocalCluster, wait_until};
-pub use query::{Operation, Query};
+pub use query::{Grouping, Operation, Query};
 pub use reference::{Expected, Reference};

@@ -6,7 +6,7 @@ use insitu_testkit::checker::{
     Evidence, LoadOptions, Schedule, WriterOptions, read_records, run_load, run_writer,
 };
 use insitu_testkit::time::{Micros, SECOND, format_time, parse_duration, parse_time};
-use insitu_testkit::{Client, Expected, Operation, Query, Reference};
+use insitu_testkit::{Client, Expected, Grouping, Operation, Query, Reference};
 use serde_json::json;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
@@ -80,6 +80,8 @@ struct ReferenceArguments {
     /// The binary that `--compare` runs.
     #[arg(long, default_value = "insitu")]
     insitu: PathBuf,
+    #[command(flatten)]
+    grouping: Grouping,
     #[command(subcommand)]
     operation: Operation,
 }
@@ -107,6 +109,7 @@ fn main() -> Result<()> {
 
 fn run_reference(arguments: ReferenceArguments) -> Result<()> {
     let query = Query {
+        grouping: arguments.grouping,
         lookback: arguments.lookback,
         margin: arguments.margin,
         clock_skew: arguments.clock_skew,
@@ -134,6 +137,9 @@ fn print_expected(expected: &Expected) -> Result<()> {
             "events": events,
         });
         writeln!(output, "{record}")?;
+    }
+    for ((group, time), row) in &expected.rows {
+        writeln!(output, "{}", json!({ "group": group, "time": time.map(format_time), "count": row.count }))?;
     }
     writeln!(output, "{}", json!({ "count": expected.count }))?;
     Ok(output.flush()?)

@@ -1,11 +1,11 @@
 //! A query with an absolute window, which both the CLI and the reference evaluator can answer.
 
-use crate::time::{HOUR, MINUTE, Micros, format_duration, format_time};
-use serde::{Deserialize, Serialize};
+use crate::time::{HOUR, MINUTE, Micros, format_duration, format_time, parse_duration};
+
 use std::fmt;
 use std::ops::Range;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, clap::Subcommand)]
+#[derive(Clone, Debug, PartialEq, Eq, clap::Subcommand)]
 pub enum Operation {
     /// The events that match a filter.
     Search { filter: String },
@@ -13,15 +13,42 @@ pub enum Operation {
     Traces { pattern: String },
     /// One timeline.
     Trace { trace_id: String },
+    /// The counts of the events that match a filter.
+    Stats { filter: String },
+    /// The field names of the events that match a filter.
+    Fields { filter: String },
+    /// The values of a field in the events that match a filter.
+    Values { field: String, filter: String },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+impl Operation {
+    /// Whether the result has rows only.
+    pub fn is_aggregate(&self) -> bool {
+        matches!(self, Operation::Stats { .. } | Operation::Fields { .. } | Operation::Values { .. })
+    }
+}
+
+/// How `stats` and `traces` group their matches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
+pub struct Grouping {
+    #[arg(long)]
+    pub by: Vec<String>,
+    #[arg(long, value_parser = parse_duration)]
+    pub step: Option<Micros>,
+    #[arg(long)]
+    pub value: Option<String>,
+    #[arg(long)]
+    pub top: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Query {
     pub operation: Operation,
     pub window: Range<Micros>,
+    pub grouping: Grouping,
     pub lookback: Micros,
     pub margin: Micros,
-    /// `None` is `--limit all`.
+    /// `None` is `--limit all`. Aggregates ignore it.
     pub limit: Option<usize>,
     /// `None` lets the cluster use its default bound and its measured offsets.
     pub clock_skew: Option<Micros>,
@@ -35,6 +62,7 @@ impl Query {
         Query {
             operation,
             window,
+            grouping: Grouping::default(),
             lookback: MINUTE,
             margin: HOUR,
             limit: Some(100),
@@ -80,20 +108,27 @@ impl Query {
 
     /// The arguments of `insitu`, without `--config` and `--output`.
     pub fn to_arguments(&self) -> Vec<String> {
-        let (command, text) = match &self.operation {
-            Operation::Search { filter } => ("search", filter),
-            Operation::Traces { pattern } => ("traces", pattern),
-            Operation::Trace { trace_id } => ("trace", trace_id),
+        let mut arguments = match self.operation.clone() {
+            Operation::Search { filter } => vec!["search".into(), filter],
+            Operation::Traces { pattern } => vec!["traces".into(), pattern],
+            Operation::Trace { trace_id } => vec!["trace".into(), trace_id],
+            Operation::Stats { filter } => vec!["stats".into(), filter],
+            Operation::Fields { filter } => vec!["fields".into(), filter],
+            Operation::Values { field, filter } => vec!["values".into(), field, filter],
         };
-        let mut arguments = vec![
-            command.to_string(),
-            text.clone(),
+        arguments.extend([
             format!("--since={}", format_time(self.window.start)),
             format!("--until={}", format_time(self.window.end)),
             format!("--lookback={}", format_duration(self.lookback)),
             format!("--margin={}", format_duration(self.margin)),
-            format!("--limit={}", self.limit.map_or("all".into(), |limit| limit.to_string())),
-        ];
+        ]);
+        if !self.operation.is_aggregate() {
+            arguments.push(format!("--limit={}", self.limit.map_or("all".into(), |limit| limit.to_string())));
+        }
+        arguments.extend(self.grouping.by.iter().map(|field| format!("--by={field}")));
+        arguments.extend(self.grouping.step.map(|step| format!("--step={}", format_duration(step))));
+        arguments.extend(self.grouping.value.iter().map(|field| format!("--value={field}")));
+        arguments.extend(self.grouping.top.map(|top| format!("--top={top}")));
         arguments.extend(self.clock_skew.map(|skew| format!("--clock-skew={}", format_duration(skew))));
         arguments.extend(self.extra_arguments.iter().cloned());
         arguments
@@ -103,7 +138,12 @@ impl Query {
 /// A command line that repeats the query.
 impl fmt::Display for Query {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let arguments = self.to_arguments();
-        write!(formatter, "insitu {} '{}' {}", arguments[0], arguments[1], arguments[2..].join(" "))
+        let quote =
+            |argument: String| if argument.starts_with("--") { argument } else { format!("'{argument}'") };
+        write!(
+            formatter,
+            "insitu {}",
+            self.to_arguments().into_iter().map(quote).collect::<Vec<_>>().join(" ")
+        )
     }
 }

@@ -2,12 +2,14 @@
 //!
 //! `INSITU_TEST_SEEDS=100..200` selects other seeds.
 
-use crate::support::{BINARY, read_variable, share_machine};
-use anyhow::{Context, Result};
+use crate::support::{ALL_TIME, BINARY, read_variable, share_machine};
+use anyhow::{Context, Result, ensure};
+use insitu_testkit::answer::Line;
 use insitu_testkit::random::{RandomLogs, draw_query};
 use insitu_testkit::time::Micros;
 use insitu_testkit::{Client, LocalCluster, Query, Reference};
 use rand::prelude::*;
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
@@ -15,7 +17,7 @@ use std::path::Path;
 const QUERIES_PER_STAGE: usize = 30;
 
 const PLAN_CHOICES: [&[&str]; 4] = [
-    &["--plan-owners=1", "--plan-owners=2", "--plan-owners=5"],
+    &["--plan-owner-count=1", "--plan-owner-count=2", "--plan-owner-count=5"],
     &["--plan-semi-join=off", "--plan-semi-join=sorted-set", "--plan-semi-join=bloom"],
     &["--plan-flat-fan-out=true", "--plan-flat-fan-out=false"],
     &["--plan-direct-shuffle=true", "--plan-direct-shuffle=false"],
@@ -83,12 +85,41 @@ fn check_queries(rng: &mut StdRng, logs: &RandomLogs, client: &Client, reference
         let answer = client.run_query(&query)?;
         reference.evaluate(&query)?.check(&answer)?;
         result_count += answer.summary.returned;
+        if answer.lines.len() == 7 {
+            check_context(client, reference, &query, rng.random_range(1..=3))?;
+        }
         if query.limit == Some(7) && !answer.lines.is_empty() {
             // The reference leaves the order of equal timestamps open, but it must not depend on the limit or plan.
             let export =
                 client.run_query(&Query { limit: None, extra_arguments: Vec::new(), ..query.clone() })?;
-            anyhow::ensure!(export.lines.starts_with(&answer.lines), "{query} is no prefix of its export");
+            ensure!(export.lines.starts_with(&answer.lines), "{query} is no prefix of its export");
         }
     }
     Ok(result_count)
+}
+
+/// `search -C` returns the same matches, and exactly their neighbours in file order.
+fn check_context(client: &Client, reference: &Reference, query: &Query, distance: usize) -> Result<()> {
+    let query = query.clone().with_arguments(&[&format!("--context={distance}")]);
+    let answer = client.run_query(&query)?;
+    reference.evaluate(&query)?.check(&answer)?;
+
+    let get_key = |line: &Line| (line.path.clone(), line.offset, line.text.clone(), line.time);
+    let matches: BTreeSet<_> = answer.lines.iter().map(get_key).collect();
+    let mut events = reference.evaluate(&Query::search("*", ALL_TIME).with_limit(None))?.lines;
+    events.sort_by_key(|event| (event.occurrence.stream, event.occurrence.position));
+    let mut expected = BTreeSet::new();
+    for stream in events.chunk_by(|left, right| left.occurrence.stream == right.occurrence.stream) {
+        for index in (0..stream.len()).filter(|&index| matches.contains(&get_key(&stream[index].line))) {
+            let neighbours = &stream[index.saturating_sub(distance)..stream.len().min(index + distance + 1)];
+            expected.extend(
+                neighbours.iter().map(|event| get_key(&event.line)).filter(|key| !matches.contains(key)),
+            );
+        }
+    }
+    let actual: BTreeSet<_> = answer.context_lines.iter().map(get_key).collect();
+    ensure!(actual.len() == answer.context_lines.len(), "{query} repeats a context line");
+    let (absent, unexpected) = (expected.difference(&actual).next(), actual.difference(&expected).next());
+    ensure!(actual == expected, "{query}: absent context {absent:?}, unexpected context {unexpected:?}");
+    Ok(())
 }

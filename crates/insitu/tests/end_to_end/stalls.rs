@@ -22,7 +22,7 @@ fn write_logs(directory: &Path, node_count: usize) -> Range<Micros> {
 
 /// With as many owners as nodes, a stalled node is an owner too.
 fn build_queries(window: &Range<Micros>, node_count: usize) -> Vec<Query> {
-    let owners = format!("--plan-owners={node_count}");
+    let owners = format!("--plan-owner-count={node_count}");
     let flagship = Query::traces(FLAGSHIP_PATTERN, window.clone()).with_clock_skew(SECOND / 2);
     vec![
         flagship.clone(),

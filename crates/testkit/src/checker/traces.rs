@@ -4,11 +4,12 @@ use super::evidence::{Case, require};
 use super::record::RecordedTrace;
 use super::schedule::{Event, Kind};
 use super::{Probe, Promise, Report, Violation};
+use crate::Query;
 use crate::answer::{Certainty, Status, Trace};
+use crate::compare::timeline;
 use crate::reference::pattern::{Assumptions, Occurrence, Pattern};
 use crate::reference::{DEFAULT_CLOCK_SKEW, parse_pattern};
 use crate::time::Micros;
-use crate::{Query, timeline};
 use std::collections::HashSet;
 
 /// Evaluates the request's pattern on the events that a bound admits.

@@ -8,7 +8,7 @@ mod queries;
 mod render;
 
 pub use logs::RandomLogs;
-pub use queries::{draw_filter, draw_query};
+pub use queries::draw_query;
 
 use crate::time::{MILLISECOND, Micros};
 use rand::prelude::*;

@@ -3,7 +3,7 @@
 use super::logs::{NAMES, ROUTES, SERVICES};
 use super::{GRID, RandomLogs, choose};
 use crate::time::{HOUR, MINUTE, SECOND, format_duration};
-use crate::{Operation, Query};
+use crate::{Grouping, Operation, Query};
 use rand::prelude::*;
 
 #[rustfmt::skip]
@@ -23,10 +23,18 @@ const FIELD_TESTS: &[&str] = &[
     r#"~"(?i)pool\.java|declined""#,
 ];
 
+#[rustfmt::skip]
+const GROUP_FIELDS: &[&str] = &[
+    "service", "node", "level", "region", "status", "route", "user", "http.method", "order", "absent",
+];
+
 pub fn draw_query(rng: &mut StdRng, logs: &RandomLogs) -> Query {
-    let operation = match rng.random_range(0..10) {
+    let operation = match rng.random_range(0..15) {
         0 => Operation::Trace { trace_id: choose(rng, &logs.trace_ids) },
         1..=3 => Operation::Search { filter: draw_filter(rng, logs, 3) },
+        4 | 5 => Operation::Stats { filter: draw_filter(rng, logs, 2) },
+        6 if rng.random() => Operation::Fields { filter: draw_filter(rng, logs, 1) },
+        6 => Operation::Values { field: choose(rng, GROUP_FIELDS).into(), filter: draw_filter(rng, logs, 1) },
         _ => Operation::Traces { pattern: draw_pattern(rng, logs, 2) },
     };
     let mut draw_time = || rng.random_range(logs.window.clone()) / GRID * GRID + choose(rng, &[0, 0, 1]);
@@ -35,6 +43,7 @@ pub fn draw_query(rng: &mut StdRng, logs: &RandomLogs) -> Query {
         [logs.window.start - HOUR..logs.window.end + HOUR, first.min(second)..first.max(second) + GRID];
     let is_lookup = matches!(operation, Operation::Trace { .. });
     Query {
+        grouping: draw_grouping(rng, &operation),
         lookback: choose(rng, &[0, SECOND, MINUTE]),
         margin: choose(rng, &[0, 2 * SECOND, HOUR]),
         limit: if is_lookup { Some(100) } else { choose(rng, &[Some(0), Some(1), Some(7), Some(100), None]) },
@@ -43,7 +52,22 @@ pub fn draw_query(rng: &mut StdRng, logs: &RandomLogs) -> Query {
     }
 }
 
-pub fn draw_filter(rng: &mut StdRng, logs: &RandomLogs, depth: u32) -> String {
+fn draw_grouping(rng: &mut StdRng, operation: &Operation) -> Grouping {
+    let (max_field_count, value) = match operation {
+        Operation::Stats { .. } => (2, choose(rng, &[None, Some("duration_ms"), Some("status")])),
+        Operation::Traces { .. } if rng.random_bool(0.3) => (1, None),
+        _ => return Grouping::default(),
+    };
+    let field_count = rng.random_range(0..=max_field_count);
+    Grouping {
+        by: GROUP_FIELDS.sample(rng, field_count).map(ToString::to_string).collect(),
+        step: choose(rng, &[None, Some(7 * SECOND), Some(MINUTE)]),
+        value: value.map(String::from),
+        top: choose(rng, &[None, Some(3)]).filter(|_| field_count > 0),
+    }
+}
+
+fn draw_filter(rng: &mut StdRng, logs: &RandomLogs, depth: u32) -> String {
     let choice = if depth == 0 { u32::MAX } else { rng.random_range(0..8) };
     let mut draw_operand = || draw_filter(rng, logs, depth - 1);
     match choice {

@@ -2,10 +2,12 @@
 
 mod filter;
 pub mod pattern;
+mod rows;
 mod sources;
 mod syntax;
 mod traces;
 
+pub use rows::{ExpectedRow, Group, Rows};
 pub use syntax::parse_pattern;
 
 use crate::answer::{Certainty, Count, Line};
@@ -38,6 +40,7 @@ pub struct Expected {
     pub lines: Vec<ExpectedLine>,
     /// Newest first, up to the limit.
     pub traces: Vec<ExpectedTrace>,
+    pub rows: Rows,
     pub(crate) pattern: Option<Pattern>,
     pub(crate) nodes: Vec<String>,
     pub(crate) missing_nodes: Vec<String>,
@@ -53,6 +56,8 @@ pub struct ExpectedTrace {
     pub key: Vec<u8>,
     pub certainty: Certainty,
     pub match_time: Micros,
+    /// The value of the query's `by` field.
+    pub group: Group,
     /// In file order, one stream after the other.
     pub events: Vec<ExpectedLine>,
 }
@@ -89,6 +94,7 @@ impl Reference {
             count: Count { exact: self.missing_nodes.is_empty(), ..Count::default() },
             lines: Vec::new(),
             traces: Vec::new(),
+            rows: Rows::new(),
             pattern: None,
             nodes: self.nodes.keys().cloned().collect(),
             missing_nodes: self.missing_nodes.iter().cloned().collect(),
@@ -97,6 +103,18 @@ impl Reference {
             Operation::Search { filter } => self.search_lines(filter, &mut expected)?,
             Operation::Traces { pattern } => self.search_traces(parse_pattern(pattern)?, &mut expected)?,
             Operation::Trace { trace_id } => self.look_up_trace(trace_id, &mut expected)?,
+            Operation::Stats { filter } => self.aggregate_events(filter, &mut expected, |scanned| {
+                vec![query.grouping.by.iter().map(|name| scanned.get_field(name)).collect()]
+            })?,
+            Operation::Fields { filter } => {
+                self.aggregate_events(filter, &mut expected, |scanned| scanned.list_field_names())?
+            }
+            Operation::Values { field, filter } => {
+                let filter = format!("{field}:* ({filter})");
+                self.aggregate_events(&filter, &mut expected, |scanned| {
+                    vec![vec![scanned.get_field(field)]]
+                })?;
+            }
         }
         Ok(expected)
     }
@@ -167,11 +185,13 @@ impl ScannedEvent<'_> {
         normalize_trace_id(self.event.trace_id?)
     }
 
+    fn get_field(&self, name: &str) -> Option<String> {
+        let values = filter::get_values(name, self.event, self.file);
+        values.first().map(|value| String::from_utf8_lossy(value).into_owned())
+    }
+
     fn to_expected_line(&self) -> ExpectedLine {
-        let get_field = |name: &str| {
-            let values = filter::get_values(name, self.event, self.file);
-            values.first().map(|value| String::from_utf8_lossy(value).into_owned())
-        };
+        let get_field = |name| self.get_field(name);
         let mut line = Line {
             node: get_field("node").unwrap_or_default(),
             service: get_field("service").unwrap_or_default(),

@@ -1,6 +1,7 @@
 //! Trace queries: one scan groups the steps' events by trace, and a second one collects the timelines.
 
 use super::pattern::{Assumptions, Occurrence, Pattern};
+use super::rows::add_to_rows;
 use super::{DEFAULT_CLOCK_SKEW, Expected, ExpectedLine, ExpectedTrace, Reference, ScannedEvent};
 use crate::Query;
 use crate::answer::Certainty;
@@ -13,11 +14,17 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// About 2 GB. A query with more step events is evaluated in several passes, each for a share of the traces.
-const MAX_OCCURRENCES_PER_PASS: usize = 16_000_000;
+const MAX_OCCURRENCES_PER_PASS: usize = 12_000_000;
 const DEFAULT_SETTLE: Micros = 30 * SECOND;
 
-/// Step events with their normalized trace IDs.
-type Occurrences = Vec<(Vec<u8>, Occurrence)>;
+/// An event that matches a step.
+struct StepEvent {
+    /// The normalized trace ID.
+    key: Vec<u8>,
+    occurrence: Occurrence,
+    /// The value of the query's `by` field.
+    value: Option<String>,
+}
 
 impl Reference {
     pub(super) fn search_traces(&self, pattern: Pattern, expected: &mut Expected) -> Result<()> {
@@ -30,13 +37,16 @@ impl Reference {
                 partitions.extend([(remainder, 2 * modulus), (remainder + modulus, 2 * modulus)]);
                 continue;
             };
-            occurrences.par_sort_by(|left, right| left.0.cmp(&right.0));
-            let traces = occurrences.par_chunk_by(|left, right| left.0 == right.0);
+            occurrences.par_sort_by(|left, right| left.key.cmp(&right.key));
+            let traces = occurrences.par_chunk_by(|left, right| left.key == right.key);
             let matches: Vec<_> =
                 traces.filter_map(|trace| self.match_trace(&pattern, query, trace)).collect();
             expected.count.total += matches.len() as u64;
             expected.count.certain +=
                 matches.iter().filter(|trace| trace.certainty == Certainty::Certain).count() as u64;
+            for trace in &matches {
+                add_to_rows(&mut expected.rows, &query.grouping, trace.group.clone(), trace.match_time, None);
+            }
             expected.traces.extend(matches);
             expected.traces.par_sort_by(|a, b| (b.match_time, &b.key).cmp(&(a.match_time, &a.key)));
             expected.traces.truncate(query.limit.unwrap_or(usize::MAX));
@@ -52,6 +62,7 @@ impl Reference {
                 key,
                 certainty: Certainty::Certain,
                 match_time: 0,
+                group: Vec::new(),
                 events: Vec::new(),
             });
         }
@@ -68,27 +79,27 @@ impl Reference {
         pattern: &Pattern,
         query: &Query,
         is_selected: impl Fn(&[u8]) -> bool + Sync,
-    ) -> Result<Option<Occurrences>> {
+    ) -> Result<Option<Vec<StepEvent>>> {
         let count = AtomicUsize::new(0);
-        let files = self.scan(&query.get_outer_window(), |occurrences: &mut Occurrences, scanned| {
+        let files = self.scan(&query.get_outer_window(), |occurrences: &mut Vec<StepEvent>, scanned| {
             let steps = match_steps(pattern, query, &scanned);
             if steps != 0
                 && let Some(key) = scanned.get_trace_key().filter(|key| is_selected(key))
                 && count.fetch_add(1, Ordering::Relaxed) < MAX_OCCURRENCES_PER_PASS
             {
-                occurrences.push((key, Occurrence { steps, ..scanned.occurrence }));
+                let value = query.grouping.by.first().and_then(|name| scanned.get_field(name));
+                occurrences.push(StepEvent {
+                    key,
+                    occurrence: Occurrence { steps, ..scanned.occurrence },
+                    value,
+                });
             }
         })?;
         Ok((count.into_inner() <= MAX_OCCURRENCES_PER_PASS).then(|| files.into_iter().flatten().collect()))
     }
 
-    fn match_trace(
-        &self,
-        pattern: &Pattern,
-        query: &Query,
-        trace: &[(Vec<u8>, Occurrence)],
-    ) -> Option<ExpectedTrace> {
-        let events: Vec<Occurrence> = trace.iter().map(|(_, occurrence)| *occurrence).collect();
+    fn match_trace(&self, pattern: &Pattern, query: &Query, trace: &[StepEvent]) -> Option<ExpectedTrace> {
+        let events: Vec<Occurrence> = trace.iter().map(|event| event.occurrence).collect();
         let match_time = pattern.get_match_time(&events).filter(|time| query.window.contains(time))?;
         let is_absence_certain = self.missing_nodes.is_empty() && match_time + DEFAULT_SETTLE <= get_now();
         let assumptions = Assumptions {
@@ -96,7 +107,14 @@ impl Reference {
             absence: if is_absence_certain { Certainty::Certain } else { Certainty::Possible },
         };
         let certainty = pattern.root.evaluate(&events, assumptions)?;
-        Some(ExpectedTrace { key: trace[0].0.clone(), certainty, match_time, events: Vec::new() })
+        let candidates = trace.iter().filter(|event| {
+            event.value.is_some() && event.occurrence.steps & pattern.get_positive_steps() != 0
+        });
+        let latest = candidates.max_by_key(|StepEvent { occurrence, .. }| {
+            (occurrence.time, occurrence.stream, occurrence.position)
+        });
+        let group = query.grouping.by.iter().map(|_| latest.and_then(|event| event.value.clone())).collect();
+        Some(ExpectedTrace { key: trace[0].key.clone(), certainty, match_time, group, events: Vec::new() })
     }
 
     fn collect_timelines(&self, expected: &mut Expected) -> Result<()> {

@@ -1,9 +1,12 @@
 //! Compares a cluster's answer with the reference's result.
 
+mod rows;
+pub(crate) mod timeline;
+
+use crate::Operation;
 use crate::answer::{Answer, Certainty, Line, NodeStatus, Status, Trace};
 use crate::reference::pattern::{Assumptions, Occurrence};
 use crate::reference::{DEFAULT_CLOCK_SKEW, Expected, ExpectedLine, ExpectedTrace};
-use crate::{Operation, timeline};
 use anyhow::{Context, Result, bail, ensure};
 use insitu_formats::normalize_trace_id;
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -22,6 +25,7 @@ impl Expected {
                 bail!("two lines have the ID of {line:?}");
             }
             self.check_lines(&answer.lines)?;
+            self.check_rows(&answer.rows)?;
             self.check_traces(&answer.traces)
         };
         check_all().with_context(|| self.query.to_string())
@@ -57,7 +61,7 @@ impl Expected {
             answer.exit_code
         );
         let has_excluded_node = summary.coverage.nodes.iter().any(|node| node.status == NodeStatus::Excluded);
-        let is_search = matches!(self.query.operation, Operation::Search { .. });
+        let is_search = !matches!(self.query.operation, Operation::Traces { .. } | Operation::Trace { .. });
         ensure!(is_search || !has_excluded_node, "a trace query excluded a node");
         Ok(())
     }
@@ -75,6 +79,9 @@ impl Expected {
             (actual.total, actual.exact) == (expected.total, expected.exact) && is_certain_count_right,
             "count is {actual:?}, expected {expected:?}"
         );
+        if self.query.operation.is_aggregate() {
+            return Ok(());
+        }
         let record_count = (answer.lines.len() + answer.traces.len()) as u64;
         let expected_count = expected.total.min(self.query.limit.map_or(u64::MAX, |limit| limit as u64));
         ensure!(
@@ -87,6 +94,12 @@ impl Expected {
 
     fn check_lines(&self, lines: &[Line]) -> Result<()> {
         identify_lines(lines, &self.lines)?;
+        for pair in lines.windows(2) {
+            ensure!(
+                (pair[0].time, &pair[0].id) > (pair[1].time, &pair[1].id),
+                "not in descending order: {pair:?}"
+            );
+        }
         for (index, (line, expected)) in lines.iter().zip(&self.lines).enumerate() {
             ensure!(
                 line.time == expected.line.time,
