@@ -22,7 +22,7 @@ impl Connection {
 
     /// The observed time runs from `start` until the last record has arrived.
     pub async fn run_query(&self, query: &Query, start: Instant) -> Result<Observation> {
-        let mut response = self.client.run(self.create_request(query));
+        let mut response = self.client.run(self.create_request(query)?);
         let mut records = Vec::new();
         while let Some(record) = response.next_record().await? {
             records.push(record);
@@ -30,11 +30,12 @@ impl Connection {
         Observation::from_records(records, start.elapsed())
     }
 
-    fn create_request(&self, query: &Query) -> Request {
+    fn create_request(&self, query: &Query) -> Result<Request> {
         let operation = match query.operation.clone() {
             insitu_testkit::Operation::Search { filter } => Operation::Search { filter, context: 0 },
             insitu_testkit::Operation::Traces { pattern } => Operation::Traces { pattern, aggregate: None },
             insitu_testkit::Operation::Trace { trace_id } => Operation::Trace { trace_id },
+            other => anyhow::bail!("{other:?} is not a benchmarked operation"),
         };
         let options = Options {
             limit: query.limit.map(|limit| limit as u64),
@@ -45,6 +46,10 @@ impl Connection {
             plan: self.plan.clone(),
             ..Options::default()
         };
-        Request { operation, window: Window { since: query.window.start, until: query.window.end }, options }
+        Ok(Request {
+            operation,
+            window: Window { since: query.window.start, until: query.window.end },
+            options,
+        })
     }
 }
