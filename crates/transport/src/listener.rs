@@ -94,7 +94,7 @@ impl Listener {
         if matches!(cause, TransportError::Unreachable(_)) {
             tracing::debug!(%address, peer, %cause, "an incoming connection ended");
         } else {
-            tracing::warn!(target: "audit", %address, peer, reason = %cause, "refused a connection");
+            tracing::warn!(target: "audit", %address, peer, %cause, "refused a connection");
         }
     }
 }

@@ -27,7 +27,6 @@ const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 /// Lines since the agent started.
 #[derive(Default)]
 pub struct LogCounters {
-    pub queries: AtomicU64,
     pub refusals: AtomicU64,
     /// Lost to a full queue or a failed write.
     pub dropped_lines: AtomicU64,
@@ -96,14 +95,14 @@ impl<'a> MakeWriter<'a> for Logger {
     }
 
     fn make_writer_for(&'a self, metadata: &Metadata<'_>) -> LineWriter<'a> {
-        if metadata.target() != AUDIT_TARGET {
-            return self.make_writer();
-        }
-        let (destination, counter) = match *metadata.level() {
-            Level::INFO => (Destination::Queries, &self.counters.queries),
-            _ => (Destination::Refusals, &self.counters.refusals),
+        let destination = match (metadata.target(), *metadata.level()) {
+            (AUDIT_TARGET, Level::INFO) => Destination::Queries,
+            (AUDIT_TARGET, _) => {
+                self.counters.refusals.fetch_add(1, Ordering::Relaxed);
+                Destination::Refusals
+            }
+            _ => Destination::Stderr,
         };
-        counter.fetch_add(1, Ordering::Relaxed);
         LineWriter { logger: self, destination }
     }
 }

@@ -9,7 +9,7 @@ use crate::config::AgentFile;
 use crate::deployment::INVENTORY_FILE_NAME;
 use crate::host;
 use anyhow::{Context, anyhow, ensure};
-use insitu_cluster::{AgentConfig, Limits, run_agent};
+use insitu_cluster::{AgentConfig, run_agent};
 use insitu_storage::{StoreConfig, open_store};
 use insitu_transport::{Listener, TlsNetwork};
 use insitu_trust::{Node, TrustPaths, TrustStore, Verifier, format_time, get_current_time};
@@ -43,12 +43,14 @@ pub fn run_daemon(
         let stop_signal = host::watch_stop_signals()?;
         let store = open_store(build_store_config(config, &node, trust.get_inventory().fingerprint_seed)?)?;
         let network = Arc::new(TlsNetwork::for_node(trust.clone())?);
+        let agent_config = build_agent_config(config, &node);
         if let Some(address) = config.metrics_listen {
             let socket = tokio::net::TcpListener::bind(address).await;
             let monitor = monitoring::Monitor {
                 store: Arc::new(store.clone().into()),
                 trust: trust.clone(),
                 traffic: network.get_counters(),
+                queries: agent_config.metrics.clone(),
                 log_counters: logger.counters.clone(),
             };
             tokio::spawn(
@@ -57,7 +59,7 @@ pub fn run_daemon(
         }
         let address = socket.local_addr()?;
         let incoming = Listener::start(socket, &network, trust.clone())?;
-        let agent = run_agent(build_agent_config(config, &node), store, trust.clone(), network, incoming);
+        let agent = run_agent(agent_config, store, trust.clone(), network, incoming);
         let agent = tokio::spawn(agent);
         tokio::spawn(reload_trust_files(trust));
         tracing::info!(node = node.name, %address, version = env!("CARGO_PKG_VERSION"), "the agent is ready");
@@ -129,7 +131,7 @@ fn build_agent_config(config: &AgentFile, node: &Node) -> AgentConfig {
         clock_skew: config.clock_skew.0,
         simulated_clock_offset: config.simulated_clock_offset.0,
         state_directory: Some(config.state_directory.clone()),
-        limits: Limits::default(),
+        limits: config.limits.get_query_limits(),
         metrics: Arc::default(),
     }
 }

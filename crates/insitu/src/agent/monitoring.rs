@@ -15,7 +15,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
@@ -28,6 +28,7 @@ pub struct Monitor {
     pub store: Arc<Mutex<Arc<dyn LogStore>>>,
     pub trust: Arc<TrustStore>,
     pub traffic: Arc<TrafficCounters>,
+    pub queries: Arc<insitu_cluster::Metrics>,
     pub log_counters: Arc<LogCounters>,
 }
 
@@ -58,9 +59,18 @@ impl Monitor {
             "The agent's release",
             Info::new([("version", env!("CARGO_PKG_VERSION"))]),
         );
-        let (traffic, log) = (&self.traffic, &self.log_counters);
+        let (queries, traffic, log) = (&self.queries, &self.traffic, &self.log_counters);
         for (name, help, counter) in [
-            ("queries", "Queries accepted", &log.queries),
+            ("queries", "Queries that this node took part in", &queries.query_count),
+            ("coordinated_queries", "Queries that this node coordinated", &queries.coordinated_query_count),
+            ("hedges", "Calls repeated for a silent or failed peer", &queries.hedge_count),
+            (
+                "stalled_reads",
+                "Reads of logs that stopped making progress",
+                &queries.stalled_store_call_count,
+            ),
+            ("log_read_bytes", "Log bytes that queries read", &queries.log_bytes_read),
+            ("index_read_bytes", "Index bytes that queries read", &queries.index_bytes_read),
             ("refusals", "Connections and requests refused", &log.refusals),
             ("dropped_log_lines", "Audit and diagnostic lines that were not written", &log.dropped_lines),
             ("network_sent_bytes", "Bytes sent to agents and clients", &traffic.sent_bytes),
@@ -68,10 +78,14 @@ impl Monitor {
         ] {
             registry.register(name, help, ConstCounter::new(counter.load(Ordering::Relaxed)));
         }
+        let load = |gauge: &AtomicU64| Some(gauge.load(Ordering::Relaxed));
         let to_seconds = |time: i64| u64::try_from(time / SECOND).ok();
         for (name, help, value) in [
             ("healthy", "1 if /health succeeds", Some(self.check_health(status).is_ok().into())),
-            ("connections", "Open connections", Some(traffic.open_connections.load(Ordering::Relaxed))),
+            ("connections", "Open connections", load(&traffic.open_connections)),
+            ("active_queries", "Queries that are running", load(&queries.active_query_count)),
+            ("suspect_peers", "Peers that do not answer", load(&queries.suspect_count)),
+            ("query_memory_bytes", "Memory that queries have reserved", load(&queries.reserved_memory_bytes)),
             ("inventory_serial", "The inventory's serial number", Some(self.trust.get_inventory().serial)),
             (
                 "certificate_expiry_seconds",

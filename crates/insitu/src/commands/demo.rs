@@ -58,7 +58,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let result = tokio::select! {
         result = run_cluster(&logs.directory, &state_directory, arguments.once) => result,
         () = &mut stop_signal => Ok(ExitStatus::Complete),
-        result = &mut writer => return Ok(result?.map(|()| ExitStatus::Failure).context("the log writer failed")?),
+        result = &mut writer => return result?.map(|()| ExitStatus::Failure).context("the log writer failed"),
     };
     // The writer must end before the directory is removed, or a rotation could create a file in it again.
     logs.is_stopped.store(true, Ordering::Relaxed);

@@ -1,5 +1,6 @@
 //! The agent's config file. docs/operations.md describes each key.
 
+use super::limits::LimitsTable;
 use super::values::{Address, Duration, LogLevel, Name};
 use super::{ConfigText, SourceTable};
 use anyhow::{bail, ensure};
@@ -10,7 +11,6 @@ use insitu_storage::{IndexConfig, SourceConfig};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 /// The optional file in a node's log directory from which `insitu local` takes that node's settings.
@@ -55,16 +55,6 @@ pub struct IndexTable {
     pub backfill_per_second: ByteSize,
 }
 
-#[derive(Clone, Debug, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct LimitsTable {
-    pub scan_threads: NonZeroUsize,
-    pub network_threads: NonZeroUsize,
-    /// How far the priority of the threads that read logs lies below that of the network threads.
-    pub nice: u8,
-    pub audit_log_size: ByteSize,
-}
-
 const DEFAULT_CLOCK_SKEW: Micros = 500 * MILLISECOND;
 
 impl Default for AgentFile {
@@ -97,20 +87,6 @@ impl Default for IndexTable {
             max_size: ByteSize::gib(16),
             min_free_space: ByteSize::gib(1),
             backfill_per_second: ByteSize::mib(100),
-        }
-    }
-}
-
-impl Default for LimitsTable {
-    fn default() -> LimitsTable {
-        let core_count = crate::host::get_core_count();
-        let clamp_threads =
-            |count: usize, max| NonZeroUsize::new(count.min(max)).unwrap_or(NonZeroUsize::MIN);
-        LimitsTable {
-            scan_threads: clamp_threads(core_count / 2, 8),
-            network_threads: clamp_threads(core_count / 4, 4),
-            nice: 10,
-            audit_log_size: ByteSize::mib(64),
         }
     }
 }

@@ -4,6 +4,7 @@
 mod agent;
 mod client;
 mod inventory;
+mod limits;
 mod source;
 mod values;
 
