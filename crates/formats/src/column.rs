@@ -1,7 +1,7 @@
 //! Splits the start of a text line into columns, and recognises the level and IDs in one.
 
 use crate::Level;
-use crate::scan::{find_any, skip_while};
+use crate::scan::{find_any, skip_alphanumeric, skip_while};
 use crate::trace_id::{is_hex_id, is_uuid};
 
 /// A word, or a group in brackets.
@@ -27,7 +27,7 @@ pub fn skip_separators(line: &[u8], index: usize) -> usize {
 
 impl<'a> Column<'a> {
     /// The column that starts at `start`, which is within `line`.
-    #[inline]
+    #[inline(always)]
     pub fn parse(line: &'a [u8], start: usize) -> Column<'a> {
         let closing = match line[start] {
             b'[' => find_any(line, start, [b']']),
@@ -66,7 +66,7 @@ impl<'a> Column<'a> {
     pub fn is_logger_name(&self) -> bool {
         let [first, rest @ ..] = self.text else { return false };
         first.is_ascii_alphabetic()
-            && rest.iter().all(|byte| byte.is_ascii_alphanumeric() || b".:$#_".contains(byte))
+            && skip_alphanumeric(rest, 0, *b".:$#_") == rest.len()
             && rest.iter().any(|byte| !byte.is_ascii_lowercase())
     }
 

@@ -9,9 +9,10 @@ use crate::format::Syntax;
 use crate::header::Header;
 use crate::json::Scalar;
 use crate::line::{Line, decode_text};
-use crate::names::{NameTable, priority};
+use crate::name_table::NameTable;
+use crate::names::priority;
 use crate::record::Record;
-use crate::scan::{is_blank, skip_while};
+use crate::scan::{find_any, is_blank, skip_while};
 use crate::stack_trace::{self, PrefixedTraceback};
 use crate::timestamp::Timestamp;
 use crate::{Format, Role, json, logfmt};
@@ -21,17 +22,27 @@ use std::sync::Arc;
 /// How much of an event's first line is kept for comparisons with later lines.
 const KEPT_HEAD_BYTES: usize = 256;
 
-/// A cheap test that settles most pairs of lines: `line` is a JSON object, starts with the same logfmt key
-/// as `head`, or starts with a timestamp.
+/// A cheap test that settles most pairs of lines: both are JSON objects, start with the same logfmt key or
+/// the same date, or `line` has a timestamp where text and access logs have it.
 #[inline]
 pub fn is_obvious_boundary(head: &[u8], line: &[u8]) -> bool {
-    match (head, line) {
-        ([b'{', b'"' | b'\\', ..], [b'{', ..]) => true,
-        (_, [b'0'..=b'9', ..]) => {
-            Timestamp::parse_prefix(line).is_some() && !stack_trace::may_open_traceback(head, line)
-        }
-        _ => logfmt::find_first_key(line).is_some_and(|key| head.starts_with(&line[..=key.len()])),
+    if let ([b'{', b'"' | b'\\', ..], [b'{', ..]) = (head, line) {
+        return true;
     }
+    let is_text_boundary = match line {
+        [b'a'..=b'z', ..] => {
+            return logfmt::find_first_key(line).is_some_and(|key| head.starts_with(&line[..=key.len()]));
+        }
+        [b'0'..=b'9' | b'A'..=b'Z' | b'[' | b'<', ..] => {
+            let has_date = |start: &[u8; 10]| start.iter().filter(|byte| byte.is_ascii_digit()).count() >= 3;
+            let follows_client = || line[0].is_ascii_digit() && head.first().is_some_and(u8::is_ascii_digit);
+            line.first_chunk().is_some_and(|start| Some(start) == head.first_chunk() && has_date(start))
+                || follows_client()
+                    && line.get(find_any(line, 0, [b'[']) + 1..).and_then(Timestamp::parse_prefix).is_some()
+        }
+        _ => false,
+    };
+    is_text_boundary && !stack_trace::may_open_traceback(head, line)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

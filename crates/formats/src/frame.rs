@@ -71,7 +71,7 @@ impl<'a> Framer<'a> {
         Some(frame)
     }
 
-    #[inline]
+    #[inline(always)]
     fn find_line(&self, start: usize) -> Option<ParsedLine<'a>> {
         let line = Line::find(self.bytes, start, self.is_end)?;
         Some((line, Envelope::parse(trim_line(line.bytes))))

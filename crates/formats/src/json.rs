@@ -5,8 +5,11 @@
 
 use crate::escape::unescape;
 use crate::limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES};
+use crate::name_table::{Key, KeySyntax, NameId};
+use crate::names::Meaning;
+use crate::predicted::{self, Position};
 use crate::record::Record;
-use crate::scan::{find_any, find_closing_quote, skip_while};
+use crate::scan::{find_any, find_closing_quote, skip_alphanumeric};
 use bumpalo::Bump;
 
 /// A position in JSON text. Every method returns `None` on a syntax error.
@@ -65,8 +68,7 @@ impl<'a> Scanner<'a> {
     #[inline(always)]
     fn take_literal(&mut self) -> Option<&'a [u8]> {
         let start = self.index;
-        let is_literal_byte = |byte: u8| byte.is_ascii_alphanumeric() || matches!(byte, b'.' | b'-' | b'+');
-        self.index = skip_while(self.text, start, is_literal_byte);
+        self.index = find_literal_end(self.text, start);
         (self.index > start).then(|| &self.text[start..self.index])
     }
 
@@ -147,59 +149,96 @@ pub fn join_name<'a>(prefix: &[u8], key: &'a [u8], arena: &'a Bump) -> &'a [u8] 
 /// another field's value.
 pub fn add_object<'a>(record: &mut Record<'a>, text: &'a [u8], is_derived: bool) -> Option<usize> {
     let mut scanner = Scanner::new(text);
-    let mut flattener = Flattener { record, is_derived, overflow_start: None };
-    flattener.add_members(&mut scanner, b"", 0)?;
-    if let Some(start) = flattener.overflow_start {
-        record.add_column(unescape(&text[start..scanner.index], record.arena));
+    scanner.expect(b'{')?;
+    let mut position = Position { index: scanner.index, previous: NameId::START };
+    loop {
+        position =
+            predicted::add_pairs(record, KeySyntax::Json, text, position, is_derived, |text, start| {
+                matches!(text.get(start)?, b'0'..=b'9' | b'-' | b't' | b'f')
+                    .then(|| find_literal_end(text, start))
+            });
+        scanner.index = position.index;
+        if scanner.expect(b'}').is_some() {
+            break;
+        }
+        position = add_unpredicted_member(record, text, position, is_derived)?;
+    }
+    if record.is_full() {
+        record.add_column(unescape(&text[..scanner.index], record.arena));
     }
     Some(scanner.index)
 }
 
+#[inline(always)]
+fn find_literal_end(text: &[u8], start: usize) -> usize {
+    skip_alphanumeric(text, start, *b".-+")
+}
+
+/// Adds a top-level member, and records the bytes before its value as a prediction.
+#[inline(never)]
+fn add_unpredicted_member<'a>(
+    record: &mut Record<'a>,
+    text: &'a [u8],
+    position: Position,
+    is_derived: bool,
+) -> Option<Position> {
+    let Position { index: start, previous } = position;
+    let mut scanner = Scanner { text, index: start };
+    if previous != NameId::START {
+        scanner.expect(b',')?;
+    }
+    let name = scanner.take_string()?;
+    let name_end = scanner.index - 1 - start;
+    scanner.expect(b':')?;
+    scanner.peek()?;
+    let key = match name.has_escape {
+        true => record.names.look_up(name.decode(record.arena)),
+        false => record.names.learn(
+            KeySyntax::Json,
+            previous,
+            &text[start..scanner.index],
+            name_end - name.text.len()..name_end,
+        ),
+    };
+    Flattener { record, is_derived }.add_value(&mut scanner, key, 0)?;
+    Some(Position { index: scanner.index, previous: key.id })
+}
+
 /// Adds the members of the object `text` whose keys are not in `skipped_keys`.
 pub fn add_object_except<'a>(record: &mut Record<'a>, text: &'a [u8], skipped_keys: &[&[u8]]) -> Option<()> {
-    let mut flattener = Flattener { record, is_derived: false, overflow_start: None };
+    let mut flattener = Flattener { record, is_derived: false };
     Scanner::new(text).take_object(|scanner, key| match skipped_keys.contains(&key.text) {
         true => scanner.skip_value().map(drop),
-        false => flattener.add_value(scanner, key.decode(flattener.record.arena), 0),
+        false => flattener.add_member(scanner, b"", key, 0),
     })
 }
 
 struct Flattener<'r, 'a> {
     record: &'r mut Record<'a>,
     is_derived: bool,
-    /// Where the first value past the field count limit starts.
-    overflow_start: Option<usize>,
 }
 
 impl<'a> Flattener<'_, 'a> {
-    fn add_members(&mut self, scanner: &mut Scanner<'a>, prefix: &'a [u8], depth: usize) -> Option<()> {
-        // A local copy stays in registers.
-        let mut local = *scanner;
-        local.take_object(
-            #[inline(always)]
-            |scanner, key| {
-                let arena = self.record.arena;
-                if depth > 0 && self.overflow_start.is_some() {
-                    return scanner.skip_value().map(drop);
-                }
-                self.add_value(scanner, join_name(prefix, key.decode(arena), arena), depth)
-            },
-        )?;
-        *scanner = local;
-        Some(())
+    #[inline(always)]
+    fn add_member(
+        &mut self,
+        scanner: &mut Scanner<'a>,
+        prefix: &[u8],
+        key: Scalar<'a>,
+        depth: usize,
+    ) -> Option<()> {
+        let arena = self.record.arena;
+        let key = self.record.names.look_up(join_name(prefix, key.decode(arena), arena));
+        self.add_value(scanner, key, depth)
     }
 
     #[inline(always)]
-    fn add_value(&mut self, scanner: &mut Scanner<'a>, name: &'a [u8], depth: usize) -> Option<()> {
-        if self.record.is_full() {
-            self.overflow_start.get_or_insert(scanner.index);
-        }
+    fn add_value(&mut self, scanner: &mut Scanner<'a>, key: Key<'a>, depth: usize) -> Option<()> {
         let value = match scanner.peek()? {
             b'"' => scanner.take_string()?,
             b'{' | b'[' => {
-                let mut nested = *scanner;
-                self.add_container(&mut nested, name, depth + 1)?;
-                scanner.index = nested.index;
+                // The scanner is passed by value, so that the caller's stays in registers.
+                scanner.index = self.add_container(*scanner, key, depth + 1)?;
                 return Some(());
             }
             _ => match scanner.take_literal()? {
@@ -207,20 +246,29 @@ impl<'a> Flattener<'_, 'a> {
                 text => Scalar { text, has_escape: false },
             },
         };
-        self.record.add_named(name, value.decode(self.record.arena), self.is_derived && !value.has_escape);
+        self.record.add(
+            key.name,
+            value.decode(self.record.arena),
+            self.is_derived && !value.has_escape,
+            key.meaning,
+        );
         Some(())
     }
 
-    /// The elements of an array all get the array's name.
-    fn add_container(&mut self, scanner: &mut Scanner<'a>, name: &'a [u8], depth: usize) -> Option<()> {
-        if depth >= MAX_JSON_DEPTH || name.len() > MAX_NAME_BYTES {
+    /// Returns where the container ends. The elements of an array all get the array's name.
+    #[inline(never)]
+    fn add_container(&mut self, mut scanner: Scanner<'a>, key: Key<'a>, depth: usize) -> Option<usize> {
+        if depth >= MAX_JSON_DEPTH || key.name.len() > MAX_NAME_BYTES {
             let text = unescape(scanner.skip_value()?, self.record.arena);
-            self.record.add_named(name, text, false);
-            Some(())
+            self.record.add(key.name, text, false, Meaning::NONE);
         } else if scanner.peek()? == b'{' {
-            self.add_members(scanner, name, depth)
+            scanner.take_object(|scanner, member_key| match self.record.is_full() {
+                true => scanner.skip_value().map(drop),
+                false => self.add_member(scanner, key.name, member_key, depth),
+            })?;
         } else {
-            scanner.take_array(|scanner| self.add_value(scanner, name, depth))
+            scanner.take_array(|scanner| self.add_value(scanner, key, depth))?;
         }
+        Some(scanner.index)
     }
 }

@@ -2,26 +2,50 @@
 
 use crate::Role;
 use crate::json::Scalar;
-use crate::logfmt::is_key_byte;
+use crate::logfmt::KEY_PUNCTUATION;
+use crate::name_table::{Key, KeySyntax, NameId};
 use crate::names::{Meaning, priority};
+use crate::predicted::{self, Position};
 use crate::record::Record;
-use crate::scan::{find_any, find_closing_quote, is_word_byte, skip_while};
+use crate::scan::{
+    find_any, find_closing_quote, is_word_byte, measure_alphanumeric_suffix, skip_alphanumeric, skip_while,
+};
 use crate::trace_id::is_uuid;
 use memchr::memmem::Finder;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 const MAX_KEY_BYTES: usize = 96;
+/// Bytes that never end an unquoted value.
+const VALUE_PUNCTUATION: [u8; 4] = *b"-._/";
 const MAX_LABELLED_ID_BYTES: usize = 128;
 
 /// Adds every pair and labelled ID of `text`.
 pub fn add_pairs_and_ids<'a>(record: &mut Record<'a>, text: &'a [u8]) {
-    let mut index = find_any(text, 0, [b'=', b':']);
-    while index < text.len() && !record.is_full() {
-        let end = if text[index] == b'=' { add_pair(record, text, index) } else { None };
-        let end = end.or_else(|| add_labelled_id(record, text, index));
-        index = find_any(text, end.unwrap_or(index + 1), [b'=', b':']);
+    let mut position = Position { index: 0, previous: NameId::START };
+    while !record.is_full() {
+        let separator = find_any(text, position.index, [b'=', b':']);
+        let Some(&byte) = text.get(separator) else { break };
+        if byte == b'='
+            && let Some(key) = find_key(record, text, position.index..separator, position.previous)
+            && let Some(index) = add_pair(record, key, text, separator)
+        {
+            position = Position { index, previous: key.id };
+            position =
+                predicted::add_pairs(record, KeySyntax::Text, text, position, true, find_plain_value_end);
+        } else {
+            position.index = add_labelled_id(record, text, separator).unwrap_or(separator + 1);
+        }
     }
     add_unlabelled_id(record, text);
+}
+
+/// The end of the value at `start`, if it has no punctuation for [`cut_bare_value`] to decide on.
+#[inline(always)]
+fn find_plain_value_end(text: &[u8], start: usize) -> Option<usize> {
+    let end = skip_alphanumeric(text, start, VALUE_PUNCTUATION);
+    (text[end - 1] != b'.' && matches!(text[end..], [] | [b' ' | b']' | b')', ..] | [b',', b' ', ..]))
+        .then_some(end)
 }
 
 /// Adds the labelled IDs of `text`, such as `TraceID: 4bf9…` and `span_id=00f0…`.
@@ -37,18 +61,38 @@ pub fn add_ids<'a>(record: &mut Record<'a>, text: &'a [u8]) {
 /// Where the key that ends at `end` starts.
 #[inline]
 fn find_key_start(text: &[u8], end: usize) -> usize {
-    end - text[..end].iter().rev().take(MAX_KEY_BYTES).take_while(|&&byte| is_key_byte(byte)).count()
+    end - measure_alphanumeric_suffix(&text[..end], MAX_KEY_BYTES, KEY_PUNCTUATION)
 }
 
-/// Adds the pair around the `=` at `equals`, and returns where to go on.
-fn add_pair<'a>(record: &mut Record<'a>, text: &'a [u8], equals: usize) -> Option<usize> {
-    let start = find_key_start(text, equals);
+/// The key before the `=` at the end of `searched`, a range that has no other separator.
+#[inline]
+fn find_key<'a>(
+    record: &mut Record<'a>,
+    text: &'a [u8],
+    searched: Range<usize>,
+    previous: NameId,
+) -> Option<Key<'a>> {
+    let start = find_key_start(text, searched.end);
     // The parameters of a URL are not fields: a client could set the line's service or level with them.
-    let is_delimited = text[..start].last().is_none_or(|byte| b" \t\n,;:([{<|\"".contains(byte));
+    let is_delimited = matches!(
+        text[..start].last(),
+        None | Some(b' ' | b'\t' | b'\n' | b',' | b';' | b':' | b'(' | b'[' | b'{' | b'<' | b'|' | b'"')
+    );
     if !is_delimited || !(text[start].is_ascii_alphabetic() || text[start] == b'_') {
         return None;
     }
-    let key = &text[start..equals];
+    // A prediction is valid anywhere only if it includes the delimiter.
+    Some(match start.checked_sub(searched.start) {
+        Some(offset @ (1 | 2)) => {
+            let literal = &text[searched.start..=searched.end];
+            record.names.learn(KeySyntax::Text, previous, literal, offset..literal.len() - 1)
+        }
+        _ => record.names.look_up(&text[start..searched.end]),
+    })
+}
+
+/// Adds the pair of `key` and the value after the `=` at `equals`, and returns where the value ends.
+fn add_pair<'a>(record: &mut Record<'a>, key: Key<'a>, text: &'a [u8], equals: usize) -> Option<usize> {
     let (value, end) = match text.get(equals + 1) {
         Some(b'"') => {
             let (quote, has_escape) = find_closing_quote(text, equals + 2)?;
@@ -61,36 +105,30 @@ fn add_pair<'a>(record: &mut Record<'a>, text: &'a [u8], equals: usize) -> Optio
         }
         Some(b'=') => return None,
         _ => {
-            let value = cut_bare_value(&text[equals + 1..])?;
+            let value = cut_bare_value(text, equals + 1)?;
             (Scalar { text: value, has_escape: false }, equals + 1 + value.len())
         }
     };
-    if key == b"Root" && value.text.starts_with(b"1-") {
-        record.add(key, value.text, true, Meaning::new(Role::TraceId, priority::CARRIER));
-    } else {
-        record.add_named(key, value.decode(record.arena), !value.has_escape);
-    }
+    record.add(key.name, value.decode(record.arena), !value.has_escape, key.meaning);
     Some(end)
 }
 
-/// The unquoted value that `text` starts with, without the punctuation of the sentence around it.
+/// The unquoted value at `start`, without the punctuation of the sentence around it.
 /// `None` if it has pairs inside brackets, as in `trip=Trip(id=1)`, which are fields themselves.
-fn cut_bare_value(text: &[u8]) -> Option<&[u8]> {
+fn cut_bare_value(text: &[u8], start: usize) -> Option<&[u8]> {
     let mut depth = 0usize;
-    let mut end = 0;
+    let mut end = start;
     loop {
-        end = skip_while(text, end, |byte| {
-            byte.is_ascii_alphanumeric() || matches!(byte, b'-' | b'.' | b'_' | b'/')
-        });
+        end = skip_alphanumeric(text, end, VALUE_PUNCTUATION);
         let is_last = || text.get(end + 1).is_none_or(u8::is_ascii_whitespace);
         let precedes_pair = || {
-            let key_end = skip_while(text, end + 1, is_key_byte);
+            let key_end = skip_alphanumeric(text, end + 1, KEY_PUNCTUATION);
             key_end > end + 1 && text.get(key_end) == Some(&b'=')
         };
         match (text.get(end), depth) {
             (None | Some(b'\n' | b'\r'), _) | (Some(b' ' | b'\t' | b'"' | b')' | b']' | b'}'), 0) => break,
             (Some(b',' | b';' | b'|'), 0) if is_last() || precedes_pair() => break,
-            (Some(b':' | b'>'), 0) if is_last() && !text.starts_with(b"<") => break,
+            (Some(b':' | b'>'), 0) if is_last() && text[start] != b'<' => break,
             (Some(b'='), 1..) => return None,
             (Some(b'(' | b'[' | b'{'), _) => depth += 1,
             (Some(b')' | b']' | b'}'), _) => depth -= 1,
@@ -98,7 +136,8 @@ fn cut_bare_value(text: &[u8]) -> Option<&[u8]> {
         }
         end += 1;
     }
-    Some(text[..end].strip_suffix(b".").unwrap_or(&text[..end]))
+    let value = &text[start..end];
+    Some(value.strip_suffix(b".").unwrap_or(value))
 }
 
 /// Adds the ID after the `:` or `=` at `separator` if its label names one, and returns where it ends.
@@ -114,7 +153,7 @@ fn add_labelled_id<'a>(record: &mut Record<'a>, text: &'a [u8], separator: usize
         key_start = find_key_start(text, key_start - 1);
     }
     let key = &text[key_start..key_end];
-    let meaning = record.names.get_meaning(key);
+    let meaning = record.names.look_up(key).meaning;
     if !matches!(meaning.role, Role::TraceId | Role::SpanId | Role::ParentSpanId)
         || meaning.priority <= record.get_priority(meaning.role)
     {
@@ -122,7 +161,7 @@ fn add_labelled_id<'a>(record: &mut Record<'a>, text: &'a [u8], separator: usize
     }
     let start = skip_while(text, separator + 1, |byte| matches!(byte, b' ' | b'"' | b'\'' | b'['));
     let window = &text[..text.len().min(start + MAX_LABELLED_ID_BYTES)];
-    let end = skip_while(window, start, |byte| byte.is_ascii_alphanumeric() || byte == b'-' || byte == b'_');
+    let end = skip_alphanumeric(window, start, *b"-_");
     let id = &text[start..end];
     // After an empty ID comes the next word or label, which has no digit.
     let is_id = (id.iter().any(u8::is_ascii_digit)

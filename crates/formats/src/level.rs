@@ -19,7 +19,17 @@ impl Level {
     }
 
     /// Maps any logger's level name (`WARNING`, `dpanic`, `INFO+2`), ignoring letter case.
+    #[inline]
     pub fn parse(name: &[u8]) -> Option<Level> {
+        match name {
+            b"info" | b"INFO" => Some(Level::Info),
+            b"debug" | b"DEBUG" => Some(Level::Debug),
+            _ if (3..=13).contains(&name.len()) => Level::parse_any_name(name),
+            _ => None,
+        }
+    }
+
+    fn parse_any_name(name: &[u8]) -> Option<Level> {
         let mut lowercase = [0; 16];
         let mut length = 0;
         for &byte in name.iter().take(16).take_while(|byte| byte.is_ascii_alphabetic()) {
@@ -44,7 +54,12 @@ impl Level {
     }
 
     /// Maps the value of a level field: a name, a single letter or a number.
+    #[inline]
     pub(crate) fn parse_value(value: &[u8]) -> Option<Level> {
+        Level::parse(value).or_else(|| Level::parse_code(value))
+    }
+
+    fn parse_code(value: &[u8]) -> Option<Level> {
         match value.trim_ascii() {
             [letter] if letter.is_ascii_alphabetic() => Level::from_letter(letter.to_ascii_uppercase()),
             digits @ [b'0'..=b'9', ..] => Level::from_number(crate::scan::parse_decimal(digits)?),

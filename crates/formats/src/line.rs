@@ -28,7 +28,7 @@ pub struct Line<'a> {
 
 impl<'a> Line<'a> {
     /// The line at `start`, or `None` if `bytes` does not hold all of it.
-    #[inline]
+    #[inline(always)]
     pub fn find(bytes: &'a [u8], start: usize, is_end: bool) -> Option<Line<'a>> {
         let rest = &bytes[start..];
         let window = &rest[..rest.len().min(MAX_FRAME_BYTES)];
@@ -87,11 +87,12 @@ pub fn trim_line(text: &[u8]) -> &[u8] {
 }
 
 /// The text of one or more lines: trimmed, in UTF-8 and without colour codes.
-#[inline]
+#[inline(always)]
 pub fn decode_text<'a>(bytes: &'a [u8], has_control: bool, arena: &'a Bump) -> &'a [u8] {
-    if !has_control {
-        return trim_line(bytes);
-    }
+    if has_control { decode_control_bytes(bytes, arena) } else { trim_line(bytes) }
+}
+
+fn decode_control_bytes<'a>(bytes: &'a [u8], arena: &'a Bump) -> &'a [u8] {
     let text = match bytes {
         [0xfe, 0xff, rest @ ..] => decode_utf16(rest, u16::from_be_bytes, arena),
         // Splitting UTF-16 at a newline byte leaves half a code unit, a NUL, before each later line.

@@ -2,12 +2,13 @@
 
 use crate::escape::unescape;
 use crate::json::Scalar;
+use crate::name_table::{KeySyntax, NameId};
+use crate::predicted::{self, Position};
 use crate::record::Record;
-use crate::scan::{find_any, find_closing_quote, is_blank, skip_while};
+use crate::scan::{find_any, find_closing_quote, is_blank, skip_alphanumeric, skip_while};
 
-pub fn is_key_byte(byte: u8) -> bool {
-    byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | b'-' | b'@')
-}
+/// The bytes of a key beside letters and digits.
+pub const KEY_PUNCTUATION: [u8; 4] = *b"_.-@";
 
 /// The key of the pair that `line` starts with.
 #[inline]
@@ -15,7 +16,7 @@ pub fn find_first_key(line: &[u8]) -> Option<&[u8]> {
     if !matches!(line.first()?, b'a'..=b'z' | b'A'..=b'Z' | b'_' | b'@') {
         return None;
     }
-    let end = skip_while(line, 1, is_key_byte);
+    let end = skip_alphanumeric(line, 1, KEY_PUNCTUATION);
     (line.get(end) == Some(&b'=')).then(|| &line[..end])
 }
 
@@ -23,32 +24,49 @@ pub fn find_first_key(line: &[u8]) -> Option<&[u8]> {
 /// before it have been added. `is_derived` says that `line` is part of another field's value.
 pub fn add_pairs<'a>(record: &mut Record<'a>, line: &'a [u8], is_derived: bool) -> Option<()> {
     find_first_key(line)?;
-    let mut index = 0;
-    let mut overflow_start = None;
-    while index < line.len() {
-        let equals = find_any(line, index, [b'=', b' ', b'"', b'\t']);
-        if *line.get(equals)? != b'=' || equals == index {
-            return None;
+    let mut position = Position { index: 0, previous: NameId::START };
+    loop {
+        position = predicted::add_pairs(record, KeySyntax::Logfmt, line, position, is_derived, find_bare_end);
+        if line[position.index..].iter().all(|&byte| is_blank(byte)) {
+            break;
         }
-        let (value, end) = if line.get(equals + 1) == Some(&b'"') {
-            let (quote, has_escape) = find_closing_quote(line, equals + 2)?;
-            (Scalar { text: &line[equals + 2..quote], has_escape }, quote + 1)
-        } else {
-            let end = find_any(line, equals + 1, [b' ', b'\t']);
-            (Scalar { text: &line[equals + 1..end], has_escape: false }, end)
-        };
-        if record.is_full() {
-            overflow_start.get_or_insert(index);
-        }
-        record.add_named(&line[index..equals], value.decode(record.arena), is_derived && !value.has_escape);
-        index = skip_while(line, end, is_blank);
-        // `a=1, b=2` is a sentence, whose values do not include the comma.
-        if index < line.len() && (index == end || line[end - 1] == b',') {
-            return None;
-        }
+        position = add_unpredicted_pair(record, line, position, is_derived)?;
     }
-    if let Some(start) = overflow_start {
-        record.add_column(unescape(&line[start..], record.arena));
+    if record.is_full() {
+        record.add_column(unescape(line, record.arena));
     }
     Some(())
+}
+
+#[inline(always)]
+fn find_bare_end(line: &[u8], start: usize) -> Option<usize> {
+    let end = find_any(line, start, [b' ', b'\t']);
+    // `a=1, b=2` is a sentence, whose values do not include the comma.
+    (line[end - 1] != b',').then_some(end)
+}
+
+#[inline(never)]
+fn add_unpredicted_pair<'a>(
+    record: &mut Record<'a>,
+    line: &'a [u8],
+    position: Position,
+    is_derived: bool,
+) -> Option<Position> {
+    let rest = &line[position.index..];
+    let key_start = skip_while(rest, 0, is_blank);
+    let equals = find_any(rest, key_start, [b'=', b' ', b'"', b'\t']);
+    if *rest.get(equals)? != b'=' || equals == key_start || (key_start == 0 && position.index > 0) {
+        return None;
+    }
+    let key = record.names.learn(KeySyntax::Logfmt, position.previous, &rest[..=equals], key_start..equals);
+    let start = position.index + equals + 1;
+    let (value, index) = if line.get(start) == Some(&b'"') {
+        let (quote, has_escape) = find_closing_quote(line, start + 1)?;
+        (Scalar { text: &line[start + 1..quote], has_escape }, quote + 1)
+    } else {
+        let end = find_bare_end(line, start)?;
+        (Scalar { text: &line[start..end], has_escape: false }, end)
+    };
+    record.add(key.name, value.decode(record.arena), is_derived && !value.has_escape, key.meaning);
+    Some(Position { index, previous: key.id })
 }

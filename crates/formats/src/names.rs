@@ -32,6 +32,7 @@ pub mod priority {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(align(4))]
 pub struct Meaning {
     pub role: Role,
     pub priority: u8,
@@ -50,10 +51,10 @@ impl Meaning {
     }
 }
 
-const MAX_KNOWN_NAME_BYTES: usize = 96;
+pub const MAX_KNOWN_NAME_BYTES: usize = 96;
 
 /// The default meaning of `name`, ignoring letter case and separators.
-fn find_default_meaning(name: &[u8]) -> Meaning {
+pub fn find_default_meaning(name: &[u8]) -> Meaning {
     if name.len() > MAX_KNOWN_NAME_BYTES {
         return Meaning::NONE;
     }
@@ -159,62 +160,4 @@ fn match_other_name(folded: &str) -> Option<Meaning> {
         _ => return None,
     };
     Some(Meaning::new(role, priority))
-}
-
-#[derive(Clone)]
-struct CacheEntry {
-    /// The name's first and last bytes, which with its length identify a name of up to 16 bytes.
-    ends: (u64, u64),
-    name: Vec<u8>,
-    meaning: Meaning,
-}
-
-/// Looks up names through a direct-mapped cache, since a file repeats a few names.
-pub struct NameTable {
-    configured: Vec<(Vec<u8>, Role)>,
-    cache: Box<[CacheEntry; NameTable::CACHE_SIZE]>,
-}
-
-impl NameTable {
-    const CACHE_SIZE: usize = 512;
-
-    pub fn new(configured: Vec<(Vec<u8>, Role)>) -> NameTable {
-        let empty = |_| CacheEntry { ends: (0, 0), name: Vec::new(), meaning: Meaning::NONE };
-        NameTable { configured, cache: Box::new(std::array::from_fn(empty)) }
-    }
-
-    #[inline(always)]
-    pub fn get_meaning(&mut self, name: &[u8]) -> Meaning {
-        let ends = load_ends(name);
-        let hash = (ends.0 ^ ends.1.rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let slot = (hash >> (64 - NameTable::CACHE_SIZE.ilog2())) as usize;
-        let entry = &self.cache[slot];
-        if entry.ends == ends && entry.name.len() == name.len() && (name.len() <= 16 || entry.name == name) {
-            return entry.meaning;
-        }
-        self.fill_slot(slot, name)
-    }
-
-    #[cold]
-    fn fill_slot(&mut self, slot: usize, name: &[u8]) -> Meaning {
-        let meaning = match self.configured.iter().find(|(configured, _)| configured == name) {
-            Some(&(_, role)) => Meaning::new(role, priority::CONFIGURED),
-            None => find_default_meaning(name),
-        };
-        if name.len() <= MAX_KNOWN_NAME_BYTES {
-            self.cache[slot] = CacheEntry { ends: load_ends(name), name: name.to_vec(), meaning };
-        }
-        meaning
-    }
-}
-
-#[inline(always)]
-fn load_ends(name: &[u8]) -> (u64, u64) {
-    if let (Some(first), Some(last)) = (name.first_chunk(), name.last_chunk()) {
-        (u64::from_le_bytes(*first), u64::from_le_bytes(*last))
-    } else if let (Some(first), Some(last)) = (name.first_chunk(), name.last_chunk()) {
-        (u32::from_le_bytes(*first).into(), u32::from_le_bytes(*last).into())
-    } else {
-        (name.iter().fold(0, |packed, &byte| packed << 8 | u64::from(byte)), 0)
-    }
 }

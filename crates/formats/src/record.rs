@@ -1,10 +1,11 @@
 //! Collects an event's fields and chooses the ones that supply the canonical fields.
 
 use crate::limits::MAX_FIELD_COUNT;
-use crate::names::{Encoding, Meaning, NameTable, priority};
+use crate::name_table::NameTable;
+use crate::names::{Encoding, Meaning, priority};
 use crate::scan::parse_decimal;
 use crate::timestamp::Timestamp;
-use crate::trace_id::{format_hex, spell_id, split_carrier};
+use crate::trace_id::{format_hex, is_canonical, spell_id, split_carrier};
 use crate::{Field, Level, Micros, Resolution, Role};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
@@ -92,7 +93,7 @@ impl<'a> Record<'a> {
     /// Adds a field whose name decides its meaning.
     #[inline(always)]
     pub fn add_named(&mut self, name: &'a [u8], value: &'a [u8], is_derived: bool) {
-        let meaning = self.names.get_meaning(name);
+        let meaning = self.names.look_up(name).meaning;
         self.add(name, value, is_derived, meaning);
     }
 
@@ -182,8 +183,38 @@ impl<'a> Record<'a> {
     }
 
     /// Takes `value` as the canonical value if it is valid and outranks the current one.
-    #[inline]
+    #[inline(always)]
     fn choose(&mut self, value: &'a [u8], meaning: Meaning) -> bool {
+        if meaning.encoding == Encoding::Plain
+            && self.get_priority(meaning.role) == 0
+            && self.decode_usual(value, meaning.role).is_some()
+        {
+            return self.claim_role(meaning.role, meaning.priority);
+        }
+        self.choose_among_candidates(value, meaning)
+    }
+
+    /// The cases of [`Record::decode`] that nearly all lines need, small enough to inline.
+    #[inline(always)]
+    fn decode_usual(&mut self, value: &'a [u8], role: Role) -> Option<()> {
+        let canonical = &mut self.canonical;
+        match role {
+            Role::Time => canonical.timestamp = Some(Timestamp::parse_value(value)?),
+            Role::Level => canonical.level = Some(Level::parse_value(value)?),
+            Role::Message => canonical.message = Some(value),
+            Role::Service if !matches!(value, [] | [b'-']) => canonical.service = Some(value),
+            Role::TraceId if is_canonical(value) => {
+                (canonical.trace_id, canonical.carried_span_ids) = (Some(value), [None; 2])
+            }
+            Role::SpanId if is_canonical(value) => canonical.span_id = Some(value),
+            Role::ParentSpanId if is_canonical(value) => canonical.parent_span_id = Some(value),
+            _ => return None,
+        }
+        Some(())
+    }
+
+    #[inline(never)]
+    fn choose_among_candidates(&mut self, value: &'a [u8], meaning: Meaning) -> bool {
         if meaning.encoding == Encoding::Nanoseconds {
             self.canonical.nanoseconds =
                 parse_decimal(value).filter(|&nanoseconds| nanoseconds < 1_000_000_000);
@@ -204,14 +235,8 @@ impl<'a> Record<'a> {
             _ => value,
         };
         match meaning.role {
-            Role::Time => canonical.timestamp = Some(Timestamp::parse_value(value)?),
             Role::Level if meaning.encoding == Encoding::SeverityNumber => {
                 canonical.level = Some(Level::from_severity_number(parse_decimal(value)?)?);
-            }
-            Role::Level => canonical.level = Some(Level::parse_value(value)?),
-            Role::Message => canonical.message = Some(value),
-            Role::Service => {
-                canonical.service = Some(Some(value).filter(|value| !matches!(value, [] | [b'-']))?)
             }
             Role::TraceId => {
                 let carrier = split_carrier(value)?;
@@ -220,7 +245,7 @@ impl<'a> Record<'a> {
             }
             Role::SpanId => canonical.span_id = Some(spell_id(value, arena)?),
             Role::ParentSpanId => canonical.parent_span_id = Some(spell_id(value, arena)?),
-            Role::Other => return None,
+            role => self.decode_usual(value, role)?,
         }
         Some(())
     }

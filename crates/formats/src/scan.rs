@@ -2,19 +2,14 @@
 
 use wide::u8x16;
 
-/// The index of the first byte at or after `start` that is one of `needles`, or `bytes.len()`.
+/// The index of the first byte at or after `start` whose bit `match_block` sets, or `bytes.len()`.
 ///
 /// Values in logs are short, so an inlined 16-byte compare is faster than a call to `memchr`.
 #[inline(always)]
-pub fn find_any<const N: usize>(bytes: &[u8], start: usize, needles: [u8; N]) -> usize {
-    let match_block = |block: &[u8; 16]| {
-        let block = u8x16::from_array(*block);
-        let compare = |matches, needle| matches | block.simd_eq(u8x16::splat(needle));
-        needles.into_iter().fold(u8x16::splat(0), compare).to_bitmask()
-    };
+fn find_match(bytes: &[u8], start: usize, match_block: impl Fn(u8x16) -> u32) -> usize {
     let mut index = start;
     while let Some(block) = bytes.get(index..).and_then(|rest| rest.first_chunk()) {
-        let mask = match_block(block);
+        let mask = match_block(u8x16::from_array(*block));
         if mask != 0 {
             return index + mask.trailing_zeros() as usize;
         }
@@ -23,13 +18,77 @@ pub fn find_any<const N: usize>(bytes: &[u8], start: usize, needles: [u8; N]) ->
     if index >= bytes.len() {
         return bytes.len();
     }
-    match bytes.last_chunk() {
-        Some(block) => {
-            let mask = (match_block(block) | 1 << 16) >> (index + 16 - bytes.len());
-            index + mask.trailing_zeros() as usize
+    let block = bytes.last_chunk().copied().unwrap_or_else(|| pad_front(bytes));
+    let mask = (match_block(u8x16::from_array(block)) | 1 << 16) >> (index + 16 - bytes.len());
+    index + mask.trailing_zeros() as usize
+}
+
+#[inline(never)]
+fn pad_front(bytes: &[u8]) -> [u8; 16] {
+    let mut block = [0; 16];
+    block[16 - bytes.len()..].copy_from_slice(bytes);
+    block
+}
+
+#[inline(always)]
+fn match_any<const N: usize>(block: u8x16, needles: [u8; N]) -> u8x16 {
+    needles.into_iter().fold(u8x16::splat(0), |matches, needle| matches | block.simd_eq(u8x16::splat(needle)))
+}
+
+#[inline(always)]
+fn match_range(block: u8x16, first: u8, last: u8) -> u8x16 {
+    let offset = block - u8x16::splat(first);
+    offset.min(u8x16::splat(last - first)).simd_eq(offset)
+}
+
+#[inline(always)]
+fn match_alphanumeric<const N: usize>(block: u8x16, others: [u8; N]) -> u32 {
+    let letters = match_range(block | u8x16::splat(0x20), b'a', b'z');
+    (letters | match_range(block, b'0', b'9') | match_any(block, others)).to_bitmask()
+}
+
+/// The index of the first byte at or after `start` that is one of `needles`, or `bytes.len()`.
+#[inline(always)]
+pub fn find_any<const N: usize>(bytes: &[u8], start: usize, needles: [u8; N]) -> usize {
+    find_match(
+        bytes,
+        start,
+        #[inline(always)]
+        |block| match_any(block, needles).to_bitmask(),
+    )
+}
+
+/// The end of the run of ASCII letters, digits and `others` at `start`.
+#[inline(always)]
+pub fn skip_alphanumeric<const N: usize>(bytes: &[u8], start: usize, others: [u8; N]) -> usize {
+    find_match(
+        bytes,
+        start,
+        #[inline(always)]
+        |block| match_alphanumeric(block, others) ^ 0xffff,
+    )
+}
+
+/// The length, up to `limit`, of the run of ASCII letters, digits and `others` that `bytes` ends with.
+#[inline(always)]
+pub fn measure_alphanumeric_suffix<const N: usize>(bytes: &[u8], limit: usize, others: [u8; N]) -> usize {
+    let mut length = 0;
+    while length < limit {
+        let rest = &bytes[..bytes.len() - length];
+        let block = rest.last_chunk().copied().unwrap_or_else(|| pad_front(rest));
+        let run = (match_alphanumeric(u8x16::from_array(block), others) as u16).leading_ones();
+        length += run as usize;
+        if run < 16 {
+            break;
         }
-        None => skip_while(bytes, index, |byte| !needles.contains(&byte)),
     }
+    length.min(limit)
+}
+
+#[inline(always)]
+pub fn is_lowercase_hex(block: &[u8; 16]) -> bool {
+    let block = u8x16::from_array(*block);
+    (match_range(block, b'0', b'9') | match_range(block, b'a', b'f')).to_bitmask() == 0xffff
 }
 
 /// The index of the first byte at or after `start` that fails `predicate`, or `bytes.len()`.

@@ -1,7 +1,7 @@
 //! The syslog headers of RFC 3164 and RFC 5424.
 
 use crate::Level;
-use crate::scan::{find_any, find_closing_quote, parse_decimal, skip_while};
+use crate::scan::{find_any, find_closing_quote, parse_decimal, skip_alphanumeric, skip_while};
 use crate::timestamp::{Date, Timestamp, Zone};
 use std::ops::Range;
 
@@ -91,8 +91,7 @@ fn parse_tag(word: &[u8], end: usize) -> Option<SyslogHeader<'_>> {
         [b'[', digits @ .., b']'] if parse_decimal(digits).is_some() => digits,
         _ => return None,
     };
-    let is_name =
-        !tag.is_empty() && tag.iter().all(|byte| byte.is_ascii_alphanumeric() || b"-_./()@".contains(byte));
+    let is_name = !tag.is_empty() && skip_alphanumeric(tag, 0, *b"-_./()@") == tag.len();
     (is_name && Level::parse(tag).is_none()).then_some(SyslogHeader {
         tag,
         process_id,

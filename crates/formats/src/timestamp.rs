@@ -58,16 +58,26 @@ pub struct Timestamp {
 impl Timestamp {
     /// Parses a field's whole value: a timestamp with a date, or a number since the epoch.
     pub fn parse_value(value: &[u8]) -> Option<Timestamp> {
+        parse_utc(value).map(|(timestamp, _)| timestamp).or_else(|| Timestamp::parse_other_value(value))
+    }
+
+    #[inline(never)]
+    fn parse_other_value(value: &[u8]) -> Option<Timestamp> {
         let value = value.strip_prefix(b"[").unwrap_or(value);
-        let (timestamp, _) = Timestamp::parse_prefix(value)
-            .or_else(|| Timestamp::parse_epoch(value).filter(|&(_, length)| length == value.len()))
+        let (timestamp, _) = Timestamp::parse_epoch(value)
+            .filter(|&(_, length)| length == value.len())
+            .or_else(|| Timestamp::parse_prefix(value))
             .or_else(|| parse_exponent_form(value))?;
         (timestamp.date != Date::Absent).then_some(timestamp)
     }
 
     /// Parses the calendar timestamp or time of day that `text` starts with, and returns its length too.
-    #[inline]
     pub fn parse_prefix(text: &[u8]) -> Option<(Timestamp, usize)> {
+        parse_utc(text).or_else(|| Timestamp::parse_other_prefix(text))
+    }
+
+    #[inline(never)]
+    fn parse_other_prefix(text: &[u8]) -> Option<(Timestamp, usize)> {
         let mut cursor = Cursor { text, index: 0 };
         let timestamp = match parse_iso_seconds(text) {
             Some((days, seconds)) => {
@@ -80,7 +90,9 @@ impl Timestamp {
     }
 
     /// Parses seconds, ms, µs or ns since the epoch. The digit count gives the unit, for 2001 to 2096.
+    #[inline]
     pub fn parse_epoch(text: &[u8]) -> Option<(Timestamp, usize)> {
+        text.get(4).filter(|byte| byte.is_ascii_digit())?;
         let digit_count = skip_while(text, 0, |byte| byte.is_ascii_digit());
         if !matches!(digit_count, 10 | 13 | 16 | 19) || !matches!(text[0], b'1'..=b'3') {
             return None;
@@ -125,21 +137,52 @@ pub fn count_days(year: u32, month: u32, day: u32) -> Option<i32> {
         .then(|| ((year - 1970) * 365 + leap_days + count_before(month) + day - 1) as i32)
 }
 
+/// The fast path for RFC 3339 in UTC with 3, 6 or 9 fraction digits, which is what most services write.
+#[inline(always)]
+fn parse_utc(text: &[u8]) -> Option<(Timestamp, usize)> {
+    let parse_three = |[hundreds, tens, ones]: [u8; 3]| {
+        let parse_digit = |byte: u8| Micros::from(byte.wrapping_sub(b'0'));
+        let (hundreds, tens, ones) = (parse_digit(hundreds), parse_digit(tens), parse_digit(ones));
+        (hundreds.max(tens).max(ones) < 10).then_some(hundreds * 100 + tens * 10 + ones)
+    };
+    let (micros, resolution, length) = match *text.get(19..)? {
+        [b'.', a, b, c, b'Z', ..] => (parse_three([a, b, c])? * 1000, Resolution::Millisecond, 24),
+        [b'.', a, b, c, d, e, f, ref rest @ ..] => {
+            let length = match *rest {
+                [b'Z', ..] => 27,
+                [g, h, i, b'Z', ..] => parse_three([g, h, i]).map(|_| 30)?,
+                _ => return None,
+            };
+            (parse_three([a, b, c])? * 1000 + parse_three([d, e, f])?, Resolution::Microsecond, length)
+        }
+        _ => return None,
+    };
+    let (days, seconds) = parse_iso_seconds(text)?;
+    let time_of_day = Micros::from(seconds) * MICROS_PER_SECOND + micros;
+    Some((Timestamp { date: Date::Days(days), time_of_day, resolution, zone: Zone::Offset(0) }, length))
+}
+
 /// The fast path for `YYYY-MM-DD HH:MM:SS`. Returns days since the epoch and seconds of the day.
-#[inline]
+#[inline(always)]
 fn parse_iso_seconds(text: &[u8]) -> Option<(i32, u32)> {
     let text: &[u8; 19] = text.first_chunk()?;
-    let [_, _, _, _, b'-', _, _, b'-', _, _, b'T' | b' ', _, _, b':', _, _, b':', _, _] = text else {
-        return None;
+    let load = |start: usize| text[start..].first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
+    // After the XOR, a digit's byte is its value and a correct separator's byte is 0.
+    let date = load(0) ^ u64::from_le_bytes(*b"0000-00-");
+    let day = (load(8) ^ u64::from_le_bytes(*b"00000000")) & 0xffff;
+    let time = load(11) ^ u64::from_le_bytes(*b"00:00:00");
+    let exceeds = |word: u64, limits: [u8; 8]| {
+        word | word.wrapping_add(0x7f7f_7f7f_7f7f_7f7f - u64::from_le_bytes(limits))
     };
-    let mut is_valid = true;
-    let [century, year, month, day, hour, minute, second] = [0, 2, 5, 8, 11, 14, 17].map(|index| {
-        let (tens, ones) = (text[index].wrapping_sub(b'0'), text[index + 1].wrapping_sub(b'0'));
-        is_valid &= (tens < 10) & (ones < 10);
-        u32::from(tens) * 10 + u32::from(ones)
-    });
-    is_valid.then_some(())?;
-    Some((count_days(century * 100 + year, month, day)?, count_seconds(hour, minute, second)?))
+    let errors = exceeds(date, [9, 9, 9, 9, 0, 9, 9, 0])
+        | exceeds(day, [9; 8])
+        | exceeds(time, [9, 9, 0, 9, 9, 0, 9, 9]);
+    if errors & 0x8080_8080_8080_8080 != 0 || !matches!(text[10], b'T' | b' ') {
+        return None;
+    }
+    let get_pair = |word: u64, index: u32| u32::from(((word * 10 + (word >> 8)) >> (8 * index)) as u8);
+    let days = count_days(get_pair(date, 0) * 100 + get_pair(date, 2), get_pair(date, 5), get_pair(day, 0))?;
+    Some((days, count_seconds(get_pair(time, 0), get_pair(time, 3), get_pair(time, 6))?))
 }
 
 fn count_seconds(hour: u32, minute: u32, second: u32) -> Option<u32> {
@@ -173,13 +216,18 @@ impl Cursor<'_> {
         Some(value)
     }
 
+    #[inline(always)]
     fn take_any(&mut self, bytes: &[u8]) -> Option<u8> {
-        let byte = *self.text.get(self.index).filter(|byte| bytes.iter().any(|other| other == *byte))?;
+        let byte = *self
+            .text
+            .get(self.index)
+            .filter(|byte| bytes.iter().fold(false, |found, other| found | (other == *byte)))?;
         self.index += 1;
         Some(byte)
     }
 
     /// Takes a run of 1 to 8 digits, and returns its value and length.
+    #[inline(always)]
     fn take_number(&mut self) -> Option<(u32, usize)> {
         let (mut value, mut length) = (0, 0);
         while let Some(byte @ b'0'..=b'9') = self.text.get(self.index + length) {
@@ -192,13 +240,18 @@ impl Cursor<'_> {
         (length > 0).then_some((value, length))
     }
 
+    #[inline(always)]
     fn take_small_number(&mut self) -> Option<u32> {
         self.take_number().filter(|&(_, length)| length <= 2).map(|(value, _)| value)
     }
 
     /// Takes a full or three-letter name, and returns its 1-based index in `names`.
+    #[inline(always)]
     fn take_name(&mut self, names: &[&str]) -> Option<u32> {
-        let prefix = self.text[self.index..].first_chunk::<3>()?.map(|byte| byte | 0x20);
+        let &[first @ b'A'..=b'z', second, third] = self.text[self.index..].first_chunk()? else {
+            return None;
+        };
+        let prefix = [first | 0x20, second | 0x20, third | 0x20];
         let index = names.iter().position(|name| name.as_bytes()[..3] == prefix)?;
         let end = skip_while(self.text, self.index, |byte| byte.is_ascii_alphabetic());
         let word = &self.text[self.index..end];
@@ -223,23 +276,26 @@ impl Cursor<'_> {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn take_fraction_digits(&mut self) -> (Micros, Resolution) {
         const SCALES: [Micros; 7] = [0, 100_000, 10_000, 1_000, 100, 10, 1];
-        let start = self.index;
-        self.index = skip_while(self.text, start, |byte| byte.is_ascii_digit());
-        let digits = &self.text[start..self.index.min(start + 6)];
-        let value = digits.iter().fold(0, |value, byte| value * 10 + Micros::from(byte - b'0'));
-        let resolution = match digits.len() {
+        let (mut value, mut digit_count) = (0, 0);
+        while digit_count < 6
+            && let Some(byte @ b'0'..=b'9') = self.text.get(self.index + digit_count)
+        {
+            (value, digit_count) = (value * 10 + Micros::from(byte - b'0'), digit_count + 1);
+        }
+        self.index = skip_while(self.text, self.index + digit_count, |byte| byte.is_ascii_digit());
+        let resolution = match digit_count {
             0 => Resolution::Second,
             1..=3 => Resolution::Millisecond,
             _ => Resolution::Microsecond,
         };
-        (value * SCALES[digits.len()], resolution)
+        (value * SCALES[digit_count], resolution)
     }
 
     /// Takes what follows the seconds: a fraction, AM or PM, and a zone.
-    #[inline]
+    #[inline(always)]
     fn finish(&mut self, date: Date, mut seconds: u32) -> Timestamp {
         let has_fraction = match self.text[self.index..] {
             [b'.', b'0'..=b'9', ..] => true,

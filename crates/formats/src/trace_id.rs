@@ -1,6 +1,6 @@
 //! One key for all spellings of a trace ID.
 
-use crate::scan::parse_decimal;
+use crate::scan::{is_lowercase_hex, parse_decimal};
 use bumpalo::Bump;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -50,14 +50,11 @@ fn with_key<T>(id: &[u8], consume: impl FnOnce(&[u8]) -> T) -> Option<T> {
 }
 
 /// Whether `id` is 16 or 32 lower-case hex digits, of which the first 16 are not all zero.
-#[inline]
-fn is_canonical(id: &[u8]) -> bool {
-    let is_hex = |block: &[u8; 16]| {
-        block.iter().fold(true, |all, byte| all & (byte.is_ascii_digit() | (b'a'..=b'f').contains(byte)))
-    };
+#[inline(always)]
+pub(crate) fn is_canonical(id: &[u8]) -> bool {
     match id.as_chunks() {
-        ([low], []) => is_hex(low) && *low != [b'0'; 16],
-        ([high, low], []) => is_hex(high) && is_hex(low) && *high != [b'0'; 16],
+        ([low], []) => is_lowercase_hex(low) && *low != [b'0'; 16],
+        ([high, low], []) => is_lowercase_hex(high) && is_lowercase_hex(low) && *high != [b'0'; 16],
         _ => false,
     }
 }
@@ -89,11 +86,7 @@ pub(crate) struct Carrier<'a> {
 }
 
 /// Cuts the IDs from `value`. Returns `None` if it means "no trace".
-#[inline]
 pub(crate) fn split_carrier(value: &[u8]) -> Option<Carrier<'_>> {
-    if is_canonical(value) {
-        return Some(Carrier { trace_id: value, ..Carrier::default() });
-    }
     let value = value.trim_ascii();
     let carrier = split_header(value).unwrap_or(Carrier { trace_id: value, ..Carrier::default() });
     is_present(carrier.trace_id).then_some(carrier)
@@ -151,11 +144,12 @@ pub(crate) fn is_present(id: &[u8]) -> bool {
 }
 
 /// The display spelling of a trace or span ID: hex digits in lower case. `None` for a placeholder.
-#[inline]
+#[inline(always)]
 pub(crate) fn spell_id<'a>(id: &'a [u8], arena: &'a Bump) -> Option<&'a [u8]> {
-    if is_canonical(id) {
-        return Some(id);
-    }
+    if is_canonical(id) { Some(id) } else { spell_unusual_id(id, arena) }
+}
+
+fn spell_unusual_id<'a>(id: &'a [u8], arena: &'a Bump) -> Option<&'a [u8]> {
     if !is_present(id) {
         return None;
     }

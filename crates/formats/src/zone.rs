@@ -17,11 +17,12 @@ pub const ABBREVIATIONS: [(&str, i32); 43] = [
 ];
 
 /// Parses the zone that `text` starts with, after at most one space, and returns its length too.
-#[inline]
+#[inline(always)]
 pub fn parse_zone(text: &[u8]) -> Option<(Zone, usize)> {
-    if let [b'Z' | b'z', ..] = text {
-        return Some((Zone::Offset(0), 1));
-    }
+    if let [b'Z' | b'z', ..] = text { Some((Zone::Offset(0), 1)) } else { parse_offset_or_abbreviation(text) }
+}
+
+fn parse_offset_or_abbreviation(text: &[u8]) -> Option<(Zone, usize)> {
     let start = usize::from(text.first() == Some(&b' '));
     if let Some((seconds, end)) = parse_offset(text, start) {
         // Go writes both: `+0100 CET`.
