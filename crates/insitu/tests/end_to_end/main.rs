@@ -1,6 +1,7 @@
 //! Tests that drive the `insitu` binary and real agent processes. docs/testing.md describes them.
 
 mod errors;
+mod exports;
 mod promises;
 mod properties;
 mod samples;
