@@ -126,9 +126,10 @@ impl Testbed<'_> {
 
     pub fn get_index_size(&self) -> Result<u64> {
         let nodes = self.cluster.get_node_names();
-        nodes
-            .iter()
-            .map(|node| system::sum_file_sizes(&self.cluster.get_node_directory(node).join("index")))
+        let directories = nodes.iter().map(|node| self.cluster.get_node_directory(node).join("index"));
+        directories
+            .filter(|directory| directory.is_dir())
+            .map(|directory| system::sum_file_sizes(&directory))
             .sum()
     }
 
