@@ -118,7 +118,7 @@ async fn run_cluster(
 
 /// Runs the command that it prints, as a process of its own like a user's.
 async fn run_flagship(client_config: &Path) -> anyhow::Result<ExitStatus> {
-    let flags = format!("--since {HISTORY_MINUTES}m --limit 2");
+    let flags = "--since 10m --limit 2";
     println!("$ insitu traces {flags} '{FLAGSHIP_PATTERN}'\n");
     let mut command = tokio::process::Command::new(std::env::current_exe()?);
     command.arg("traces").args(flags.split(' ')).arg(FLAGSHIP_PATTERN).env("INSITU_CONFIG", client_config);

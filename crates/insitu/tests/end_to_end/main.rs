@@ -2,6 +2,7 @@
 
 mod errors;
 mod exports;
+mod operations;
 mod promises;
 mod properties;
 mod samples;

@@ -1,0 +1,249 @@
+//! Each kind of unauthorized or malformed input is refused and logged, and the agent keeps serving.
+
+use super::installation::*;
+use insitu_query::record::{Record, Status};
+use insitu_query::request::{Operation, Options, Request};
+use insitu_query::time::Window;
+use insitu_transport::{MAX_USER_MESSAGE_BYTES, Network, PROTOCOL_VERSION, TlsNetwork};
+use insitu_trust::{Authority, Credential, NODE_DNS_NAME, Role, Signer, UserSigner};
+use rustls::pki_types::PrivateKeyDer;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+
+/// One agent, named "a".
+struct Target {
+    installation: Installation,
+    address: String,
+    user: Credential,
+    node: Credential,
+}
+
+impl Target {
+    fn start() -> Target {
+        let installation = Installation::start(&["a"]);
+        let load = |path, role| Credential::load(&installation.get_path(path), role).unwrap();
+        let (user, node) =
+            (load("cluster/users/admin/credential.pem", Role::User), load("a/credential.pem", Role::Node));
+        Target { address: installation.read_setting("a", "address"), user, node, installation }
+    }
+
+    #[track_caller]
+    fn expect_refusal(&self, reason: &str) {
+        self.installation.expect_audit_line("a", "refusals", reason);
+        let answer = self.installation.admin.run_ndjson(&SEARCH_ALL).unwrap();
+        assert_eq!((answer.exit_code, answer.lines.len()), (0, LINES_PER_NODE));
+    }
+
+    /// Sends `bytes` over TLS and reads until the agent closes the connection.
+    fn send_over_tls(&self, credential: Option<&Credential>, protocol_version: u32, bytes: &[u8]) {
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(self.user.authority_certificate.clone().into()).unwrap();
+        #[expect(deprecated, reason = "the default provider is the one that the transport uses")]
+        let builder = rustls::ClientConfig::builder().with_root_certificates(roots);
+        let mut config = match credential.cloned() {
+            Some(Credential { certificate, private_key, .. }) => builder
+                .with_client_auth_cert(vec![certificate.into()], PrivateKeyDer::Pkcs8(private_key.into()))
+                .unwrap(),
+            None => builder.with_no_client_auth(),
+        };
+        config.alpn_protocols = vec![format!("insitu/{protocol_version}").into_bytes()];
+        let connection =
+            rustls::ClientConnection::new(Arc::new(config), NODE_DNS_NAME.try_into().unwrap()).unwrap();
+        let mut stream = rustls::StreamOwned::new(connection, TcpStream::connect(&self.address).unwrap());
+        stream.sock.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let error = stream.write_all(bytes).and_then(|()| stream.read_to_end(&mut Vec::new())).unwrap_err();
+        assert_ne!(error.kind(), std::io::ErrorKind::WouldBlock, "the agent kept the connection open");
+    }
+
+    /// Searches with a client that skips the CLI's own checks, and asserts that it gets no data.
+    async fn assert_search_fails(&self, credential: &Credential, signer: impl Signer + 'static) {
+        let network = Arc::new(TlsNetwork::for_user(credential.clone()).unwrap());
+        let client =
+            insitu_cluster::Client::new(network, Arc::new(signer), vec![("a".into(), self.address.clone())]);
+        let operation = Operation::Search { filter: "*".into(), context: 0 };
+        let mut response =
+            client.run(Request { operation, window: Window::ALL, options: Options::default() });
+        while let Ok(Some(record)) = response.next_record().await {
+            assert!(
+                matches!(&record, Record::Summary(summary) if summary.status == Status::Refused),
+                "{record:?}"
+            );
+        }
+    }
+
+    async fn send_message(&self, credential: &Credential, message: Vec<u8>) {
+        let network = TlsNetwork::for_user(credential.clone()).unwrap();
+        let mut channel = network.open("a", &self.address).await.unwrap();
+        channel.sender.send(message.into()).await.unwrap();
+        while let Ok(Some(_)) = channel.receiver.receive().await {}
+    }
+}
+
+struct FaultySigner(UserSigner, fn(&UserSigner, &[u8], i64) -> Vec<u8>);
+
+impl Signer for FaultySigner {
+    fn sign_request(&self, payload: &[u8], expiry: i64) -> Vec<u8> {
+        self.1(&self.0, payload, expiry)
+    }
+}
+
+#[test]
+fn connection_without_a_valid_certificate_or_version_is_refused() {
+    let target = Target::start();
+    target.send_over_tls(None, PROTOCOL_VERSION, b"hello");
+    target.expect_refusal("no certificates");
+
+    let foreign_user = Authority::generate().unwrap().issue_user_credential("admin", i64::MAX, 1).unwrap();
+    target.send_over_tls(Some(&foreign_user), PROTOCOL_VERSION, b"hello");
+    target.expect_refusal("another cluster's authority");
+
+    target.send_over_tls(Some(&target.user), PROTOCOL_VERSION + 1, b"hello");
+    target.expect_refusal("another protocol version");
+
+    let mut plain_stream = TcpStream::connect(&target.address).unwrap();
+    plain_stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    target.expect_refusal("protocol violation");
+}
+
+#[tokio::test]
+async fn expired_or_revoked_user_is_refused() {
+    let target = Target::start();
+    let authority = Authority::load(&target.installation.get_path("cluster/authority.pem")).unwrap();
+    let expired_user = authority.issue_user_credential("bob", 1_700_000_000_000_000, 1).unwrap();
+    target.assert_search_fails(&expired_user, UserSigner::new(&expired_user).unwrap()).await;
+    target.expect_refusal("certificate expired");
+    target.assert_search_fails(&target.user, UserSigner::new(&expired_user).unwrap()).await;
+    target.expect_refusal(r#"user \"bob\" expired"#);
+
+    let alice = target.installation.add_user("alice", "1d");
+    assert_output(&alice.run(&SEARCH_ALL).unwrap(), 0, "line 0 of a");
+    target.installation.expect_audit_line("a", "queries", r#""user":"alice""#);
+    assert_output(&target.installation.operate(&["user", "revoke", "alice"]), 0, "1 of 1 nodes enforce");
+    let output = alice.run(&SEARCH_ALL).unwrap();
+    assert!(
+        output.exit_code != 0 && output.stdout.is_empty() && output.stderr.contains("revoked"),
+        "{output:?}"
+    );
+    target.expect_refusal(r#"user \"alice\" is revoked"#);
+}
+
+#[tokio::test]
+async fn altered_or_expired_request_is_refused() {
+    let target = Target::start();
+    let create_signer = |fault| FaultySigner(UserSigner::new(&target.user).unwrap(), fault);
+    let altering_signer = create_signer(|signer, payload, expiry| {
+        let mut request = signer.sign_request(payload, expiry);
+        let position = request.windows(payload.len()).position(|window| window == payload).unwrap();
+        request[position + payload.len() / 2] ^= 1;
+        request
+    });
+    target.assert_search_fails(&target.user, altering_signer).await;
+    target.expect_refusal("the signature is wrong");
+
+    target
+        .assert_search_fails(
+            &target.user,
+            create_signer(|signer, payload, _| signer.sign_request(payload, 0)),
+        )
+        .await;
+    target.expect_refusal(r#"the request of user \"admin\" expired"#);
+}
+
+#[tokio::test]
+async fn node_credential_cannot_start_a_query() {
+    let target = Target::start();
+    // Not even with a user's valid signature, which a node sees whenever that user queries.
+    target.assert_search_fails(&target.node, UserSigner::new(&target.user).unwrap()).await;
+    target.expect_refusal("node");
+
+    let installation = &target.installation;
+    std::fs::copy(
+        installation.get_path("a/credential.pem"),
+        installation.get_path("cluster/users/admin/credential.pem"),
+    )
+    .unwrap();
+    assert_output(
+        &installation.admin.run(&SEARCH_ALL).unwrap(),
+        1,
+        r#"expected a user's credential, found that of node "a""#,
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn user_credential_cannot_act_as_a_node() {
+    // The test takes the place of node "b", to obtain a real message from one node to another.
+    let mut installation = Installation::start(&["a", "b"]);
+    installation.stop_agent("b");
+    let trust = insitu_trust::TrustStore::open(insitu_trust::TrustPaths {
+        credential: installation.get_path("b/credential.pem"),
+        installed_inventory: installation.get_path("b/inventory.signed"),
+        adopted_inventory: installation.get_path("b/unused"),
+    });
+    let trust = Arc::new(trust.unwrap());
+    let socket = std::net::TcpListener::bind(installation.read_setting("b", "address")).unwrap();
+    let network = TlsNetwork::for_node(trust.clone()).unwrap();
+    let mut incoming = insitu_transport::Listener::start(socket, &network, trust).unwrap();
+    installation.admin.run(&["search", "*", "--coordinator=a"]).unwrap();
+    let message = incoming.recv().await.unwrap().channel.receiver.receive().await.unwrap().unwrap();
+
+    let user =
+        Credential::load(&installation.get_path("cluster/users/admin/credential.pem"), Role::User).unwrap();
+    let user_network = TlsNetwork::for_user(user).unwrap();
+    let mut channel = user_network.open("a", &installation.read_setting("a", "address")).await.unwrap();
+    channel.sender.send(message).await.unwrap();
+    installation.expect_audit_line("a", "refusals", "admin");
+
+    std::fs::copy(
+        installation.get_path("cluster/users/admin/credential.pem"),
+        installation.get_path("b/credential.pem"),
+    )
+    .unwrap();
+    let output = installation.admin.run(&[
+        "agent",
+        "--config",
+        installation.get_path("b/agent.toml").to_str().unwrap(),
+    ]);
+    assert_output(&output.unwrap(), 1, "expected a node's credential");
+}
+
+#[tokio::test]
+async fn oversized_or_malformed_message_is_refused() {
+    let target = Target::start();
+    const OPEN: [u8; 8] = [0; 8];
+    let frame_cases: [(&[u8], &str); 3] = [
+        (&[0, 0, 0, 0, 99, 0, 0, 0], "unknown frame kind 99"),
+        (&[0, 0, 0, 0, 1, 255, 255, 255], "16777215 bytes exceeds the limit"),
+        (&OPEN, "channel 0 is already open"),
+    ];
+    for (frame, reason) in frame_cases {
+        target.send_over_tls(Some(&target.user), PROTOCOL_VERSION, &[&OPEN, frame].concat());
+        target.expect_refusal(reason);
+    }
+    target.send_message(&target.user, vec![0; MAX_USER_MESSAGE_BYTES + 1]).await;
+    target.expect_refusal("exceeds the limit of 1048576 bytes");
+    for credential in [&target.user, &target.node] {
+        target.send_message(credential, vec![0xff; 100]).await;
+        target.expect_refusal("malformed");
+    }
+}
+
+#[test]
+fn query_cannot_reach_a_file_outside_the_sources() {
+    let target = Target::start();
+    write_log(&target.installation.get_path("a/private"), "private");
+    let path_filter = format!("path:\"{}\"", target.installation.get_path("a/private/app.log").display());
+    for filter in [&path_filter, "path:*/../private/app.log", "private"] {
+        let answer = target.installation.admin.run_ndjson(&["search", filter, SEARCH_ALL[2]]).unwrap();
+        assert_eq!((answer.exit_code, answer.summary.count.total), (0, 0), "{filter}");
+    }
+}
+
+#[test]
+fn query_beyond_the_depth_or_regex_limit_is_a_usage_error() {
+    let target = Target::start();
+    let deep_filter = format!("{}a{}", "(".repeat(5000), ")".repeat(5000));
+    for filter in [&deep_filter, r#"~"((\w{100}){100}){100}""#] {
+        assert_output(&target.installation.admin.run(&["search", filter]).unwrap(), 2, "error");
+    }
+}

@@ -1,0 +1,97 @@
+//! What `insitu local` promises about its directories and processes.
+
+use super::installation::*;
+use insitu_testkit::{Client, LocalCluster, wait_until};
+use std::fs;
+use std::io::Read;
+use std::path::Path;
+use std::process::Stdio;
+
+fn list_searched_nodes(cluster: &LocalCluster) -> Vec<String> {
+    let answer = cluster.client.run_ndjson(&SEARCH_ALL).unwrap();
+    assert_eq!(answer.exit_code, 0);
+    check_answer(&answer);
+    answer.summary.coverage.nodes.into_iter().map(|node| node.node).collect()
+}
+
+fn build_arguments<'a>(logs: &'a Path, state: &'a Path) -> [&'a str; 5] {
+    ["local", "--logs", logs.to_str().unwrap(), "--state", state.to_str().unwrap()]
+}
+
+#[test]
+fn second_start_keeps_the_ports_and_follows_added_and_removed_nodes() {
+    let root = tempfile::tempdir().unwrap();
+    let (logs, state) = (root.path().join("logs [*]"), root.path().join("state"));
+    for node in ["kept", "removed"] {
+        write_log(&logs.join(node), node);
+    }
+    fs::write(logs.join("kept/insitu.toml"), "[[source]]\npaths = ['./app.log']").unwrap();
+    fs::write(logs.join("kept/other.log"), "not a source\n").unwrap();
+    let cluster = LocalCluster::start_with(BINARY, &logs, Some(&state), &[]).unwrap();
+    assert_eq!(list_searched_nodes(&cluster), ["kept", "removed"]);
+    assert_output(&cluster.client.run(&build_arguments(&logs, &state)).unwrap(), 1, "another `insitu local`");
+    let read_kept_files = || {
+        ["agent.toml", "credential.pem"].map(|file| fs::read(state.join("nodes/kept").join(file)).unwrap())
+    };
+    let kept_files = read_kept_files();
+    drop(cluster);
+
+    fs::remove_dir_all(logs.join("removed")).unwrap();
+    write_log(&root.path().join("elsewhere"), "a Link");
+    std::os::unix::fs::symlink("../elsewhere", logs.join("a Link")).unwrap();
+    let cluster = LocalCluster::start_with(BINARY, &logs, Some(&state), &[]).unwrap();
+    assert_eq!(list_searched_nodes(&cluster), ["a Link", "kept"]);
+    assert_eq!(read_kept_files(), kept_files);
+}
+
+#[test]
+fn agents_end_with_local_however_it_ends() {
+    use rustix::process::{Pid, Signal, kill_process};
+    let root = tempfile::tempdir().unwrap();
+    let (logs, state) = (root.path().join("logs"), root.path().join("state"));
+    write_log(&logs.join("a"), "a");
+    let client = Client { binary: BINARY.into(), config: state.join("client.toml") };
+    for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
+        let mut local =
+            client.build_command(&build_arguments(&logs, &state)).stdout(Stdio::piped()).spawn().unwrap();
+        local.stdout.as_mut().unwrap().read_exact(&mut [0; 5]).unwrap();
+        let pid_file = fs::File::open(state.join("nodes/a/pid")).unwrap();
+        assert!(pid_file.try_lock_shared().is_err());
+        kill_process(Pid::from_child(&local), signal).unwrap();
+        assert_eq!(local.wait().unwrap().success(), signal != Signal::KILL);
+        wait_until("the agent has ended", TIMEOUT, || Ok(pid_file.try_lock_shared().is_ok())).unwrap();
+    }
+}
+
+#[test]
+fn unusable_directories_are_errors() {
+    let installation = Installation::create(&["a"]);
+    let (logs, state) = (installation.get_path("logs"), installation.get_path("state"));
+    let check = |state: &Path, expected| {
+        assert_output(&installation.admin.run(&build_arguments(&logs, state)).unwrap(), 1, expected);
+    };
+    check(&state, "cannot read --logs");
+    write_log(&logs, "a");
+    check(&state, "has no subdirectory");
+    write_log(&logs.join("a"), "a");
+    check(&logs.join("a/state"), "nothing may be written below --logs");
+    check(&installation.get_path("cluster"), "holds a cluster from `insitu init`");
+    fs::write(logs.join("a/insitu.toml"), "[label]").unwrap();
+    check(&state, "insitu.toml: TOML parse error at line 1, column 2");
+    assert_eq!(fs::read_dir(logs.join("a")).unwrap().count(), 2);
+}
+
+#[test]
+fn demo_prints_the_flagship_and_removes_its_files() {
+    let _machine = crate::support::reserve_machine();
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = std::process::Command::new(BINARY);
+    let output = command.args(["demo", "--once"]).env("TMPDIR", directory.path()).output().unwrap();
+    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(
+        output.status.success() && stderr.contains("showing 2 of") && stderr.contains("24/24 nodes"),
+        "{stderr}"
+    );
+    assert!(stdout.contains("retrying") && stdout.contains("checkout failed"), "{stdout}");
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}

@@ -1,0 +1,7 @@
+//! Setting up, changing and guarding a cluster, as docs/operations.md and docs/security.md describe it.
+
+mod access;
+mod config_errors;
+mod installation;
+mod lifecycle;
+mod local;
