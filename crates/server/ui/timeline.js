@@ -1,4 +1,4 @@
-// One trace as a waterfall: each span's bar, followed by its events.
+// One trace as a waterfall: each span's bar, followed by its matched events and errors, or by all its events.
 
 import { createElement, createList } from "./dom.js";
 import { formatCount, formatMilliseconds, formatTime, getPreview, parseTime } from "./format.js";
@@ -16,27 +16,30 @@ export function createTimeline(trace, inspect) {
   const start = parseTime(trace.start);
   const duration = parseTime(trace.end) - start;
   const eventsBySpan = Map.groupBy(trace.events, getSpanKey);
+  /** @type {Item[]} */
   const allItems = trace.spans.flatMap((span) => {
     const events = eventsBySpan.get(getSpanKey(span)) ?? [];
     return [{ span, events }, ...events.map((event) => ({ span, events, event }))];
   });
   const createRow = (/** @type {Item} */ item) =>
     item.event ? createEventRow(item.event, item.span, start) : createSpanRow(item, start, duration);
-  const createRows = (/** @type {Item[]} */ items) =>
-    createList(items, createRow, (item) => inspect(item.event ?? item.events[0]));
-  let list = createRows(allItems);
-
   const checkbox = createElement("input", "");
   checkbox.type = "checkbox";
+  checkbox.checked = !trace.events.some((event) => event.matched);
+  const createRows = () => {
+    const items = allItems.filter(
+      ({ event }) => checkbox.checked || !event || event.matched || isError(event),
+    );
+    return createList(items, createRow, (item) => inspect(item.event ?? item.events[0]));
+  };
+  let list = createRows();
   checkbox.onchange = () => {
-    const isShown = (/** @type {Item} */ { event, events }) =>
-      !checkbox.checked || (event ? isNotable(event) : events.some(isNotable));
-    const replacement = createRows(allItems.filter(isShown));
+    const replacement = createRows();
     list.replaceWith(replacement);
     list = replacement;
   };
   const header = createElement("header", "", ...describeTrace(trace));
-  header.append(createElement("label", "muted", checkbox, " only matches and errors"));
+  header.append(createElement("label", "muted", checkbox, " all events"));
   return [header, list];
 }
 
@@ -68,11 +71,6 @@ function getSpanKey({ span_id, node, service }) {
 /** @param {Line} line */
 function isError(line) {
   return line.level === "error" || line.level === "fatal";
-}
-
-/** @param {Line} line */
-function isNotable(line) {
-  return line.matched === true || isError(line);
 }
 
 /**
