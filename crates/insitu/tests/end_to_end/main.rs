@@ -2,6 +2,8 @@
 
 mod errors;
 mod exports;
+mod index_faults;
+mod logrotate;
 mod operations;
 mod promises;
 mod properties;

@@ -103,6 +103,25 @@ fn unterminated_line_of_a_rotated_file_does_not_swallow_the_next_event() {
 }
 
 #[test]
+fn lines_appended_just_before_compression_are_found() {
+    for is_indexed in [false, true] {
+        let mut node = Node::new(is_indexed);
+        let path = node.get_log_path("a.log");
+        append(&path, &generate_filler(0));
+        mark_idle(&path);
+        node.wait_until_indexed();
+        assert_eq!(search_lines(&*node.open_snapshot(), "*", Window::ALL).0, 3000);
+        let late_line = b"2027-01-07T10:01:00Z ERROR late";
+        append(
+            &node.get_log_path("a.log.1.gz"),
+            &compress_gzip(&[&generate_filler(0)[..], late_line, b"\n"].concat()),
+        );
+        fs::remove_file(path).unwrap();
+        assert_one_event(&search_lines(&*node.open_snapshot(), "late", Window::ALL).1, late_line);
+    }
+}
+
+#[test]
 fn very_long_line_matches_anywhere_and_spares_its_neighbours() {
     let long_line =
         format!("2027-01-07T10:01:00Z WARN payload {} needle", "0123456789 abcde ".repeat(200_000));

@@ -9,12 +9,13 @@ use insitu_query::record::{EventId, Line};
 use insitu_query::store::{Snapshot, StepScan};
 use insitu_query::syntax::parse_filter;
 use insitu_query::time::Window;
+use insitu_testkit::damage_files;
 use parking_lot::Mutex;
 use rand::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+
 use std::ops::{ControlFlow, Range};
-use std::path::{Path, PathBuf};
+
 use std::sync::Arc;
 
 const ACTION_COUNT: usize = 120;
@@ -128,12 +129,9 @@ impl Run {
             Action::Restart | Action::RestartWithDamagedIndex => {
                 self.held = None;
                 self.node.close_store();
-                // The files differ between runs of one seed, and must not change the actions that follow.
-                let mut damage_random = SmallRng::from_rng(random);
+                let damage_seed = random.random();
                 if matches!(action, Action::RestartWithDamagedIndex) {
-                    list_files(&self.node.get_index_path())
-                        .iter()
-                        .for_each(|path| damage_file(path, &mut damage_random));
+                    damage_files(&self.node.get_index_path(), damage_seed).unwrap();
                 }
             }
             Action::WaitUntilIndexed => self.node.wait_until_indexed(),
@@ -225,25 +223,6 @@ impl Run {
         let allowed = min_count as u64..=expected.len() as u64;
         assert!(counts.iter().all(|count| allowed.contains(count)), "{counts:?} is not within {allowed:?}");
     }
-}
-
-fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path());
-    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
-}
-
-/// Does to a file what a power loss or a bad disk may do.
-fn damage_file(path: &Path, random: &mut SmallRng) {
-    let mut bytes = fs::read(path).unwrap();
-    let Some(index) = (0..bytes.len()).choose(random) else { return };
-    match random.random_range(0..6) {
-        0 => return fs::remove_file(path).unwrap(),
-        1 => bytes.truncate(index),
-        2 => bytes[index..].iter_mut().take(4096).for_each(|byte| *byte = 0),
-        3 | 4 => bytes[index] ^= 1 << random.random_range(0..8),
-        _ => {}
-    }
-    fs::write(path, bytes).unwrap();
 }
 
 fn run_seeds(default_seeds: Range<u64>, is_indexed: bool) {
