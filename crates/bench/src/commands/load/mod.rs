@@ -50,6 +50,9 @@ pub struct Arguments {
     /// The longest window of a query
     #[arg(long, value_name = "D", default_value = "1h", value_parser = parse_duration)]
     window: Micros,
+    /// The number of results per query. 0 leaves out the fetch round
+    #[arg(long, value_name = "N", default_value_t = 100)]
+    limit: usize,
     /// The number of users. A list runs one stage for each, and compares their throughput
     #[arg(long, value_name = "COUNTS", value_delimiter = ',', default_value = "20")]
     users: Vec<usize>,
@@ -213,7 +216,8 @@ impl<'a> Driver<'a> {
             // Tokio's timer rounds up to a millisecond. This thread is not a worker, so it may block.
             std::thread::sleep(offset.saturating_sub(start.elapsed()));
             let class = mix[self.random.random_range(0..mix.len())];
-            let query = self.source.draw_query(class, &mut self.random);
+            let mut query = self.source.draw_query(class, &mut self.random);
+            query.query.limit = Some(self.arguments.limit);
             let connection = self.connections[user % self.connections.len()].clone();
             tasks.spawn(async move {
                 let result = connection.run_query(&query.query, start + offset).await;
