@@ -75,7 +75,8 @@ pub struct Printer {
     /// Progress reports name only the nodes that are missing.
     pub is_following: bool,
     format: Format,
-    is_full: bool,
+    /// The row limit of the next timeline, or `None` with `--full`.
+    max_timeline_rows: Option<usize>,
     request: Request,
     stdout: BufWriter<Stdout>,
     terminal: Terminal,
@@ -97,7 +98,7 @@ impl Printer {
             has_default_histogram: false,
             is_following: false,
             format: arguments.output,
-            is_full: arguments.full,
+            max_timeline_rows: (!arguments.full).then_some(folding::MAX_ROWS),
             line_writer: LineWriter::new(&request),
             request,
             stdout: BufWriter::with_capacity(BUFFER_BYTES, io::stdout()),
@@ -146,7 +147,14 @@ impl Printer {
                 }
                 Record::Trace(trace) => {
                     let parser = &mut self.line_writer.parser;
-                    timeline::write_timeline(&mut self.stdout, &self.terminal, parser, &trace, self.is_full)?;
+                    timeline::write_timeline(
+                        &mut self.stdout,
+                        &self.terminal,
+                        parser,
+                        &trace,
+                        self.max_timeline_rows,
+                    )?;
+                    self.max_timeline_rows = self.max_timeline_rows.and(Some(folding::MAX_LISTED_ROWS));
                 }
                 Record::Row(row) => self.rows.push(row),
                 Record::Node(node) => self.nodes.push(node),

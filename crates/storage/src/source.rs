@@ -53,8 +53,7 @@ impl Source {
                 }
             }
         }
-        fields.service =
-            service.unwrap_or_else(|| stream.path.file_stem().unwrap_or_default().to_string_lossy().into());
+        fields.service = service.unwrap_or_else(|| stream.get_default_service());
         fields
     }
 }

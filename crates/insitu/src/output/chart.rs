@@ -10,6 +10,8 @@ use insitu_query::time::{Window, choose_step, format_duration};
 const MAX_COLUMNS: i64 = 60;
 const HISTOGRAM_HEIGHT: usize = 3;
 const BLOCKS: [char; 9] = [' ', '▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
+const BAR_ENDS: [&str; 8] = ["", "▏", "▎", "▍", "▌", "▋", "▊", "▉"];
+const BAR_WIDTH: usize = 30;
 pub const PARTIAL_LEGEND: &str = "? a node is missing or partial, so the count may be too low";
 
 /// Consecutive time buckets.
@@ -79,11 +81,20 @@ pub fn shorten_end<'a>(start: &str, end: &'a str) -> &'a str {
     end.split_once(' ').filter(|(date, _)| start.starts_with(date)).map_or(end, |(_, time)| time)
 }
 
-/// Line `line_index`, from the bottom, of a bar chart that is `height` lines high. No count above 0 is blank.
+/// The length of a bar in eighths of a character, where `max_count` fills `length` characters. It is 0 only for 0.
+fn measure_bar(count: u64, max_count: u64, length: usize) -> usize {
+    (count as f64 / max_count.max(1) as f64 * (8 * length) as f64).ceil() as usize
+}
+
+pub fn draw_horizontal_bar(count: u64, max_count: u64) -> String {
+    let eighths = measure_bar(count, max_count, BAR_WIDTH);
+    "█".repeat(eighths / 8) + BAR_ENDS[eighths % 8]
+}
+
+/// Line `line_index`, from the bottom, of a bar chart that is `height` lines high.
 pub fn draw_bars(buckets: &[(u64, bool)], max_count: u64, line_index: usize, height: usize) -> String {
     let draw_bar = |(count, _): &(u64, bool)| {
-        let eighths = (*count as f64 / max_count.max(1) as f64 * (8 * height) as f64).ceil() as usize;
-        BLOCKS[eighths.saturating_sub(8 * line_index).min(8)]
+        BLOCKS[measure_bar(*count, max_count, height).saturating_sub(8 * line_index).min(8)]
     };
     buckets.iter().map(draw_bar).collect()
 }

@@ -5,8 +5,10 @@ use insitu_query::Level;
 use insitu_query::words::find_words;
 use std::cmp::Reverse;
 
-/// The number of event rows that a folded timeline aims for.
-const MAX_ROWS: usize = 100;
+/// The number of rows of a folded timeline, unless it has more pinned events.
+pub const MAX_ROWS: usize = 100;
+/// The same for each timeline after the first in a list.
+pub const MAX_LISTED_ROWS: usize = 30;
 /// A shorter run of repeats stays unfolded in a timeline that fits.
 const MIN_RUN_LENGTH: usize = 3;
 
@@ -18,6 +20,7 @@ pub struct Candidate<'a> {
     pub depth: u32,
     /// The event always gets its own row.
     pub is_pinned: bool,
+    pub is_in_pinned_span: bool,
 }
 
 /// Events are indexes into the timeline.
@@ -34,9 +37,9 @@ fn extract_template(message: &str) -> Vec<&str> {
     words.filter(|word| !word.bytes().any(|byte| byte.is_ascii_digit())).collect()
 }
 
-/// Folds runs of repeats. If that leaves too many rows, it folds all repeats into their first occurrence, and
-/// then omits the rows of the lowest level and the greatest depth.
-pub fn fold_events(events: &[Candidate<'_>]) -> Vec<Entry> {
+/// Folds runs of repeats. If that leaves over [`MAX_ROWS`], it folds all repeats into their first occurrence.
+/// Then it omits rows down to `max_rows`, keeping warnings, the spans of pinned events, and shallow spans.
+pub fn fold_events(events: &[Candidate<'_>], max_rows: usize) -> Vec<Entry> {
     let mut kinds = HashMap::default();
     let first_indexes: Vec<usize> = (events.iter().enumerate())
         .map(|(index, event)| match event.is_pinned {
@@ -57,25 +60,33 @@ pub fn fold_events(events: &[Candidate<'_>]) -> Vec<Entry> {
         first_indexes.iter().enumerate().for_each(|(index, first)| groups[*first].push(index));
         groups.retain(|group| !group.is_empty());
     }
-    omit_least_important(events, groups)
+    omit_least_important(events, groups, max_rows)
 }
 
-fn omit_least_important(events: &[Candidate<'_>], groups: Vec<Vec<usize>>) -> Vec<Entry> {
-    let get_rank = |group: &[usize]| {
-        let event = &events[group[0]];
-        (Reverse(event.is_pinned), Reverse(event.level.unwrap_or(Level::Info)), event.depth, group[0])
-    };
-    // Omissions need rows too, so fewer events are kept once there are any.
-    let kept_count = if groups.len() > MAX_ROWS { MAX_ROWS * 2 / 3 } else { MAX_ROWS };
-    let mut ranks: Vec<_> = groups.iter().map(|group| get_rank(group)).collect();
-    ranks.sort_unstable();
-    let first_omitted_rank = ranks.get(kept_count);
+fn omit_least_important(events: &[Candidate<'_>], groups: Vec<Vec<usize>>, max_rows: usize) -> Vec<Entry> {
+    let mut ranking: Vec<usize> = (0..groups.len()).collect();
+    ranking.sort_by_key(|group| {
+        let event = &events[groups[*group][0]];
+        let severity = event.level.filter(|level| *level >= Level::Warn);
+        (Reverse((event.is_pinned, severity, event.is_in_pinned_span)), event.depth)
+    });
+    // Each run of omitted groups takes a row too, so showing a group adds 0, 1 or 2 rows.
+    let mut is_shown = vec![false; groups.len()];
+    let mut row_count = 1;
+    for group in ranking {
+        let neighbors = [group.wrapping_sub(1), group + 1];
+        row_count += neighbors.into_iter().filter(|neighbor| is_shown.get(*neighbor) == Some(&false)).count();
+        if row_count > max_rows && !events[groups[group][0]].is_pinned {
+            break;
+        }
+        is_shown[group] = true;
+    }
     let mut entries = Vec::new();
-    for group in groups {
-        let is_kept =
-            events[group[0]].is_pinned || first_omitted_rank.is_none_or(|rank| get_rank(&group) < *rank);
+    for (index, group) in groups.into_iter().enumerate() {
+        let is_alone =
+            [index.wrapping_sub(1), index + 1].iter().all(|neighbor| is_shown.get(*neighbor) != Some(&false));
         match entries.last_mut() {
-            _ if is_kept => entries.push(Entry::Shown(group)),
+            _ if is_shown[index] || is_alone => entries.push(Entry::Shown(group)),
             Some(Entry::Omitted(omitted)) => omitted.extend(group),
             _ => entries.push(Entry::Omitted(group)),
         }
@@ -88,7 +99,14 @@ mod tests {
     use super::*;
 
     fn build_candidate<'a>(service: &'a str, message: &'a str) -> Candidate<'a> {
-        Candidate { service, level: Some(Level::Info), message, depth: 0, is_pinned: false }
+        Candidate {
+            service,
+            level: Some(Level::Info),
+            message,
+            depth: 0,
+            is_pinned: false,
+            is_in_pinned_span: false,
+        }
     }
 
     #[test]
@@ -97,7 +115,7 @@ mod tests {
         let mut events = messages.map(|message| build_candidate("db", message));
         events[4].is_pinned = true;
         let expected = [vec![0], vec![1, 2, 3], vec![4], vec![5], vec![6]].map(Entry::Shown);
-        assert_eq!(fold_events(&events), expected);
+        assert_eq!(fold_events(&events, MAX_ROWS), expected);
     }
 
     #[test]
@@ -107,7 +125,7 @@ mod tests {
             services.iter().cycle().take(3_000).map(|name| build_candidate(name, "ok")).collect();
         events[2_500].level = Some(Level::Error);
         events[2_900].is_pinned = true;
-        let entries = fold_events(&events);
+        let entries = fold_events(&events, MAX_ROWS);
         assert!(entries.len() <= MAX_ROWS);
         assert!(entries.contains(&Entry::Shown(vec![2_500])) && entries.contains(&Entry::Shown(vec![2_900])));
         let count_events = |(Entry::Shown(group) | Entry::Omitted(group)): &Entry| group.len();

@@ -65,7 +65,7 @@ fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> 
         Operation::Cancel { query_id } => return format!("asked every node to cancel query {query_id:016x}"),
         Operation::Context { .. } => format_quantity(summary.returned, "event"),
         Operation::Stats { aggregate, .. } if aggregate.by == GroupBy::FieldName => {
-            format_quantity(count.total, "field value")
+            format_quantity(summary.returned, "field")
         }
         Operation::Stats { .. } => format_quantity(count.total, "event"),
         operation => {
@@ -73,7 +73,11 @@ fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> 
                 count.total,
                 if matches!(operation, Operation::Search { .. }) { "event" } else { "trace" },
             );
-            format!("showing {} of {total}", format_count(summary.returned))
+            if request.options.limit == Some(0) {
+                total
+            } else {
+                format!("showing {} of {total}", format_count(summary.returned))
+            }
         }
     };
     let certainty = match count.possible {
@@ -144,27 +148,29 @@ fn describe_coverage(coverage: &Coverage) -> String {
     text
 }
 
-/// Says so if logs do not reach back to `--since`.
+/// Says so if logs do not reach back to `--since`. A delay of under 1% of the window, up to a minute, is only the
+/// wait for a stream's first event.
 fn describe_retention(terminal: &Terminal, coverage: &Coverage) -> Option<String> {
-    let find_starts = |node: &'_ NodeCoverage| -> Vec<Micros> {
+    let (since, end) = (coverage.window.since, coverage.get_end()?);
+    let threshold = since + (end.saturating_sub(since) / 100).clamp(0, MINUTE);
+    let mut starts = Vec::new();
+    for node in &coverage.nodes {
         let gaps = node.gaps.iter().filter(|gap| gap.reason == GapReason::BeforeOldestLog);
-        gaps.map(|gap| gap.window.until).filter(|start| *start > coverage.window.since).collect()
-    };
-    let starts: Vec<Vec<Micros>> =
-        coverage.nodes.iter().map(find_starts).filter(|starts| !starts.is_empty()).collect();
-    let end = coverage.get_end().unwrap_or(Micros::MAX);
-    let (earliest, latest) = (*starts.iter().flatten().min()?, *starts.iter().flatten().max()?);
-    if coverage.window.since == Micros::MIN {
-        return Some(format!("; logs reach back to {}", terminal.format_time(earliest.min(end), 0)));
+        starts.extend(
+            gaps.map(|gap| (gap.window.until.min(end), &node.node)).filter(|(start, _)| *start > threshold),
+        );
     }
-    let (first, last) =
-        (terminal.format_time(earliest.min(end), 0), terminal.format_time(latest.min(end), 0));
-    let range = if latest - earliest < MINUTE {
-        format!("at {first}")
-    } else {
-        format!("between {first} and {}", shorten_end(&first, &last))
+    let (earliest, latest) = (starts.iter().min()?.0, starts.iter().max()?.0);
+    let (first, last) = (terminal.format_time(earliest, 0), terminal.format_time(latest, 0));
+    if since == Micros::MIN {
+        return Some(format!("; logs reach back to {first}"));
+    }
+    let range = match latest - earliest {
+        _ if earliest == end => "after the window".to_owned(),
+        ..MINUTE => format!("at {first}"),
+        _ => format!("between {first} and {}", shorten_end(&first, &last)),
     };
-    let range = if earliest >= end { "after the window".to_owned() } else { range };
+    starts.dedup_by_key(|(_, node)| *node);
     Some(format!(
         "; logs on {} do not reach back to --since: they start {range}",
         format_quantity(starts.len(), "node")

@@ -1,6 +1,8 @@
 //! The rows of an aggregate as a table.
 
-use super::chart::{Axis, PARTIAL_LEGEND, describe_first_seen, draw_bars, draw_partial_marks};
+use super::chart::{
+    Axis, PARTIAL_LEGEND, describe_first_seen, draw_bars, draw_horizontal_bar, draw_partial_marks,
+};
 use super::style::{Terminal, escape_text, format_count, format_number, truncate_text};
 use super::table::{Align, Table};
 use insitu_query::Micros;
@@ -9,7 +11,6 @@ use insitu_query::record::Summary;
 use insitu_query::request::{Operation, Request};
 use insitu_query::time::{SECOND, format_utc};
 
-const BAR_WIDTH: f64 = 30.0;
 const MAX_VALUE_WIDTH: usize = 100;
 /// Empty buckets get a row unless the table would be longer than this.
 const MAX_FILLED_ROWS: usize = 2_000;
@@ -88,7 +89,7 @@ fn format_table(
         if has_values {
             cells.extend(row.value.iter().flat_map(list_values).map(format_number));
         } else if rows.len() > 1 {
-            cells.push("█".repeat((row.count as f64 / max_count as f64 * BAR_WIDTH).round() as usize));
+            cells.push(draw_horizontal_bar(row.count, max_count));
         }
         table.add_row(cells);
     }

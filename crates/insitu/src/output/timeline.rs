@@ -10,9 +10,11 @@ use insitu_query::record::{Certainty, Line, Span, Trace};
 use insitu_query::time::MILLISECOND;
 use insitu_query::timeline::SpanKey;
 use insitu_query::{Level, Micros};
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 const BAR_WIDTH: usize = 16;
+const MAX_NAMED_SERVICES: usize = 3;
 const MAX_INDENT: usize = 8;
 const MAX_SOURCE_WIDTH: usize = 44;
 /// The width of the marker, offset, bar and level columns with their separators.
@@ -51,12 +53,13 @@ struct Waterfall<'a> {
     is_full: bool,
 }
 
+/// Without `max_rows`, nothing is folded or shortened.
 pub fn write_timeline(
     output: &mut impl Write,
     terminal: &Terminal,
     parser: &mut EventParser,
     trace: &Trace,
-    is_full: bool,
+    max_rows: Option<usize>,
 ) -> io::Result<()> {
     let spans: HashMap<_, _> = trace.spans.iter().map(|span| (SpanKey::from_span(span), span)).collect();
     let errors = trace.events.iter().filter(|line| line.level >= Some(Level::Error));
@@ -69,10 +72,10 @@ pub fn write_timeline(
             is_first_error: Some(&line.key) == first_error,
         })
         .collect();
-    let entries = if is_full {
-        (0..events.len()).map(|index| Entry::Shown(vec![index])).collect()
-    } else {
-        fold(&events)
+    let is_full = max_rows.is_none();
+    let entries = match max_rows {
+        Some(max_rows) => fold_timeline(&events, max_rows),
+        None => (0..events.len()).map(|index| Entry::Shown(vec![index])).collect(),
     };
     let shown = entries
         .iter()
@@ -94,15 +97,18 @@ pub fn write_timeline(
     writeln!(output)
 }
 
-fn fold(events: &[Event<'_>]) -> Vec<Entry> {
+fn fold_timeline(events: &[Event<'_>], max_rows: usize) -> Vec<Entry> {
+    let pinned_events = events.iter().filter(|event| event.is_pinned());
+    let pinned_spans: HashSet<_> = pinned_events.map(|event| SpanKey::from_line(event.line)).collect();
     let candidates = events.iter().map(|event| Candidate {
         service: &event.line.service,
         level: event.line.level,
         message: event.text.message.lines().next().unwrap_or(&event.text.fields),
         depth: event.get_depth(),
         is_pinned: event.is_pinned(),
+        is_in_pinned_span: pinned_spans.contains(&SpanKey::from_line(event.line)),
     });
-    fold_events(&candidates.collect::<Vec<_>>())
+    fold_events(&candidates.collect::<Vec<_>>(), max_rows)
 }
 
 fn count_nodes<'a>(lines: impl Iterator<Item = &'a Line>) -> usize {
@@ -111,13 +117,13 @@ fn count_nodes<'a>(lines: impl Iterator<Item = &'a Line>) -> usize {
 
 /// `86 events from 13 services on 7 nodes`.
 fn describe_events<'a>(lines: impl ExactSizeIterator<Item = &'a Line> + Clone) -> String {
-    let services: HashSet<&str> = lines.clone().map(|line| line.service.as_str()).collect();
+    let services: BTreeSet<&str> = lines.clone().map(|line| line.service.as_str()).collect();
+    let services = match services.len() {
+        ..=MAX_NAMED_SERVICES => escape_text(&Vec::from_iter(services).join(", ")).into_owned(),
+        count => format_quantity(count, "service"),
+    };
     let events = format_quantity(lines.len(), "event");
-    format!(
-        "{events} from {} on {}",
-        format_quantity(services.len(), "service"),
-        format_quantity(count_nodes(lines), "node")
-    )
+    format!("{events} from {services} on {}", format_quantity(count_nodes(lines), "node"))
 }
 
 fn write_heading(
@@ -146,12 +152,15 @@ fn write_heading(
     if trace.is_truncated {
         writeln!(output, "{}", terminal.paint(WARNING, "TRUNCATED: the trace has more events"))?;
     }
+    let is_clock_step =
+        |pair: &[Line]| pair[1].key.time < pair[0].key.time && pair[1].key.node != pair[0].key.node;
     let has_match = trace.events.iter().any(|line| line.is_matched);
     let notes = [
         (has_match && trace.certainty == Certainty::Certain, "certain match"),
         (has_match, "* matched"),
         (trace.events.iter().any(|line| line.level >= Some(Level::Error)), "! first error"),
         (trace.spans.iter().any(|span| span.is_inferred), "nesting inferred from timestamps"),
+        (trace.events.windows(2).any(is_clock_step), "offsets by each node's own clock"),
         (is_folded, "folded: --full shows all"),
     ];
     let notes: Vec<&str> = notes.into_iter().filter_map(|(applies, note)| applies.then_some(note)).collect();

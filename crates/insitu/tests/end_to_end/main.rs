@@ -5,6 +5,7 @@ mod exports;
 mod index_faults;
 mod logrotate;
 mod operations;
+mod output;
 mod promises;
 mod properties;
 mod samples;

@@ -17,6 +17,7 @@ pub(super) struct Sketch {
     /// Each bin with its count, in ascending order.
     bins: Vec<(i16, u64)>,
     scaled_sum: i128,
+    has_fraction: bool,
     min: f64,
     max: f64,
 }
@@ -36,7 +37,13 @@ pub struct ValueSummary {
 
 impl Default for Sketch {
     fn default() -> Sketch {
-        Sketch { bins: Vec::new(), scaled_sum: 0, min: f64::INFINITY, max: f64::NEG_INFINITY }
+        Sketch {
+            bins: Vec::new(),
+            scaled_sum: 0,
+            has_fraction: false,
+            min: f64::INFINITY,
+            max: f64::NEG_INFINITY,
+        }
     }
 }
 
@@ -47,6 +54,7 @@ impl Sketch {
         let fraction = i128::from((value.fract() * SUM_SCALE as f64).round() as i64);
         let scaled = (value as i128).saturating_mul(SUM_SCALE).saturating_add(fraction);
         self.scaled_sum = self.scaled_sum.saturating_add(scaled.saturating_mul(count.into()));
+        self.has_fraction |= value.fract() != 0.0;
         self.min = self.min.min(value);
         self.max = self.max.max(value);
     }
@@ -61,6 +69,7 @@ impl Sketch {
     pub fn merge(&mut self, other: &Sketch) {
         other.bins.iter().for_each(|&(bin, count)| self.add_to_bin(bin, count));
         self.scaled_sum = self.scaled_sum.saturating_add(other.scaled_sum);
+        self.has_fraction |= other.has_fraction;
         self.min = self.min.min(other.min);
         self.max = self.max.max(other.max);
     }
@@ -94,6 +103,9 @@ impl Sketch {
         });
         let bin = bin.map_or(0, |(bin, _)| *bin);
         let upper_bound = BIN_RATIO.powf(f64::from(bin).abs() - UNIT_BIN);
-        (f64::from(bin.signum()) * upper_bound * (1.0 - PERCENTILE_ERROR)).max(self.min).min(self.max)
+        // The bin of a small integer holds no other, so that value is known exactly.
+        let is_exact = !self.has_fraction && upper_bound.floor() - (upper_bound / BIN_RATIO).floor() == 1.0;
+        let magnitude = if is_exact { upper_bound.floor() } else { upper_bound * (1.0 - PERCENTILE_ERROR) };
+        (f64::from(bin.signum()) * magnitude).max(self.min).min(self.max)
     }
 }

@@ -95,3 +95,17 @@ fn a_capped_aggregate_keeps_a_frequent_group_within_its_stated_error() {
     assert_eq!(rows[0].group[0].as_deref(), Some("frequent"));
     assert!((199 - count_error..=199).contains(&rows[0].count));
 }
+
+#[test]
+fn percentiles_of_small_integers_are_exact() {
+    for value in -40..=40 {
+        let (spec, mut aggregate) = (AggregateSpec::default(), Aggregate::default());
+        [-1_000, value, 1_000]
+            .into_iter()
+            .for_each(|value| aggregate.add(&spec, 0, &[], 1, Some(value.into())));
+        assert_eq!(
+            aggregate.into_rows(&spec, &build_coverage(&[]))[0].value.as_ref().unwrap().p50,
+            f64::from(value)
+        );
+    }
+}
