@@ -80,6 +80,8 @@ impl Configs {
         )]
         let mut provider = rustls::crypto::ring::default_provider();
         provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+        // The provider's first choice is P-384, which makes a handshake several times slower.
+        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
         let provider = Arc::new(provider);
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from(credential.authority_certificate.clone()))?;
