@@ -19,6 +19,13 @@ pub struct ReadState {
     previous: Option<PreviousTime>,
 }
 
+impl ReadState {
+    /// The time of the last event with a timestamp.
+    pub fn get_time(&self) -> Option<Micros> {
+        self.previous.map(|previous| previous.time)
+    }
+}
+
 /// The last event with a timestamp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct PreviousTime {

@@ -119,7 +119,7 @@ pub struct Content {
     /// No writer is in the middle of a line, so an unterminated last line is an event.
     pub is_settled: bool,
     /// Set if the last frame continues in later generations. These bytes read as if they followed the end.
-    pub continuation: Option<Continuation>,
+    pub continuation: Option<Arc<Continuation>>,
 }
 
 #[derive(Clone)]
@@ -144,28 +144,34 @@ impl Content {
 
     /// Whether a last frame that ended at `offset` when it was read is still the same, and still the last.
     pub fn is_final_at(&self, offset: u64) -> bool {
-        self.continuation.is_none() && self.generation.length.is_none_or(|length| length == offset)
+        self.continuation.is_none() && self.generation.length == Some(offset)
     }
 
     pub fn create_parser(&self, state: ReadState) -> EventReader {
         EventReader::new(self.source.format.clone(), self.generation.modified, state)
     }
 
-    pub fn open_reader<'a>(&'a self, work: &'a Work) -> Reader<'a> {
-        Reader { content: self, work, inner: self.generation.open_reader() }
+    pub fn open_reader(&self, work: &Arc<Work>) -> Reader {
+        Reader { content: self.clone(), work: work.clone(), inner: self.generation.open_reader() }
     }
 }
 
 /// Reads bytes on behalf of `work`.
-pub struct Reader<'a> {
-    pub content: &'a Content,
-    work: &'a Work,
+pub struct Reader {
+    pub content: Content,
+    work: Arc<Work>,
     inner: ContentReader,
 }
 
-impl Reader<'_> {
+impl Reader {
     /// Returns 0 only at the end of the generation's own content.
     fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
+        while self.inner.step_toward(offset)? {
+            self.work.progress.fetch_add(1, Ordering::Relaxed);
+            if self.work.is_cancelled.load(Ordering::Relaxed) {
+                return Err(ReadError::Unreadable("the query was cancelled".to_owned()));
+            }
+        }
         let length = self.inner.read_at(offset, buffer)?;
         self.work.log_bytes_read.fetch_add(length as u64, Ordering::Relaxed);
         self.work.progress.fetch_add(1, Ordering::Relaxed);
@@ -213,7 +219,7 @@ impl Reader<'_> {
 }
 
 /// How far an [`EventStream`] has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
     Reading,
     /// All bytes are read, and only the last frame, which more bytes could extend, is not parsed.
@@ -222,8 +228,8 @@ pub enum Stage {
 }
 
 /// Parses a range of a generation in order, one read at a time.
-pub struct EventStream<'a> {
-    pub reader: Reader<'a>,
+pub struct EventStream {
+    pub reader: Reader,
     parser: EventReader,
     /// A frame boundary, or `None` for the end of the content.
     end: Option<u64>,
@@ -234,8 +240,8 @@ pub struct EventStream<'a> {
     stage: Stage,
 }
 
-impl<'a> EventStream<'a> {
-    pub fn new(content: &'a Content, work: &'a Work, start: Cursor, end: Option<u64>) -> EventStream<'a> {
+impl EventStream {
+    pub fn new(content: &Content, work: &Arc<Work>, start: Cursor, end: Option<u64>) -> EventStream {
         EventStream {
             reader: content.open_reader(work),
             parser: content.create_parser(start.state),
@@ -245,6 +251,14 @@ impl<'a> EventStream<'a> {
             offset: start.offset,
             stage: Stage::Reading,
         }
+    }
+
+    pub fn get_stage(&self) -> Stage {
+        self.stage
+    }
+
+    pub fn get_offset(&self) -> u64 {
+        self.offset
     }
 
     /// The position after the frames that were visited.
@@ -290,7 +304,7 @@ impl<'a> EventStream<'a> {
     }
 
     fn complete_last_frame(&mut self) {
-        let content = self.reader.content;
+        let content = &self.reader.content;
         if self.end.is_some() {
             return;
         }
@@ -321,37 +335,41 @@ impl<'a> EventStream<'a> {
 /// Copying this many bytes costs about as much as another system call.
 const MAX_SKIPPED_BYTES: u64 = 4 << 10;
 
-/// Visits the events of `locators`, which ascend, each with its index in `locators`.
+/// The number of leading `frames`, which ascend, that one read should fetch, and the range of that read.
+pub fn group_frames(mut frames: impl Iterator<Item = Range<u64>>) -> (usize, Range<u64>) {
+    let Some(mut range) = frames.next() else { return (0, 0..0) };
+    let mut count = 1;
+    for next in frames {
+        if next.start < range.start
+            || next.start > range.end + MAX_SKIPPED_BYTES
+            || next.end > range.end.max(range.start + READ_BYTES as u64)
+        {
+            break;
+        }
+        range.end = range.end.max(next.end);
+        count += 1;
+    }
+    (count, range)
+}
+
+/// Visits the events of `locators`, which ascend.
 pub fn read_located_events(
-    reader: &mut Reader<'_>,
-    locators: &[Locator],
-    mut visit: impl FnMut(usize, LocatedEvent<'_, '_>),
+    reader: &mut Reader,
+    mut locators: &[Locator],
+    mut visit: impl FnMut(LocatedEvent<'_, '_>),
 ) -> Result<(), ReadError> {
     let mut parser = reader.content.create_parser(ReadState::default());
     let mut buffer = Vec::new();
-    let mut first_index = 0;
-    while let Some(first) = locators.get(first_index) {
-        let mut range = first.frames.clone();
-        let is_near = |locator: &&Locator| {
-            let is_near = locator.frames.start >= range.start
-                && locator.frames.start <= range.end + MAX_SKIPPED_BYTES
-                && locator.frames.end <= range.end.max(range.start + READ_BYTES as u64);
-            if is_near {
-                range.end = range.end.max(locator.frames.end);
-            }
-            is_near
-        };
-        let group = &locators[first_index..][..locators[first_index..].iter().take_while(is_near).count()];
+    while !locators.is_empty() {
+        let (count, range) = group_frames(locators.iter().map(|locator| locator.frames.clone()));
         let bytes = reader.read_range(range.clone(), &mut buffer)?;
-        parse_located_events(&mut parser, bytes, range.start, group, |index, event| {
-            visit(first_index + index, event)
-        })?;
-        first_index += group.len();
+        parse_located_events(&mut parser, bytes, range.start, &locators[..count], |_, event| visit(event))?;
+        locators = &locators[count..];
     }
     Ok(())
 }
 
-/// Like [`read_located_events`], for `bytes` that start at `offset` and hold the frames of all `locators`.
+/// Visits the events of `locators`, each with its index. `bytes` start at `offset` and hold all their frames.
 pub fn parse_located_events(
     parser: &mut EventReader,
     bytes: &[u8],

@@ -1,24 +1,36 @@
 //! A listing put in order: each stream's generations from oldest to newest, and each split into the parts
 //! that the index covers and the parts that must be scanned.
 
-use crate::content::{Content, Continuation, Cursor, EventStream, Stage};
+use crate::content::{Content, Continuation, Cursor, EventStream, Stage, get_current_time};
+use crate::index::segment::Segment;
+use crate::index::{ExtentRef, SegmentSet};
 use crate::store::Shared;
-use crate::survey::{HEAD_BYTES, Head};
+use crate::survey::{HEAD_BYTES, Head, Surveys};
+use foldhash::HashMap;
 use insitu_formats::Micros;
-use insitu_logfiles::{Listing, ReadError, Stream};
+use insitu_logfiles::{Generation, Listing, ReadError, Stream};
 use insitu_query::filter::SourceFields;
 use insitu_query::store::Work;
-use std::sync::atomic::AtomicI64;
+use insitu_query::time::Window;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 /// A position in a stream is a generation's rank above an offset of this many bits.
 const OFFSET_BITS: u32 = 44;
 
-/// One generation within a snapshot.
+pub struct Layout {
+    /// Just before the listing.
+    pub time: Micros,
+    pub listing: Arc<Listing>,
+    /// By stream, and then oldest first.
+    pub files: Vec<LogFile>,
+}
+
+/// One generation within a layout.
 pub struct LogFile {
     pub content: Content,
     pub stream_index: u32,
-    stream: Arc<Stream>,
+    listing: Arc<Listing>,
     /// The number of older generations in the stream.
     rank: u64,
     pub head: Head,
@@ -26,118 +38,256 @@ pub struct LogFile {
     pub visible_start: u64,
     /// In file order.
     pub parts: Vec<Part>,
-    /// The oldest time that this snapshot's scans have seen.
+    /// The oldest time that scans of this layout have seen.
     pub oldest_scanned_time: AtomicI64,
     fields: OnceLock<SourceFields>,
 }
 
 pub enum Part {
+    Indexed(ExtentRef),
     /// `end` is a frame boundary, or `None` for the end of the content.
-    Unindexed { start: Cursor, end: Option<u64> },
+    Unindexed {
+        start: Cursor,
+        end: Option<u64>,
+    },
+}
+
+/// A segment, with those of its extents that match the files on disk.
+pub struct SegmentUse {
+    pub segment: Arc<Segment>,
+    /// In the order of their blocks, each with the index of its file.
+    pub extents: Vec<(usize, ExtentRef)>,
+    /// Contains all their events.
+    pub window: Window,
+}
+
+fn unite_windows(left: Window, right: Window) -> Window {
+    Window { since: left.since.min(right.since), until: left.until.max(right.until) }
 }
 
 impl LogFile {
+    fn get_stream(&self) -> &Stream {
+        &self.listing.streams[self.stream_index as usize]
+    }
+
     pub fn get_fields(&self) -> &SourceFields {
-        self.fields
-            .get_or_init(|| self.content.source.create_fields(&self.stream, &self.content.generation.path))
+        self.fields.get_or_init(|| {
+            self.content.source.create_fields(self.get_stream(), &self.content.generation.path)
+        })
     }
 
     pub fn get_stream_path(&self) -> String {
-        self.stream.path.to_string_lossy().into_owned()
+        self.get_stream().path.to_string_lossy().into_owned()
     }
 
     /// The position of `offset` in the whole stream.
     pub fn get_position(&self, offset: u64) -> u64 {
         (self.rank << OFFSET_BITS) + offset
     }
-}
 
-/// The files of all streams, by stream and then oldest first.
-pub fn create_layout(shared: &Shared, listing: &mut Listing, now: Micros, work: &Work) -> Vec<LogFile> {
-    let generations = listing.streams.iter().flat_map(|stream| &stream.generations);
-    shared.surveys.retain(generations.map(|generation| generation.id));
-    let mut layout = Vec::new();
-    for (stream_index, stream) in listing.streams.drain(..).map(Arc::new).enumerate() {
-        let source = &shared.sources[stream.source_index];
-        let create_file = |generation: &Arc<_>| {
-            let content = Content::new(Arc::clone(generation), source.clone(), now);
-            // A file whose head cannot be read becomes a gap when it is scanned.
-            let head = shared.surveys.get_head(&content, work).unwrap_or_default();
-            LogFile {
-                visible_start: content.generation.start,
-                parts: vec![Part::Unindexed { start: content.get_start(), end: None }],
-                content,
-                stream_index: stream_index as u32,
-                stream: stream.clone(),
-                rank: 0,
-                head,
-                oldest_scanned_time: AtomicI64::new(Micros::MAX),
-                fields: OnceLock::new(),
+    /// The times of the file's events, as far as they are known without a scan.
+    pub fn get_known_window(&self, surveys: &Surveys) -> Window {
+        let modified = self.content.generation.modified;
+        let first_time = self.head.first_time.unwrap_or(modified);
+        let since = first_time.min(self.oldest_scanned_time.load(Ordering::Relaxed));
+        let mut window = Window { since, until: first_time.saturating_add(1) };
+        for part in &self.parts {
+            match part {
+                Part::Indexed(extent) => {
+                    window = unite_windows(window, extent.chunk.times.to_window(modified))
+                }
+                Part::Unindexed { start, end } => {
+                    let chunks = surveys.get_chunks(&self.content, start.offset, *end);
+                    window = chunks
+                        .iter()
+                        .map(|chunk| chunk.times.to_window(modified))
+                        .fold(window, unite_windows);
+                }
+            }
+        }
+        window
+    }
+
+    /// Takes the size of the file for a compressed file of unknown length.
+    pub fn get_unindexed_length(&self) -> u64 {
+        let generation = &self.content.generation;
+        let get_length = |part: &Part| match part {
+            Part::Indexed(_) => 0,
+            Part::Unindexed { start, end } => {
+                end.or(generation.length).map_or(generation.file_size, |end| end.saturating_sub(start.offset))
             }
         };
-        let mut files: Vec<LogFile> = stream.generations.iter().map(create_file).collect();
-        // The sort is stable, so names decide between equal times.
-        files.sort_by_key(|LogFile { content: Content { generation, .. }, head, .. }| {
-            (generation.path == stream.path, head.first_time.unwrap_or(generation.modified))
-        });
-        for (rank, file) in files.iter_mut().enumerate() {
-            file.rank = rank as u64;
-        }
-        join_continuations(shared, &mut files, work);
-        layout.append(&mut files);
+        self.parts.iter().map(get_length).sum()
     }
-    layout
 }
 
-/// Gives each frame that a rotation has split to the generation in which it starts.
-fn join_continuations(shared: &Shared, files: &mut [LogFile], work: &Work) {
-    let mut owner_index = 0;
-    for index in 1..files.len() {
-        let (older, newer) = files.split_at_mut(index);
-        let (owner, file) = (&mut older[owner_index], &mut newer[0]);
-        // A read error becomes a gap when the file is scanned.
-        if file.head.could_continue {
-            let _ = join_continuation(shared, owner, file, work);
+impl Layout {
+    pub fn create(shared: &Shared, work: &Arc<Work>) -> Layout {
+        // The index is taken first, so that it covers no byte past a listed length.
+        let segments = shared.index.get_segments();
+        let time = get_current_time();
+        let listing = Arc::new(shared.catalog.list());
+        work.progress.fetch_add(1, Ordering::Relaxed);
+        let generations = listing.streams.iter().flat_map(|stream| &stream.generations);
+        shared.surveys.retain(generations.map(|generation| generation.id));
+        let mut files = Vec::new();
+        for (stream_index, stream) in listing.streams.iter().enumerate() {
+            let first_index = files.len();
+            for generation in &stream.generations {
+                let content =
+                    Content::new(generation.clone(), shared.sources[stream.source_index].clone(), time);
+                let parts = split_content(&content, &segments, work);
+                files.push(LogFile {
+                    head: find_head(shared, &content, &parts, work),
+                    visible_start: generation.start,
+                    parts,
+                    content,
+                    stream_index: stream_index as u32,
+                    listing: listing.clone(),
+                    rank: 0,
+                    oldest_scanned_time: AtomicI64::new(Micros::MAX),
+                    fields: OnceLock::new(),
+                });
+            }
+            // The sort is stable, so names decide between equal times.
+            files[first_index..].sort_by_key(
+                |LogFile { content: Content { generation, .. }, head, .. }| {
+                    (generation.path == stream.path, head.first_time.unwrap_or(generation.modified))
+                },
+            );
+            for (rank, file) in files[first_index..].iter_mut().enumerate() {
+                file.rank = rank as u64;
+            }
         }
-        if Some(file.visible_start) != file.content.generation.length {
-            owner_index = index;
+        Layout { time, listing, files }
+    }
+
+    /// The segments in use, newest first.
+    pub fn group_by_segment(&self) -> Vec<SegmentUse> {
+        let mut uses: HashMap<u64, SegmentUse> = HashMap::default();
+        for (file_index, file) in self.files.iter().enumerate() {
+            for part in &file.parts {
+                let Part::Indexed(extent) = part else { continue };
+                let window = extent.chunk.times.to_window(file.content.generation.modified);
+                let create_use =
+                    || SegmentUse { segment: extent.segment.clone(), extents: Vec::new(), window };
+                let used = uses.entry(extent.segment.id).or_insert_with(create_use);
+                used.extents.push((file_index, extent.clone()));
+                used.window = unite_windows(used.window, window);
+            }
+        }
+        let mut uses: Vec<SegmentUse> = uses.into_values().collect();
+        uses.iter_mut().for_each(|used| used.extents.sort_by_key(|(_, extent)| extent.index));
+        uses.sort_by_key(|used| std::cmp::Reverse((used.window.until, used.segment.id)));
+        uses
+    }
+
+    /// Gives each frame that a rotation has split to the generation in which it starts.
+    pub fn join_continuations(&mut self, surveys: &Surveys, work: &Arc<Work>) {
+        let mut owner_index = 0;
+        for index in 1..self.files.len() {
+            let (older, newer) = self.files.split_at_mut(index);
+            let (owner, file) = (&mut older[owner_index], &mut newer[0]);
+            if file.head.could_continue && file.stream_index == owner.stream_index {
+                // A read error becomes a gap when the file is scanned.
+                let _ = join_continuation(surveys, owner, file, work);
+            }
+            if Some(file.visible_start) != file.content.generation.length {
+                owner_index = index;
+            }
         }
     }
+}
+
+/// Covers `content` with the extents that still match it.
+fn split_content(content: &Content, segments: &SegmentSet, work: &Work) -> Vec<Part> {
+    let generation = &content.generation;
+    let report_progress = || _ = work.progress.fetch_add(1, Ordering::Relaxed);
+    let (mut parts, mut cursor) = (Vec::new(), content.get_start());
+    for extent in segments.get_extents(generation.id) {
+        let chunk = &extent.chunk;
+        if chunk.start.offset < cursor.offset
+            || extent.segment.is_damaged()
+            || extent.format_digest != content.source.format.get_digest()
+            || chunk.is_last_frame && !content.is_final_at(chunk.end.offset)
+            || !generation.has_mark_with_progress(&chunk.mark, &report_progress)
+        {
+            continue;
+        }
+        if chunk.start.offset > cursor.offset {
+            parts.push(Part::Unindexed { start: cursor, end: Some(chunk.start.offset) });
+        }
+        parts.push(Part::Indexed(extent.clone()));
+        cursor = chunk.end.clone();
+    }
+    if generation.length != Some(cursor.offset) {
+        parts.push(Part::Unindexed { start: cursor, end: None });
+    }
+    parts
+}
+
+/// A file whose head cannot be read becomes a gap when it is scanned.
+fn find_head(shared: &Shared, content: &Content, parts: &[Part], work: &Arc<Work>) -> Head {
+    let indexed_head = parts.iter().rev().find_map(|part| match part {
+        Part::Indexed(extent) => Some(extent.head),
+        Part::Unindexed { .. } => None,
+    });
+    let is_current =
+        |head: &Head| head.first_time.is_some() || matches!(parts.last(), Some(Part::Indexed(_)));
+    indexed_head
+        .filter(is_current)
+        .or_else(|| shared.surveys.get_head(content, work).ok())
+        .unwrap_or_default()
 }
 
 fn join_continuation(
-    shared: &Shared,
+    surveys: &Surveys,
     owner: &mut LogFile,
     file: &mut LogFile,
-    work: &Work,
+    work: &Arc<Work>,
 ) -> Result<(), ReadError> {
-    let (frame_offset, frame) = read_last_frame(shared, owner, work)?;
-    let generation = &file.content.generation;
+    let generation: &Arc<Generation> = &file.content.generation;
+    if surveys.is_unrelated(&owner.content.generation, generation) {
+        return Ok(());
+    }
+    // The last frame is read from the log, since the index has it without its continuation.
+    let (part_count, mut start) = match owner.parts.last() {
+        Some(Part::Indexed(extent)) if extent.chunk.is_last_frame => {
+            (owner.parts.len() - 1, extent.chunk.start.clone())
+        }
+        Some(Part::Unindexed { start, end: None }) => (owner.parts.len() - 1, start.clone()),
+        _ => return Ok(()),
+    };
+    let tail = Part::Unindexed { start: start.clone(), end: None };
+    if let Some(chunk) =
+        surveys.get_chunks(&owner.content, start.offset, None).into_iter().rfind(|chunk| !chunk.is_last_frame)
+    {
+        start = chunk.end;
+    }
+    let (frame_offset, frame) = read_last_frame(EventStream::new(&owner.content, work, start, None))?;
     let head = file.content.open_reader(work).read_prefix(generation.start, HEAD_BYTES)?;
     let length = owner.content.source.format.measure_continuation(Some(&frame), &head);
-    if length > 0 && !frame.is_empty() {
-        let offset = frame_offset + frame.len() as u64;
-        let empty = Continuation { offset, bytes: Vec::new(), origins: Vec::new() };
-        let continuation = owner.content.continuation.get_or_insert(empty);
-        continuation.bytes.extend_from_slice(&head[..length]);
-        continuation.origins.push((generation.clone(), length as u64));
-        file.visible_start += length as u64;
+    if length == 0 || frame.is_empty() {
+        surveys.set_unrelated(&owner.content.generation, generation);
+        return Ok(());
     }
+    let empty = || {
+        Continuation { offset: frame_offset + frame.len() as u64, bytes: Vec::new(), origins: Vec::new() }
+            .into()
+    };
+    let continuation = Arc::make_mut(owner.content.continuation.get_or_insert_with(empty));
+    continuation.bytes.extend_from_slice(&head[..length]);
+    continuation.origins.push((generation.clone(), length as u64));
+    owner.parts.truncate(part_count);
+    owner.parts.push(tail);
+    file.visible_start += length as u64;
     Ok(())
 }
 
-/// The offset and bytes of the last frame of `file`, with the continuation that it has so far.
-fn read_last_frame(shared: &Shared, file: &LogFile, work: &Work) -> Result<(u64, Vec<u8>), ReadError> {
-    let content = &file.content;
-    let mut start = content.get_start();
-    let chunks = shared.surveys.get_chunks(content, start.offset, None);
-    if let Some(chunk) = chunks.into_iter().rfind(|chunk| !chunk.is_last_frame) {
-        start = chunk.end;
-    }
-    let mut stream = EventStream::new(content, work, start, None);
+/// The offset and bytes of the last frame, with the continuation that it has so far.
+fn read_last_frame(mut stream: EventStream) -> Result<(u64, Vec<u8>), ReadError> {
     while stream.advance(|_| {})? == Stage::Reading {}
-    let offset = stream.get_cursor().offset;
-    let mut frame = Vec::new();
+    let (offset, mut frame) = (stream.get_offset(), Vec::new());
     stream.advance(|located| located.buffer.clone_into(&mut frame))?;
     Ok((offset, frame))
 }

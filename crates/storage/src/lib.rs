@@ -2,6 +2,8 @@
 
 mod config;
 mod content;
+mod index;
+mod indexer;
 mod layout;
 mod pool;
 mod query;

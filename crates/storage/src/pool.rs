@@ -1,8 +1,15 @@
 //! The threads that queries share.
 
 use crate::config::OpenError;
+use parking_lot::Mutex;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicUsize, Ordering};
+
+/// An estimate of the time that some work takes on one thread, in nanoseconds.
+pub type Cost = u64;
+
+/// Waking a thread pays only if it gets at least this much work.
+pub const THREAD_COST: Cost = 150_000;
 
 /// The calling thread always runs its own tasks, and borrows only threads that are idle. So no query waits
 /// in a queue behind another query's hung read or slow consumer.
@@ -21,13 +28,14 @@ impl Pool {
         Ok(Pool { threads, idle_count: AtomicUsize::new(helper_count) })
     }
 
-    /// Starts `tasks` in order, on at most `max_thread_count` threads, until one breaks.
+    /// Starts `tasks` in order, on as many threads as their total `cost` justifies, until one breaks.
     pub fn run<T: Sync>(
         &self,
         tasks: &[T],
-        max_thread_count: usize,
+        cost: Cost,
         run_task: impl Fn(&T) -> ControlFlow<()> + Sync,
     ) -> ControlFlow<()> {
+        let max_thread_count = (cost / THREAD_COST) as usize;
         let Some(threads) = self.threads.as_ref().filter(|_| max_thread_count.min(tasks.len()) > 1) else {
             return tasks.iter().try_for_each(run_task);
         };
@@ -60,6 +68,21 @@ impl Pool {
             }
         });
         if next_index.into_inner() >= STOPPED { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    /// Like [`Pool::run`], and returns the tasks' results in order.
+    pub fn map<'a, T: Sync, R: Send>(
+        &self,
+        tasks: &'a [T],
+        cost: Cost,
+        run_task: impl Fn(&'a T) -> R + Sync,
+    ) -> Vec<R> {
+        let slots: Vec<_> = tasks.iter().map(|task| (task, Mutex::new(None))).collect();
+        let _ = self.run(&slots, cost, |(task, slot)| {
+            *slot.lock() = Some(run_task(task));
+            ControlFlow::Continue(())
+        });
+        slots.into_iter().filter_map(|(_, slot)| slot.into_inner()).collect()
     }
 
     fn acquire_permit(&self) -> Option<Permit<'_>> {

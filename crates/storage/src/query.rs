@@ -1,13 +1,17 @@
 //! One query's view of the node.
 
+mod blocks;
+mod decide;
 mod lines;
+mod plan;
+mod predicates;
 mod report;
 mod scan;
 mod select;
 mod sinks;
+mod traces;
 
-use crate::content::get_current_time;
-use crate::layout::{LogFile, create_layout};
+use crate::layout::{Layout, LogFile, SegmentUse};
 use crate::store::Shared;
 use insitu_query::Micros;
 use insitu_query::aggregate::{Aggregate, AggregateSpec};
@@ -29,16 +33,16 @@ pub struct NodeSnapshot {
     time: Micros,
     /// By stream, and then oldest first.
     files: Vec<LogFile>,
+    /// Newest first.
+    segments: Vec<SegmentUse>,
     findings: Mutex<Findings>,
 }
 
 impl NodeSnapshot {
-    pub fn open(shared: Arc<Shared>, work: Arc<Work>) -> NodeSnapshot {
-        let time = get_current_time();
-        let mut listing = shared.catalog.list();
-        work.progress.fetch_add(1, Ordering::Relaxed);
-        let files = create_layout(&shared, &mut listing, time, &work);
-        NodeSnapshot { shared, work, time, files, findings: Mutex::new(Findings::new(&listing.problems)) }
+    pub fn new(shared: Arc<Shared>, work: Arc<Work>, layout: Layout) -> NodeSnapshot {
+        let findings = Mutex::new(Findings::new(&layout.listing.problems));
+        let segments = layout.group_by_segment();
+        NodeSnapshot { shared, work, time: layout.time, files: layout.files, segments, findings }
     }
 
     /// Counts one unit of progress, and breaks if the query is cancelled.

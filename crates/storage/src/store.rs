@@ -1,13 +1,20 @@
 //! The long-lived state of one node.
 
 use crate::config::{OpenError, StoreConfig};
+use crate::index::Index;
+use crate::indexer::IndexerHandle;
+use crate::layout::{Layout, LogFile};
 use crate::pool::Pool;
 use crate::query::NodeSnapshot;
 use crate::source::Source;
 use crate::survey::Surveys;
 use insitu_logfiles::Catalog;
 use insitu_query::store::{LogStore, Snapshot, StoreStatus, Work};
+use insitu_query::time::Window;
 use std::sync::Arc;
+
+/// A query that finds more unindexed bytes wakes the indexer early.
+const MAX_QUIET_LAG_BYTES: u64 = 1 << 20;
 
 /// What queries and the indexer share.
 pub struct Shared {
@@ -16,34 +23,65 @@ pub struct Shared {
     pub sources: Vec<Arc<Source>>,
     pub catalog: Catalog,
     pub surveys: Surveys,
+    pub index: Index,
     pub pool: Pool,
 }
 
 struct Store {
     shared: Arc<Shared>,
+    indexer: Option<IndexerHandle>,
 }
 
 /// Validates `config` and starts the background indexer, which stops when the store is dropped.
 pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
     let sources = config.sources.iter().map(|source| Source::new(&config, source).map(Arc::new));
     let paths = config.sources.iter().map(|source| source.paths.clone()).collect();
+    let cache_directory = config.index.as_ref().map(|index| index.directory.join("files"));
     let shared = Arc::new(Shared {
         node: config.node.clone(),
         fingerprint_seed: config.fingerprint_seed,
         sources: sources.collect::<Result<_, _>>()?,
-        catalog: Catalog::new(paths, None).map_err(|error| OpenError(error.to_string()))?,
+        catalog: Catalog::new(paths, cache_directory).map_err(|error| OpenError(error.to_string()))?,
         surveys: Surveys::default(),
+        index: Index::default(),
         pool: Pool::new("scan", config.scan_thread_count)?,
     });
-    Ok(Arc::new(Store { shared }))
+    let indexer =
+        config.index.map(|index| IndexerHandle::start(shared.clone(), index, config.scan_thread_count));
+    Ok(Arc::new(Store { shared, indexer: indexer.transpose()? }))
 }
 
 impl LogStore for Store {
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
-        Arc::new(NodeSnapshot::open(self.shared.clone(), work))
+        let mut layout = Layout::create(&self.shared, &work);
+        if let Some(indexer) = &self.indexer
+            && layout.files.iter().map(LogFile::get_unindexed_length).sum::<u64>() > MAX_QUIET_LAG_BYTES
+        {
+            indexer.wake();
+        }
+        layout.join_continuations(&self.shared.surveys, &work);
+        Arc::new(NodeSnapshot::new(self.shared.clone(), work, layout))
     }
 
     fn get_status(&self) -> StoreStatus {
-        NodeSnapshot::open(self.shared.clone(), Arc::default()).get_status()
+        let layout = Layout::create(&self.shared, &Arc::default());
+        let windows: Vec<Window> =
+            layout.files.iter().map(|file| file.get_known_window(&self.shared.surveys)).collect();
+        let problems = layout.listing.problems.iter();
+        let mut status = StoreStatus {
+            file_count: layout.files.len() as u64,
+            log_bytes: layout.files.iter().map(|file| file.content.generation.file_size).sum(),
+            oldest_time: windows.iter().map(|window| window.since).min(),
+            newest_time: windows.iter().map(|window| window.until - 1).max(),
+            notices: problems
+                .map(|problem| format!("{}: {}", problem.path.display(), problem.error))
+                .collect(),
+            ..StoreStatus::default()
+        };
+        if let Some(indexer) = &self.indexer {
+            indexer.add_status(&layout, &mut status);
+            status.index_bytes += self.shared.index.get_segments().get_size();
+        }
+        status
     }
 }

@@ -27,7 +27,7 @@ pub struct Head {
 }
 
 impl Head {
-    pub fn read(content: &Content, work: &Work) -> Result<Head, ReadError> {
+    pub fn read(content: &Content, work: &Arc<Work>) -> Result<Head, ReadError> {
         let mut reader = content.open_reader(work);
         let mut head = Head::default();
         for length in [HEAD_BYTES / 32, HEAD_BYTES] {
@@ -46,21 +46,29 @@ impl Head {
     }
 }
 
-/// Whole frames that a scan has parsed.
-#[derive(Clone, Debug)]
+/// Whole frames that have been parsed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunk {
     pub start: Cursor,
     pub end: Cursor,
     pub times: TimeRange,
     /// The chunk is the last frame, which is valid only while nothing follows it.
     pub is_last_frame: bool,
-    mark: ContentMark,
+    pub mark: ContentMark,
+}
+
+impl Chunk {
+    pub fn get_length(&self) -> u64 {
+        self.end.offset - self.start.offset
+    }
 }
 
 struct Survey {
     /// The file as it was when `chunks` was last checked against it, and `head` was read.
     generation: Arc<Generation>,
     head: Option<Head>,
+    /// The ID and length of a generation whose last frame does not continue in this one.
+    unrelated_predecessor: Option<(u64, Option<u64>)>,
     /// By start offset.
     chunks: BTreeMap<u64, Chunk>,
 }
@@ -86,12 +94,20 @@ impl Surveys {
             .filter(|survey| !Arc::ptr_eq(&survey.generation, generation))
             .and_then(|survey| Some(survey.chunks.values().rev().find(is_listed)?.mark));
         let has_changed = unchecked_mark.is_some_and(|mark| !generation.has_mark(&mark));
-        let create_survey = || Survey { generation: generation.clone(), head: None, chunks: BTreeMap::new() };
+        let create_survey = || Survey {
+            generation: generation.clone(),
+            head: None,
+            unrelated_predecessor: None,
+            chunks: BTreeMap::new(),
+        };
         let mut surveys = self.0.lock();
         let survey = surveys.entry(generation.id).or_insert_with(create_survey);
         if has_changed {
             *survey = create_survey();
         } else if !Arc::ptr_eq(&survey.generation, generation) {
+            if survey.generation.length.is_some_and(|length| length < HEAD_BYTES as u64) {
+                survey.unrelated_predecessor = None;
+            }
             survey.generation = generation.clone();
             survey.head = survey.head.filter(|head| head.first_time.is_some());
             survey.chunks.retain(|_, chunk| is_listed(&&*chunk));
@@ -99,13 +115,22 @@ impl Surveys {
         access(survey)
     }
 
-    pub fn get_head(&self, content: &Content, work: &Work) -> Result<Head, ReadError> {
+    pub fn get_head(&self, content: &Content, work: &Arc<Work>) -> Result<Head, ReadError> {
         if let Some(head) = self.access(&content.generation, |survey| survey.head) {
             return Ok(head);
         }
         let head = Head::read(content, work)?;
         self.access(&content.generation, |survey| survey.head = Some(head));
         Ok(head)
+    }
+
+    /// Whether `generation` is known not to continue the last frame of `previous`.
+    pub fn is_unrelated(&self, previous: &Generation, generation: &Arc<Generation>) -> bool {
+        self.access(generation, |survey| survey.unrelated_predecessor == Some((previous.id, previous.length)))
+    }
+
+    pub fn set_unrelated(&self, previous: &Generation, generation: &Arc<Generation>) {
+        self.access(generation, |survey| survey.unrelated_predecessor = Some((previous.id, previous.length)));
     }
 
     /// The consecutive chunks from `start` that end no later than `end`.
@@ -125,11 +150,11 @@ impl Surveys {
     /// Parses `stream` to its end and records its chunks. `visit` gets `None` after each read.
     pub fn record_chunks(
         &self,
-        mut stream: EventStream<'_>,
+        mut stream: EventStream,
         is_bounded: bool,
         mut visit: impl FnMut(Option<LocatedEvent<'_, '_>>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, ReadError> {
-        let content = stream.reader.content;
+        let content = stream.reader.content.clone();
         let min_bytes = if content.generation.is_compressed { 1 } else { MIN_CHUNK_BYTES };
         let (mut start, mut times) = (stream.get_cursor(), TimeRange::default());
         let mut last_frame_offset = None;

@@ -1,49 +1,51 @@
-//! Reads whole events: those of given traces, and those with given keys.
+//! Reads the events with given keys, and their neighbours.
 
 use super::NodeSnapshot;
-use super::scan::{ScanTask, count_useful_threads};
-use super::select::{Projection, Selection};
-use crate::content::{LocatedEvent, Locator, read_located_events};
+use super::scan::ScanTask;
+use crate::content::{LocatedEvent, Locator, Reader, read_located_events};
+use crate::index::ExtentRef;
+use crate::index::block::{Block, BlockBuffers, Columns};
+use crate::index::codec;
+use crate::index::dictionary::Shape;
+use crate::index::segment::Segment;
 use crate::layout::{LogFile, Part};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use insitu_logfiles::ReadError;
 use insitu_query::record::{self, EventId, Line, LineKey};
-use insitu_query::store::StepScan;
 use insitu_query::time::Window;
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
-type EmitLines<'a> = &'a (dyn Fn(Vec<(u64, Line)>) -> ControlFlow<()> + Sync);
-
 impl NodeSnapshot {
-    pub(super) fn read_trace_lines(
+    /// Visits the events of `locators`, which ascend. What cannot be read becomes a gap.
+    pub(super) fn read_events(
         &self,
-        fingerprints: &[u64],
-        window: Window,
-        steps: &[StepScan],
-        emit: EmitLines<'_>,
+        file: &LogFile,
+        reader: &mut Reader,
+        locators: &[Locator],
+        visit: impl FnMut(LocatedEvent<'_, '_>),
     ) {
-        let selection = Selection::of_steps(steps, Projection::default());
-        let fingerprints: HashSet<u64> = fingerprints.iter().copied().collect();
-        let tasks = self.list_scan_tasks(window);
-        let thread_count = count_useful_threads(tasks.iter().map(ScanTask::get_length).sum());
-        let _ = self.shared.pool.run(&tasks, thread_count, |task| {
-            let mut lines = Vec::new();
-            self.scan(task, |located| {
-                match located {
-                    None if !lines.is_empty() => return emit(std::mem::take(&mut lines)),
-                    Some(located) if window.contains(located.locator.time) => {
-                        let fingerprint = self.get_fingerprint(located.event);
-                        if let Some(fingerprint) = fingerprint.filter(|value| fingerprints.contains(value)) {
-                            let steps = selection.match_event(&located, task.file.get_fields());
-                            lines.push((fingerprint, Line { steps, ..create_line(task.file, &located) }));
-                        }
-                    }
-                    _ => {}
-                }
-                ControlFlow::Continue(())
-            })
-        });
+        if let Err(error) = read_located_events(reader, locators, visit) {
+            self.findings.lock().add_error(file, get_window(locators), &error);
+        }
+    }
+
+    /// Decodes `block` of `segment` into `rows`.
+    pub(super) fn read_block(
+        &self,
+        (segment, shapes): (&Segment, &[Shape]),
+        (file, block): (&LogFile, &Block),
+        columns: Columns,
+        buffers: &mut BlockBuffers,
+    ) -> codec::Result<()> {
+        let BlockBuffers { bytes, codec, rows } = buffers;
+        segment.reader.read_sections(&[block.section], &self.work, bytes, |_, bytes| {
+            codec.decode(bytes, block, shapes, columns, rows)
+        })?;
+        if block.times.uses_modified {
+            rows.set_modified_time(shapes, file.content.generation.modified);
+        }
+        Ok(())
     }
 
     pub(super) fn read_keyed_lines(&self, keys: &[LineKey], context: usize) -> Vec<Line> {
@@ -57,7 +59,12 @@ impl NodeSnapshot {
         // Each key's neighbourhood, newest first, and the locators of all of them by file and offset.
         let mut groups: HashMap<(usize, u64), Vec<(usize, u64)>> = HashMap::default();
         let mut locators: BTreeMap<usize, BTreeMap<u64, Locator>> = BTreeMap::new();
-        let mut finder = LocatorFinder { snapshot: self, tasks: HashMap::default(), recent: Vec::new() };
+        let mut finder = LocatorFinder {
+            snapshot: self,
+            units: HashMap::default(),
+            buffers: BlockBuffers::default(),
+            recent: Vec::new(),
+        };
         for position in positions {
             let mut group = Vec::new();
             for (file_index, locator) in finder.find_neighbours(position, context).into_iter().rev() {
@@ -69,13 +76,9 @@ impl NodeSnapshot {
         let mut lines: HashMap<(usize, u64), Line> = HashMap::default();
         for (file_index, locators) in locators {
             let (file, locators) = (&self.files[file_index], Vec::from_iter(locators.into_values()));
-            let result =
-                read_located_events(&mut file.content.open_reader(&self.work), &locators, |_, located| {
-                    lines.insert((file_index, located.locator.offset), create_line(file, &located));
-                });
-            if let Err(error) = result {
-                self.findings.lock().add_error(file, get_window(&locators), &error);
-            }
+            self.read_events(file, &mut file.content.open_reader(&self.work), &locators, |located| {
+                lines.insert((file_index, located.locator.offset), create_line(file, &located));
+            });
         }
         let mut result = Vec::new();
         for key in keys {
@@ -102,44 +105,104 @@ fn get_window(locators: &[Locator]) -> Window {
     }
 }
 
+/// Up to a few megabytes of one file.
+#[derive(Clone)]
+enum Unit<'a> {
+    /// The extent has the block at this index of its segment.
+    Block(&'a ExtentRef, usize),
+    Range(Box<ScanTask<'a>>),
+}
+
 /// Lists the events of a file one unit at a time, and remembers the last few units.
 struct LocatorFinder<'a> {
     snapshot: &'a NodeSnapshot,
-    /// By file index.
-    tasks: HashMap<usize, Vec<ScanTask<'a>>>,
+    /// By file index, each with its start offset.
+    units: HashMap<usize, Vec<(u64, Unit<'a>)>>,
+    buffers: BlockBuffers,
     recent: Vec<((usize, usize), Vec<Locator>)>,
 }
 
 impl<'a> LocatorFinder<'a> {
     const MAX_RECENT_UNITS: usize = 4;
+    const MAX_UNIT_BYTES: u64 = 4 << 20;
 
-    fn get_units(&mut self, file_index: usize) -> &[ScanTask<'a>] {
+    fn get_units(&mut self, file_index: usize) -> &[(u64, Unit<'a>)] {
         let (snapshot, file) = (self.snapshot, &self.snapshot.files[file_index]);
-        self.tasks.entry(file_index).or_insert_with(|| {
-            let split_part = |Part::Unindexed { start, end }: &Part| snapshot.split_range(file, start, *end);
-            // A first scan divides a long unknown range into chunks, so that no unit is large.
-            for task in file.parts.iter().flat_map(split_part) {
-                if task.times.is_none() && task.get_length() > 4 << 20 {
-                    let _ = snapshot.scan(&task, |_| ControlFlow::Continue(()));
-                }
-            }
-            file.parts.iter().flat_map(split_part).collect()
+        self.units.entry(file_index).or_insert_with(|| {
+            file.parts.iter().flat_map(|part| Self::split_part(snapshot, file, part)).collect()
         })
     }
 
-    fn get_locators(&mut self, unit: (usize, usize)) -> &[Locator] {
-        let index = self.recent.iter().position(|(key, _)| *key == unit).unwrap_or_else(|| {
-            let task = self.get_units(unit.0)[unit.1].clone();
-            let mut locators = Vec::new();
-            let _ = self.snapshot.scan(&task, |located| {
-                locators.extend(located.map(|located| located.locator));
-                ControlFlow::Continue(())
-            });
+    fn split_part(snapshot: &'a NodeSnapshot, file: &'a LogFile, part: &'a Part) -> Vec<(u64, Unit<'a>)> {
+        let (start, end) = match part {
+            Part::Unindexed { start, end } => (start, *end),
+            Part::Indexed(extent) => {
+                match snapshot.shared.index.load_block_table(&extent.segment, &snapshot.work) {
+                    Ok(blocks) => {
+                        let indexes = extent.blocks.clone().map(|index| index as usize);
+                        return indexes
+                            .map(|index| (blocks[index].start.offset, Unit::Block(extent, index)))
+                            .collect();
+                    }
+                    Err(error) => {
+                        extent.segment.mark_damaged(&error);
+                        (&extent.chunk.start, Some(extent.chunk.end.offset))
+                    }
+                }
+            }
+        };
+        // A first scan divides a long unknown range into chunks.
+        for task in snapshot.split_range(file, start, end) {
+            if task.times.is_none() && task.get_length() > Self::MAX_UNIT_BYTES {
+                let _ = snapshot.scan(&task, |_| ControlFlow::Continue(()));
+            }
+        }
+        snapshot
+            .split_range(file, start, end)
+            .into_iter()
+            .map(|task| (task.start.offset, Unit::Range(task.into())))
+            .collect()
+    }
+
+    fn get_locators(&mut self, key: (usize, usize)) -> &[Locator] {
+        let index = self.recent.iter().position(|(recent_key, _)| *recent_key == key).unwrap_or_else(|| {
+            let file = &self.snapshot.files[key.0];
+            let locators = match self.get_units(key.0)[key.1].1.clone() {
+                Unit::Range(task) => self.scan_locators(&task),
+                Unit::Block(extent, index) => self.read_locators(file, extent, index),
+            };
             self.recent.truncate(Self::MAX_RECENT_UNITS - 1);
-            self.recent.insert(0, (unit, locators));
+            self.recent.insert(0, (key, locators));
             0
         });
         &self.recent[index].1
+    }
+
+    fn scan_locators(&self, task: &ScanTask<'_>) -> Vec<Locator> {
+        let mut locators = Vec::new();
+        let _ = self.snapshot.scan(task, |located| {
+            locators.extend(located.map(|located| located.locator));
+            ControlFlow::Continue(())
+        });
+        locators
+    }
+
+    fn read_locators(&mut self, file: &LogFile, extent: &ExtentRef, index: usize) -> Vec<Locator> {
+        let NodeSnapshot { shared, work, .. } = self.snapshot;
+        let Ok(blocks) = shared.index.load_block_table(&extent.segment, work) else { return Vec::new() };
+        let block = &blocks[index];
+        let result = shared.index.load_shape_table(&extent.segment, work).and_then(|table| {
+            let (shapes, columns) =
+                (&table.dictionary.shapes, Columns { fingerprints: false, numbers: false });
+            self.snapshot.read_block((&extent.segment, shapes), (file, block), columns, &mut self.buffers)?;
+            let rows = &self.buffers.rows;
+            let locators = (0..rows.shapes.len()).map(|row| rows.get_locator(row, block, shapes));
+            Ok(locators.filter(|locator| locator.offset >= file.visible_start).collect())
+        });
+        result.unwrap_or_else(|error| {
+            extent.segment.mark_damaged(&error);
+            self.scan_locators(&ScanTask::of_block(file, block))
+        })
     }
 
     /// The unit before or after `unit` in its stream.
@@ -171,7 +234,7 @@ impl<'a> LocatorFinder<'a> {
         (file_index, offset): (usize, u64),
         context: usize,
     ) -> Vec<(usize, Locator)> {
-        let index = self.get_units(file_index).partition_point(|unit| unit.start.offset <= offset);
+        let index = self.get_units(file_index).partition_point(|(start, _)| *start <= offset);
         let Some(unit) = index.checked_sub(1).map(|index| (file_index, index)) else { return Vec::new() };
         let locators = self.get_locators(unit);
         let Ok(row) = locators.binary_search_by_key(&offset, |locator| locator.offset) else {
@@ -200,7 +263,7 @@ impl<'a> LocatorFinder<'a> {
     }
 }
 
-fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Line {
+pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Line {
     let (event, locator, source) = (located.event, &located.locator, file.get_fields());
     let to_text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
     let mut parts = Vec::new();

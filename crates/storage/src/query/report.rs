@@ -1,14 +1,13 @@
 //! What a snapshot could not cover, and the node's status.
 
 use super::NodeSnapshot;
-use crate::layout::{LogFile, Part};
+use crate::layout::LogFile;
 use insitu_logfiles::{Problem, ReadError};
 use insitu_query::Micros;
 use insitu_query::coverage::{Gap, GapReason};
-use insitu_query::store::{SnapshotReport, StoreStatus};
+use insitu_query::store::SnapshotReport;
 use insitu_query::time::{SECOND, Window};
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 
 /// How much later than a file's modification time its timestamps can be: a zone's largest offset from UTC.
 const MAX_TIMESTAMP_LEAD: Micros = 14 * 3_600 * SECOND;
@@ -64,21 +63,6 @@ impl Findings {
 }
 
 impl NodeSnapshot {
-    /// The times of the events of `file`, as far as they are known without a scan.
-    fn get_known_window(&self, file: &LogFile) -> Window {
-        let first_time = file.head.first_time.unwrap_or(file.content.generation.modified);
-        let oldest_time = first_time.min(file.oldest_scanned_time.load(Ordering::Relaxed));
-        let mut known = Window { since: oldest_time, until: first_time.saturating_add(1) };
-        for part in &file.parts {
-            let Part::Unindexed { start, end } = part;
-            let tasks = self.split_range(file, start, *end);
-            for window in tasks.iter().filter(|task| task.times.is_some()).map(|task| task.get_window()) {
-                known = Window { since: known.since.min(window.since), until: known.until.max(window.until) };
-            }
-        }
-        known
-    }
-
     pub(super) fn create_report(&self, window: Window) -> SnapshotReport {
         let (mut gaps, untimed_paths) = {
             let findings = self.findings.lock();
@@ -88,7 +72,7 @@ impl NodeSnapshot {
             let mut oldest_time = Micros::MAX;
             for file in files {
                 if oldest_time > window.since {
-                    oldest_time = oldest_time.min(self.get_known_window(file).since);
+                    oldest_time = oldest_time.min(file.get_known_window(&self.shared.surveys).since);
                 }
             }
             if oldest_time > window.since {
@@ -116,22 +100,5 @@ impl NodeSnapshot {
             format!("events without a timestamp in {path}{others} take the file's modification time")
         });
         SnapshotReport { snapshot_time: self.time, gaps, notices: notice.into_iter().collect() }
-    }
-
-    pub fn get_status(&self) -> StoreStatus {
-        let windows: Vec<Window> = self.files.iter().map(|file| self.get_known_window(file)).collect();
-        let findings = self.findings.lock();
-        let describe = |gap: &Gap| {
-            format!("{}: {}", gap.path.as_deref().unwrap_or(""), gap.detail.as_deref().unwrap_or(""))
-        };
-        StoreStatus {
-            file_count: self.files.len() as u64,
-            index_lag_bytes: 0,
-            log_bytes: self.files.iter().map(|file| file.content.generation.file_size).sum(),
-            index_bytes: 0,
-            oldest_time: windows.iter().map(|window| window.since).min(),
-            newest_time: windows.iter().map(|window| window.until - 1).max(),
-            notices: findings.gaps.iter().map(describe).collect(),
-        }
     }
 }

@@ -2,7 +2,11 @@
 
 use super::NodeSnapshot;
 use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
-use crate::layout::{LogFile, Part};
+use crate::index::block::Block;
+use crate::index::codec::IndexError;
+use crate::layout::{LogFile, Part, SegmentUse};
+use crate::pool::Cost;
+use crate::survey::Chunk;
 use insitu_formats::TimeSource;
 use insitu_logfiles::ReadError;
 use insitu_query::Micros;
@@ -12,6 +16,8 @@ use std::sync::atomic::Ordering;
 
 /// Each task of a compressed file first inflates from the previous checkpoint, so its tasks are longer.
 const COMPRESSED_TASK_BYTES: u64 = 8 << 20;
+
+const PARSE_COST_PER_BYTE: Cost = 1;
 
 /// A range of whole frames for one thread to parse.
 #[derive(Clone)]
@@ -24,7 +30,24 @@ pub struct ScanTask<'a> {
     pub times: Option<TimeRange>,
 }
 
-impl ScanTask<'_> {
+impl<'a> ScanTask<'a> {
+    pub fn of_chunk(file: &'a LogFile, chunk: &Chunk) -> ScanTask<'a> {
+        ScanTask { file, start: chunk.start.clone(), end: Some(chunk.end.offset), times: Some(chunk.times) }
+    }
+
+    pub fn of_block(file: &'a LogFile, block: &Block) -> ScanTask<'a> {
+        ScanTask {
+            file,
+            start: block.start.clone(),
+            end: Some(block.get_range().end),
+            times: Some(block.times),
+        }
+    }
+
+    pub fn estimate_cost(&self) -> Cost {
+        self.get_length().saturating_mul(PARSE_COST_PER_BYTE)
+    }
+
     pub fn get_window(&self) -> Window {
         self.times.map_or(Window::ALL, |times| times.to_window(self.file.content.generation.modified))
     }
@@ -57,12 +80,7 @@ impl NodeSnapshot {
             Some(chunk) if chunk.is_last_frame || Some(chunk.end.offset) == end => None,
             last => Some(last.map_or(start, |chunk| &chunk.end).clone()),
         };
-        let known_tasks = chunks.into_iter().map(|chunk| ScanTask {
-            file,
-            start: chunk.start,
-            end: Some(chunk.end.offset),
-            times: Some(chunk.times),
-        });
+        let known_tasks = chunks.iter().map(|chunk| ScanTask::of_chunk(file, chunk));
         known_tasks.chain(rest.map(|start| ScanTask { file, start, end, times: None })).collect()
     }
 
@@ -71,7 +89,7 @@ impl NodeSnapshot {
         let mut tasks: Vec<ScanTask<'_>> = Vec::new();
         for file in &self.files {
             for part in &file.parts {
-                let Part::Unindexed { start, end } = part;
+                let Part::Unindexed { start, end } = part else { continue };
                 let first_index = tasks.len();
                 let task_bytes = get_task_bytes(file);
                 for task in self.split_range(file, start, *end) {
@@ -94,6 +112,21 @@ impl NodeSnapshot {
         }
         tasks.sort_by_key(|task| std::cmp::Reverse(task.get_window().until));
         tasks
+    }
+
+    /// The tasks that read from the log what the damaged segment of `used` cannot answer.
+    pub(super) fn replace_by_scans(
+        &self,
+        used: &SegmentUse,
+        window: Window,
+        error: &IndexError,
+    ) -> Vec<ScanTask<'_>> {
+        used.segment.mark_damaged(error);
+        let tasks = used
+            .extents
+            .iter()
+            .map(|(file_index, extent)| ScanTask::of_chunk(&self.files[*file_index], &extent.chunk));
+        tasks.filter(|task| task.get_window().overlaps(window)).collect()
     }
 
     /// Passes each event of `task` to `visit`, and `None` after each read, when `visit` may break. What
@@ -131,7 +164,7 @@ impl NodeSnapshot {
 }
 
 fn drain_stream(
-    mut stream: EventStream<'_>,
+    mut stream: EventStream,
     mut visit: impl FnMut(Option<LocatedEvent<'_, '_>>) -> ControlFlow<()>,
 ) -> Result<ControlFlow<()>, ReadError> {
     loop {
@@ -141,9 +174,4 @@ fn drain_stream(
             return Ok(flow);
         }
     }
-}
-
-/// The number of threads that `length` bytes of parsing keep busy for longer than it takes to wake them.
-pub fn count_useful_threads(length: u64) -> usize {
-    (length >> 17) as usize + 1
 }

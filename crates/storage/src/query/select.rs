@@ -1,9 +1,12 @@
 //! Finds the events that match a set of filters, and hands them to a sink in batches.
 
 use super::NodeSnapshot;
-use super::scan::{ScanTask, count_useful_threads};
+use super::plan::SegmentPlan;
+use super::predicates::Predicates;
+use super::scan::ScanTask;
 use crate::content::LocatedEvent;
-use crate::layout::LogFile;
+use crate::layout::{LogFile, SegmentUse};
+use crate::pool::Cost;
 use insitu_formats::{Event, fingerprint_trace_id};
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, SourceFields, Target};
@@ -31,6 +34,11 @@ pub struct Projection {
 /// Not a byte of valid UTF-8.
 pub const NAME_SEPARATOR: u8 = 0xff;
 
+/// The number of segments whose postings are in memory at a time.
+const SEGMENTS_PER_WAVE: usize = 16;
+const PLAN_COST_PER_BLOCK: Cost = 100;
+const PLAN_COST_PER_SEGMENT: Cost = 15_000;
+
 pub type Value = Option<Arc<[u8]>>;
 
 /// Matches of one file, in file order.
@@ -46,6 +54,9 @@ pub struct Batch {
 pub trait Sink: Sync {
     /// May leave anything in `batch`.
     fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()>;
+
+    /// Takes the number of matches of each step in place of the matches, after [`Demand::Counts`].
+    fn add_counts(&self, _counts: &[u64]) {}
 
     /// What the sink needs to know of matches that all lie in `window`.
     fn get_demand(&self, _window: Window) -> Demand {
@@ -132,9 +143,37 @@ impl Batch {
 
 impl NodeSnapshot {
     pub(super) fn select(&self, selection: &Selection<'_>, sink: &dyn Sink) {
-        let tasks = self.list_scan_tasks(selection.get_window());
-        let thread_count = count_useful_threads(tasks.iter().map(ScanTask::get_length).sum());
-        let _ = self.shared.pool.run(&tasks, thread_count, |task| self.select_by_scan(selection, task, sink));
+        let window = selection.get_window();
+        let segments: Vec<&SegmentUse> =
+            self.segments.iter().filter(|used| used.window.overlaps(window)).collect();
+        let predicates = Predicates::new(selection, self.shared.fingerprint_seed);
+        let mut scan_tasks = self.list_scan_tasks(window);
+        for wave in segments.chunks(SEGMENTS_PER_WAVE) {
+            let block_count: usize = wave.iter().map(|used| used.segment.get_block_count()).sum();
+            let cost = wave.len() as Cost * PLAN_COST_PER_SEGMENT + block_count as Cost * PLAN_COST_PER_BLOCK;
+            let results =
+                self.shared.pool.map(wave, cost, |used| SegmentPlan::create(self, used, &predicates, sink));
+            let mut plans = Vec::new();
+            for (used, result) in wave.iter().zip(results) {
+                match result {
+                    Ok(plan) => plans.extend(plan),
+                    Err(error) => scan_tasks.extend(self.replace_by_scans(used, window, &error)),
+                }
+            }
+            let groups: Vec<_> =
+                plans.iter().flat_map(|plan| plan.groups.iter().map(move |group| (plan, group))).collect();
+            let cost = groups.iter().map(|(_, group)| group.cost).sum();
+            if self
+                .shared
+                .pool
+                .run(&groups, cost, |(plan, group)| self.select_from_blocks(plan, group, sink))
+                .is_break()
+            {
+                return;
+            }
+        }
+        let cost = scan_tasks.iter().map(ScanTask::estimate_cost).sum();
+        let _ = self.shared.pool.run(&scan_tasks, cost, |task| self.select_by_scan(selection, task, sink));
     }
 
     pub(super) fn select_by_scan(

@@ -37,6 +37,12 @@ impl Sink for CountSink {
         ControlFlow::Continue(())
     }
 
+    fn add_counts(&self, counts: &[u64]) {
+        for (total, &count) in self.0.iter().zip(counts) {
+            total.fetch_add(count, Ordering::Relaxed);
+        }
+    }
+
     fn get_demand(&self, _window: Window) -> Demand {
         Demand::Counts
     }
@@ -116,6 +122,10 @@ impl Sink for NewestSink<'_> {
         }
         self.min_time.store(min_time, Ordering::Relaxed);
         ControlFlow::Continue(())
+    }
+
+    fn add_counts(&self, counts: &[u64]) {
+        self.count.fetch_add(counts[0], Ordering::Relaxed);
     }
 
     fn get_demand(&self, window: Window) -> Demand {

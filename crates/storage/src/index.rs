@@ -1,0 +1,146 @@
+//! The covering index: its file format, how it is built, and the set of segments that queries see.
+
+pub mod block;
+pub mod build;
+pub mod codec;
+pub mod decimal;
+pub mod dictionary;
+pub mod directory;
+pub mod merge;
+pub mod postings;
+pub mod section;
+pub mod segment;
+pub mod words;
+
+use block::Block;
+use codec::Result;
+use foldhash::HashMap;
+use insitu_query::store::Work;
+use lru::LruCache;
+use parking_lot::Mutex;
+use segment::{Extent, Segment, ShapeTable};
+use std::any::{Any, TypeId};
+use std::ops::Deref;
+use std::sync::Arc;
+
+/// The memory for decoded shape and block tables.
+const CACHE_BYTES: usize = 24 << 20;
+
+#[derive(Clone)]
+pub struct ExtentRef {
+    pub segment: Arc<Segment>,
+    pub index: usize,
+}
+
+impl Deref for ExtentRef {
+    type Target = Extent;
+
+    fn deref(&self) -> &Extent {
+        &self.segment.header.extents[self.index]
+    }
+}
+
+/// The segments at one moment. Their files stay readable after the indexer has deleted them.
+#[derive(Default)]
+pub struct SegmentSet {
+    pub segments: Vec<Arc<Segment>>,
+    /// By generation, in order of their start, and the longest first.
+    extents: HashMap<u64, Vec<ExtentRef>>,
+}
+
+impl SegmentSet {
+    pub fn new(segments: Vec<Arc<Segment>>) -> SegmentSet {
+        let mut extents: HashMap<u64, Vec<ExtentRef>> = HashMap::default();
+        for segment in &segments {
+            for (index, extent) in segment.header.extents.iter().enumerate() {
+                extents
+                    .entry(extent.generation)
+                    .or_default()
+                    .push(ExtentRef { segment: segment.clone(), index });
+            }
+        }
+        for list in extents.values_mut() {
+            list.sort_by_key(|extent| {
+                let chunk = &extent.chunk;
+                (
+                    chunk.start.offset,
+                    chunk.is_last_frame,
+                    std::cmp::Reverse((chunk.end.offset, extent.segment.id)),
+                )
+            });
+        }
+        SegmentSet { segments, extents }
+    }
+
+    pub fn get_extents(&self, generation: u64) -> &[ExtentRef] {
+        self.extents.get(&generation).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.reader.length).sum()
+    }
+}
+
+type CacheEntry = (Arc<dyn Any + Send + Sync>, usize);
+
+/// No lock is held during a read.
+pub struct Index {
+    segments: Mutex<Arc<SegmentSet>>,
+    /// The entries by segment ID and type, and the sum of their sizes.
+    cache: Mutex<(LruCache<(u64, TypeId), CacheEntry>, usize)>,
+}
+
+impl Default for Index {
+    fn default() -> Index {
+        Index { segments: Mutex::default(), cache: Mutex::new((LruCache::unbounded(), 0)) }
+    }
+}
+
+impl Index {
+    pub fn get_segments(&self) -> Arc<SegmentSet> {
+        self.segments.lock().clone()
+    }
+
+    pub fn publish(&self, segments: Vec<Arc<Segment>>) {
+        let set = Arc::new(SegmentSet::new(segments));
+        let previous = std::mem::replace(&mut *self.segments.lock(), set.clone());
+        let (cache, size) = &mut *self.cache.lock();
+        for removed in previous.segments.iter().filter(|old| set.segments.iter().all(|new| new.id != old.id))
+        {
+            for type_id in [TypeId::of::<ShapeTable>(), TypeId::of::<Vec<Block>>()] {
+                *size -= cache.pop(&(removed.id, type_id)).map_or(0, |entry| entry.1);
+            }
+        }
+    }
+
+    pub fn load_shape_table(&self, segment: &Segment, work: &Work) -> Result<Arc<ShapeTable>> {
+        self.load(segment, || segment.read_shape_table(work))
+    }
+
+    pub fn load_block_table(&self, segment: &Segment, work: &Work) -> Result<Arc<Vec<Block>>> {
+        self.load(segment, || segment.read_block_table(work))
+    }
+
+    fn load<T: Any + Send + Sync>(
+        &self,
+        segment: &Segment,
+        read: impl FnOnce() -> Result<(T, usize)>,
+    ) -> Result<Arc<T>> {
+        let key = (segment.id, TypeId::of::<T>());
+        let cached = self.cache.lock().0.get(&key).and_then(|entry| entry.0.clone().downcast().ok());
+        if let Some(value) = cached {
+            return Ok(value);
+        }
+        let (value, value_size) = read()?;
+        let value = Arc::new(value);
+        let (cache, size) = &mut *self.cache.lock();
+        *size += value_size;
+        *size -= cache.put(key, (value.clone(), value_size)).map_or(0, |entry| entry.1);
+        while *size > CACHE_BYTES
+            && let Some((_, entry)) = cache.pop_lru()
+        {
+            *size -= entry.1;
+        }
+        Ok(value)
+    }
+}

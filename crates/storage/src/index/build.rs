@@ -1,0 +1,288 @@
+//! Builds a segment from log content: collects rows, chooses templates and shapes, and encodes the result.
+
+mod collect;
+mod generalize;
+mod shapes;
+mod tokens;
+
+use super::block::{Block, Rows};
+use super::codec::Result;
+use super::dictionary::{Dictionary, DictionaryBuilder, Kind, Template};
+use super::directory::{Directory, Entry, get_key};
+use super::section::SectionWriter;
+use super::segment::{Extent, SegmentWriter};
+use crate::content::{Cursor, EventStream, Stage, TimeRange};
+use crate::survey::{Chunk, Head};
+use collect::Collector;
+use generalize::Mapping;
+use insitu_logfiles::ReadError;
+use shapes::{BASE_BUDGET_BYTES, Shapes};
+use std::collections::hash_map;
+
+/// A block ends after the read that brings it to this size, which is just under four reads.
+const BLOCK_BYTES: u64 = 900 << 10;
+/// A build ends early when it has collected this much.
+const MAX_MEMORY_BYTES: usize = 14 << 20;
+/// The word directory may take this share of the log's size, in thousandths.
+const WORD_DIRECTORY_PERMILLE: u64 = 10;
+
+/// Where [`SegmentBuilder::add_stream`] stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// At the stream's end, which is a frame boundary.
+    AtBoundary,
+    /// Before the last frame, because more bytes belong to it or may follow.
+    BeforeLastFrame,
+    /// At the end of the content, with the last frame in an extent of its own.
+    AfterLastFrame,
+}
+
+pub struct SegmentBuilder {
+    fingerprint_seed: u64,
+    collector: Collector,
+    blocks: Vec<Block>,
+    extents: Vec<Extent>,
+    max_log_bytes: u64,
+}
+
+impl SegmentBuilder {
+    pub fn new(fingerprint_seed: u64, max_log_bytes: u64) -> SegmentBuilder {
+        let collector = Collector::new(fingerprint_seed);
+        SegmentBuilder { fingerprint_seed, collector, blocks: Vec::new(), extents: Vec::new(), max_log_bytes }
+    }
+
+    pub fn get_log_bytes(&self) -> u64 {
+        self.extents.iter().map(|extent| extent.chunk.get_length()).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.extents.is_empty()
+    }
+
+    fn is_full(&self, log_bytes: u64) -> bool {
+        log_bytes >= self.max_log_bytes
+            || self.collector.get_memory_size() >= MAX_MEMORY_BYTES
+            || self.blocks.len() + 2 >= tokens::MAX_BLOCK_COUNT
+    }
+
+    /// Adds the events of `stream`, and returns false if the builder filled up before `stop`. After an
+    /// error, the builder has the blocks before it.
+    pub fn add_stream(
+        &mut self,
+        stream: &mut EventStream,
+        head: Head,
+        stop: Stop,
+    ) -> std::result::Result<bool, ReadError> {
+        let mut log_bytes = self.get_log_bytes();
+        let last_stage = if stop == Stop::AtBoundary { Stage::Finished } else { Stage::LastFrame };
+        let first_extent = self.extents.len();
+        while stream.get_stage() < last_stage {
+            if self.is_full(log_bytes) {
+                return Ok(false);
+            }
+            let Some(extent) = self.add_block(stream, head, last_stage)? else { continue };
+            log_bytes += extent.chunk.get_length();
+            match self.extents[first_extent..].last_mut() {
+                Some(last) => last.append(extent),
+                None => self.extents.push(extent),
+            }
+        }
+        if stop == Stop::AfterLastFrame
+            && let Some(mut extent) = self.add_block(stream, head, Stage::Finished)?
+        {
+            extent.chunk.is_last_frame = true;
+            self.extents.push(extent);
+        }
+        Ok(true)
+    }
+
+    /// Reads one block, and returns its extent unless that is empty.
+    fn add_block(
+        &mut self,
+        stream: &mut EventStream,
+        head: Head,
+        last_stage: Stage,
+    ) -> std::result::Result<Option<Extent>, ReadError> {
+        let mut block = Block { start: stream.get_cursor(), ..Block::default() };
+        let (first_block, checkpoint) = (self.blocks.len() as u32, self.collector.rows.len());
+        self.collector.tokens.block = self.blocks.len();
+        let mut read_block = || {
+            while stream.get_stage() < last_stage && stream.get_offset() - block.start.offset < BLOCK_BYTES {
+                stream.advance(|located| {
+                    block.times.add_event(located.event);
+                    block.has_shared_frames |= located.locator.offset != located.locator.frames.start
+                        || located.event.index_in_frame > 0;
+                    block.row_count += 1;
+                    self.collector.add_event(&located);
+                })?;
+            }
+            block.length = (stream.get_offset() - block.start.offset) as u32;
+            let blocks = first_block..first_block + u32::from(block.row_count > 0);
+            (block.length > 0)
+                .then(|| create_extent(stream, head, block.start.clone(), block.times, blocks))
+                .transpose()
+        };
+        let extent = read_block().inspect_err(|_| self.collector.discard_rows(checkpoint))?;
+        if block.row_count > 0 {
+            self.blocks.push(block);
+        }
+        Ok(extent)
+    }
+
+    /// The bytes of the segment's file.
+    pub fn finish(mut self) -> Result<Vec<u8>> {
+        let log_bytes = self.get_log_bytes();
+        let shapes = Shapes::assign(&self.collector, log_bytes);
+        let mut mappings: Vec<Option<&Mapping>> = vec![None; self.collector.values.len()];
+        for (&id, mapping) in shapes.plans.iter().flat_map(|plan| plan.value_ids.iter().zip(&plan.mappings)) {
+            mappings[id as usize] = Some(mapping);
+        }
+        let numbers = self.apply_mappings(&mappings);
+        let max_bytes = log_bytes * WORD_DIRECTORY_PERMILLE / 1000 + BASE_BUDGET_BYTES;
+        let (mut words, dropped_lengths) =
+            std::mem::take(&mut self.collector.tokens).finish(self.collector.fields.len(), max_bytes);
+        // A discarded block can leave entries behind.
+        words.retain(|entry| (entry.get_block() as usize) < self.blocks.len());
+        let (dictionary, final_ids) = self.create_dictionary(&shapes, &mappings, &dropped_lengths);
+        let number_counts: Vec<usize> =
+            dictionary.shapes.iter().map(|shape| shape.number_templates.len()).collect();
+
+        let mut writer = SegmentWriter::new(Vec::new(), dictionary);
+        let (mut rows, mut traces, mut first_row, mut numbers) =
+            (Rows::default(), Vec::new(), 0, numbers.into_iter());
+        for (index, block) in self.blocks.iter().enumerate() {
+            let range = first_row..first_row + block.row_count as usize;
+            let collected = &self.collector.rows[range.clone()];
+            rows.clear();
+            rows.shapes.extend(shapes.shape_ids[range.clone()].iter().map(|&id| final_ids[id as usize]));
+            rows.starts.extend(collected.iter().map(|row| (row.offset - block.start.offset) as u32));
+            rows.times.extend(collected.iter().map(|row| row.time));
+            rows.fingerprints.extend(collected.iter().map(|row| row.fingerprint));
+            rows.numbers.extend(
+                numbers.by_ref().take(rows.shapes.iter().map(|&id| number_counts[id as usize]).sum()),
+            );
+            traces.extend(
+                writer
+                    .add_block(block, &rows)?
+                    .iter()
+                    .map(|&fingerprint| Entry::new(get_key(fingerprint), index as u32)),
+            );
+            first_row = range.end;
+        }
+        let traces = write_directory(&mut writer.sections, traces, self.blocks.len())?;
+        let words = write_directory(&mut writer.sections, words, self.blocks.len())?;
+        writer.finish(self.fingerprint_seed, self.extents, traces, words)
+    }
+
+    /// Adds the tokens that the mappings took out of templates, and returns the numbers of all rows.
+    fn apply_mappings(&mut self, mappings: &[Option<&Mapping>]) -> Vec<super::decimal::Decimal> {
+        let Collector { rows, values, value_ids, numbers: collected_numbers, tokens, .. } =
+            &mut self.collector;
+        let needs_work = |(value, mapping): (&collect::Value, &Option<&Mapping>)| {
+            value.kind == Kind::Number
+                || mapping.is_some_and(|mapping| mapping.number.is_some() || !mapping.tokens.is_empty())
+        };
+        let needs_work: Vec<bool> = values.iter().zip(mappings).map(needs_work).collect();
+        let (mut numbers, mut collected_numbers) = (Vec::new(), collected_numbers.iter().copied());
+        let (mut row_count, mut start) = (0, 0);
+        let mut last_blocks = vec![usize::MAX; values.len()];
+        for (index, block) in self.blocks.iter().enumerate() {
+            row_count += block.row_count as usize;
+            let end = rows[row_count - 1].values_end as usize;
+            tokens.block = index;
+            for id in value_ids[start..end].iter().map(|&id| id as usize).filter(|&id| needs_work[id]) {
+                let Some(mapping) = mappings[id] else { continue };
+                let number =
+                    if values[id].kind == Kind::Number { collected_numbers.next() } else { mapping.number };
+                numbers.extend(number.filter(|_| mapping.kind == Kind::Number));
+                if std::mem::replace(&mut last_blocks[id], index) != index {
+                    mapping.tokens.iter().for_each(|&token| tokens.add(token));
+                }
+            }
+            start = end;
+        }
+        numbers
+    }
+
+    /// Also returns the dictionary's ID for each shape of `shapes`.
+    fn create_dictionary(
+        &self,
+        shapes: &Shapes,
+        mappings: &[Option<&Mapping>],
+        dropped_lengths: &[u64],
+    ) -> (Dictionary, Vec<u32>) {
+        let mut builder = DictionaryBuilder::default();
+        let mut template_ids = foldhash::HashMap::default();
+        for ((value, mapping), &provisional_id) in
+            self.collector.values.iter().zip(mappings).zip(&shapes.template_ids)
+        {
+            let Some(Mapping { field, kind, text, variables, .. }) = *mapping else { continue };
+            let mut variables = *variables;
+            variables.unindex(dropped_lengths[value.field]);
+            match template_ids.entry(provisional_id) {
+                hash_map::Entry::Occupied(entry) => builder.add_variables(*entry.get(), variables),
+                hash_map::Entry::Vacant(entry) => {
+                    let field = self.collector.fields[*field].key.clone();
+                    entry.insert(builder.add_template(
+                        &Template { field, kind: *kind, text: text.as_slice().into() },
+                        variables,
+                    ));
+                }
+            }
+        }
+        let mut statistics = vec![(0, u32::MAX); shapes.shapes.len()];
+        let mut rows = self.collector.rows.iter().zip(&shapes.shape_ids).rev();
+        for block in self.blocks.iter().rev() {
+            let mut end = block.get_range().end;
+            for (row, &shape_id) in rows.by_ref().take(block.row_count as usize) {
+                let (row_count, min_length) = &mut statistics[shape_id as usize];
+                *row_count += 1;
+                *min_length =
+                    (*min_length).min((std::mem::replace(&mut end, row.offset) - row.offset) as u32);
+            }
+        }
+        let ids =
+            shapes.shapes.iter().zip(statistics).map(|((attributes, templates), (row_count, min_length))| {
+                builder.add_shape(
+                    *attributes,
+                    templates.iter().map(|id| template_ids[id]).collect(),
+                    row_count,
+                    min_length,
+                )
+            });
+        let ids: Vec<u32> = ids.collect();
+        let (dictionary, final_ids) = builder.finish();
+        (dictionary, ids.into_iter().map(|id| final_ids[id as usize]).collect())
+    }
+}
+
+fn create_extent(
+    stream: &mut EventStream,
+    head: Head,
+    start: Cursor,
+    times: TimeRange,
+    blocks: std::ops::Range<u32>,
+) -> std::result::Result<Extent, ReadError> {
+    let end = stream.get_cursor();
+    let mark = stream.reader.create_mark(end.offset)?;
+    let content = &stream.reader.content;
+    let chunk = Chunk { start, end, times, is_last_frame: false, mark };
+    Ok(Extent {
+        generation: content.generation.id,
+        format_digest: content.source.format.get_digest(),
+        chunk,
+        blocks,
+        head,
+    })
+}
+
+fn write_directory(
+    writer: &mut SectionWriter<Vec<u8>>,
+    mut entries: Vec<Entry>,
+    block_count: usize,
+) -> Result<Directory> {
+    entries.sort_unstable();
+    let key_count = entries.chunk_by(|left, right| left.get_key() == right.get_key()).count();
+    let counts = (key_count as u64, entries.len() as u64, block_count);
+    Directory::write(writer, counts, 1, |_| Ok(std::mem::take(&mut entries)))
+}

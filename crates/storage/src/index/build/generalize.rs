@@ -1,0 +1,198 @@
+//! Chooses each field's templates once all values are known, so that any log has a bounded dictionary.
+
+use super::collect::{ANONYMOUS_FIELD, Collector, Value, mask_words};
+use super::tokens::{Token, Tokens};
+use crate::index::decimal::{Decimal, FORMAT_BITS};
+use crate::index::dictionary::{FieldKey, Kind};
+use crate::index::words::{DIGITS, Variables, visit_words};
+use foldhash::{HashMap, HashSet};
+
+/// How much of a field's values its templates keep, from most to least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Detail {
+    Exact,
+    /// Words with digits are variables.
+    Masked,
+    /// So are words in fewer rows than this, and a template with fewer rows gives way to plain words.
+    Frequent(u32),
+    Words,
+    /// The field's name is left out too.
+    Anonymous,
+}
+
+impl Detail {
+    pub fn reduce(self) -> Detail {
+        match self {
+            Detail::Exact => Detail::Masked,
+            Detail::Masked => Detail::Frequent(3),
+            Detail::Frequent(min_count @ ..200) => Detail::Frequent(min_count * 5),
+            Detail::Frequent(_) => Detail::Words,
+            Detail::Words | Detail::Anonymous => Detail::Anonymous,
+        }
+    }
+}
+
+/// A numeric field with more values is cheaper as a column than as part of the shape.
+const MAX_EXACT_NUMBERS: u32 = 12;
+/// Values that repeat less often than this on average are probably not a fixed set.
+const MIN_EXACT_REPEATS: u32 = 4;
+
+/// What becomes of one collected value.
+pub struct Mapping {
+    pub field: usize,
+    pub kind: Kind,
+    pub text: Vec<u8>,
+    pub variables: Variables,
+    /// The words that the collector left in the value's text, and that the template leaves out.
+    pub tokens: Vec<Token>,
+    /// Set if an exact value moves to the numeric column.
+    pub number: Option<Decimal>,
+}
+
+/// One field's values and their current mappings.
+pub struct FieldPlan {
+    pub index: usize,
+    pub detail: Detail,
+    pub value_ids: Vec<u32>,
+    pub mappings: Vec<Mapping>,
+    pub row_count: u32,
+    pub template_count: usize,
+    pub template_bytes: usize,
+    pub is_message: bool,
+    /// The field can become anonymous.
+    pub is_ordinary: bool,
+    /// The estimated size of the field's numeric column, or 0 if it has none.
+    pub column_bytes: u64,
+}
+
+impl FieldPlan {
+    /// The plans of all fields that have values, each with as much detail as its values suggest.
+    pub fn create_all(collector: &Collector) -> Vec<FieldPlan> {
+        let mut value_ids = vec![Vec::new(); collector.fields.len()];
+        for (id, value) in collector.values.iter().enumerate().filter(|(_, value)| value.count > 0) {
+            value_ids[value.field].push(id as u32);
+        }
+        let fields = value_ids.into_iter().enumerate().filter(|(_, ids)| !ids.is_empty());
+        fields.map(|(index, ids)| FieldPlan::new(collector, index, ids)).collect()
+    }
+
+    fn new(collector: &Collector, index: usize, value_ids: Vec<u32>) -> FieldPlan {
+        let field = &collector.fields[index];
+        let (mut row_count, mut number_count, mut number_bits) = (0, 0, field.number_bits);
+        for value in value_ids.iter().map(|&id| &collector.values[id as usize]) {
+            let number = parse_exact_number(value);
+            row_count += value.count;
+            number_count += if value.kind == Kind::Number || number.is_some() { value.count } else { 0 };
+            number_bits |= number.map_or(0, |number| number.0 >> FORMAT_BITS);
+        }
+        let is_fixed_set = !field.has_overflowed
+            && (field.exact_count == 1 || field.exact_count * MIN_EXACT_REPEATS <= row_count)
+            && (number_count < row_count || field.exact_count <= MAX_EXACT_NUMBERS);
+        FieldPlan {
+            index,
+            detail: if is_fixed_set { Detail::Exact } else { Detail::Masked },
+            value_ids,
+            mappings: Vec::new(),
+            row_count,
+            template_count: 0,
+            template_bytes: 0,
+            is_message: field.key.targets & FieldKey::MESSAGE != 0,
+            is_ordinary: field.key.targets & (FieldKey::MESSAGE | FieldKey::SERVICE) == 0,
+            column_bytes: (u64::from(number_count) * u64::from((number_bits | 1).ilog2() + 1)).div_ceil(8),
+        }
+    }
+
+    /// Maps the field's values with `detail`.
+    pub fn apply(&mut self, collector: &Collector, detail: Detail) {
+        self.detail = detail;
+        let values: Vec<&Value> = self.value_ids.iter().map(|&id| &collector.values[id as usize]).collect();
+        let min_count = if let Detail::Frequent(min_count) = detail { min_count } else { 0 };
+        let mut word_counts: HashMap<&[u8], u32> = HashMap::default();
+        for value in values.iter().filter(|_| min_count > 0) {
+            visit_words(&value.text, |range, _| {
+                *word_counts.entry(&value.text[range]).or_default() += value.count
+            });
+        }
+        let is_rare =
+            |word: &[u8]| min_count > 0 && word_counts.get(word).is_none_or(|&count| count < min_count);
+        let mut mappings: Vec<Mapping> =
+            values.iter().map(|value| self.map_value(value, detail, &is_rare)).collect();
+
+        // For each template, its rows and the one text that they all have, if any.
+        let mut groups: HashMap<(Kind, &[u8]), (u32, Option<&[u8]>)> = HashMap::default();
+        for (value, mapping) in values.iter().zip(&mappings) {
+            let text =
+                if value.kind == Kind::Exact { Some(&*value.text) } else { value.only_text.as_deref() };
+            let group = groups.entry((mapping.kind, &mapping.text)).or_insert((0, text));
+            *group = (group.0 + value.count, text.filter(|_| group.1 == text));
+        }
+        let groups: Vec<_> =
+            mappings.iter().map(|mapping| groups[&(mapping.kind, mapping.text.as_slice())]).collect();
+        for ((value, mapping), (row_count, only_text)) in values.iter().zip(&mut mappings).zip(groups) {
+            match (mapping.kind, only_text) {
+                (Kind::Exact | Kind::Masked, _) if row_count < min_count => {
+                    *mapping = self.map_value(value, Detail::Words, &is_rare)
+                }
+                (Kind::Masked, Some(text)) if row_count > 1 => {
+                    *mapping = self.create_mapping(Kind::Exact, text.to_vec())
+                }
+                _ => {}
+            }
+        }
+        let templates: HashSet<(Kind, &[u8])> =
+            mappings.iter().map(|mapping| (mapping.kind, mapping.text.as_slice())).collect();
+        (self.template_count, self.template_bytes) =
+            (templates.len(), templates.iter().map(|(_, text)| text.len()).sum());
+        self.mappings = mappings;
+    }
+
+    fn create_mapping(&self, kind: Kind, text: Vec<u8>) -> Mapping {
+        Mapping {
+            field: self.index,
+            kind,
+            text,
+            variables: Variables::default(),
+            tokens: Vec::new(),
+            number: None,
+        }
+    }
+
+    fn map_value(&self, value: &Value, detail: Detail, is_rare: &impl Fn(&[u8]) -> bool) -> Mapping {
+        if detail == Detail::Exact && value.kind == Kind::Exact {
+            return self.create_mapping(Kind::Exact, value.text.to_vec());
+        }
+        let mut mapping =
+            Mapping { variables: value.variables, ..self.create_mapping(Kind::Text, Vec::new()) };
+        let has_column = self.column_bytes > 0 && detail < Detail::Words;
+        mapping.number = parse_exact_number(value).filter(|_| has_column);
+        let mut has_variable = false;
+        mask_words(&value.text, &mut mapping.text, |word, alphabet| {
+            let has_digit = alphabet & DIGITS != 0;
+            let is_variable = has_digit || detail >= Detail::Words || is_rare(word);
+            // In a masked value, a word with a digit is a placeholder.
+            if is_variable && !(has_digit && value.kind == Kind::Masked) {
+                mapping.tokens.extend(Tokens::classify(&mut mapping.variables, self.index, word, alphabet));
+            }
+            has_variable |= is_variable;
+            is_variable
+        });
+        mapping.kind = match value.kind {
+            Kind::Number if has_column => Kind::Number,
+            Kind::Exact if mapping.number.is_some() => Kind::Number,
+            Kind::Exact | Kind::Masked if detail < Detail::Words && has_variable => Kind::Masked,
+            Kind::Exact if detail < Detail::Words => Kind::Exact,
+            _ => Kind::Text,
+        };
+        if matches!(mapping.kind, Kind::Number | Kind::Text) {
+            mapping.text = Vec::new();
+        }
+        if detail == Detail::Anonymous {
+            mapping.field = ANONYMOUS_FIELD;
+        }
+        mapping
+    }
+}
+
+fn parse_exact_number(value: &Value) -> Option<Decimal> {
+    Decimal::parse(&value.text).filter(|_| value.kind == Kind::Exact)
+}

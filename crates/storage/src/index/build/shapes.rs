@@ -1,0 +1,161 @@
+//! Groups rows into shapes, and reduces the detail of fields until the shapes are few enough.
+
+use super::collect::{ANONYMOUS_FIELD, Collector};
+use super::generalize::{Detail, FieldPlan};
+use crate::index::dictionary::{Attributes, Kind};
+use foldhash::HashMap;
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use std::cmp::Reverse;
+use std::hash::BuildHasher;
+
+/// The most templates of a field other than the message.
+const MAX_FIELD_TEMPLATES: usize = 256;
+/// The shares of the log's size that one field's templates, and all numeric columns, may take.
+const TEMPLATE_BYTES_DIVISOR: u64 = 200;
+const COLUMN_BYTES_DIVISOR: u64 = 200;
+/// Added to each size budget, so that a small log is indexed in full detail.
+pub const BASE_BUDGET_BYTES: u64 = 16 << 10;
+
+pub struct Shapes {
+    pub plans: Vec<FieldPlan>,
+    /// By value ID: a number that is equal for the values of one template.
+    pub template_ids: Vec<u32>,
+    pub shapes: Vec<(Attributes, Vec<u32>)>,
+    /// By row.
+    pub shape_ids: Vec<u32>,
+}
+
+impl Shapes {
+    pub fn assign(collector: &Collector, log_bytes: u64) -> Shapes {
+        let row_count = collector.rows.len();
+        let mut plans = FieldPlan::create_all(collector);
+        limit_columns(&mut plans, log_bytes / COLUMN_BYTES_DIVISOR + BASE_BUDGET_BYTES);
+        let max_bytes = (log_bytes / TEMPLATE_BYTES_DIVISOR + BASE_BUDGET_BYTES) as usize;
+        for plan in &mut plans {
+            let max_count = MAX_FIELD_TEMPLATES + if plan.is_message { row_count / 32 } else { 0 };
+            plan.apply(collector, plan.detail);
+            while plan.template_count > max_count || plan.template_bytes > max_bytes {
+                plan.apply(collector, plan.detail.reduce());
+            }
+        }
+        let mut shapes =
+            Shapes { plans, template_ids: Vec::new(), shapes: Vec::new(), shape_ids: Vec::new() };
+        loop {
+            let message_count: usize =
+                shapes.plans.iter().filter(|plan| plan.is_message).map(|plan| plan.template_count).sum();
+            let max_count = 512 + (4 * message_count).min(row_count / 16);
+            shapes.number_templates(collector);
+            if shapes.group_rows(collector, max_count) {
+                return shapes;
+            }
+            if !shapes.reduce_detail(collector) {
+                shapes.group_rows(collector, usize::MAX);
+                return shapes;
+            }
+        }
+    }
+
+    /// The anonymous template gets 0.
+    fn number_templates(&mut self, collector: &Collector) {
+        let mut ids: HashMap<(usize, Kind, &[u8]), u32> =
+            HashMap::from_iter([((ANONYMOUS_FIELD, Kind::Text, &[][..]), 0)]);
+        self.template_ids.resize(collector.values.len(), 0);
+        for (&value_id, mapping) in
+            self.plans.iter().flat_map(|plan| plan.value_ids.iter().zip(&plan.mappings))
+        {
+            let next_id = ids.len() as u32;
+            self.template_ids[value_id as usize] =
+                *ids.entry((mapping.field, mapping.kind, &mapping.text)).or_insert(next_id);
+        }
+    }
+
+    /// Returns false as soon as there are more than `max_count` shapes.
+    fn group_rows(&mut self, collector: &Collector, max_count: usize) -> bool {
+        let hash_shape = |attributes: Attributes, templates: &[u32]| {
+            FixedState::default().hash_one((attributes.flags, attributes.level, templates))
+        };
+        let mut table: HashTable<u32> = HashTable::new();
+        let (mut templates, mut start) = (Vec::new(), 0);
+        self.shapes.clear();
+        self.shape_ids.clear();
+        for row in &collector.rows {
+            let value_ids = &collector.value_ids
+                [std::mem::replace(&mut start, row.values_end as usize)..row.values_end as usize];
+            templates.clear();
+            templates.extend(value_ids.iter().map(|&id| self.template_ids[id as usize]));
+            if templates.contains(&0) {
+                templates.retain(|&id| id != 0);
+                templates.push(0);
+            }
+            let hash = hash_shape(row.attributes, &templates);
+            let is_match = |&id: &u32| {
+                self.shapes[id as usize].0 == row.attributes && self.shapes[id as usize].1 == templates
+            };
+            let id = table.find(hash, is_match).copied().unwrap_or_else(|| {
+                self.shapes.push((row.attributes, templates.clone()));
+                let get_hash =
+                    |&id: &u32| hash_shape(self.shapes[id as usize].0, &self.shapes[id as usize].1);
+                *table.insert_unique(hash, self.shapes.len() as u32 - 1, get_hash).get()
+            });
+            self.shape_ids.push(id);
+            if self.shapes.len() > max_count {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Gives up, in this order: the variety of ordinary fields, the names of rare fields, and the variety of
+    /// messages and services. Returns false if nothing is left.
+    fn reduce_detail(&mut self, collector: &Collector) -> bool {
+        // A few templates cannot be the cause, but many fields with a few each can.
+        for (is_ordinary, min_count) in [(true, 8), (false, 512), (true, 2)] {
+            if self.reduce_variety(collector, is_ordinary, min_count) {
+                return true;
+            }
+        }
+        let is_optional = |plan: &&mut FieldPlan| {
+            plan.is_ordinary
+                && plan.detail < Detail::Anonymous
+                && (plan.row_count as usize) < collector.rows.len()
+        };
+        let mut optional: Vec<&mut FieldPlan> = self.plans.iter_mut().filter(is_optional).collect();
+        if optional.is_empty() {
+            return self.reduce_variety(collector, false, 2);
+        }
+        optional.sort_by_key(|plan| plan.row_count);
+        optional.truncate(optional.len().div_ceil(2));
+        optional.into_iter().for_each(|plan| plan.apply(collector, Detail::Anonymous));
+        true
+    }
+
+    /// Reduces the templates of the fields that have the most, if that is at least `min_count`.
+    fn reduce_variety(&mut self, collector: &Collector, is_ordinary: bool, min_count: usize) -> bool {
+        let is_candidate =
+            |plan: &&mut FieldPlan| plan.is_ordinary == is_ordinary && plan.template_count >= min_count;
+        let mut candidates: Vec<&mut FieldPlan> = self.plans.iter_mut().filter(is_candidate).collect();
+        candidates.sort_by_key(|plan| Reverse(plan.template_count));
+        candidates.truncate(candidates.len().div_ceil(8));
+        for plan in &mut candidates {
+            let previous_count = plan.template_count;
+            while plan.template_count >= previous_count {
+                plan.apply(collector, plan.detail.reduce());
+            }
+        }
+        !candidates.is_empty()
+    }
+}
+
+/// Keeps the smallest numeric columns that fit in `max_bytes`.
+fn limit_columns(plans: &mut [FieldPlan], mut max_bytes: u64) {
+    let mut plans: Vec<&mut FieldPlan> =
+        plans.iter_mut().filter(|plan| plan.detail > Detail::Exact).collect();
+    plans.sort_by_key(|plan| plan.column_bytes);
+    for plan in plans {
+        match max_bytes.checked_sub(plan.column_bytes) {
+            Some(rest) => max_bytes = rest,
+            None => plan.column_bytes = 0,
+        }
+    }
+}

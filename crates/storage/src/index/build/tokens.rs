@@ -1,0 +1,124 @@
+//! The entries of the word directory while a segment is built.
+
+use crate::index::directory::{Entry, KEY_BITS};
+use crate::index::words::{Alphabet, DIGITS, Variables, get_length_class, get_word_key};
+use foldhash::HashMap;
+
+/// Numbers up to this length occur in nearly every block, so their entries would exclude nothing.
+const MAX_COMMON_NUMBER_LENGTH: usize = 3;
+const BLOCK_BITS: u32 = 14;
+pub const MAX_BLOCK_COUNT: usize = 1 << BLOCK_BITS;
+const LENGTH_BITS: u32 = 6;
+/// A class is a field and a length class: the unit in which words are left out of the directory.
+const CLASS_BITS: u32 = u64::BITS - KEY_BITS - BLOCK_BITS;
+const RECENT_COUNT: usize = 1 << 12;
+/// The approximate sizes of a key's first entry and of each further one.
+const FIRST_ENTRY_BITS: u64 = 22;
+const FURTHER_ENTRY_BITS: u64 = 5;
+
+/// From the high bits: the key, the block and the class.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Token(u64);
+
+impl Token {
+    fn get_key(self) -> u32 {
+        (self.0 >> (BLOCK_BITS + CLASS_BITS)) as u32
+    }
+
+    fn get_class(self) -> u32 {
+        self.0 as u32 % (1 << CLASS_BITS)
+    }
+
+    fn to_entry(self) -> Entry {
+        Entry::new(self.get_key(), (self.0 >> CLASS_BITS) as u32 % (1 << BLOCK_BITS))
+    }
+}
+
+pub struct Tokens {
+    /// The block that added tokens belong to.
+    pub block: usize,
+    tokens: Vec<Token>,
+    /// A direct-mapped cache that removes most repeats before they take memory.
+    recent: Box<[Token; RECENT_COUNT]>,
+}
+
+impl Default for Tokens {
+    fn default() -> Tokens {
+        Tokens { block: 0, tokens: Vec::new(), recent: Box::new([Token(u64::MAX); RECENT_COUNT]) }
+    }
+}
+
+impl Tokens {
+    /// Adds `word` to `variables`, and returns its token if the directory should have it.
+    #[inline]
+    pub fn classify(
+        variables: &mut Variables,
+        field: usize,
+        word: &[u8],
+        alphabet: Alphabet,
+    ) -> Option<Token> {
+        if word.len() <= MAX_COMMON_NUMBER_LENGTH && alphabet & !DIGITS == 0
+            || field >> (CLASS_BITS - LENGTH_BITS) != 0
+        {
+            variables.unindexed.insert(word, alphabet);
+            return None;
+        }
+        variables.indexed.insert(word, alphabet);
+        let class = (field as u64) << LENGTH_BITS | u64::from(get_length_class(word, alphabet));
+        Some(Token(u64::from(get_word_key(word, alphabet)) << (BLOCK_BITS + CLASS_BITS) | class))
+    }
+
+    #[inline]
+    pub fn add(&mut self, token: Token) {
+        let token = Token(token.0 | (self.block as u64) << CLASS_BITS);
+        if std::mem::replace(&mut self.recent[token.get_key() as usize % RECENT_COUNT], token) != token {
+            self.tokens.push(token);
+        }
+    }
+
+    pub fn get_memory_size(&self) -> usize {
+        size_of_val(self.tokens.as_slice())
+    }
+
+    /// Leaves out the costliest classes until the rest fits in about `max_bytes`. Returns the sorted entries,
+    /// and for each field the mask of the length classes that were left out.
+    pub fn finish(mut self, field_count: usize, max_bytes: u64) -> (Vec<Entry>, Vec<u64>) {
+        self.tokens.sort_unstable();
+        let mut dropped_lengths = vec![0u64; field_count];
+        while let excess_bits @ 1.. = self.estimate_bits(|_, _| {}).saturating_sub(8 * max_bytes) {
+            let mut class_bits: HashMap<u32, u64> = HashMap::default();
+            self.estimate_bits(|class, bits| *class_bits.entry(class).or_default() += bits);
+            let mut classes: Vec<(u64, u32)> =
+                class_bits.into_iter().map(|(class, bits)| (bits, class)).collect();
+            classes.sort_unstable();
+            // Classes can share words, so the saving may be smaller than their sum, and the loop repeats.
+            let mut saved_bits = 0;
+            while saved_bits < excess_bits
+                && let Some((bits, class)) = classes.pop()
+            {
+                dropped_lengths[(class >> LENGTH_BITS) as usize] |= 1 << (class % (1 << LENGTH_BITS));
+                saved_bits += bits;
+            }
+            self.tokens.retain(|token| {
+                let class = token.get_class();
+                dropped_lengths[(class >> LENGTH_BITS) as usize] >> (class % (1 << LENGTH_BITS)) & 1 == 0
+            });
+        }
+        (self.tokens.into_iter().map(Token::to_entry).collect(), dropped_lengths)
+    }
+
+    /// The size of the directory. `visit` gets each entry's size, with the first class that has the entry.
+    fn estimate_bits(&self, mut visit: impl FnMut(u32, u64)) -> u64 {
+        let (mut total, mut previous) = (0, None::<Entry>);
+        for token in &self.tokens {
+            let bits = match previous.replace(token.to_entry()) {
+                Some(previous) if previous == token.to_entry() => continue,
+                Some(previous) if previous.get_key() == token.get_key() => FURTHER_ENTRY_BITS,
+                _ => FIRST_ENTRY_BITS,
+            };
+            visit(token.get_class(), bits);
+            total += bits;
+        }
+        total
+    }
+}

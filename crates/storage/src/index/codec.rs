@@ -1,0 +1,237 @@
+//! Variable-length integers, bit-packed columns and bit streams.
+
+use bitpacking::{BitPacker, BitPacker4x};
+
+/// An index file cannot be read, or is not what was written.
+#[derive(Debug, thiserror::Error)]
+pub enum IndexError {
+    #[error("{0}")]
+    Io(#[from] std::io::Error),
+    #[error("corrupt {0}")]
+    Corrupt(&'static str),
+}
+
+pub type Result<T> = std::result::Result<T, IndexError>;
+
+pub fn ensure(condition: bool, subject: &'static str) -> Result<()> {
+    if condition { Ok(()) } else { Err(IndexError::Corrupt(subject)) }
+}
+
+const GROUP_LENGTH: usize = BitPacker4x::BLOCK_LEN;
+
+#[inline]
+pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}
+
+#[inline]
+pub fn write_signed(output: &mut Vec<u8>, value: i64) {
+    write_varint(output, (value << 1 ^ value >> 63) as u64);
+}
+
+/// Each full group of 128 values is stored as its minimum and the bit-packed distances from it.
+pub fn write_column(output: &mut Vec<u8>, values: &[i64]) {
+    let packer = BitPacker4x::new();
+    let (groups, rest) = values.as_chunks::<GROUP_LENGTH>();
+    for group in groups {
+        let min = group.iter().copied().fold(i64::MAX, i64::min);
+        let union = group.iter().fold(0, |union, value| union | value.wrapping_sub(min) as u64);
+        let width = (u64::BITS - union.leading_zeros()) as u8;
+        write_signed(output, min);
+        output.push(width);
+        for shift in (0..width).step_by(32) {
+            let half: [u32; GROUP_LENGTH] = group.map(|value| (value.wrapping_sub(min) >> shift) as u32);
+            let (start, half_width) = (output.len(), (width - shift).min(32));
+            output.resize(start + BitPacker4x::compressed_block_size(half_width), 0);
+            packer.compress(&half, &mut output[start..], half_width);
+        }
+    }
+    rest.iter().for_each(|&value| write_signed(output, value));
+}
+
+/// Reads what the `write_` functions wrote.
+pub struct Decoder<'a>(pub &'a [u8]);
+
+impl<'a> Decoder<'a> {
+    #[inline]
+    pub fn read_bytes(&mut self, length: usize) -> Result<&'a [u8]> {
+        self.0.split_off(..length).ok_or(IndexError::Corrupt("length"))
+    }
+
+    #[inline]
+    pub fn read_u64(&mut self) -> Result<u64> {
+        let (bytes, rest) = self.0.split_first_chunk().ok_or(IndexError::Corrupt("length"))?;
+        self.0 = rest;
+        Ok(u64::from_le_bytes(*bytes))
+    }
+
+    #[inline]
+    pub fn read_varint(&mut self) -> Result<u64> {
+        let mut value = 0;
+        for (index, &byte) in self.0.iter().take(10).enumerate() {
+            value |= u64::from(byte & 0x7f) << (7 * index);
+            if byte < 0x80 {
+                self.0 = &self.0[index + 1..];
+                return Ok(value);
+            }
+        }
+        Err(IndexError::Corrupt("integer"))
+    }
+
+    #[inline]
+    pub fn read_signed(&mut self) -> Result<i64> {
+        self.read_varint().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+    }
+
+    /// Replaces `output` with `convert` applied to each of `count` values, in order.
+    #[inline]
+    pub fn read_column<T>(
+        &mut self,
+        count: usize,
+        output: &mut Vec<T>,
+        mut convert: impl FnMut(i64) -> T,
+    ) -> Result<()> {
+        ensure(count / GROUP_LENGTH <= self.0.len(), "column length")?;
+        let packer = BitPacker4x::new();
+        let (mut low, mut high) = ([0; GROUP_LENGTH], [0; GROUP_LENGTH]);
+        output.clear();
+        output.reserve(count);
+        for _ in 0..count / GROUP_LENGTH {
+            let (min, width) = (self.read_signed()?, self.read_bytes(1)?[0]);
+            ensure(width <= 64, "column width")?;
+            let mut unpack = |half: &mut [u32], width| -> Result<usize> {
+                Ok(packer.decompress(
+                    self.read_bytes(BitPacker4x::compressed_block_size(width))?,
+                    half,
+                    width,
+                ))
+            };
+            unpack(&mut low, width.min(32))?;
+            if width <= 32 {
+                output.extend(low.iter().map(|&low| convert(min.wrapping_add(i64::from(low)))));
+            } else {
+                unpack(&mut high, width - 32)?;
+                let distances =
+                    low.iter().zip(&high).map(|(&low, &high)| i64::from(high) << 32 | i64::from(low));
+                output.extend(distances.map(|distance| convert(min.wrapping_add(distance))));
+            }
+        }
+        for _ in 0..count % GROUP_LENGTH {
+            output.push(convert(self.read_signed()?));
+        }
+        Ok(())
+    }
+}
+
+/// Writes bits from the least significant on.
+#[derive(Default)]
+pub struct BitWriter {
+    bytes: Vec<u8>,
+    pending: u64,
+    pending_count: u32,
+}
+
+impl BitWriter {
+    /// `value` has at most `count` bits, and `count` is at most 32.
+    #[inline]
+    pub fn write_bits(&mut self, value: u32, count: u32) {
+        self.pending |= u64::from(value) << self.pending_count;
+        self.pending_count += count;
+        if self.pending_count >= 32 {
+            self.bytes.extend_from_slice(&(self.pending as u32).to_le_bytes());
+            self.pending >>= 32;
+            self.pending_count -= 32;
+        }
+    }
+
+    /// Exponential Golomb code of order `order`, for `value < 2^31`.
+    #[inline]
+    pub fn write_golomb(&mut self, value: u32, order: u32) {
+        let shifted = value + (1 << order);
+        let width = shifted.ilog2();
+        self.write_bits(1 << (width - order), width - order + 1);
+        self.write_bits(shifted - (1 << width), width);
+    }
+
+    /// Pads the bits to whole bytes, passes them to `consume` and starts again.
+    pub fn flush<T>(&mut self, consume: impl FnOnce(&[u8]) -> T) -> T {
+        self.bytes.extend_from_slice(&self.pending.to_le_bytes()[..self.pending_count.div_ceil(8) as usize]);
+        let result = consume(&self.bytes);
+        self.bytes.clear();
+        (self.pending, self.pending_count) = (0, 0);
+        result
+    }
+}
+
+/// Reads what a [`BitWriter`] wrote, and zeros after that.
+pub struct BitReader<'a> {
+    bytes: &'a [u8],
+    position: usize,
+}
+
+impl<'a> BitReader<'a> {
+    pub fn new(bytes: &'a [u8]) -> BitReader<'a> {
+        BitReader { bytes, position: 0 }
+    }
+
+    /// At least 57 valid bits.
+    #[inline]
+    fn peek(&self) -> u64 {
+        let rest = self.bytes.get(self.position / 8..).unwrap_or_default();
+        let word = match rest.first_chunk() {
+            Some(bytes) => u64::from_le_bytes(*bytes),
+            None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        };
+        word >> (self.position % 8)
+    }
+
+    #[inline]
+    pub fn read_bits(&mut self, count: u32) -> u32 {
+        let value = self.peek() & ((1 << count) - 1);
+        self.position += count as usize;
+        value as u32
+    }
+
+    /// `None` at the end of the bits.
+    #[inline]
+    pub fn read_golomb(&mut self, order: u32) -> Option<u32> {
+        let zero_count = self.peek().trailing_zeros();
+        let width = Some(zero_count + order).filter(|&width| width < 32)?;
+        self.position += zero_count as usize + 1;
+        Some((self.read_bits(width) | 1 << width) - (1 << order))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn columns_round_trip_at_every_width() {
+        for width in 0..64 {
+            let values: Vec<i64> =
+                (0..300i64).map(|index| index.wrapping_mul(0x1e37_79b9_7f4a_7c15) >> width).collect();
+            let (mut bytes, mut decoded) = (Vec::new(), Vec::new());
+            write_column(&mut bytes, &values);
+            Decoder(&bytes).read_column(values.len(), &mut decoded, |value| value).unwrap();
+            assert_eq!(decoded, values, "width {width}");
+        }
+    }
+
+    #[test]
+    fn golomb_codes_round_trip_and_end() {
+        let cases = [(0, 0), (1, 0), (5, 3), ((1 << 30) - 1, 0), (7, 30), ((1 << 30) - 1, 30)];
+        let mut writer = BitWriter::default();
+        cases.iter().for_each(|&(value, order)| writer.write_golomb(value, order));
+        let bytes = writer.flush(<[u8]>::to_vec);
+        let mut reader = BitReader::new(&bytes);
+        for (value, order) in cases {
+            assert_eq!(reader.read_golomb(order), Some(value));
+        }
+        assert_eq!(reader.read_golomb(0), None);
+    }
+}

@@ -1,0 +1,72 @@
+//! Numbers whose exact text a numeric column can restore.
+
+/// The digits without the decimal point, above 1 bit for the sign and 4 for the number of decimals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Decimal(pub u64);
+
+pub const FORMAT_BITS: u32 = 5;
+const NEGATIVE: u64 = 1 << 4;
+const MAX_DIGITS: usize = 15;
+
+pub type DecimalText = [u8; 24];
+
+impl Decimal {
+    /// `None` unless [`Decimal::format`] gives `text` back.
+    #[inline]
+    pub fn parse(text: &[u8]) -> Option<Decimal> {
+        let (sign, digits) = text.strip_prefix(b"-").map_or((0, text), |digits| (NEGATIVE, digits));
+        if digits.len() > MAX_DIGITS
+            || !digits.first()?.is_ascii_digit()
+            || matches!(digits, [b'0', b'0'..=b'9', ..] | [.., b'.'])
+        {
+            return None;
+        }
+        let (mut mantissa, mut scale) = (0, 0);
+        for (index, &byte) in digits.iter().enumerate() {
+            match byte {
+                b'0'..=b'9' => mantissa = mantissa * 10 + u64::from(byte - b'0'),
+                b'.' if scale == 0 => scale = (digits.len() - index - 1) as u64,
+                _ => return None,
+            }
+        }
+        Some(Decimal(mantissa << FORMAT_BITS | sign | scale))
+    }
+
+    pub fn format(self, buffer: &mut DecimalText) -> &[u8] {
+        let (mut mantissa, scale) = (self.0 >> FORMAT_BITS, self.0 & (NEGATIVE - 1));
+        let mut start = buffer.len();
+        let mut prepend = |byte| {
+            start -= 1;
+            buffer[start] = byte;
+        };
+        let mut digit_count = 0;
+        while mantissa > 0 || digit_count <= scale {
+            if digit_count == scale && scale > 0 {
+                prepend(b'.');
+            }
+            prepend(b'0' + (mantissa % 10) as u8);
+            mantissa /= 10;
+            digit_count += 1;
+        }
+        if self.0 & NEGATIVE != 0 {
+            prepend(b'-');
+        }
+        &buffer[start..]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_only_text_that_it_restores() {
+        for text in ["0", "-0", "500", "0.050", "-12.5", "100.00", "999999999999999", "0.0000000000001"] {
+            let decimal = Decimal::parse(text.as_bytes()).expect(text);
+            assert_eq!(decimal.format(&mut DecimalText::default()), text.as_bytes());
+        }
+        for text in ["", "-", "007", "1.", ".5", "+1", "1e3", "1.2.3", "12ms", "1234567890123456"] {
+            assert_eq!(Decimal::parse(text.as_bytes()), None, "{text}");
+        }
+    }
+}

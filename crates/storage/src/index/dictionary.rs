@@ -1,0 +1,206 @@
+//! Templates and shapes: what many events have in common, so that a filter is evaluated once for all of them.
+
+use super::codec::{Result, ensure};
+use super::words::Variables;
+use foldhash::HashMap;
+use insitu_formats::{Level, Resolution};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+
+/// Stands for one variable word in a [`Kind::Masked`] template, whose constant words have no digit.
+pub const PLACEHOLDER: u8 = b'0';
+
+/// The rows of a shape are stored with its postings if its message has at most this share of all rows.
+const RARE_MESSAGE_DIVISOR: u64 = 16;
+/// At most this share of all rows is stored twice.
+const STORED_ROWS_DIVISOR: u64 = 20;
+
+/// A field's name, and the filter targets that see its value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FieldKey {
+    pub name: Box<[u8]>,
+    pub targets: u8,
+    /// The number of earlier fields of the event with the same name and targets.
+    pub occurrence: u8,
+}
+
+impl FieldKey {
+    pub const ANY_VALUE: u8 = 1;
+    pub const NAMED: u8 = 2;
+    pub const MESSAGE: u8 = 4;
+    pub const SERVICE: u8 = 8;
+    /// Stands for any number of fields with unknown names.
+    pub const ANONYMOUS: u8 = 16;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    /// The value is the text.
+    Exact,
+    /// The value is the text with a word in place of each [`PLACEHOLDER`].
+    Masked,
+    /// The value is in a numeric column.
+    Number,
+    /// Any number of values, of which only the words are known.
+    Text,
+}
+
+/// A set of values of one field.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Template {
+    pub field: FieldKey,
+    pub kind: Kind,
+    pub text: Box<[u8]>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attributes {
+    pub level: Option<Level>,
+    pub resolution: Resolution,
+    pub flags: u8,
+}
+
+impl Attributes {
+    pub const HAS_FINGERPRINT: u8 = 1;
+    pub const HAS_TRACE_ID: u8 = 2;
+    pub const HAS_SPAN_ID: u8 = 4;
+    pub const HAS_PARENT_SPAN_ID: u8 = 8;
+    pub const HAS_TIME_FIELD: u8 = 16;
+    /// The time is the file's modification time.
+    pub const USES_MODIFIED: u8 = 32;
+    /// The raw bytes spell letters, digits and simple punctuation as the values do.
+    pub const IS_VERBATIM: u8 = 64;
+
+    #[inline]
+    pub fn has(self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+}
+
+/// A set of events with the same attributes and templates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Shape {
+    pub attributes: Attributes,
+    /// In the order of the event's fields.
+    pub templates: Vec<u32>,
+    /// Those of `templates` that are of [`Kind::Number`]. A row has one number for each.
+    pub number_templates: Vec<u32>,
+    pub row_count: u64,
+    /// The length column stores the difference from this.
+    pub min_length: u32,
+    /// The shape's postings hold its rows, so a query for it needs no block.
+    pub is_stored: bool,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Dictionary {
+    pub templates: Vec<Template>,
+    /// One per template.
+    pub variables: Vec<Variables>,
+    /// The most frequent first, which keeps the shape column narrow.
+    pub shapes: Vec<Shape>,
+}
+
+impl Dictionary {
+    pub fn validate(&self) -> Result<()> {
+        let mut template_ids =
+            self.shapes.iter().flat_map(|shape| shape.templates.iter().chain(&shape.number_templates));
+        let is_valid = self.variables.len() == self.templates.len()
+            && template_ids.all(|&id| (id as usize) < self.templates.len());
+        ensure(is_valid, "dictionary")
+    }
+
+    /// Chooses the rarest messages, warnings and errors first. Counting by message keeps a frequent message
+    /// from looking rare because other fields split it into many shapes.
+    fn choose_stored_shapes(&mut self) {
+        let total_count: u64 = self.shapes.iter().map(|shape| shape.row_count).sum();
+        let mut groups: HashMap<_, (u64, Vec<usize>)> = HashMap::default();
+        for (index, shape) in self.shapes.iter().enumerate() {
+            let is_message = |id: &&u32| self.templates[**id as usize].field.targets & FieldKey::MESSAGE != 0;
+            let group = groups
+                .entry((shape.attributes.level, shape.templates.iter().find(is_message).copied()))
+                .or_default();
+            group.0 += shape.row_count;
+            group.1.push(index);
+        }
+        let mut groups: Vec<_> =
+            groups.into_iter().map(|((level, _), group)| (level < Some(Level::Warn), group)).collect();
+        groups.sort_unstable();
+        let mut remaining_count = total_count / STORED_ROWS_DIVISOR;
+        for (_, (row_count, shape_indexes)) in groups {
+            if row_count <= remaining_count.min(total_count / RARE_MESSAGE_DIVISOR) {
+                remaining_count -= row_count;
+                shape_indexes.into_iter().for_each(|index| self.shapes[index].is_stored = true);
+            }
+        }
+    }
+}
+
+/// Collects distinct templates and shapes.
+#[derive(Default)]
+pub struct DictionaryBuilder {
+    dictionary: Dictionary,
+    template_ids: HashMap<Template, u32>,
+    shape_ids: HashMap<(Attributes, Vec<u32>), u32>,
+}
+
+impl DictionaryBuilder {
+    pub fn add_template(&mut self, template: &Template, variables: Variables) -> u32 {
+        let dictionary = &mut self.dictionary;
+        let id = self.template_ids.get(template).copied().unwrap_or_else(|| {
+            self.template_ids.insert(template.clone(), dictionary.templates.len() as u32);
+            dictionary.templates.push(template.clone());
+            dictionary.variables.push(Variables::default());
+            dictionary.templates.len() as u32 - 1
+        });
+        self.add_variables(id, variables);
+        id
+    }
+
+    pub fn add_variables(&mut self, template_id: u32, variables: Variables) {
+        self.dictionary.variables[template_id as usize].extend(variables);
+    }
+
+    /// Returns a provisional ID.
+    pub fn add_shape(
+        &mut self,
+        attributes: Attributes,
+        templates: Vec<u32>,
+        row_count: u64,
+        min_length: u32,
+    ) -> u32 {
+        let Dictionary { shapes, templates: all_templates, .. } = &mut self.dictionary;
+        let id = *self.shape_ids.entry((attributes, templates)).or_insert_with_key(|(_, templates)| {
+            let is_number = |id: &u32| all_templates[*id as usize].kind == Kind::Number;
+            let number_templates = templates.iter().copied().filter(is_number).collect();
+            let templates = templates.clone();
+            shapes.push(Shape {
+                attributes,
+                templates,
+                number_templates,
+                row_count: 0,
+                min_length,
+                is_stored: false,
+            });
+            shapes.len() as u32 - 1
+        });
+        let shape = &mut shapes[id as usize];
+        shape.row_count += row_count;
+        shape.min_length = shape.min_length.min(min_length);
+        id
+    }
+
+    /// Also returns the final ID for each provisional shape ID.
+    pub fn finish(self) -> (Dictionary, Vec<u32>) {
+        let mut dictionary = self.dictionary;
+        let mut shapes: Vec<(usize, Shape)> = dictionary.shapes.drain(..).enumerate().collect();
+        shapes.sort_by_key(|(_, shape)| Reverse(shape.row_count));
+        let mut final_ids = vec![0; shapes.len()];
+        for (provisional_id, shape) in shapes {
+            final_ids[provisional_id] = dictionary.shapes.len() as u32;
+            dictionary.shapes.push(shape);
+        }
+        dictionary.choose_stored_shapes();
+        (dictionary, final_ids)
+    }
+}

@@ -1,0 +1,191 @@
+//! A sorted map from hashes to the blocks that contain them. One serves trace fingerprints and one words.
+//!
+//! It keeps the first 30 bits of a hash in every segment, whatever its size, so directories merge without
+//! their original hashes, and a lookup finds a false block once per 2^30 entries.
+
+use super::codec::{BitReader, BitWriter, Result, ensure};
+use super::section::{Section, SectionReader, SectionWriter};
+use insitu_query::store::Work;
+use serde::{Deserialize, Serialize};
+use std::io::Write;
+use std::ops::Range;
+
+pub const KEY_BITS: u32 = 30;
+/// A page is the unit of reading and decoding, and costs 4 bytes of memory.
+const PAGE_ENTRIES: usize = 512;
+
+pub fn get_key(hash: u64) -> u32 {
+    (hash >> (u64::BITS - KEY_BITS)) as u32
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Entry(u64);
+
+impl Entry {
+    pub fn new(key: u32, block: u32) -> Entry {
+        Entry(u64::from(key) << 32 | u64::from(block))
+    }
+
+    pub fn get_key(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    pub fn get_block(self) -> u32 {
+        self.0 as u32
+    }
+}
+
+/// Each page has the keys with one prefix. A key is its distance from the previous key and its first block,
+/// and each further block is a set bit and a distance.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Directory {
+    pub key_count: u64,
+    pub entry_count: u64,
+    /// The number of key bits below the page number.
+    page_shift: u32,
+    gap_order: u32,
+    block_bits: u32,
+    /// The file position of the first page.
+    start: u32,
+    #[serde(with = "ascending")]
+    page_ends: Vec<u32>,
+}
+
+/// Stores an ascending list as differences, which are short.
+mod ascending {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(values: &[u32], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut previous = 0;
+        serializer.collect_seq(values.iter().map(|&value| value - std::mem::replace(&mut previous, value)))
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<u32>, D::Error> {
+        let mut values = Vec::<u32>::deserialize(deserializer)?;
+        (1..values.len()).for_each(|index| values[index] = values[index].wrapping_add(values[index - 1]));
+        Ok(values)
+    }
+}
+
+impl Directory {
+    /// Writes a directory of about `entry_count` entries with about `key_count` keys. `get_entries` supplies
+    /// the entries of each of `range_count` equal key ranges, where `range_count` is a power of two.
+    pub fn write(
+        writer: &mut SectionWriter<impl Write>,
+        (key_count, entry_count, block_count): (u64, u64, usize),
+        range_count: u32,
+        mut get_entries: impl FnMut(Range<u32>) -> Result<Vec<Entry>>,
+    ) -> Result<Directory> {
+        let page_count = (entry_count as usize / PAGE_ENTRIES).max(range_count as usize);
+        let mut directory = Directory {
+            page_shift: KEY_BITS - page_count.ilog2().min(KEY_BITS),
+            gap_order: KEY_BITS.saturating_sub(key_count.max(1).ilog2() + 1),
+            block_bits: block_count.next_power_of_two().ilog2(),
+            start: writer.position,
+            ..Directory::default()
+        };
+        let (mut bits, range_length) = (BitWriter::default(), (1 << KEY_BITS) / range_count);
+        for first_key in (0..range_count).map(|index| index * range_length) {
+            let mut entries = get_entries(first_key..first_key + range_length)?;
+            entries.sort_unstable();
+            entries.dedup();
+            let mut rest = entries.as_slice();
+            for page_key in (first_key..first_key + range_length).step_by(1 << directory.page_shift) {
+                let length =
+                    rest.partition_point(|entry| (entry.get_key() - page_key) >> directory.page_shift == 0);
+                directory.encode_page(page_key, &rest[..length], &mut bits);
+                directory.page_ends.push(bits.flush(|bytes| writer.write_section(bytes))?.end);
+                rest = &rest[length..];
+            }
+        }
+        Ok(directory)
+    }
+
+    fn encode_page(&mut self, mut previous_key: u32, entries: &[Entry], bits: &mut BitWriter) {
+        for group in entries.chunk_by(|left, right| left.get_key() == right.get_key()) {
+            bits.write_golomb(group[0].get_key() - previous_key, self.gap_order);
+            bits.write_bits(group[0].get_block(), self.block_bits);
+            for pair in group.windows(2) {
+                bits.write_bits(1, 1);
+                bits.write_golomb(pair[1].get_block() - pair[0].get_block() - 1, 0);
+            }
+            bits.write_bits(0, 1);
+            previous_key = group[0].get_key();
+            self.key_count += 1;
+        }
+        self.entry_count += entries.len() as u64;
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        let is_valid = self.page_shift.max(self.gap_order).max(self.block_bits) <= KEY_BITS
+            && self.page_ends.len() == 1 << (KEY_BITS - self.page_shift);
+        ensure(is_valid, "directory")
+    }
+
+    /// Visits the entries of `page` up to `max_key`.
+    #[inline]
+    fn decode_page(&self, page: u32, bytes: &[u8], max_key: u32, mut visit: impl FnMut(u32, u32)) {
+        let mut bits = BitReader::new(bytes);
+        let mut key = page << self.page_shift;
+        while let Some(gap) = bits.read_golomb(self.gap_order) {
+            key = key.saturating_add(gap);
+            if key > max_key {
+                break;
+            }
+            let first = bits.read_bits(self.block_bits + 1);
+            let (mut block, mut has_more) = (first & !(1 << self.block_bits), first >> self.block_bits == 1);
+            visit(key, block);
+            while has_more && let Some(gap) = bits.read_golomb(0) {
+                block = block.saturating_add(gap).saturating_add(1);
+                visit(key, block);
+                has_more = bits.read_bits(1) == 1;
+            }
+        }
+    }
+
+    fn get_page_section(&self, page: u32) -> Section {
+        let start = page.checked_sub(1).map_or(self.start, |previous| self.page_ends[previous as usize]);
+        Section { start, end: self.page_ends[page as usize] }
+    }
+
+    /// The entries with one of `keys`, which ascend.
+    pub fn find_entries(&self, reader: &SectionReader, keys: &[u32], work: &Work) -> Result<Vec<Entry>> {
+        let groups: Vec<&[u32]> =
+            keys.chunk_by(|left, right| (left ^ right) >> self.page_shift == 0).collect();
+        let sections: Vec<Section> =
+            groups.iter().map(|keys| self.get_page_section(keys[0] >> self.page_shift)).collect();
+        let mut entries = Vec::new();
+        reader.read_sections(&sections, work, &mut Vec::new(), |index, bytes| {
+            let (keys, mut next) = (groups[index], 0);
+            self.decode_page(keys[0] >> self.page_shift, bytes, keys[keys.len() - 1], |key, block| {
+                while keys[next] < key {
+                    next += 1;
+                }
+                if keys[next] == key {
+                    entries.push(Entry::new(key, block));
+                }
+            });
+            Ok(())
+        })?;
+        Ok(entries)
+    }
+
+    /// Visits the key and block of each entry in the nonempty range `keys`.
+    pub fn read_range(
+        &self,
+        reader: &SectionReader,
+        keys: Range<u32>,
+        mut visit: impl FnMut(u32, u32),
+    ) -> Result<()> {
+        let pages = keys.start >> self.page_shift..=(keys.end - 1) >> self.page_shift;
+        let sections: Vec<Section> = pages.clone().map(|page| self.get_page_section(page)).collect();
+        reader.read_sections(&sections, &Work::default(), &mut Vec::new(), |index, bytes| {
+            self.decode_page(pages.start() + index as u32, bytes, keys.end - 1, |key, block| {
+                if key >= keys.start {
+                    visit(key, block);
+                }
+            });
+            Ok(())
+        })
+    }
+}

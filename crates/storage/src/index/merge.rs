@@ -1,0 +1,131 @@
+//! Merges segments without reading the logs, and drops the extents that are no longer in use.
+
+use super::ExtentRef;
+use super::block::{BlockCodec, Columns, Rows};
+use super::codec::{IndexError, Result};
+use super::dictionary::{Dictionary, DictionaryBuilder};
+use super::directory::{Directory, Entry};
+use super::segment::{Extent, Header, Segment, SegmentWriter};
+use crate::layout::SegmentUse;
+use insitu_query::store::Work;
+use std::io::Write;
+
+/// The most directory entries that are in memory at a time.
+const RANGE_ENTRIES: u64 = 1 << 17;
+
+struct Input<'a> {
+    segment: &'a Segment,
+    dictionary: Dictionary,
+    /// The output's ID of each shape, and of each block that is kept.
+    shape_ids: Vec<u32>,
+    block_ids: Vec<Option<u32>>,
+}
+
+/// Marks `segment` as damaged if `result` is an error.
+fn check<T>(segment: &Segment, result: Result<T>) -> Result<T> {
+    result.inspect_err(|error| segment.mark_damaged(error))
+}
+
+/// `uses` is not empty.
+pub fn merge_segments<W: Write>(uses: &[&SegmentUse], output: W) -> Result<W> {
+    let work = Work::default();
+    let (dictionary, mut inputs) = merge_dictionaries(uses, &work)?;
+    let mut writer = SegmentWriter::new(output, dictionary);
+    let block_tables = inputs.iter().map(|input| check(input.segment, input.segment.read_block_table(&work)));
+    let block_tables = block_tables.collect::<Result<Vec<_>>>()?;
+    let mut sources: Vec<(usize, &ExtentRef)> = uses
+        .iter()
+        .enumerate()
+        .flat_map(|(index, used)| used.extents.iter().map(move |(_, extent)| (index, extent)))
+        .collect();
+    sources.sort_by_key(|(_, extent)| (extent.generation, extent.chunk.start.offset));
+
+    let (mut codec, mut rows, mut buffer) = (BlockCodec::default(), Rows::default(), Vec::new());
+    let mut extents: Vec<Extent> = Vec::new();
+    for (input_index, extent) in sources {
+        let input = &mut inputs[input_index];
+        let first_block = writer.get_block_count() as u32;
+        for index in extent.blocks.clone() {
+            let block = &block_tables[input_index].0[index as usize];
+            let result =
+                input.segment.reader.read_sections(&[block.section], &work, &mut buffer, |_, bytes| {
+                    codec.decode(bytes, block, &input.dictionary.shapes, Columns::ALL, &mut rows)
+                });
+            check(input.segment, result)?;
+            rows.shapes.iter_mut().for_each(|shape| *shape = input.shape_ids[*shape as usize]);
+            input.block_ids[index as usize] = Some(writer.get_block_count() as u32);
+            writer.add_block(block, &rows)?;
+        }
+        append_extent(
+            &mut extents,
+            Extent { blocks: first_block..writer.get_block_count() as u32, ..Extent::clone(extent) },
+        );
+    }
+    let traces = merge_directories(&mut writer, &inputs, |header| &header.traces)?;
+    let words = merge_directories(&mut writer, &inputs, |header| &header.words)?;
+    writer.finish(uses[0].segment.header.fingerprint_seed, extents, traces, words)
+}
+
+fn merge_dictionaries<'a>(uses: &[&'a SegmentUse], work: &Work) -> Result<(Dictionary, Vec<Input<'a>>)> {
+    let mut builder = DictionaryBuilder::default();
+    let mut inputs = Vec::new();
+    for SegmentUse { segment, .. } in uses {
+        let dictionary = check(segment, segment.read_shape_table(work))?.0.dictionary;
+        let templates = dictionary.templates.iter().zip(&dictionary.variables);
+        let template_ids: Vec<u32> =
+            templates.map(|(template, &variables)| builder.add_template(template, variables)).collect();
+        let shape_ids = dictionary.shapes.iter().map(|shape| {
+            let templates = shape.templates.iter().map(|&id| template_ids[id as usize]).collect();
+            builder.add_shape(shape.attributes, templates, shape.row_count, shape.min_length)
+        });
+        let (shape_ids, block_ids) = (shape_ids.collect(), vec![None; segment.get_block_count()]);
+        inputs.push(Input { segment, dictionary, shape_ids, block_ids });
+    }
+    let (dictionary, final_ids) = builder.finish();
+    for input in &mut inputs {
+        for (id, shape) in input.shape_ids.iter_mut().zip(&input.dictionary.shapes) {
+            *id = final_ids[*id as usize];
+            if dictionary.shapes[*id as usize].number_templates.len() != shape.number_templates.len() {
+                return check(input.segment, Err(IndexError::Corrupt("shape")));
+            }
+        }
+    }
+    Ok((dictionary, inputs))
+}
+
+/// Joins `extent` to the last one if it continues that.
+fn append_extent(extents: &mut Vec<Extent>, extent: Extent) {
+    match extents.last_mut() {
+        Some(last)
+            if last.generation == extent.generation
+                && last.chunk.end == extent.chunk.start
+                && !extent.chunk.is_last_frame =>
+        {
+            last.append(extent)
+        }
+        _ => extents.push(extent),
+    }
+}
+
+fn merge_directories(
+    writer: &mut SegmentWriter<impl Write>,
+    inputs: &[Input<'_>],
+    get_directory: fn(&Header) -> &Directory,
+) -> Result<Directory> {
+    let directories = inputs.iter().map(|input| get_directory(&input.segment.header));
+    let key_count = directories.clone().map(|directory| directory.key_count).sum();
+    let entry_count: u64 = directories.map(|directory| directory.entry_count).sum();
+    let range_count = (entry_count / RANGE_ENTRIES).next_power_of_two() as u32;
+    let counts = (key_count, entry_count, writer.get_block_count());
+    Directory::write(&mut writer.sections, counts, range_count, |keys| {
+        let mut entries = Vec::new();
+        for Input { segment, block_ids, .. } in inputs {
+            let result =
+                get_directory(&segment.header).read_range(&segment.reader, keys.clone(), |key, block| {
+                    entries.extend(block_ids.get(block as usize).and_then(|&id| Some(Entry::new(key, id?))));
+                });
+            check(segment, result)?;
+        }
+        Ok(entries)
+    })
+}

@@ -1,0 +1,107 @@
+//! Checksummed byte ranges of an index file.
+
+use super::codec::{IndexError, Result, ensure};
+use insitu_query::store::Work;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering;
+
+const CHECKSUM_BYTES: usize = 4;
+/// Sections this close together are fetched by one read.
+const MAX_SKIPPED_BYTES: u32 = 8 << 10;
+const MAX_READ_BYTES: u32 = 256 << 10;
+const MAX_DECOMPRESSED_BYTES: usize = 128 << 20;
+
+/// A payload and the checksum after it. An empty section has neither.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Section {
+    pub start: u32,
+    pub end: u32,
+}
+
+/// Seeded with the position, so that zeros or another section's bytes do not pass.
+fn compute_checksum(start: u32, payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(start ^ 0x696e_7369);
+    hasher.update(payload);
+    hasher.finalize().to_le_bytes()
+}
+
+pub struct SectionWriter<W> {
+    pub output: W,
+    pub position: u32,
+}
+
+impl<W: Write> SectionWriter<W> {
+    pub fn write_section(&mut self, payload: &[u8]) -> Result<Section> {
+        let start = self.position;
+        if !payload.is_empty() {
+            let end = u32::try_from(start as usize + payload.len() + CHECKSUM_BYTES);
+            self.position = end.map_err(|_| std::io::Error::from(std::io::ErrorKind::FileTooLarge))?;
+            self.output.write_all(payload)?;
+            self.output.write_all(&compute_checksum(start, payload))?;
+        }
+        Ok(Section { start, end: self.position })
+    }
+
+    pub fn write_value(&mut self, value: &impl Serialize) -> Result<Section> {
+        let bytes = postcard::to_vec(value).map_err(std::io::Error::other)?;
+        self.write_section(&zstd::bulk::compress(&bytes, 1)?)
+    }
+}
+
+pub struct SectionReader {
+    pub file: File,
+    pub length: u64,
+}
+
+impl SectionReader {
+    /// Visits the payloads of `sections`, which ascend, each with its index.
+    pub fn read_sections(
+        &self,
+        sections: &[Section],
+        work: &Work,
+        buffer: &mut Vec<u8>,
+        mut visit: impl FnMut(usize, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let mut index = 0;
+        while let Some(first) = sections.get(index) {
+            let is_near = |pair: &&[Section]| {
+                pair[1].start.checked_sub(pair[0].end).is_some_and(|gap| gap <= MAX_SKIPPED_BYTES)
+                    && pair[1].end.saturating_sub(first.start) <= MAX_READ_BYTES
+            };
+            let group = &sections[index..][..1 + sections[index..].windows(2).take_while(is_near).count()];
+            let end = group[group.len() - 1].end;
+            let is_in_file =
+                u64::from(end) <= self.length && group.iter().all(|section| section.start <= section.end);
+            ensure(is_in_file, "section range")?;
+            let length = (end - first.start) as usize;
+            buffer.resize(buffer.len().max(length), 0);
+            self.file.read_exact_at(&mut buffer[..length], first.start.into())?;
+            work.index_bytes_read.fetch_add(length as u64, Ordering::Relaxed);
+            work.progress.fetch_add(1, Ordering::Relaxed);
+            for section in group {
+                let bytes =
+                    &buffer[(section.start - first.start) as usize..(section.end - first.start) as usize];
+                let (payload, checksum) = bytes.split_at(bytes.len().saturating_sub(CHECKSUM_BYTES));
+                ensure(bytes.is_empty() || checksum == compute_checksum(section.start, payload), "checksum")?;
+                visit(index, payload)?;
+                index += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Also returns the size of the serialized value.
+    pub fn read_value<T: DeserializeOwned>(&self, section: Section, work: &Work) -> Result<(T, usize)> {
+        let mut bytes = Vec::new();
+        self.read_sections(&[section], work, &mut Vec::new(), |_, payload| {
+            let size = zstd::zstd_safe::get_frame_content_size(payload).ok().flatten().unwrap_or(0);
+            bytes = zstd::bulk::decompress(payload, MAX_DECOMPRESSED_BYTES.min(size as usize))?;
+            Ok(())
+        })?;
+        Ok((postcard::from_bytes(&bytes).map_err(|_| IndexError::Corrupt("metadata"))?, bytes.len()))
+    }
+}

@@ -1,0 +1,202 @@
+//! A segment: one immutable index file, which covers ranges of any number of generations.
+//!
+//! ```text
+//! blocks | trace directory | word directory | postings | shape table | block table | header | footer
+//! ```
+
+use super::block::{Block, BlockCodec, Rows};
+use super::codec::{IndexError, Result, ensure};
+use super::dictionary::Dictionary;
+use super::directory::Directory;
+use super::postings::PostingsWriter;
+use super::section::{Section, SectionReader, SectionWriter};
+use crate::survey::{Chunk, Head};
+use insitu_query::store::Work;
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::io::Write;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// Ends every segment. Its last byte is the format's version, and a file of another version counts as absent.
+const MAGIC: [u8; 8] = *b"insitu\0\x01";
+/// The position of the header, and then [`MAGIC`].
+const FOOTER_BYTES: usize = 4 + MAGIC.len();
+
+/// Consecutive blocks that cover one range of one generation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Extent {
+    pub generation: u64,
+    /// Of the format that parsed the range.
+    pub format_digest: u64,
+    pub chunk: Chunk,
+    pub blocks: Range<u32>,
+    pub head: Head,
+}
+
+impl Extent {
+    /// `next` starts where this extent ends.
+    pub fn append(&mut self, next: Extent) {
+        self.blocks.end = next.blocks.end;
+        self.chunk.times = self.chunk.times.merge(next.chunk.times);
+        (self.chunk.end, self.chunk.mark, self.head) = (next.chunk.end, next.chunk.mark, next.head);
+    }
+}
+
+/// What stays in memory.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub fingerprint_seed: u64,
+    pub extents: Vec<Extent>,
+    pub traces: Directory,
+    pub words: Directory,
+    /// The size of the serialized dictionary, which limits merging.
+    pub dictionary_size: u64,
+    shape_table: Section,
+    block_table: Section,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ShapeTable {
+    pub dictionary: Dictionary,
+    /// By shape.
+    pub postings: Vec<Section>,
+}
+
+pub struct Segment {
+    /// Unique within the index directory.
+    pub id: u64,
+    pub path: PathBuf,
+    pub header: Header,
+    pub reader: SectionReader,
+    is_damaged: AtomicBool,
+}
+
+impl Segment {
+    pub fn open(id: u64, path: PathBuf) -> Result<Segment> {
+        let file = File::open(&path)?;
+        let length = file.metadata()?.len();
+        let end = length.checked_sub(FOOTER_BYTES as u64).and_then(|end| u32::try_from(end).ok());
+        let end = end.ok_or(IndexError::Corrupt("file length"))?;
+        let mut footer = [0; FOOTER_BYTES];
+        file.read_exact_at(&mut footer, end.into())?;
+        let [a, b, c, d, magic @ ..] = footer;
+        ensure(magic == MAGIC, "footer, or another version")?;
+        let reader = SectionReader { file, length };
+        let section = Section { start: u32::from_le_bytes([a, b, c, d]), end };
+        let (header, _): (Header, _) = reader.read_value(section, &Work::default())?;
+        header.traces.validate()?;
+        header.words.validate()?;
+        let mut block_count = 0;
+        for Extent { blocks, chunk, .. } in &header.extents {
+            let is_valid = blocks.start == block_count
+                && blocks.start <= blocks.end
+                && chunk.start.offset <= chunk.end.offset;
+            ensure(is_valid, "extent")?;
+            block_count = blocks.end;
+        }
+        Ok(Segment { id, path, header, reader, is_damaged: AtomicBool::new(false) })
+    }
+
+    pub fn get_block_count(&self) -> usize {
+        self.header.extents.last().map_or(0, |extent| extent.blocks.end as usize)
+    }
+
+    /// Also returns an estimate of its size in memory.
+    pub fn read_shape_table(&self, work: &Work) -> Result<(ShapeTable, usize)> {
+        let (table, size): (ShapeTable, _) = self.reader.read_value(self.header.shape_table, work)?;
+        table.dictionary.validate()?;
+        ensure(table.postings.len() == table.dictionary.shapes.len(), "shape table")?;
+        let size = 2 * size + 160 * (table.dictionary.shapes.len() + table.dictionary.templates.len());
+        Ok((table, size))
+    }
+
+    /// Also returns its size in memory.
+    pub fn read_block_table(&self, work: &Work) -> Result<(Vec<Block>, usize)> {
+        let (blocks, _): (Vec<Block>, _) = self.reader.read_value(self.header.block_table, work)?;
+        let has_range = |block: &Block| block.start.offset.checked_add(block.length.into()).is_some();
+        ensure(blocks.len() == self.get_block_count() && blocks.iter().all(has_range), "block table")?;
+        let size = size_of_val(blocks.as_slice());
+        Ok((blocks, size))
+    }
+
+    /// Keeps later snapshots from using the segment, and makes the indexer replace it.
+    pub fn mark_damaged(&self, error: &IndexError) {
+        if !self.is_damaged.swap(true, Ordering::Relaxed) {
+            tracing::warn!(path = %self.path.display(), %error, "index segment is damaged and will be rebuilt");
+        }
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
+    }
+}
+
+/// Writes a segment's parts in the order of the file.
+pub struct SegmentWriter<W> {
+    pub sections: SectionWriter<W>,
+    dictionary: Dictionary,
+    blocks: Vec<Block>,
+    postings: PostingsWriter,
+    codec: BlockCodec,
+    buffer: Vec<u8>,
+}
+
+impl<W: Write> SegmentWriter<W> {
+    pub fn new(output: W, dictionary: Dictionary) -> SegmentWriter<W> {
+        SegmentWriter {
+            sections: SectionWriter { output, position: 0 },
+            postings: PostingsWriter::new(dictionary.shapes.len()),
+            dictionary,
+            blocks: Vec::new(),
+            codec: BlockCodec::default(),
+            buffer: Vec::new(),
+        }
+    }
+
+    pub fn get_block_count(&self) -> usize {
+        self.blocks.len()
+    }
+
+    /// Returns the distinct fingerprints of the block.
+    pub fn add_block(&mut self, block: &Block, rows: &Rows) -> Result<&[u64]> {
+        self.buffer.clear();
+        self.codec.encode(rows, &self.dictionary.shapes, &mut self.buffer);
+        self.postings.add_block(self.blocks.len() as u32, block, rows, &self.dictionary.shapes);
+        self.blocks.push(Block { section: self.sections.write_section(&self.buffer)?, ..block.clone() });
+        Ok(&self.codec.fingerprints)
+    }
+
+    /// `traces` and `words` were written to `sections` after the last block.
+    pub fn finish(
+        mut self,
+        fingerprint_seed: u64,
+        extents: Vec<Extent>,
+        traces: Directory,
+        words: Directory,
+    ) -> Result<W> {
+        let postings = self
+            .postings
+            .into_lists()
+            .map(|list| self.sections.write_section(&list))
+            .collect::<Result<_>>()?;
+        let text_size: usize =
+            self.dictionary.templates.iter().map(|template| 32 + template.text.len()).sum();
+        let list_size: usize =
+            self.dictionary.shapes.iter().map(|shape| 16 + 2 * shape.templates.len()).sum();
+        let header = Header {
+            fingerprint_seed,
+            extents,
+            traces,
+            words,
+            dictionary_size: (text_size + list_size) as u64,
+            shape_table: self.sections.write_value(&ShapeTable { dictionary: self.dictionary, postings })?,
+            block_table: self.sections.write_value(&self.blocks)?,
+        };
+        let start = self.sections.write_value(&header)?.start;
+        self.sections.output.write_all(&[&start.to_le_bytes()[..], &MAGIC].concat())?;
+        Ok(self.sections.output)
+    }
+}

@@ -1,0 +1,131 @@
+//! Summaries and hashes of the words that vary between the values of a template.
+
+use super::directory::get_key;
+use insitu_query::filter::{RequiredWord, WordKind};
+use insitu_query::words::{find_words, with_folded_case};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// A set of characters: one bit for each ASCII digit and letter, and one for all others.
+pub type Alphabet = u64;
+
+pub const DIGITS: Alphabet = (1 << 10) - 1;
+pub const HEX_DIGITS: Alphabet = (1 << 16) - 1;
+const NON_ASCII: Alphabet = 1 << 36;
+
+/// 0 for an ASCII separator.
+static ALPHABETS: [Alphabet; 256] = {
+    let mut table = [NON_ASCII; 256];
+    let mut byte = 0u8;
+    while byte < 128 {
+        table[byte as usize] = match (byte as char).to_digit(36) {
+            Some(digit) => 1 << digit,
+            None => 0,
+        };
+        byte += 1;
+    }
+    table
+};
+
+pub fn get_alphabet(word: &[u8]) -> Alphabet {
+    word.iter().fold(0, |alphabet, &byte| alphabet | ALPHABETS[byte as usize])
+}
+
+/// Visits the range and alphabet of each word that [`find_words`] finds.
+#[inline]
+pub fn visit_words(text: &[u8], mut visit: impl FnMut(Range<usize>, Alphabet)) {
+    if !text.is_ascii() {
+        return find_words(text).for_each(|range| visit(range.clone(), get_alphabet(&text[range])));
+    }
+    let mut offset = 0;
+    while offset < text.len() {
+        let (start, mut alphabet) = (offset, 0);
+        while let Some(bit) = text.get(offset).map(|&byte| ALPHABETS[byte as usize]).filter(|&bit| bit != 0) {
+            alphabet |= bit;
+            offset += 1;
+        }
+        if offset > start {
+            visit(start..offset, alphabet);
+        }
+        offset += 1;
+    }
+}
+
+/// The directory key of `word`, in any letter case.
+#[inline]
+pub fn get_word_key(word: &[u8], alphabet: Alphabet) -> u32 {
+    let hash = xxhash_rust::xxh3::xxh3_64;
+    get_key(if alphabet & !DIGITS == 0 { hash(word) } else { with_folded_case(word, hash) })
+}
+
+/// Whether all spellings of `word` have one trace fingerprint, so that the trace directory can stand in for
+/// the word directory.
+#[inline]
+pub fn is_hex_id(word: &[u8], alphabet: Alphabet) -> bool {
+    matches!(word.len(), 16 | 32) && alphabet & !HEX_DIGITS == 0
+}
+
+/// Folding can change the length of a word that is not ASCII, so all those share class 0.
+#[inline]
+pub fn get_length_class(word: &[u8], alphabet: Alphabet) -> u32 {
+    if alphabet & NON_ASCII == 0 { word.len().min(63) as u32 } else { 0 }
+}
+
+/// A superset of some words.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct WordSet {
+    /// One bit per length class.
+    lengths: u64,
+    alphabet: Alphabet,
+    has_word_without_digit: bool,
+}
+
+impl WordSet {
+    #[inline]
+    pub fn insert(&mut self, word: &[u8], alphabet: Alphabet) {
+        self.lengths |= 1 << get_length_class(word, alphabet);
+        self.alphabet |= alphabet;
+        self.has_word_without_digit |= alphabet & DIGITS == 0;
+    }
+
+    fn extend(&mut self, other: WordSet) {
+        self.lengths |= other.lengths;
+        self.alphabet |= other.alphabet;
+        self.has_word_without_digit |= other.has_word_without_digit;
+    }
+
+    /// Whether some word of the set could satisfy `word`, whose alphabet is `alphabet`.
+    pub fn could_match(&self, word: &RequiredWord, alphabet: Alphabet) -> bool {
+        let class = get_length_class(&word.text, alphabet);
+        let has_length = match word.kind {
+            WordKind::Whole => {
+                self.lengths >> class & 1 == 1 && (self.has_word_without_digit || alphabet & DIGITS != 0)
+            }
+            _ => self.lengths >> class != 0 || self.lengths & 1 == 1,
+        };
+        has_length && alphabet & !self.alphabet == 0
+    }
+}
+
+/// The words that a template's text leaves out.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Variables {
+    /// Each is in a directory, with every block in which it occurs.
+    pub indexed: WordSet,
+    pub unindexed: WordSet,
+}
+
+impl Variables {
+    pub fn extend(&mut self, other: Variables) {
+        self.indexed.extend(other.indexed);
+        self.unindexed.extend(other.unindexed);
+    }
+
+    /// Records that the words of the length classes in the mask `lengths` are not in a directory.
+    pub fn unindex(&mut self, lengths: u64) {
+        if self.indexed.lengths & lengths != 0 {
+            self.unindexed.extend(WordSet { lengths: self.indexed.lengths & lengths, ..self.indexed });
+            self.indexed.lengths &= !lengths;
+        }
+    }
+}

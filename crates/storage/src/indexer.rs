@@ -1,0 +1,255 @@
+//! The background thread that keeps the index in step with the files on disk.
+//!
+//! Each pass lists the files, deletes the segments that match none, and then does one bounded piece of work:
+//! a merge, or one segment per thread. Queries never wait for it, because they scan what it has not covered.
+
+mod compaction;
+mod disk;
+mod jobs;
+
+use crate::config::{IndexConfig, OpenError};
+use crate::layout::{Layout, SegmentUse};
+use crate::pool::Pool;
+use crate::store::Shared;
+use disk::{Disk, WriteError};
+use foldhash::{HashMap, HashSet};
+use insitu_query::store::{StoreStatus, Work};
+use jobs::Jobs;
+use parking_lot::{Condvar, Mutex};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+/// The time between passes that find only fresh bytes or nothing.
+const INTERVAL: Duration = Duration::from_secs(1);
+const MIN_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_INTERVAL: Duration = Duration::from_secs(30);
+/// The interval grows so that listing many files takes at most this share of a core.
+const LISTING_TIME_DIVISOR: u32 = 400;
+/// The time for which nothing is written after a write has failed.
+const WRITE_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// How long a segment must match no file before it is deleted, without and with files that cannot be listed.
+const UNUSED_TIMEOUTS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(600)];
+/// Above 0, and not the maximum, so that a node that queries saturate still indexes its live files.
+const NICE_INCREMENT: i32 = 10;
+
+/// What the indexer tells `get_status`.
+#[derive(Default)]
+struct Report {
+    /// The generations that it will not index for now.
+    skipped: HashSet<u64>,
+    is_paused: bool,
+    /// The size of the files that it still has to merge or to make seekable after a backfill.
+    pending_bytes: u64,
+    cache_bytes: u64,
+    notices: Vec<String>,
+}
+
+#[derive(Default)]
+struct Control {
+    /// Cancelled when the store is dropped.
+    work: Arc<Work>,
+    is_woken: Mutex<bool>,
+    wakeup: Condvar,
+    report: Mutex<Report>,
+}
+
+pub struct IndexerHandle {
+    control: Arc<Control>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl IndexerHandle {
+    /// Publishes the segments that are on disk before it returns.
+    pub fn start(
+        shared: Arc<Shared>,
+        config: IndexConfig,
+        thread_count: usize,
+    ) -> Result<IndexerHandle, OpenError> {
+        let control = Arc::new(Control::default());
+        let thread_count = if config.backfill_bytes_per_second.is_some() { 1 } else { thread_count };
+        let jobs = Jobs::new(&config, thread_count);
+        let disk = Disk::open(shared.clone(), config)?;
+        let thread_control = control.clone();
+        let thread = std::thread::Builder::new().name("indexer".to_owned()).spawn(move || {
+            lower_priority();
+            // The pool's threads inherit the priority.
+            let Ok(pool) = Pool::new("indexer", thread_count).or_else(|_| Pool::new("indexer", 1)) else {
+                return;
+            };
+            let (control, unused_since) = (thread_control, HashMap::default());
+            Indexer {
+                shared,
+                control,
+                pool,
+                disk,
+                jobs,
+                unused_since,
+                write_error: None,
+                is_backfilling: true,
+            }
+            .run();
+        });
+        let thread =
+            thread.map_err(|error| OpenError(format!("cannot start the indexer thread: {error}")))?;
+        Ok(IndexerHandle { control, thread: Some(thread) })
+    }
+
+    pub fn wake(&self) {
+        *self.control.is_woken.lock() = true;
+        self.control.wakeup.notify_one();
+    }
+
+    /// Sets the fields of `status` that depend on the indexer.
+    pub fn add_status(&self, layout: &Layout, status: &mut StoreStatus) {
+        let report = self.control.report.lock();
+        if !report.is_paused {
+            let files =
+                layout.files.iter().filter(|file| !report.skipped.contains(&file.content.generation.id));
+            status.index_lag_bytes =
+                report.pending_bytes + files.map(|file| file.get_unindexed_length()).sum::<u64>();
+        }
+        status.index_bytes = report.cache_bytes;
+        status.notices.extend(report.notices.iter().cloned());
+        if status.index_lag_bytes > 0 {
+            self.wake();
+        }
+    }
+}
+
+impl Drop for IndexerHandle {
+    fn drop(&mut self) {
+        self.control.work.is_cancelled.store(true, Ordering::Relaxed);
+        self.wake();
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// On Linux the priority is per thread, and the I/O priority follows it unless it was set explicitly.
+fn lower_priority() {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(NICE_INCREMENT)
+    {
+        tracing::warn!(%error, "cannot lower the indexer's priority");
+    }
+}
+
+struct Indexer {
+    shared: Arc<Shared>,
+    control: Arc<Control>,
+    pool: Pool,
+    disk: Disk,
+    jobs: Jobs,
+    /// By segment ID.
+    unused_since: HashMap<u64, Instant>,
+    write_error: Option<(Instant, String)>,
+    /// Old content has been indexed since the segments were last merged as far as possible.
+    is_backfilling: bool,
+}
+
+impl Indexer {
+    fn run(mut self) {
+        let control = self.control.clone();
+        while !control.work.is_cancelled.load(Ordering::Relaxed) {
+            // A parser's panic on one file must not end indexing for good.
+            let delay = catch_unwind(AssertUnwindSafe(|| self.run_pass())).unwrap_or(MAX_INTERVAL);
+            let mut is_woken = control.is_woken.lock();
+            let min_delay = delay.min(MIN_INTERVAL.max(delay / 8));
+            control.wakeup.wait_while_for(
+                &mut is_woken,
+                |_| !control.work.is_cancelled.load(Ordering::Relaxed),
+                min_delay,
+            );
+            control.wakeup.wait_while_for(&mut is_woken, |is_woken| !*is_woken, delay - min_delay);
+            *is_woken = false;
+        }
+    }
+
+    /// Returns the time until the next pass.
+    fn run_pass(&mut self) -> Duration {
+        let started = Instant::now();
+        let layout = Layout::create(&self.shared, &self.control.work);
+        self.disk.cache_bytes = self.shared.catalog.prune_cache(&layout.listing);
+        let interval = (started.elapsed() * LISTING_TIME_DIVISOR).clamp(INTERVAL, MAX_INTERVAL);
+        let uses = layout.group_by_segment();
+        self.delete_unused_segments(&layout, &uses);
+        self.disk.enforce_budget();
+        self.write_error.take_if(|(time, _)| time.elapsed() >= WRITE_RETRY_DELAY);
+        self.jobs.update(&layout, &self.disk);
+        let result = match &self.write_error {
+            Some(_) => Ok(interval),
+            None => self.disk.check_free_space(0).and_then(|()| self.do_work(&layout, &uses, interval)),
+        };
+        let delay = result.unwrap_or_else(|error| {
+            tracing::warn!(%error, "indexing is paused");
+            self.write_error = Some((Instant::now(), format!("indexing is paused: {error}")));
+            interval
+        });
+        let mut report = self.control.report.lock();
+        (report.skipped, report.notices) = self.jobs.get_skipped();
+        report.notices.extend(self.write_error.iter().map(|(_, message)| message.clone()));
+        (report.is_paused, report.cache_bytes) = (self.write_error.is_some(), self.disk.cache_bytes);
+        delay
+    }
+
+    fn do_work(
+        &mut self,
+        layout: &Layout,
+        uses: &[SegmentUse],
+        interval: Duration,
+    ) -> Result<Duration, WriteError> {
+        let has_backlog = self.jobs.has_backlog();
+        self.is_backfilling |= has_backlog;
+        let phase = match (has_backlog, self.is_backfilling) {
+            (true, _) => compaction::Phase::Backfill,
+            (false, true) => compaction::Phase::AfterBackfill,
+            (false, false) => compaction::Phase::Live,
+        };
+        // Counting this as lag makes `status --wait-indexed` return only when queries are at full speed.
+        self.control.report.lock().pending_bytes = u64::from(self.is_backfilling);
+        if let Some(inputs) = compaction::choose_inputs(uses, phase, self.disk.get_merge_room()) {
+            self.merge(layout, &inputs)?;
+            return Ok(Duration::ZERO);
+        }
+        if !has_backlog {
+            self.is_backfilling = false;
+            self.control.report.lock().pending_bytes = 0;
+        }
+        let delay = self.jobs.run(&self.shared, &self.pool, &self.control.work, &mut self.disk)?;
+        Ok(if has_backlog { delay.min(INTERVAL) } else { interval })
+    }
+
+    fn merge(&mut self, layout: &Layout, inputs: &[&SegmentUse]) -> Result<(), WriteError> {
+        let replaced_ids: Vec<u64> = inputs.iter().map(|used| used.segment.id).collect();
+        if let Some(bytes) = compaction::rebuild(&self.shared, layout, inputs, &self.control.work)
+            && bytes.len() as u64 <= self.disk.get_merge_room()
+        {
+            return self.disk.add_segment(&bytes, &replaced_ids);
+        }
+        match self.disk.merge_segments(inputs) {
+            // The next pass deletes the damaged input.
+            Err(_) if inputs.iter().any(|used| used.segment.is_damaged()) => Ok(()),
+            result => result,
+        }
+    }
+
+    fn delete_unused_segments(&mut self, layout: &Layout, uses: &[SegmentUse]) {
+        let used_ids: HashSet<u64> = uses.iter().map(|used| used.segment.id).collect();
+        let timeout = UNUSED_TIMEOUTS[usize::from(!layout.listing.problems.is_empty())];
+        let (mut unused_since, mut deleted_ids) = (HashMap::default(), Vec::new());
+        for segment in
+            self.shared.index.get_segments().segments.iter().filter(|segment| !used_ids.contains(&segment.id))
+        {
+            let since = self.unused_since.get(&segment.id).copied().unwrap_or_else(Instant::now);
+            if segment.is_damaged() || since.elapsed() >= timeout {
+                deleted_ids.push(segment.id);
+            } else {
+                unused_since.insert(segment.id, since);
+            }
+        }
+        self.unused_since = unused_since;
+        self.disk.replace_segments(&deleted_ids, None);
+    }
+}

@@ -1,0 +1,195 @@
+//! The index directory: atomic writes, the disk budget and the free-space floor.
+
+use crate::config::{IndexConfig, OpenError};
+use crate::index::codec::IndexError;
+use crate::index::merge::merge_segments;
+use crate::index::segment::Segment;
+use crate::layout::SegmentUse;
+use crate::store::Shared;
+use insitu_formats::Micros;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+const SEGMENT_EXTENSION: &str = "segment";
+const TEMPORARY_EXTENSION: &str = "partial";
+/// This share of the budget is kept for merges, whose inputs and output exist at the same time.
+const MERGE_ROOM_DIVISOR: u64 = 8;
+/// A smaller segment is rebuilt faster than it is synced, and its checksums expose a write that was lost.
+const MIN_SYNCED_BYTES: u64 = 8 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum WriteError {
+    #[error("the disk of {directory} has {free_bytes} bytes free, and min_free_bytes is {min_free_bytes}")]
+    LowSpace { directory: PathBuf, free_bytes: u64, min_free_bytes: u64 },
+    #[error("cannot write to {directory}: {cause}")]
+    Failed { directory: PathBuf, cause: IndexError },
+}
+
+pub struct Disk {
+    shared: Arc<Shared>,
+    config: IndexConfig,
+    next_id: u64,
+    /// The size of the catalog's files, which count toward the budget.
+    pub cache_bytes: u64,
+}
+
+fn get_newest_time(segment: &Segment) -> Micros {
+    segment.header.extents.iter().map(|extent| extent.chunk.times.max).max().unwrap_or(Micros::MIN)
+}
+
+impl Disk {
+    /// Publishes the valid segments, and deletes the others and what an interrupted write left behind.
+    pub fn open(shared: Arc<Shared>, config: IndexConfig) -> Result<Disk, OpenError> {
+        let list_paths = |directory: &Path| -> io::Result<Vec<PathBuf>> {
+            fs::create_dir_all(directory)?;
+            fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
+        };
+        let paths = list_paths(&config.directory).map_err(|error| {
+            OpenError(format!("cannot open the index directory {}: {error}", config.directory.display()))
+        })?;
+        let parse_name = |path: PathBuf| {
+            let id =
+                u64::from_str_radix(path.file_stem()?.to_str()?, 16).ok().filter(|&id| id < u64::MAX / 2)?;
+            [SEGMENT_EXTENSION, TEMPORARY_EXTENSION]
+                .contains(&path.extension()?.to_str()?)
+                .then_some((id, path))
+        };
+        let files: Vec<(u64, PathBuf)> = paths.into_iter().filter_map(parse_name).collect();
+        let segments = shared.pool.map(&files, u64::MAX, |(id, path)| {
+            let segment = Some(path).filter(|path| path.extension() == Some(SEGMENT_EXTENSION.as_ref()));
+            let segment = segment.and_then(|path| Segment::open(*id, path.clone()).ok());
+            let segment =
+                segment.filter(|segment| segment.header.fingerprint_seed == shared.fingerprint_seed);
+            if segment.is_none() {
+                remove_file(path);
+            }
+            segment.map(Arc::new)
+        });
+        shared.index.publish(segments.into_iter().flatten().collect());
+        let next_id = files.iter().map(|(id, _)| id + 1).max().unwrap_or(0);
+        Ok(Disk { shared, config, next_id, cache_bytes: 0 })
+    }
+
+    fn get_used_bytes(&self) -> u64 {
+        self.shared.index.get_segments().get_size() + self.cache_bytes
+    }
+
+    /// The bytes that new segments may take without evicting others.
+    pub fn get_build_room(&self) -> u64 {
+        (self.config.max_bytes - self.config.max_bytes / MERGE_ROOM_DIVISOR)
+            .saturating_sub(self.get_used_bytes())
+    }
+
+    /// The bytes that a merge may write. A larger segment would be too much to evict at once.
+    pub fn get_merge_room(&self) -> u64 {
+        self.config
+            .max_bytes
+            .saturating_sub(self.get_used_bytes())
+            .min(self.config.max_bytes / MERGE_ROOM_DIVISOR)
+    }
+
+    /// Deletes the oldest segment if all its events are before `time`, and returns whether it did.
+    fn evict_segment(&mut self, time: Micros) -> bool {
+        let segments = self.shared.index.get_segments();
+        let oldest = segments.segments.iter().min_by_key(|segment| get_newest_time(segment));
+        oldest
+            .filter(|segment| get_newest_time(segment) < time)
+            .inspect(|segment| self.replace_segments(&[segment.id], None))
+            .is_some()
+    }
+
+    /// Evicts segments that are older than `time` until `size` bytes fit, and returns whether they do.
+    pub fn make_room(&mut self, size: u64, time: Micros) -> bool {
+        while self.get_build_room() < size && self.evict_segment(time) {}
+        self.get_build_room() >= size
+    }
+
+    /// Needed when the budget was lowered or the catalog's files have grown.
+    pub fn enforce_budget(&mut self) {
+        while self.get_used_bytes() > self.config.max_bytes && self.evict_segment(Micros::MAX) {}
+    }
+
+    pub fn check_free_space(&self, size: u64) -> Result<(), WriteError> {
+        let IndexConfig { directory, min_free_bytes, .. } = &self.config;
+        // An operator may delete the directory to free its space.
+        let statistics = fs::create_dir_all(directory).and_then(|()| Ok(rustix::fs::statvfs(directory)?));
+        let statistics = statistics.map_err(|error| self.wrap_error(error.into()))?;
+        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        match free_bytes.saturating_sub(size) >= *min_free_bytes {
+            true => Ok(()),
+            false => Err(WriteError::LowSpace {
+                directory: directory.clone(),
+                free_bytes,
+                min_free_bytes: *min_free_bytes,
+            }),
+        }
+    }
+
+    fn wrap_error(&self, cause: IndexError) -> WriteError {
+        WriteError::Failed { directory: self.config.directory.clone(), cause }
+    }
+
+    pub fn add_segment(&mut self, bytes: &[u8], replaced_ids: &[u64]) -> Result<(), WriteError> {
+        self.write_segment(bytes.len() as u64, replaced_ids, |file| Ok(file.write_all(bytes)?))
+    }
+
+    pub fn merge_segments(&mut self, inputs: &[&SegmentUse]) -> Result<(), WriteError> {
+        let replaced_ids: Vec<u64> = inputs.iter().map(|used| used.segment.id).collect();
+        let size = inputs.iter().map(|used| used.segment.reader.length).sum();
+        self.write_segment(size, &replaced_ids, |file| {
+            Ok(merge_segments(inputs, BufWriter::with_capacity(256 << 10, file))?.flush()?)
+        })
+    }
+
+    /// `write` writes about `size` bytes.
+    fn write_segment(
+        &mut self,
+        size: u64,
+        replaced_ids: &[u64],
+        write: impl FnOnce(&mut File) -> Result<(), IndexError>,
+    ) -> Result<(), WriteError> {
+        self.check_free_space(size)?;
+        let id = self.next_id;
+        self.next_id += 1;
+        let path = self.config.directory.join(format!("{id:012x}.{SEGMENT_EXTENSION}"));
+        let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
+        let write_file = || {
+            let mut file = File::create(&temporary_path)?;
+            write(&mut file)?;
+            if size >= MIN_SYNCED_BYTES {
+                file.sync_data()?;
+            }
+            fs::rename(&temporary_path, &path)?;
+            Segment::open(id, path.clone())
+        };
+        let segment = write_file().map_err(|cause| {
+            [&temporary_path, &path].into_iter().for_each(|path| remove_file(path));
+            self.wrap_error(cause)
+        })?;
+        self.replace_segments(replaced_ids, Some(segment));
+        Ok(())
+    }
+
+    /// Queries see either the old or the new segments, never both or neither.
+    pub fn replace_segments(&self, removed_ids: &[u64], added: Option<Segment>) {
+        if removed_ids.is_empty() && added.is_none() {
+            return;
+        }
+        let segments = self.shared.index.get_segments();
+        let (removed, mut kept): (Vec<_>, Vec<_>) =
+            segments.segments.iter().cloned().partition(|segment| removed_ids.contains(&segment.id));
+        kept.extend(added.map(Arc::new));
+        self.shared.index.publish(kept);
+        removed.iter().for_each(|segment| remove_file(&segment.path));
+    }
+}
+
+fn remove_file(path: &Path) {
+    if let Err(error) = fs::remove_file(path)
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        tracing::warn!(path = %path.display(), %error, "cannot delete an index file");
+    }
+}

@@ -1,0 +1,362 @@
+//! Turns unindexed ranges into segments: fresh bytes first, then the backlog, newest first and at its rate.
+
+use super::disk::{Disk, WriteError};
+use crate::config::IndexConfig;
+use crate::content::{Content, Cursor, EventStream, Stage};
+use crate::index::build::{SegmentBuilder, Stop};
+use crate::layout::{Layout, LogFile, Part};
+use crate::pool::{Cost, Pool};
+use crate::store::Shared;
+use crate::survey::Head;
+use foldhash::{HashMap, HashSet};
+use insitu_formats::Micros;
+use insitu_logfiles::{Generation, ReadError};
+use insitu_query::store::Work;
+use insitu_query::time::SECOND;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// The log bytes of one build, which bound its memory and the time between passes.
+const SLICE_BYTES: u64 = 32 << 20;
+const MIN_SLICE_BYTES: u64 = 1 << 20;
+/// A slice that starts inside a file guesses its first frame and parser state from this many earlier bytes.
+const WARM_UP_BYTES: u64 = 128 << 10;
+/// The short tail of a file that was written this recently is not backlog, and no rate limit applies to it.
+const FRESH_TIME: Micros = 60 * SECOND;
+const MAX_FRESH_BYTES: u64 = 8 << 20;
+const READ_RETRY_DELAY: Duration = Duration::from_secs(300);
+
+/// An unindexed range.
+#[derive(Clone)]
+struct Job {
+    content: Content,
+    head: Head,
+    start: Cursor,
+    end: Option<u64>,
+    stop: Stop,
+    /// An estimate for a compressed file of unknown length.
+    length: u64,
+    /// The newest known time before the range. The job may evict only older segments, so evictions end.
+    time: Micros,
+    is_fresh: bool,
+}
+
+/// The jobs of one segment.
+struct Slice {
+    jobs: Vec<Job>,
+    /// The one job's start is a guess, which holds only if the previous slice ends there.
+    is_speculative: bool,
+    max_log_bytes: u64,
+}
+
+#[derive(Default)]
+struct Output {
+    /// Empty if there was nothing to index.
+    bytes: Vec<u8>,
+    log_bytes: u64,
+    end: Option<Cursor>,
+    errors: Vec<(Arc<Generation>, ReadError)>,
+}
+
+struct Failure {
+    generation: Arc<Generation>,
+    error: ReadError,
+    time: Instant,
+}
+
+pub struct Jobs {
+    thread_count: usize,
+    max_slice_bytes: u64,
+    /// Below the maximum while builds fill their memory before the end of their slices.
+    slice_bytes: u64,
+    bytes_per_second: Option<u64>,
+    /// The rate limit allows no backlog work before this.
+    resume_time: Instant,
+    /// Newest first.
+    jobs: Vec<Job>,
+    /// Indexed gzip files that have no checkpoints yet, and the sizes by ID of those that were tried.
+    unseekable: Vec<Arc<Generation>>,
+    checkpointed: HashMap<u64, u64>,
+    /// The decoders of compressed files, which cannot be opened again at an offset cheaply.
+    paused_streams: Mutex<HashMap<u64, EventStream>>,
+    failures: HashMap<u64, Failure>,
+    /// The time of the newest job that did not fit the budget, and the size of its segment.
+    horizon: Option<(Micros, u64)>,
+    over_budget: HashSet<u64>,
+}
+
+impl Jobs {
+    pub fn new(config: &IndexConfig, thread_count: usize) -> Jobs {
+        // A segment has a few percent of its log's size, so a small budget still holds several.
+        let limit = config.backfill_bytes_per_second.unwrap_or(u64::MAX).min(config.max_bytes);
+        let max_slice_bytes = limit.clamp(MIN_SLICE_BYTES, SLICE_BYTES);
+        Jobs {
+            thread_count: thread_count.max(1),
+            max_slice_bytes,
+            slice_bytes: max_slice_bytes,
+            bytes_per_second: config.backfill_bytes_per_second,
+            resume_time: Instant::now(),
+            jobs: Vec::new(),
+            unseekable: Vec::new(),
+            checkpointed: HashMap::default(),
+            paused_streams: Mutex::default(),
+            failures: HashMap::default(),
+            horizon: None,
+            over_budget: HashSet::default(),
+        }
+    }
+
+    pub fn update(&mut self, layout: &Layout, disk: &Disk) {
+        let generations: HashMap<u64, &Arc<Generation>> =
+            layout.files.iter().map(|file| (file.content.generation.id, &file.content.generation)).collect();
+        self.failures.retain(|id, Failure { generation: failed, time, .. }| {
+            let is_unchanged = |listed: &&Arc<Generation>| {
+                (listed.file_size, listed.modified) == (failed.file_size, failed.modified)
+            };
+            generations.get(id).is_some_and(is_unchanged) && time.elapsed() < READ_RETRY_DELAY
+        });
+        self.checkpointed
+            .retain(|id, file_size| generations.get(id).is_some_and(|listed| listed.file_size == *file_size));
+        self.horizon.take_if(|(_, size)| disk.get_build_room() >= 2 * *size);
+        let files =
+            layout.files.iter().filter(|file| !self.failures.contains_key(&file.content.generation.id));
+        let is_over_budget =
+            |job: &Job| !job.is_fresh && self.horizon.is_some_and(|(time, _)| job.time <= time);
+        let (over_budget, jobs): (Vec<Job>, Vec<Job>) =
+            files.clone().flat_map(|file| list_jobs(file, layout.time)).partition(is_over_budget);
+        self.over_budget = over_budget.iter().map(|job| job.content.generation.id).collect();
+        self.jobs = jobs;
+        self.jobs.sort_by_key(|job| {
+            std::cmp::Reverse((job.is_fresh, job.content.generation.modified / SECOND, job.time))
+        });
+        let indexed = files.filter(|file| file.parts.iter().all(|part| matches!(part, Part::Indexed(_))));
+        let generations = indexed.map(|file| &file.content.generation);
+        self.unseekable = generations
+            .filter(|listed| !listed.is_seekable() && !self.checkpointed.contains_key(&listed.id))
+            .cloned()
+            .collect();
+        self.paused_streams.get_mut().retain(|id, stream| {
+            self.jobs
+                .iter()
+                .any(|job| job.content.generation.id == *id && job.start.offset == stream.get_offset())
+        });
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.jobs.iter().any(|job| !job.is_fresh)
+    }
+
+    /// The generations that are not being indexed, and the reasons.
+    pub fn get_skipped(&self) -> (HashSet<u64>, Vec<String>) {
+        let describe = |failure: &Failure| {
+            format!("{} is not fully indexed: {}", failure.generation.path.display(), failure.error)
+        };
+        let mut notices: Vec<String> = self.failures.values().map(describe).collect();
+        notices.sort();
+        if !self.over_budget.is_empty() {
+            notices.push(format!(
+                "the index is at its disk budget, so queries scan all or part of {} files",
+                self.over_budget.len()
+            ));
+        }
+        (self.failures.keys().chain(&self.over_budget).copied().collect(), notices)
+    }
+
+    /// Builds and writes up to one segment per thread, and returns the time until the backlog may go on.
+    pub fn run(
+        &mut self,
+        shared: &Shared,
+        pool: &Pool,
+        work: &Arc<Work>,
+        disk: &mut Disk,
+    ) -> Result<Duration, WriteError> {
+        let takes_backlog = Instant::now() >= self.resume_time;
+        if let Some(generation) = self.unseekable.pop().filter(|_| takes_backlog) {
+            self.checkpointed.insert(generation.id, generation.file_size);
+            // Damage shows in the next listing.
+            let _ = generation.build_checkpoints();
+            self.charge(generation.length.unwrap_or(0));
+        }
+        let slices = self.create_slices(takes_backlog, work);
+        let outputs = pool.map(&slices, Cost::MAX, |slice| self.build_slice(slice, shared, work));
+        let (mut previous_end, mut has_progress) = (None, false);
+        for (slice, output) in slices.iter().zip(outputs) {
+            if slice.is_speculative && previous_end.take().as_ref() != Some(&slice.jobs[0].start) {
+                continue;
+            }
+            previous_end = output.end;
+            self.adapt_slice_bytes(slice, output.log_bytes);
+            if slice.jobs.iter().any(|job| !job.is_fresh) {
+                self.charge(output.log_bytes);
+                has_progress |= output.log_bytes > 0;
+            }
+            for (generation, error) in
+                output.errors.into_iter().filter(|(_, error)| !matches!(error, ReadError::Gone))
+            {
+                self.failures.insert(generation.id, Failure { generation, error, time: Instant::now() });
+            }
+            let (size, time) = (
+                output.bytes.len() as u64,
+                slice.jobs.iter().map(|job| job.time).fold(Micros::MIN, Micros::max),
+            );
+            if size > 0 && disk.make_room(size, time) {
+                disk.add_segment(&output.bytes, &[])?;
+            } else if size > 0 {
+                self.horizon = self.horizon.max(Some((time, size)));
+                self.over_budget.extend(slice.jobs.iter().map(|job| job.content.generation.id));
+                previous_end = None;
+            }
+        }
+        let delay = self.resume_time.saturating_duration_since(Instant::now());
+        Ok(if has_progress || !takes_backlog { delay } else { Duration::MAX })
+    }
+
+    fn charge(&mut self, log_bytes: u64) {
+        if let Some(rate) = self.bytes_per_second {
+            let earliest = Instant::now().checked_sub(Duration::from_secs(1)).unwrap_or(self.resume_time);
+            self.resume_time = self.resume_time.max(earliest)
+                + Duration::from_secs_f64(log_bytes as f64 / rate.max(1) as f64);
+        }
+    }
+
+    /// A slice that its builder cannot finish wastes the speculative slices after it.
+    fn adapt_slice_bytes(&mut self, slice: &Slice, log_bytes: u64) {
+        if let [job @ Job { stop: Stop::BeforeLastFrame, end: Some(_), .. }] = slice.jobs.as_slice() {
+            let is_cut = log_bytes + MIN_SLICE_BYTES < job.length;
+            let slice_bytes =
+                if is_cut { log_bytes - log_bytes / 4 } else { self.slice_bytes + self.slice_bytes / 256 };
+            self.slice_bytes = slice_bytes.clamp(MIN_SLICE_BYTES, self.max_slice_bytes);
+        }
+    }
+
+    fn create_slices(&self, takes_backlog: bool, work: &Arc<Work>) -> Vec<Slice> {
+        let max_count = self.thread_count + usize::from(self.jobs.first().is_some_and(|job| job.is_fresh));
+        let mut slices: Vec<Slice> = Vec::new();
+        for job in self.jobs.iter().filter(|job| job.is_fresh || takes_backlog) {
+            let has_room = |slice: &Slice| {
+                !slice.is_speculative
+                    && slice.jobs[0].is_fresh == job.is_fresh
+                    && slice.jobs.iter().map(|job| job.length).sum::<u64>() + job.length <= self.slice_bytes
+            };
+            if let Some(slice) = slices.last_mut().filter(|slice| has_room(slice)) {
+                slice.jobs.push(job.clone());
+            } else if slices.len() < max_count {
+                slices.extend(self.split_job(job, max_count - slices.len(), work));
+            } else {
+                break;
+            }
+        }
+        slices
+    }
+
+    /// Up to `max_count` slices from the start of `job`.
+    fn split_job(&self, job: &Job, max_count: usize, work: &Arc<Work>) -> Vec<Slice> {
+        let (mut rest, mut slices) = (job.clone(), Vec::new());
+        while slices.len() + 1 < max_count
+            && !job.content.generation.is_compressed
+            && rest.length > self.slice_bytes
+        {
+            let end = rest.start.offset + self.slice_bytes;
+            let Some(next_start) =
+                guess_cursor(&job.content, end, work).filter(|next| next.offset > rest.start.offset)
+            else {
+                break;
+            };
+            let first =
+                Job { end: Some(end), stop: Stop::BeforeLastFrame, length: self.slice_bytes, ..rest.clone() };
+            slices.push(Slice {
+                jobs: vec![first],
+                is_speculative: !slices.is_empty(),
+                max_log_bytes: u64::MAX,
+            });
+            rest.length -= next_start.offset - rest.start.offset;
+            rest.time = next_start.state.get_time().map_or(rest.time, |time| time.max(rest.time));
+            rest.start = next_start;
+        }
+        slices.push(Slice {
+            jobs: vec![rest],
+            is_speculative: !slices.is_empty(),
+            max_log_bytes: self.slice_bytes,
+        });
+        slices
+    }
+
+    fn build_slice(&self, slice: &Slice, shared: &Shared, work: &Arc<Work>) -> Output {
+        let mut builder = SegmentBuilder::new(shared.fingerprint_seed, slice.max_log_bytes);
+        let mut output = Output::default();
+        for Job { content, head, start, end, stop, .. } in &slice.jobs {
+            let generation = &content.generation;
+            let paused = self
+                .paused_streams
+                .lock()
+                .remove(&generation.id)
+                .filter(|stream| stream.get_offset() == start.offset);
+            let mut stream = paused.unwrap_or_else(|| EventStream::new(content, work, start.clone(), *end));
+            match builder.add_stream(&mut stream, *head, *stop) {
+                Ok(true) => output.end = Some(stream.get_cursor()),
+                Ok(false) => {
+                    if generation.is_compressed {
+                        self.paused_streams.lock().insert(generation.id, stream);
+                    }
+                    break;
+                }
+                Err(error) => output.errors.push((generation.clone(), error)),
+            }
+        }
+        output.log_bytes = builder.get_log_bytes();
+        if !builder.is_empty() {
+            output.bytes = builder.finish().unwrap_or_default();
+        }
+        output
+    }
+}
+
+fn list_jobs(file: &LogFile, now: Micros) -> Vec<Job> {
+    let (content, generation) = (&file.content, &file.content.generation);
+    let mut time = file.head.first_time.unwrap_or(generation.modified);
+    let mut jobs = Vec::new();
+    for part in &file.parts {
+        let (start, end) = match part {
+            Part::Indexed(extent) => {
+                time = time.max(extent.chunk.times.max);
+                continue;
+            }
+            Part::Unindexed { start, end } => (start.clone(), *end),
+        };
+        // Logs compress about tenfold.
+        let length = end
+            .or(generation.length)
+            .map_or(10 * generation.file_size, |end| end.saturating_sub(start.offset));
+        let stop = match end {
+            Some(_) => Stop::AtBoundary,
+            None if content.is_settled => Stop::AfterLastFrame,
+            None => Stop::BeforeLastFrame,
+        };
+        let is_fresh = end.is_none()
+            && !generation.is_compressed
+            && length <= MAX_FRESH_BYTES
+            && now.abs_diff(generation.modified) < FRESH_TIME as u64;
+        jobs.push(Job {
+            content: content.clone(),
+            head: file.head,
+            start,
+            end,
+            stop,
+            length,
+            time,
+            is_fresh,
+        });
+    }
+    jobs
+}
+
+/// Where a parse that reads up to `end` stops before its last frame, if the parser's state depends only on the
+/// last few events.
+fn guess_cursor(content: &Content, end: u64, work: &Arc<Work>) -> Option<Cursor> {
+    let start = Cursor { offset: end - WARM_UP_BYTES, ..Cursor::default() };
+    let mut stream = EventStream::new(content, work, start, Some(end));
+    let mut event_count = 0;
+    while stream.advance(|_| event_count += 1).ok()? == Stage::Reading {}
+    (event_count > 1).then(|| stream.get_cursor())
+}

@@ -1,0 +1,246 @@
+//! Evaluates a selection on a shape, in three-valued logic, from whatever is known about a block or a row.
+
+use super::predicates::{Outcome, Predicates, is_target};
+use super::select::{Value, join_field_names};
+use crate::index::decimal::{Decimal, DecimalText};
+use crate::index::dictionary::{Attributes, FieldKey, Kind, Shape};
+use crate::index::segment::ShapeTable;
+use insitu_query::filter::{SourceFields, Target, Test};
+use insitu_query::pattern::StepMask;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+/// What holds for all rows of a block.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct BlockFacts {
+    /// By predicate: whether the file's value passes, which counts if an event has none of its own.
+    pub source_results: Vec<bool>,
+    /// The probes that found the block, in ascending order. `None` if any may have.
+    pub found_probes: Option<Vec<usize>>,
+}
+
+/// Bit `i` stands for predicate `i`. Later predicates have no bit.
+pub type PredicateMask = u64;
+
+#[derive(Clone, Copy, Default)]
+pub struct RowFacts<'a> {
+    pub numbers: Option<&'a [Decimal]>,
+    /// The predicates that the row's fingerprint or a prefilter has ruled out.
+    pub misses: PredicateMask,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Verdict {
+    pub matched: StepMask,
+    pub unknown: StepMask,
+    /// The predicates and the indexes of the shape's numbers that could decide an unknown step. The last bit
+    /// of `open_numbers` stands for all further numbers.
+    pub open_predicates: PredicateMask,
+    pub open_numbers: u32,
+}
+
+impl Verdict {
+    #[inline]
+    pub fn get_possible(&self) -> StepMask {
+        self.matched | self.unknown
+    }
+}
+
+/// Where a projected value comes from.
+pub enum Projected {
+    Constant(Value),
+    /// The index among the row's numbers.
+    Number(usize),
+}
+
+pub struct Decider<'a> {
+    pub predicates: &'a Predicates<'a>,
+    pub table: Arc<ShapeTable>,
+    /// By predicate and template: 0 until the outcome is needed, and then its code.
+    outcomes: Vec<AtomicU32>,
+}
+
+impl<'a> Decider<'a> {
+    /// Past this, outcomes are computed each time, so that a query with many predicates has bounded memory.
+    const MAX_OUTCOME_COUNT: usize = 1 << 18;
+
+    pub fn new(predicates: &'a Predicates<'a>, table: Arc<ShapeTable>) -> Decider<'a> {
+        let count = (predicates.infos.len() * table.dictionary.templates.len()).min(Self::MAX_OUTCOME_COUNT);
+        Decider { predicates, table, outcomes: (0..count).map(|_| AtomicU32::new(0)).collect() }
+    }
+
+    #[inline]
+    pub fn get_shapes(&self) -> &[Shape] {
+        &self.table.dictionary.shapes
+    }
+
+    #[inline]
+    fn get_outcome(&self, predicate: usize, template: usize) -> Outcome {
+        let dictionary = &self.table.dictionary;
+        let cell = self.outcomes.get(predicate * dictionary.templates.len() + template);
+        match cell.map_or(0, |cell| cell.load(Ordering::Relaxed)) {
+            0 => {}
+            1 => return Outcome::Unrelated,
+            2 => return Outcome::False,
+            3 => return Outcome::True,
+            code => return Outcome::Unknown((code - 4) as u16),
+        }
+        let outcome = self.predicates.infos[predicate]
+            .decide_template(&dictionary.templates[template], &dictionary.variables[template]);
+        let code = match outcome {
+            Outcome::Unrelated => 1,
+            Outcome::False => 2,
+            Outcome::True => 3,
+            Outcome::Unknown(probe_bits) => 4 + u32::from(probe_bits),
+        };
+        cell.inspect(|cell| cell.store(code, Ordering::Relaxed));
+        outcome
+    }
+
+    pub fn decide_shape(&self, shape: &Shape, block: &BlockFacts, row: RowFacts<'_>) -> Verdict {
+        let selection = self.predicates.selection;
+        let mut verdict = Verdict::default();
+        if selection.needs_trace && !shape.attributes.has(Attributes::HAS_FINGERPRINT) {
+            return verdict;
+        }
+        for (step, (filter, _)) in selection.steps.iter().enumerate() {
+            let mut open = verdict;
+            let result = filter.evaluate(&mut |predicate| {
+                let index = self.predicates.get_index(predicate);
+                let result = self.decide_predicate(index, shape, block, row, &mut open.open_numbers);
+                if result.is_none() {
+                    open.open_predicates |= PredicateMask::unbounded_shl(1, index as u32);
+                }
+                result
+            });
+            match result {
+                Some(is_match) => verdict.matched |= StepMask::from(is_match) << step,
+                None => verdict = Verdict { unknown: verdict.unknown | 1 << step, ..open },
+            }
+        }
+        verdict
+    }
+
+    fn decide_predicate(
+        &self,
+        index: usize,
+        shape: &Shape,
+        block: &BlockFacts,
+        row: RowFacts<'_>,
+        open_numbers: &mut u32,
+    ) -> Option<bool> {
+        let info = &self.predicates.infos[index];
+        let (target, test, attributes) = (&info.predicate.target, &info.predicate.test, shape.attributes);
+        let trusts_miss =
+            attributes.has(Attributes::IS_VERBATIM) || *target == Target::Raw || info.fingerprint.is_some();
+        let is_miss = trusts_miss && row.misses.unbounded_shr(index as u32) & 1 == 1;
+        let is_found = |probe_bits: u16| {
+            let mut probes = (0..u16::BITS as usize).filter(|bit| probe_bits >> bit & 1 == 1);
+            block
+                .found_probes
+                .as_ref()
+                .is_none_or(|found| probes.all(|bit| found.binary_search(&(info.first_probe + bit)).is_ok()))
+        };
+        if let Some(is_present) = get_presence(target, attributes) {
+            return match (target, test) {
+                _ if !is_present || is_miss => Some(false),
+                (_, Test::Present) => Some(true),
+                (Target::Level, _) => attributes.level.map(|level| test.matches(level.as_str().as_bytes())),
+                (_, Test::SameTraceId(_)) if !is_found(1) => Some(false),
+                _ => None,
+            };
+        }
+        let (mut result, mut has_own_value, mut may_have_own_value) = (Some(false), false, false);
+        for &id in &shape.templates {
+            let (outcome, template) =
+                (self.get_outcome(index, id as usize), &self.table.dictionary.templates[id as usize]);
+            match outcome {
+                Outcome::Unrelated => continue,
+                Outcome::True => return Some(true),
+                Outcome::Unknown(probe_bits) if !is_miss && is_found(probe_bits) => {
+                    match (shape.number_templates.iter().position(|&number_id| number_id == id), row.numbers)
+                    {
+                        (Some(position), Some(numbers))
+                            if test.matches(numbers[position].format(&mut DecimalText::default())) =>
+                        {
+                            return Some(true);
+                        }
+                        (Some(_), Some(_)) => {}
+                        (position, _) => {
+                            *open_numbers |= position.map_or(0, |position| 1 << position.min(31));
+                            result = None;
+                        }
+                    }
+                }
+                Outcome::False | Outcome::Unknown(_) => {}
+            }
+            may_have_own_value = true;
+            has_own_value |= template.field.targets & FieldKey::ANONYMOUS == 0;
+        }
+        match block.source_results[index] && !has_own_value {
+            true => (!may_have_own_value).then_some(true),
+            false => result,
+        }
+    }
+
+    /// `None` if some value must be read from the log.
+    pub fn project_shape(&self, shape: &Shape, source: &SourceFields) -> Option<Vec<Projected>> {
+        let projection = &self.predicates.selection.projection;
+        let templates =
+            || shape.templates.iter().map(|&id| (id, &self.table.dictionary.templates[id as usize]));
+        let is_anonymous = templates().any(|(_, template)| template.field.targets & FieldKey::ANONYMOUS != 0);
+        let project = |target: &Target| {
+            let constant = |value: Option<&[u8]>| Some(Projected::Constant(value.map(Arc::from)));
+            match (target, get_presence(target, shape.attributes)) {
+                (Target::Level, _) => {
+                    return constant(shape.attributes.level.map(|level| level.as_str().as_bytes()));
+                }
+                (_, Some(is_present)) => return constant(None).filter(|_| !is_present),
+                (Target::Named(_), _) if is_anonymous => return None,
+                _ => {}
+            }
+            match templates().find(|(_, template)| is_target(target, &template.field)) {
+                None => constant(target.get_source_value(source)),
+                Some((_, template)) if template.kind == Kind::Exact => constant(Some(&template.text)),
+                Some((id, _)) => shape
+                    .number_templates
+                    .iter()
+                    .position(|&number_id| number_id == id)
+                    .map(Projected::Number),
+            }
+        };
+        let mut values = projection.targets.iter().map(project).collect::<Option<Vec<_>>>()?;
+        if projection.has_field_names {
+            let has_value = |target: &Target| {
+                get_presence(target, shape.attributes).unwrap_or_else(|| {
+                    target.get_source_value(source).is_some()
+                        || templates().any(|(_, template)| is_target(target, &template.field))
+                })
+            };
+            let names = templates().map(|(_, template)| &*template.field.name);
+            values.push(Projected::Constant(
+                (!is_anonymous).then(|| join_field_names(names, source, has_value))?,
+            ));
+        }
+        Some(values)
+    }
+}
+
+/// Whether an event has a value for `target`, if that target has no template.
+#[inline]
+fn get_presence(target: &Target, attributes: Attributes) -> Option<bool> {
+    Some(match target {
+        Target::Raw => true,
+        Target::Level => attributes.level.is_some(),
+        Target::Time => attributes.has(Attributes::HAS_TIME_FIELD),
+        Target::TraceId => attributes.has(Attributes::HAS_TRACE_ID),
+        Target::SpanId => attributes.has(Attributes::HAS_SPAN_ID),
+        Target::ParentSpanId => attributes.has(Attributes::HAS_PARENT_SPAN_ID),
+        Target::AnyValue
+        | Target::Message
+        | Target::Service
+        | Target::Node
+        | Target::Path
+        | Target::Named(_) => return None,
+    })
+}

@@ -1,0 +1,356 @@
+//! Decides, for one segment, which blocks a selection must visit and what it must read of each.
+
+use super::NodeSnapshot;
+use super::decide::{BlockFacts, Decider, RowFacts, Verdict};
+use super::predicates::{Predicates, Probe};
+use super::scan::get_task_bytes;
+use super::select::{Demand, Sink};
+use crate::index::block::Block;
+use crate::index::codec::Result;
+use crate::index::directory::Directory;
+use crate::index::postings::read_postings;
+use crate::index::segment::Segment;
+use crate::layout::{LogFile, SegmentUse};
+use crate::pool::{Cost, THREAD_COST};
+use foldhash::HashMap;
+use insitu_query::pattern::StepMask;
+use insitu_query::store::Work;
+use insitu_query::time::Window;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Past this many verdicts, further blocks share the verdicts that hold for any block.
+const MAX_VERDICT_COUNT: usize = 1 << 16;
+const STORED_ROW_COST: Cost = 25;
+const COLUMN_ROW_COST: Cost = 5;
+const UNKNOWN_ROW_COST: Cost = 100;
+/// Reading and inflating from the previous checkpoint.
+const COMPRESSED_BLOCK_COST: Cost = 1_000_000;
+const MAX_GROUPS_PER_SEGMENT: Cost = 256;
+
+/// The verdicts of all shapes for the blocks with the same facts.
+pub struct VerdictTable {
+    pub facts: BlockFacts,
+    pub verdicts: Vec<Verdict>,
+    has_candidate: bool,
+}
+
+/// A block that may have matches.
+#[derive(Clone)]
+pub struct BlockTask<'a> {
+    pub file: &'a LogFile,
+    pub block: usize,
+    pub table: usize,
+    /// Contains the block's events.
+    pub window: Window,
+    /// The steps whose windows overlap `window`, and those whose windows contain it.
+    pub overlapping_steps: StepMask,
+    pub containing_steps: StepMask,
+    /// The rows that may match, and those of them for which some step is unknown.
+    pub row_count: u32,
+    pub unknown_count: u32,
+    /// Some row that may match is not stored in postings.
+    pub needs_columns: bool,
+    pub needs_numbers: bool,
+    /// In [`SegmentPlan::stored`].
+    pub stored: Range<usize>,
+}
+
+impl BlockTask<'_> {
+    /// Whether the postings give the number of matches of each step.
+    pub fn is_counted(&self, block: &Block) -> bool {
+        self.unknown_count == 0
+            && self.overlapping_steps == self.containing_steps
+            && block.start.offset >= self.file.visible_start
+    }
+}
+
+/// Consecutive tasks of one file, for one thread.
+pub struct TaskGroup {
+    pub tasks: Range<usize>,
+    pub cost: Cost,
+}
+
+/// The stored rows of one shape in one block.
+pub struct StoredPosting {
+    task: u32,
+    pub shape: u32,
+    /// In [`SegmentPlan::stored_bytes`].
+    pub bytes: Range<usize>,
+}
+
+pub struct SegmentPlan<'a> {
+    pub segment: &'a Segment,
+    pub decider: Decider<'a>,
+    pub blocks: Arc<Vec<Block>>,
+    pub tables: Vec<VerdictTable>,
+    table_indexes: HashMap<BlockFacts, usize>,
+    pub tasks: Vec<BlockTask<'a>>,
+    /// By task and step.
+    pub counts: Vec<u64>,
+    pub stored: Vec<StoredPosting>,
+    pub stored_bytes: Vec<u8>,
+    /// Newest first.
+    pub groups: Vec<TaskGroup>,
+}
+
+impl<'a> SegmentPlan<'a> {
+    /// `None` if the segment has nothing for `sink`.
+    pub fn create(
+        snapshot: &'a NodeSnapshot,
+        used: &'a SegmentUse,
+        predicates: &'a Predicates<'a>,
+        sink: &dyn Sink,
+    ) -> Result<Option<SegmentPlan<'a>>> {
+        if sink.get_demand(used.window) == Demand::Nothing || snapshot.tick().is_break() {
+            return Ok(None);
+        }
+        let (index, work) = (&snapshot.shared.index, &*snapshot.work);
+        let mut plan = SegmentPlan {
+            segment: &used.segment,
+            decider: Decider::new(predicates, index.load_shape_table(&used.segment, work)?),
+            blocks: Arc::default(),
+            tables: Vec::new(),
+            table_indexes: HashMap::default(),
+            tasks: Vec::new(),
+            counts: Vec::new(),
+            stored: Vec::new(),
+            stored_bytes: Vec::new(),
+            groups: Vec::new(),
+        };
+        let window = predicates.selection.get_window();
+        let mut candidates = Vec::new();
+        for (file_index, extent) in &used.extents {
+            let (file, times) = (&snapshot.files[*file_index], extent.chunk.times);
+            if times.to_window(file.content.generation.modified).overlaps(window) {
+                if times.uses_modified {
+                    snapshot.findings.lock().add_untimed_file(file);
+                }
+                let table = plan.find_file_table(file);
+                candidates
+                    .extend(plan.tables[table].has_candidate.then(|| (file, table, extent.blocks.clone())));
+            }
+        }
+        let has_unknown =
+            plan.tables.iter().flat_map(|table| &table.verdicts).any(|verdict| verdict.unknown != 0);
+        let found =
+            if has_unknown { Some(run_probes(&used.segment, &predicates.probes, work)?) } else { None };
+        for (file, file_table, blocks) in candidates {
+            let default_table =
+                found.as_ref().map_or(file_table, |_| plan.find_block_table(file_table, Vec::new()));
+            for block in blocks.map(|block| block as usize) {
+                let probes = found.as_ref().and_then(|found| found.get(&block));
+                let table =
+                    probes.map_or(default_table, |probes| plan.find_block_table(file_table, probes.clone()));
+                if plan.tables[table].has_candidate {
+                    if plan.blocks.is_empty() {
+                        plan.blocks = index.load_block_table(&used.segment, work)?;
+                    }
+                    plan.add_task(file, block, table);
+                }
+            }
+        }
+        if plan.tasks.is_empty() {
+            return Ok(None);
+        }
+        plan.add_postings(work, sink)?;
+        plan.group_tasks(sink);
+        Ok(Some(plan))
+    }
+
+    /// The verdicts that hold for every block of `file`.
+    fn find_file_table(&mut self, file: &LogFile) -> usize {
+        let source_results = self.decider.predicates.infos.iter().map(|info| {
+            info.predicate
+                .target
+                .get_source_value(file.get_fields())
+                .is_some_and(|value| info.predicate.test.matches(value))
+        });
+        let facts = BlockFacts { source_results: source_results.collect(), found_probes: None };
+        self.table_indexes.get(&facts).copied().unwrap_or_else(|| {
+            let shapes = self.decider.get_shapes().iter();
+            let verdicts =
+                shapes.map(|shape| self.decider.decide_shape(shape, &facts, RowFacts::default())).collect();
+            self.add_table(facts, verdicts)
+        })
+    }
+
+    /// Refines `file_table` for the blocks that exactly `found_probes` found.
+    fn find_block_table(&mut self, file_table: usize, found_probes: Vec<usize>) -> usize {
+        let general = &self.tables[file_table];
+        let facts = BlockFacts {
+            source_results: general.facts.source_results.clone(),
+            found_probes: Some(found_probes),
+        };
+        match self.table_indexes.get(&facts) {
+            Some(&index) => index,
+            None if self.tables.len() > 2 + MAX_VERDICT_COUNT / general.verdicts.len().max(1) => file_table,
+            None => {
+                let refine = |(shape, verdict): (_, &Verdict)| match verdict.unknown {
+                    0 => *verdict,
+                    _ => self.decider.decide_shape(shape, &facts, RowFacts::default()),
+                };
+                let verdicts = self.decider.get_shapes().iter().zip(&general.verdicts).map(refine).collect();
+                self.add_table(facts, verdicts)
+            }
+        }
+    }
+
+    fn add_table(&mut self, facts: BlockFacts, verdicts: Vec<Verdict>) -> usize {
+        let has_candidate = verdicts.iter().any(|verdict| verdict.get_possible() != 0);
+        self.table_indexes.insert(facts.clone(), self.tables.len());
+        self.tables.push(VerdictTable { facts, verdicts, has_candidate });
+        self.tables.len() - 1
+    }
+
+    fn add_task(&mut self, file: &'a LogFile, block: usize, table: usize) {
+        let window = self.blocks[block].times.to_window(file.content.generation.modified);
+        let (mut overlapping_steps, mut containing_steps) = (0, 0);
+        for (step, (_, step_window)) in self.decider.predicates.selection.steps.iter().enumerate() {
+            overlapping_steps |= StepMask::from(step_window.overlaps(window)) << step;
+            containing_steps |=
+                StepMask::from(step_window.since <= window.since && window.until <= step_window.until)
+                    << step;
+        }
+        if overlapping_steps != 0 {
+            self.tasks.push(BlockTask {
+                file,
+                block,
+                table,
+                window,
+                overlapping_steps,
+                containing_steps: containing_steps & overlapping_steps,
+                row_count: 0,
+                unknown_count: 0,
+                needs_columns: false,
+                needs_numbers: false,
+                stored: 0..0,
+            });
+        }
+    }
+
+    /// Reads the postings of the shapes that may match, and adds them to the tasks.
+    fn add_postings(&mut self, work: &Work, sink: &dyn Sink) -> Result<()> {
+        let table = self.decider.table.clone();
+        let (shapes, step_count) = (&table.dictionary.shapes, self.decider.predicates.selection.steps.len());
+        let mut task_indexes = vec![u32::MAX; self.blocks.len()];
+        let mut is_table_used = vec![false; self.tables.len()];
+        for (index, task) in self.tasks.iter().enumerate() {
+            task_indexes[task.block] = index as u32;
+            is_table_used[task.table] = true;
+        }
+        let used_tables = || {
+            self.tables.iter().zip(&is_table_used).filter(|(_, is_used)| **is_used).map(|(table, _)| table)
+        };
+        let shape_ids: Vec<usize> = (0..shapes.len())
+            .filter(|&id| used_tables().any(|table| table.verdicts[id].get_possible() != 0))
+            .collect();
+        let sections: Vec<_> = shape_ids.iter().map(|&id| table.postings[id]).collect();
+        let only_counts = sink.get_demand(Window::ALL) == Demand::Counts
+            && used_tables().flat_map(|table| &table.verdicts).all(|verdict| verdict.unknown == 0);
+        self.counts = vec![0; self.tasks.len() * step_count];
+        self.segment.reader.read_sections(&sections, work, &mut Vec::new(), |index, bytes| {
+            let (shape_id, shape) = (shape_ids[index], &shapes[shape_ids[index]]);
+            read_postings(bytes, shape, self.blocks.len(), |posting| {
+                let task_index = task_indexes[posting.block];
+                let Some(task) = self.tasks.get_mut(task_index as usize) else { return };
+                let verdict = &self.tables[task.table].verdicts[shape_id];
+                if verdict.get_possible() & task.overlapping_steps == 0 {
+                    return;
+                }
+                task.row_count = task.row_count.saturating_add(posting.row_count);
+                task.needs_columns |= !shape.is_stored;
+                if verdict.unknown & task.overlapping_steps != 0 {
+                    task.unknown_count = task.unknown_count.saturating_add(posting.row_count);
+                    task.needs_numbers |= verdict.open_numbers != 0;
+                }
+                for (step, count) in
+                    self.counts[task_index as usize * step_count..][..step_count].iter_mut().enumerate()
+                {
+                    *count += u64::from(posting.row_count)
+                        * u64::from((verdict.matched & task.containing_steps) >> step & 1);
+                }
+                if !(task.needs_columns || only_counts && task.is_counted(&self.blocks[task.block])) {
+                    let start = self.stored_bytes.len();
+                    self.stored_bytes.extend_from_slice(posting.row_bytes);
+                    self.stored.push(StoredPosting {
+                        task: task_index,
+                        shape: shape_id as u32,
+                        bytes: start..self.stored_bytes.len(),
+                    });
+                }
+            })
+        })?;
+        self.stored.sort_by_key(|posting| posting.task);
+        let mut start = 0;
+        for postings in self.stored.chunk_by(|left, right| left.task == right.task) {
+            self.tasks[postings[0].task as usize].stored = start..start + postings.len();
+            start += postings.len();
+        }
+        Ok(())
+    }
+
+    fn estimate_cost(&self, task: &BlockTask<'_>, sink: &dyn Sink) -> Cost {
+        let block = &self.blocks[task.block];
+        if task.row_count == 0 || task.is_counted(block) && sink.get_demand(task.window) != Demand::Matches {
+            return 0;
+        }
+        let row_cost = match task.needs_columns {
+            true => Cost::from(block.row_count) * COLUMN_ROW_COST,
+            false => Cost::from(task.row_count) * STORED_ROW_COST,
+        };
+        let inflates = task.unknown_count > 0 && task.file.content.generation.is_compressed;
+        row_cost
+            + Cost::from(task.unknown_count) * UNKNOWN_ROW_COST
+            + if inflates { COMPRESSED_BLOCK_COST } else { 0 }
+    }
+
+    fn group_tasks(&mut self, sink: &dyn Sink) {
+        let costs: Vec<Cost> = self.tasks.iter().map(|task| self.estimate_cost(task, sink)).collect();
+        let min_cost = THREAD_COST.max(costs.iter().sum::<Cost>() / MAX_GROUPS_PER_SEGMENT);
+        let may_read_log = self.decider.predicates.selection.projection.get_width() > 0
+            || self.tasks.iter().any(|task| task.unknown_count > 0);
+        let mut groups: Vec<TaskGroup> = Vec::new();
+        for (index, (task, cost)) in self.tasks.iter().zip(costs).enumerate() {
+            let has_room = |group: &TaskGroup| {
+                let first = &self.tasks[group.tasks.start];
+                let length =
+                    self.blocks[task.block].start.offset.wrapping_sub(self.blocks[first.block].start.offset);
+                let follows = self.blocks[task.block].start.offset
+                    > self.blocks[self.tasks[index - 1].block].start.offset;
+                std::ptr::eq(first.file, task.file)
+                    && follows
+                    && (group.cost < min_cost || may_read_log && length < get_task_bytes(task.file))
+            };
+            match groups.last_mut() {
+                Some(group) if has_room(group) => {
+                    (group.tasks.end, group.cost) = (index + 1, group.cost + cost)
+                }
+                _ => groups.push(TaskGroup { tasks: index..index + 1, cost }),
+            }
+        }
+        groups.sort_by_key(|group| std::cmp::Reverse(self.tasks[group.tasks.end - 1].window.until));
+        self.groups = groups;
+    }
+}
+
+/// For each block that a probe finds, those probes in ascending order.
+fn run_probes(segment: &Segment, probes: &[Probe], work: &Work) -> Result<HashMap<usize, Vec<usize>>> {
+    let mut found: HashMap<usize, Vec<usize>> = HashMap::default();
+    let mut look_up = |directory: &Directory, get_key: fn(&Probe) -> Option<u32>| -> Result<()> {
+        let mut keyed: Vec<(u32, usize)> =
+            probes.iter().enumerate().filter_map(|(index, probe)| Some((get_key(probe)?, index))).collect();
+        keyed.sort_unstable();
+        let keys: Vec<u32> = keyed.iter().map(|&(key, _)| key).collect();
+        for entry in directory.find_entries(&segment.reader, &keys, work)? {
+            let matching = keyed[keys.partition_point(|&key| key < entry.get_key())..].iter();
+            let indexes = matching.take_while(|(key, _)| *key == entry.get_key()).map(|&(_, index)| index);
+            found.entry(entry.get_block() as usize).or_default().extend(indexes);
+        }
+        Ok(())
+    };
+    look_up(&segment.header.words, |probe| probe.word_key)?;
+    look_up(&segment.header.traces, |probe| probe.trace_key)?;
+    found.values_mut().for_each(|indexes| indexes.sort_unstable());
+    Ok(found)
+}

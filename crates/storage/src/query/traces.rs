@@ -1,0 +1,187 @@
+//! Reads the events of given traces.
+
+use super::NodeSnapshot;
+use super::lines::create_line;
+use super::scan::{ScanTask, get_task_bytes};
+use super::select::{Projection, Selection};
+use crate::content::{LocatedEvent, Locator};
+use crate::index::block::{Block, BlockBuffers, Columns};
+use crate::index::codec::Result;
+use crate::index::directory::get_key;
+use crate::index::segment::{Segment, ShapeTable};
+use crate::layout::{LogFile, SegmentUse};
+use crate::pool::{Cost, THREAD_COST};
+use foldhash::HashSet;
+use insitu_query::record::Line;
+use insitu_query::store::StepScan;
+use insitu_query::time::Window;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+/// Includes a share for a read from the disk, so that a search of many segments overlaps its reads.
+const SEGMENT_COST: Cost = 15_000;
+const KEY_COST: Cost = 1_000;
+const BLOCK_COST: Cost = 30_000;
+/// Lines are emitted when they have this many bytes.
+const BATCH_BYTES: usize = 256 << 10;
+
+pub type EmitLines<'a> = &'a (dyn Fn(Vec<(u64, Line)>) -> ControlFlow<()> + Sync);
+
+struct TraceSearch<'a> {
+    snapshot: &'a NodeSnapshot,
+    fingerprints: HashSet<u64>,
+    window: Window,
+    selection: Selection<'a>,
+    emit: EmitLines<'a>,
+}
+
+/// Blocks of one file that the trace directory names, in file order.
+struct BlockGroup<'a> {
+    segment: &'a Segment,
+    table: Arc<ShapeTable>,
+    file: &'a LogFile,
+    blocks: Vec<Block>,
+}
+
+/// Lines that are not emitted yet, and the number of their bytes.
+#[derive(Default)]
+struct Output(Vec<(u64, Line)>, usize);
+
+impl NodeSnapshot {
+    pub(super) fn read_trace_lines(
+        &self,
+        fingerprints: &[u64],
+        window: Window,
+        steps: &[StepScan],
+        emit: EmitLines<'_>,
+    ) {
+        let mut keys: Vec<u32> = fingerprints.iter().copied().map(get_key).collect();
+        keys.sort_unstable();
+        let search = TraceSearch {
+            snapshot: self,
+            fingerprints: fingerprints.iter().copied().collect(),
+            window,
+            selection: Selection::of_steps(steps, Projection::default()),
+            emit,
+        };
+        let segments: Vec<&SegmentUse> =
+            self.segments.iter().filter(|used| used.window.overlaps(window)).collect();
+        let cost = segments.len() as Cost * (SEGMENT_COST + keys.len() as Cost * KEY_COST);
+        let results = self.shared.pool.map(&segments, cost, |used| search.find_blocks(used, &keys));
+        let (mut groups, mut scan_tasks) = (Vec::new(), self.list_scan_tasks(window));
+        for (used, result) in segments.iter().zip(results) {
+            match result {
+                Ok(segment_groups) => groups.extend(segment_groups),
+                Err(error) => scan_tasks.extend(self.replace_by_scans(used, window, &error)),
+            }
+        }
+        let cost = groups.iter().map(BlockGroup::estimate_cost).sum();
+        if self.shared.pool.run(&groups, cost, |group| search.read_blocks(group)).is_continue() {
+            let cost = scan_tasks.iter().map(ScanTask::estimate_cost).sum();
+            let _ = self.shared.pool.run(&scan_tasks, cost, |task| search.scan(task));
+        }
+    }
+}
+
+impl BlockGroup<'_> {
+    fn estimate_cost(&self) -> Cost {
+        self.blocks.len() as Cost
+            * if self.file.content.generation.is_compressed { 4 * THREAD_COST } else { BLOCK_COST }
+    }
+}
+
+impl<'a> TraceSearch<'a> {
+    fn find_blocks(&self, used: &'a SegmentUse, keys: &[u32]) -> Result<Vec<BlockGroup<'a>>> {
+        let (NodeSnapshot { shared, work, files, .. }, segment) = (self.snapshot, &*used.segment);
+        let entries = segment.header.traces.find_entries(&segment.reader, keys, work)?;
+        let mut indexes: Vec<u32> = entries.into_iter().map(|entry| entry.get_block()).collect();
+        indexes.sort_unstable();
+        indexes.dedup();
+        let mut groups: Vec<BlockGroup<'a>> = Vec::new();
+        if indexes.is_empty() {
+            return Ok(groups);
+        }
+        let (blocks, table) =
+            (shared.index.load_block_table(segment, work)?, shared.index.load_shape_table(segment, work)?);
+        for index in indexes {
+            let position = used.extents.partition_point(|(_, extent)| extent.blocks.end <= index);
+            let Some((file_index, _)) =
+                used.extents.get(position).filter(|(_, extent)| extent.blocks.start <= index)
+            else {
+                continue;
+            };
+            let (file, block) = (&files[*file_index], blocks[index as usize].clone());
+            if !block.times.to_window(file.content.generation.modified).overlaps(self.window) {
+                continue;
+            }
+            let has_room = |group: &BlockGroup<'_>| {
+                let distance =
+                    block.start.offset.checked_sub(group.blocks[group.blocks.len() - 1].get_range().end);
+                std::ptr::eq(group.file, file)
+                    && distance.is_some()
+                    && (group.estimate_cost() < THREAD_COST || get_task_bytes(file) == u64::MAX)
+            };
+            match groups.last_mut() {
+                Some(group) if has_room(group) => group.blocks.push(block),
+                _ => groups.push(BlockGroup { segment, table: table.clone(), file, blocks: vec![block] }),
+            }
+        }
+        Ok(groups)
+    }
+
+    fn read_blocks(&self, group: &BlockGroup<'_>) -> ControlFlow<()> {
+        let (file, shapes) = (group.file, &group.table.dictionary.shapes);
+        let (mut buffers, mut output) = (BlockBuffers::default(), Output::default());
+        let mut reader = file.content.open_reader(&self.snapshot.work);
+        for block in &group.blocks {
+            self.snapshot.tick()?;
+            let columns = Columns { fingerprints: true, numbers: false };
+            if let Err(error) =
+                self.snapshot.read_block((group.segment, shapes), (file, block), columns, &mut buffers)
+            {
+                group.segment.mark_damaged(&error);
+                self.scan(&ScanTask::of_block(file, block))?;
+                continue;
+            }
+            let rows = &buffers.rows;
+            let row_indexes =
+                (0..rows.shapes.len()).filter(|&row| self.fingerprints.contains(&rows.fingerprints[row]));
+            let locators = row_indexes.map(|row| rows.get_locator(row, block, shapes));
+            let locators: Vec<Locator> = locators
+                .filter(|locator| locator.offset >= file.visible_start && self.window.contains(locator.time))
+                .collect();
+            self.snapshot.read_events(file, &mut reader, &locators, |located| {
+                self.add_line(file, &located, &mut output)
+            });
+            self.flush(&mut output, BATCH_BYTES)?;
+        }
+        self.flush(&mut output, 0)
+    }
+
+    fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {
+        let mut output = Output::default();
+        self.snapshot.scan(task, |located| {
+            let Some(located) = located else { return self.flush(&mut output, BATCH_BYTES) };
+            if self.window.contains(located.locator.time) {
+                self.add_line(task.file, &located, &mut output);
+            }
+            ControlFlow::Continue(())
+        })?;
+        self.flush(&mut output, 0)
+    }
+
+    fn add_line(&self, file: &LogFile, located: &LocatedEvent<'_, '_>, output: &mut Output) {
+        if let Some(fingerprint) =
+            self.snapshot.get_fingerprint(located.event).filter(|value| self.fingerprints.contains(value))
+        {
+            let steps = self.selection.match_event(located, file.get_fields());
+            output.0.push((fingerprint, Line { steps, ..create_line(file, located) }));
+            output.1 += located.event.raw.len() + size_of::<Line>();
+        }
+    }
+
+    /// Emits the lines of `output` if they have more than `min_bytes`.
+    fn flush(&self, output: &mut Output, min_bytes: usize) -> ControlFlow<()> {
+        if output.1 > min_bytes { (self.emit)(std::mem::take(output).0) } else { ControlFlow::Continue(()) }
+    }
+}

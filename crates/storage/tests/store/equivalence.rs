@@ -1,0 +1,148 @@
+//! Indexed, scanned and compressed reads give one answer.
+
+use crate::random::{LogGenerator, QueryGenerator, visit_events};
+use crate::support::*;
+use insitu_query::filter::SourceFields;
+use insitu_query::syntax::parse_filter;
+use insitu_storage::IndexConfig;
+use rand::prelude::*;
+use std::fs;
+use std::io::Read;
+use std::path::Path;
+
+/// Runs random queries on `files`, which are names and contents, through each way of reading them.
+fn check_files(seed: u64, files: &[(String, Vec<u8>)], query_count: usize) {
+    let root = tempfile::tempdir().unwrap();
+    let logs = root.path().join("logs");
+    fs::create_dir(&logs).unwrap();
+    files.iter().for_each(|(name, content)| write_log(&logs.join(name), content));
+    let mut generator = QueryGenerator::new(seed, files.iter().map(|(_, content)| content));
+    let queries: Vec<Query> = (0..query_count).map(|_| generator.create_query()).collect();
+    let scanning = open_scanning(&logs);
+    let answers: Vec<Answer> = queries.iter().map(|query| run_query(&*scanning, query)).collect();
+    let check_index = |name: &str, backfill_bytes_per_second| {
+        let store = open_indexed(
+            &logs,
+            IndexConfig { backfill_bytes_per_second, ..create_index_config(&root.path().join(name)) },
+        );
+        for (query, expected) in queries.iter().zip(&answers) {
+            let case = format!(
+                "{name}, seed {seed}, {:?} in {:?} by {:?}",
+                query.filters, query.windows, query.field
+            );
+            assert_same_answer(&run_query(&*store, query), expected, &case);
+        }
+    };
+    check_index("plain", None);
+    for (name, content) in files {
+        fs::remove_file(logs.join(name)).unwrap();
+        write_log(&logs.join(format!("{name}.gz")), content);
+    }
+    // The rate limit makes builds small, so that this index is the result of merges.
+    check_index("compressed", Some(2 << 20));
+}
+
+fn create_random_files(seed: u64) -> Vec<(String, Vec<u8>)> {
+    let mut generator = LogGenerator::new(seed);
+    let mut files = Vec::new();
+    for stream in ["app", "payment", "web"].iter().take(generator.random.random_range(1..4)) {
+        let style = generator.random.random_range(0..6);
+        let length = *[2_000, 200_000, 1_000_000, 3_500_000].choose(&mut generator.random).unwrap();
+        let mut content = generator.create_log(style, length);
+        content.truncate(content.len() - generator.random.random_range(0..2));
+        // A rotation may split a multi-line event.
+        let start = generator.random.random_range(0..content.len() / 2);
+        let markers: [&[u8]; 3] = [b"\n\tat", b" requ\n", b"\n"];
+        let split = markers.iter().find_map(|marker| {
+            let position = start + memchr::memmem::find(&content[start..], marker)?;
+            Some(position + memchr::memchr(b'\n', marker)? + 1)
+        });
+        let newer = content.split_off(split.unwrap());
+        files.extend([(format!("{stream}.log.1"), content), (format!("{stream}.log"), newer)]);
+    }
+    files
+}
+
+#[test]
+fn random_logs_give_one_answer() {
+    std::thread::scope(|scope| {
+        for first_seed in 0..4 {
+            scope.spawn(move || {
+                for seed in (first_seed..get_seed_count(8)).step_by(4) {
+                    check_files(seed, &create_random_files(seed), 12);
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn a_scan_equals_a_direct_parse() {
+    for seed in 0..get_seed_count(6) {
+        let content = LogGenerator::new(seed).create_log(seed as u32 % 6, 700_000);
+        let logs = tempfile::tempdir().unwrap();
+        write_log(&logs.path().join("app.log"), &content);
+        let store = open_scanning(logs.path());
+        let labels = create_config(logs.path(), None).labels;
+        let source =
+            SourceFields { node: "node-1".into(), service: "app".into(), labels, path: String::new() };
+        let mut queries = QueryGenerator::new(seed, [&content]);
+        for _ in 0..10 {
+            let query = queries.create_query();
+            let (filter, window) = (parse_filter(&query.filters[0]).unwrap(), query.windows[0]);
+            let mut expected = Vec::new();
+            visit_events(&content, |event| {
+                if window.contains(event.time) && filter.matches(event, &source) {
+                    expected.push((event.time, event.parts[0].start, event.raw.to_vec()));
+                }
+            });
+            expected.sort_by(|left, right| right.cmp(left));
+            let snapshot = store.open_snapshot(Default::default());
+            let (count, keys) = find_lines(&*snapshot, &query.filters[0], window, 50);
+            assert_eq!(count, expected.len() as u64, "seed {seed}, {}", query.filters[0]);
+            let texts = snapshot.read_lines(&keys, 0).into_iter().map(|line| line.text);
+            assert!(
+                texts.eq(expected.into_iter().take(50).map(|(_, _, raw)| raw)),
+                "seed {seed}, {}",
+                query.filters[0]
+            );
+        }
+    }
+}
+
+/// The log files below `directory`, decompressed, each as a stream of its own.
+fn read_samples(directory: &Path, files: &mut Vec<(String, Vec<u8>)>) {
+    let mut paths: Vec<_> = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    for path in paths {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        if path.is_dir() {
+            read_samples(&path, files);
+        } else if name != "LICENSE" && !name.ends_with(".csv") {
+            let mut content = fs::read(&path).unwrap();
+            if name.ends_with(".gz") {
+                flate2::read::MultiGzDecoder::new(&std::mem::take(&mut content)[..])
+                    .read_to_end(&mut content)
+                    .unwrap();
+            }
+            files.push((format!("sample{}x.log", files.len()), content));
+        }
+    }
+}
+
+#[test]
+fn samples_give_one_answer() {
+    let Ok(entries) = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/samples"))
+    else {
+        return eprintln!("skipped: ../shared/samples is absent");
+    };
+    std::thread::scope(|scope| {
+        for directory in entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_dir()) {
+            scope.spawn(move || {
+                let mut files = Vec::new();
+                read_samples(&directory, &mut files);
+                check_files(0, &files, get_seed_count(4) as usize);
+            });
+        }
+    });
+}

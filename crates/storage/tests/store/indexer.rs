@@ -1,0 +1,236 @@
+//! The index's life on disk: what it covers, its budget, and what happens when it or its disk fails.
+
+use crate::random::LogGenerator;
+use crate::support::*;
+use insitu_query::store::LogStore;
+use insitu_storage::{IndexConfig, StoreConfig, open_store};
+use rand::prelude::*;
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::path::PathBuf;
+use tempfile::TempDir;
+
+/// About 130 bytes. One line in 50 is a retry.
+fn format_line(number: u64) -> String {
+    let (level, message) = match number % 50 {
+        0 => ("warn", "retrying charge".to_owned()),
+        _ => ("info", format!("charged order o-{}", 10_000_000 + number * 7)),
+    };
+    let (time, trace) =
+        (1_700_000_000_000 + number * 10, (number / 3 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    format!(
+        "{{\"ts\":{time},\"level\":\"{level}\",\"trace_id\":\"{trace:016x}\",\"msg\":\"{message}\",\"route\":\"/v2/pay\",\"wait\":{}}}\n",
+        number % 1000
+    )
+}
+
+fn create_content(numbers: std::ops::Range<u64>) -> Vec<u8> {
+    numbers.map(format_line).collect::<String>().into_bytes()
+}
+
+struct Node {
+    _root: TempDir,
+    logs: PathBuf,
+    index: IndexConfig,
+}
+
+impl Node {
+    fn new(line_count: u64) -> Node {
+        let root = tempfile::tempdir().unwrap();
+        let (logs, index) = (root.path().join("logs"), create_index_config(&root.path().join("index")));
+        fs::create_dir(&logs).unwrap();
+        write_log(&logs.join("app.log"), &create_content(0..line_count));
+        Node { _root: root, logs, index }
+    }
+
+    fn open(&self) -> std::sync::Arc<dyn LogStore> {
+        open_indexed(&self.logs, self.index.clone())
+    }
+
+    fn get_segment_bytes(&self) -> u64 {
+        list_segments(&self.index.directory)
+            .iter()
+            .filter_map(|path| fs::metadata(path).ok())
+            .map(|metadata| metadata.len())
+            .sum()
+    }
+}
+
+#[test]
+fn covered_filters_read_no_log_bytes() {
+    let node = Node::new(50_000);
+    let store = node.open();
+    let cases = [
+        ("retrying", 1_000),
+        ("service:app level:info", 49_000),
+        ("route:\"/v2/pay\" wait>=990", 500),
+        ("o-99999999", 0),
+        ("not charged", 1_000),
+    ];
+    for (filter, expected_count) in cases {
+        assert_eq!(count_matches(&*store, filter), (expected_count, 0), "{filter}");
+    }
+    let (count, log_bytes) = count_matches(&*store, "o-10000007");
+    assert_eq!(count, 1);
+    assert!(log_bytes < 2 << 20, "a rare word read {log_bytes} bytes");
+}
+
+#[test]
+fn a_restart_and_compression_keep_the_index_and_deletion_frees_it() {
+    let node = Node::new(30_000);
+    drop(node.open());
+    let segments = list_segments(&node.index.directory);
+    let store = open_store(create_config(&node.logs, Some(node.index.clone()))).unwrap();
+    assert_eq!(count_matches(&*store, "retrying"), (600, 0));
+    write_log(&node.logs.join("app.log.1.gz"), &create_content(0..30_000));
+    fs::remove_file(node.logs.join("app.log")).unwrap();
+    wait_until_indexed(&*store);
+    assert_eq!(count_matches(&*store, "retrying"), (600, 0));
+    assert_eq!(list_segments(&node.index.directory), segments);
+    fs::remove_file(node.logs.join("app.log.1.gz")).unwrap();
+    wait_until(|| list_segments(&node.index.directory).is_empty());
+}
+
+#[test]
+fn an_index_of_another_seed_or_format_counts_as_absent() {
+    let node = Node::new(3_000);
+    let query = Query::new("retrying", "route");
+    let changes: [fn(&mut StoreConfig); 2] = [
+        |config| config.fingerprint_seed += 1,
+        |config| config.sources[0].format.fields = [("trace_id".into(), "wait".into())].into(),
+    ];
+    for change in changes {
+        drop(node.open());
+        let [indexed, scanning] = [Some(node.index.clone()), None].map(|index| {
+            let mut config = create_config(&node.logs, index);
+            change(&mut config);
+            run_query(&*open_store(config).unwrap(), &query)
+        });
+        assert_same_answer(&indexed, &scanning, "changed config");
+    }
+}
+
+#[test]
+fn damaged_segments_cost_no_answer_and_are_replaced() {
+    let node = Node::new(12_000);
+    let queries = ["retrying", "wait>500", "o-10000007"].map(|filter| Query::new(filter, "route"));
+    let expected = queries.each_ref().map(|query| run_query(&*open_scanning(&node.logs), query));
+    let mut random = StdRng::seed_from_u64(1);
+    for round in 0..get_seed_count(12) {
+        drop(node.open());
+        let path = list_segments(&node.index.directory).choose(&mut random).unwrap().clone();
+        let mut bytes = fs::read(&path).unwrap();
+        // The metadata is in the last few hundred bytes.
+        let position = bytes.len() - (bytes.len() as f64).powf(random.random()) as usize;
+        match round % 4 {
+            0 => bytes.truncate(position),
+            1 => bytes[..position].fill(0),
+            _ => bytes[position] ^= 1 << random.random_range(0..8),
+        }
+        fs::write(&path, bytes).unwrap();
+        fs::write(path.with_extension("partial"), "the rest of an interrupted write").unwrap();
+        let store = open_store(create_config(&node.logs, Some(node.index.clone()))).unwrap();
+        for (query, expected) in queries.iter().zip(&expected) {
+            assert_same_answer(&run_query(&*store, query), expected, &format!("round {round}"));
+        }
+        assert!(!path.with_extension("partial").exists());
+        wait_until(|| count_matches(&*store, "wait>500") == (5_988, 0));
+    }
+}
+
+#[test]
+fn the_budget_keeps_the_newest_content() {
+    let mut node = Node::new(100_000);
+    fs::rename(node.logs.join("app.log"), node.logs.join("app.log.1")).unwrap();
+    write_log(&node.logs.join("app.log"), &create_content(100_000..200_000));
+    node.index.max_bytes = 600_000;
+    let store = open_store(create_config(&node.logs, Some(node.index.clone()))).unwrap();
+    wait_until(|| {
+        assert!(node.get_segment_bytes() <= node.index.max_bytes);
+        store.get_status().index_lag_bytes == 0
+    });
+    assert!(store.get_status().notices.iter().any(|notice| notice.contains("disk budget")));
+    assert_eq!(count_matches(&*store, "retrying").0, 4_000);
+    // The scan above has recorded the times of the unindexed chunks.
+    let work = std::sync::Arc::new(insitu_query::store::Work::default());
+    let window =
+        insitu_query::time::Window { since: (1_700_000_000_000 + 190_000 * 10) * 1_000, until: i64::MAX };
+    assert_eq!(find_lines(&*store.open_snapshot(work.clone()), "retrying", window, 0).0, 200);
+    assert_eq!(work.log_bytes_read.load(std::sync::atomic::Ordering::Relaxed), 0);
+}
+
+#[test]
+fn nothing_is_written_below_the_free_space_floor() {
+    let mut node = Node::new(1_000);
+    node.index.min_free_bytes = u64::MAX;
+    let store = node.open();
+    assert!(store.get_status().notices[0].contains("min_free_bytes"));
+    assert_eq!(node.get_segment_bytes(), 0);
+    assert_eq!(count_matches(&*store, "retrying").0, 20);
+}
+
+#[test]
+fn a_failed_write_pauses_indexing_until_the_disk_works_again() {
+    let node = Node::new(1_000);
+    let store = node.open();
+    fs::remove_dir_all(&node.index.directory).unwrap();
+    fs::write(&node.index.directory, "not a directory").unwrap();
+    write_log(&node.logs.join("other.log"), &create_content(1_000..2_000));
+    wait_until(|| store.get_status().notices.iter().any(|notice| notice.contains("cannot write")));
+    assert_eq!(count_matches(&*store, "retrying").0, 40);
+    fs::remove_file(&node.index.directory).unwrap();
+    wait_until(|| count_matches(&*store, "retrying") == (40, 0));
+}
+
+#[test]
+fn a_limited_backfill_leaves_answers_complete_and_indexes_fresh_lines() {
+    let mut node = Node::new(60_000);
+    node.index.backfill_bytes_per_second = Some(1_000);
+    let store = open_store(create_config(&node.logs, Some(node.index.clone()))).unwrap();
+    let total_bytes = store.get_status().log_bytes;
+    wait_until(|| store.get_status().index_lag_bytes < total_bytes);
+    let lag_bytes = store.get_status().index_lag_bytes;
+    fs::write(node.logs.join("live.log"), create_content(60_000..61_000)).unwrap();
+    wait_until(|| store.get_status().index_lag_bytes <= lag_bytes);
+    assert!(store.get_status().index_lag_bytes > total_bytes / 2);
+    assert_eq!(count_matches(&*store, "retrying").0, 1_220);
+}
+
+#[test]
+fn a_live_file_is_indexed_into_few_segments() {
+    let node = Node::new(1);
+    let store = node.open();
+    let mut file = OpenOptions::new().append(true).open(node.logs.join("app.log")).unwrap();
+    let mut generator = LogGenerator::new(3);
+    for _ in 0..20 {
+        file.write_all(&generator.create_log(2, 20_000)).unwrap();
+        wait_until(|| store.get_status().index_lag_bytes < 2_000);
+    }
+    file.write_all(b"2023-11-15T02:00:00.000Z WARN no final newline").unwrap();
+    wait_until_indexed(&*store);
+    wait_until(|| list_segments(&node.index.directory).len() < 8);
+    for filter in ["*", "newline", "retrying or status>=500"] {
+        let query = Query::new(filter, "status");
+        assert_same_answer(
+            &run_query(&*store, &query),
+            &run_query(&*open_scanning(&node.logs), &query),
+            filter,
+        );
+    }
+}
+
+#[test]
+fn a_parallel_backfill_equals_a_scan() {
+    for style in [0, 2, 4, 5] {
+        let mut node = Node::new(0);
+        write_log(&node.logs.join("app.log"), &LogGenerator::new(2).create_log(style, 3_500_000));
+        // The budget makes slices small.
+        node.index.max_bytes = 1 << 20;
+        let query = Query::new("failed", "level");
+        assert_same_answer(
+            &run_query(&*node.open(), &query),
+            &run_query(&*open_scanning(&node.logs), &query),
+            "slices",
+        );
+    }
+}
