@@ -197,11 +197,15 @@ fn index_streams(discovery: &Discovery) -> HashMap<&OsStr, &Arc<StreamFiles>> {
     discovery.streams.iter().map(|files| (files.real_path.as_os_str(), files)).collect()
 }
 
-/// The generation with the ID of `lost`, or else with its inode, which a move to another stream keeps.
+/// The generation with the ID of `lost`, or else one of another stream that starts with the same events.
 fn find_successor(listing: &Listing, lost: &Generation) -> Option<Arc<Generation>> {
     let generations = listing.streams.iter().flat_map(|stream| &stream.generations);
-    let mut similar = generations.filter(|found| found.fingerprint.starts_like(&lost.fingerprint));
-    let has_same_inode =
-        |found: &&Arc<Generation>| found.fingerprint.stamp.inode == lost.fingerprint.stamp.inode;
-    similar.clone().find(|found| found.id == lost.id).or_else(|| similar.find(has_same_inode)).cloned()
+    let similar = generations.filter(|found| found.fingerprint.starts_like(&lost.fingerprint));
+    let rank_match = |found: &Generation| {
+        let has_same_inode = found.fingerprint.stamp.inode == lost.fingerprint.stamp.inode;
+        let has_same_events = found.fingerprint.is_short_copy_of(&lost.fingerprint)
+            && lost.fingerprint.get_end_mark().is_some();
+        [found.id == lost.id, has_same_inode, has_same_events]
+    };
+    similar.max_by_key(|found| rank_match(found)).filter(|found| rank_match(found).contains(&true)).cloned()
 }

@@ -61,7 +61,8 @@ fn find_copy<'a, 'b>(
 ) -> Result<Option<&'a Candidate<'b>>, ReadError> {
     let is_one_name = have_same_base_name(first.member, second.member);
     for (archive, source) in [(first, second), (second, first)] {
-        if is_one_name && archive.is_being_compressed() && source.fingerprint.compression.is_none() {
+        let is_source = source.fingerprint.compression.is_none() && source.fingerprint.prefix_hash.is_some();
+        if is_one_name && is_source && archive.is_being_compressed() {
             return Ok(Some(archive));
         }
         if is_one_name {

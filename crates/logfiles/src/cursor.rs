@@ -25,7 +25,7 @@ impl FileCursor {
     ) -> Result<FileCursor, ReadError> {
         let file = LogFile::open(path)?;
         let stamp = file.get_stamp()?;
-        if !stamp.is_regular_file || stamp.size < fingerprint.stamp.size {
+        if !stamp.is_regular_file || stamp.size < fingerprint.get_used_size() {
             return Err(ReadError::Gone);
         }
         let decompressor = fingerprint.compression.map(|compression| {
@@ -44,7 +44,7 @@ impl FileCursor {
         let result = match &mut self.decompressor {
             Some(decompressor) => decompressor.read_at(offset, buffer),
             None => {
-                let buffer = clip_buffer(buffer, offset, self.fingerprint.stamp.size);
+                let buffer = clip_buffer(buffer, offset, self.fingerprint.get_used_size());
                 let count = self.file.read_at(offset, buffer)?;
                 if count == buffer.len() { Ok(count) } else { Err(ReadError::Gone) }
             }

@@ -16,8 +16,10 @@ use std::sync::Arc;
 
 /// The most files that a catalog lists, and the most directories that it searches.
 pub const MAX_FILE_COUNT: usize = 20_000;
+/// The most entries in one directory, whether or not they match.
+const MAX_ENTRY_COUNT: usize = 200_000;
 
-/// The files of one stream, which are all in one directory.
+/// The files of one stream.
 #[derive(Debug, PartialEq)]
 pub(crate) struct StreamFiles {
     pub source_index: usize,
@@ -34,6 +36,8 @@ pub(crate) struct Member {
     pub real_path: PathBuf,
     pub path: PathBuf,
     pub rank: NameRank,
+    /// The file is in a subdirectory of the stream's directory, as with logrotate's `olddir`.
+    pub is_archived: bool,
     /// Makes two discoveries differ if another file has taken the name.
     inode: u64,
 }
@@ -89,6 +93,16 @@ struct Directory {
     entries: Vec<Entry>,
 }
 
+impl Directory {
+    /// Whether `**` must not enter `entry`: the file system's own directory, or a symlink to an ancestor.
+    fn is_outside_walk(&self, entry: &Entry) -> bool {
+        let is_ancestor = |target: PathBuf| self.real_path.starts_with(target);
+        entry.get_name() == "lost+found"
+            || (entry.file_type.is_symlink()
+                && fs::canonicalize(self.real_path.join(entry.get_name())).is_ok_and(is_ancestor))
+    }
+}
+
 struct Entry {
     /// The entry's name first, and its stream's last.
     base_names: Vec<OsString>,
@@ -134,7 +148,7 @@ impl Walk {
             self.visit_directory(pattern, path, rest);
         }
         for entry in directory.entries.iter().filter(|entry| !entry.file_type.is_file()) {
-            if component.matches(entry.get_name()) && entry.get_name() != "lost+found" {
+            if component.matches(entry.get_name()) && !(is_recursive && directory.is_outside_walk(entry)) {
                 let child_components = if is_recursive { components } else { rest };
                 self.visit_directory(pattern, &path.join(entry.get_name()), child_components);
             }
@@ -198,17 +212,19 @@ impl Walk {
             return;
         }
         self.claimed_files.insert(real_path.clone());
-        let stream = self.streams.entry(directory.real_path.join(stream_name)).or_insert_with_key(|key| {
-            let source_index = pattern.source_index;
-            StreamFiles {
-                source_index,
-                real_path: key.clone(),
-                path: stream_path.into(),
-                members: Vec::new(),
-            }
-        });
         let rank = NameRank::new(entry.get_name(), stream_name);
-        stream.members.push(Member { real_path, path, rank, inode: entry.inode });
+        let is_archived = rank != NameRank::Live
+            && directory.real_path.file_name().is_some_and(names::is_archive_directory);
+        let locate = |path: PathBuf| match path.parent().and_then(Path::parent).zip(path.file_name()) {
+            Some((parent, name)) if is_archived => parent.join(name),
+            _ => path,
+        };
+        let stream =
+            self.streams.entry(locate(directory.real_path.join(stream_name))).or_insert_with_key(|key| {
+                let (source_index, path) = (pattern.source_index, locate(stream_path.into()));
+                StreamFiles { source_index, real_path: key.clone(), path, members: Vec::new() }
+            });
+        stream.members.push(Member { real_path, path, rank, is_archived, inode: entry.inode });
     }
 
     fn read_directory(&mut self, path: &Path) -> Option<Rc<Directory>> {
@@ -258,6 +274,9 @@ fn read_entries(path: &Path) -> io::Result<Directory> {
     let mut entries = Vec::new();
     for entry in fs::read_dir(path)? {
         let entry = entry?;
+        if entries.len() == MAX_ENTRY_COUNT {
+            return Err(io::Error::other(format!("the directory has more than {MAX_ENTRY_COUNT} entries")));
+        }
         let file_type = match entry.file_type() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
             result => result?,

@@ -17,6 +17,9 @@ const SCAN_BYTES: u64 = 1 << 20;
 /// `RWF_DONTCACHE` (Linux 6.14): evicts the pages that the read had to bring in, and no others.
 const DONT_CACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
 
+const MIN_PADDING_LENGTH: u64 = 64;
+const PADDING_READ_LENGTH: u64 = 64 << 10;
+
 pub(crate) struct LogFile {
     file: File,
     bytes_read: AtomicU64,
@@ -98,6 +101,37 @@ impl LogFile {
     /// Marks the file's own bytes, which for a compressed file are not its content.
     pub fn read_mark(&self, offset: u64) -> io::Result<Option<ContentMark>> {
         ContentMark::read(offset, |start, buffer| self.read_at(start, buffer))
+    }
+
+    /// The offset of the NUL bytes that a preallocated file ends with, or `size` if it has only a few.
+    /// `previous_offset` is the last result for this size, which saves reading all the padding again.
+    pub fn find_padding(&self, size: u64, previous_offset: Option<u64>) -> io::Result<u64> {
+        let mut end = size;
+        if self.find_last_data(size.saturating_sub(MIN_PADDING_LENGTH), size)?.is_some() {
+            return Ok(size);
+        }
+        if let Some(mut start) = previous_offset.filter(|&offset| offset > 0) {
+            while let Some(data_end) = self.find_last_data(start, size.min(start + PADDING_READ_LENGTH))? {
+                start = data_end;
+            }
+            end = start;
+        }
+        let hole_end = self.skip_hole(0, size);
+        while end > hole_end {
+            let start = end.saturating_sub(PADDING_READ_LENGTH);
+            match self.find_last_data(start, end)? {
+                Some(data_end) => return Ok(data_end),
+                None => end = start,
+            }
+        }
+        Ok(0)
+    }
+
+    /// The offset after the last byte from `start` to `end` that is not NUL.
+    fn find_last_data(&self, start: u64, end: u64) -> io::Result<Option<u64>> {
+        let mut buffer = vec![0; (end - start) as usize];
+        self.read_at(start, &mut buffer)?;
+        Ok(buffer.iter().rposition(|&byte| byte != 0).map(|index| start + index as u64 + 1))
     }
 
     /// The end of the hole at `offset`, or `offset` if the file system knows of none.

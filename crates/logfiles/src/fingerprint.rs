@@ -25,7 +25,7 @@ pub(crate) struct Fingerprint {
     pub stamp: Stamp,
     /// Whether an equal stamp proves equal content.
     pub is_settled: bool,
-    /// Marks of the file's own bytes, near its start and at its listed size.
+    /// Marks of the file's own bytes, near its start and at its used size.
     anchors: [ContentMark; 2],
     pub compression: Option<Compression>,
     /// The offset after a leading hole of NUL bytes.
@@ -53,13 +53,20 @@ impl Fingerprint {
         }
 
         let is_settled = stamp.is_settled();
+        let compression = detect_compression(file)?;
+        let previous_end =
+            previous.filter(|known| known.stamp.size == stamp.size).map(Fingerprint::get_used_size);
+        let used_size =
+            if compression.is_some() { stamp.size } else { file.find_padding(stamp.size, previous_end)? };
+        // A write into the padding of a memory-mapped file need not change the stamp.
+        let is_settled = is_settled && used_size == stamp.size;
         let read_anchor = |offset| file.read_mark(offset)?.ok_or(ReadError::Gone);
-        let end_anchor = read_anchor(stamp.size)?;
+        let end_anchor = read_anchor(used_size)?;
         let mut marks = Arc::default();
-        if let Some(previous) = previous.filter(|previous| previous.can_precede(&stamp))
+        if let Some(previous) = previous.filter(|previous| previous.can_precede(&stamp, used_size))
             && previous.has_anchors(file)?
         {
-            if previous.stamp.size == stamp.size || previous.prefix_hash.is_some() {
+            if previous.get_used_size() == used_size || previous.prefix_hash.is_some() {
                 let anchors = [previous.anchors[0], end_anchor];
                 return Ok(Fingerprint { stamp, is_settled, anchors, ..previous.clone() });
             }
@@ -67,8 +74,7 @@ impl Fingerprint {
         }
 
         let decoded_end = Arc::default();
-        let compression = detect_compression(file)?;
-        let (start, prefix) = read_prefix(file, stamp.size, compression, &decoded_end)?;
+        let (start, prefix) = read_prefix(file, used_size, compression, &decoded_end)?;
         let head = &prefix[..prefix.len().min(HEAD_LENGTH)];
         let start_anchor = match compression {
             None => mark_head(start, head),
@@ -91,9 +97,14 @@ impl Fingerprint {
     }
 
     /// Whether a rename or an append explains the change to `stamp`. A write that adds nothing has overwritten.
-    fn can_precede(&self, stamp: &Stamp) -> bool {
-        let has_grown = self.compression.is_none() && stamp.size > self.stamp.size;
-        has_grown || (stamp.size, stamp.modified) == (self.stamp.size, self.stamp.modified)
+    fn can_precede(&self, stamp: &Stamp, used_size: u64) -> bool {
+        let has_grown = self.compression.is_none() && used_size > self.get_used_size();
+        has_grown || (used_size, stamp.modified) == (self.get_used_size(), self.stamp.modified)
+    }
+
+    /// The size of the file without any padding at its end.
+    pub fn get_used_size(&self) -> u64 {
+        self.anchors[1].offset
     }
 
     /// Whether `file` holds this content now, possibly with more after it.
@@ -143,7 +154,7 @@ impl Fingerprint {
     /// The length of the content, unless it is unknown or ends in damage.
     pub fn get_length(&self) -> Option<u64> {
         match self.compression {
-            None => Some(self.stamp.size),
+            None => Some(self.get_used_size()),
             Some(_) => {
                 self.decoded_end.lock().as_ref().filter(|end| end.damage.is_none()).map(|end| end.mark.offset)
             }
@@ -154,7 +165,7 @@ impl Fingerprint {
     /// compressing an indexed file costs no query a pass. The pass that builds checkpoints verifies the end.
     pub fn inherit_from(&self, plain: &Fingerprint) {
         let is_compressed_form = plain.compression.is_none()
-            && self.trailer_length == Some(plain.stamp.size as u32)
+            && self.trailer_length == Some(plain.get_used_size() as u32)
             && self.prefix_hash.is_some()
             && (self.start, self.prefix_hash) == (plain.start, plain.prefix_hash);
         if is_compressed_form {

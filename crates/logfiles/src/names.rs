@@ -58,6 +58,13 @@ pub(crate) fn strip_log_extension(name: &OsStr) -> Option<&OsStr> {
     EXTENSION.find(name).map(|extension| OsStr::from_bytes(&name[..extension.start()]))
 }
 
+/// Whether the rotated files in a directory of this name belong to the streams of its parent.
+pub(crate) fn is_archive_directory(name: &OsStr) -> bool {
+    static ARCHIVE: LazyLock<Regex> =
+        LazyLock::new(|| compile(r"^(?i:old|archive[sd]?|rotated|backups?)(?:[-_.]?logs?)?$"));
+    ARCHIVE.is_match(name.as_bytes())
+}
+
 pub(crate) fn is_editor_file(name: &OsStr) -> bool {
     matches!(name.as_bytes(), [.., b'~'] | [b'#', .., b'#'] | [.., b'.', b's', b'w', b'n'..=b'p'])
 }

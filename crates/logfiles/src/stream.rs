@@ -97,8 +97,10 @@ impl StreamState {
         let mut inodes = Vec::with_capacity(members.len());
         for (member_index, member) in members {
             let stamp = match &directory {
-                Some(directory) => Stamp::read_at(directory, member.get_name().as_ref()),
-                None => Stamp::read(&member.real_path),
+                Some(directory) if !member.is_archived => {
+                    Stamp::read_at(directory, member.get_name().as_ref())
+                }
+                _ => Stamp::read(&member.real_path),
             };
             inodes.extend(stamp.as_ref().map(|stamp| stamp.inode));
             match stamp

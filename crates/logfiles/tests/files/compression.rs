@@ -114,6 +114,15 @@ fn unfinished_archive_adds_nothing_while_its_source_exists() {
 }
 
 #[test]
+fn new_file_with_only_the_banner_does_not_hide_its_archive() {
+    let logs = LogDirectory::new();
+    let content = "# banner\n".to_owned() + &generate_lines(0..9000);
+    logs.write("a.log.gz", compress_gzip(&content));
+    logs.write("a.log", "# banner\n");
+    assert_eq!(read_generation(&list_generations(&logs.open_catalog())[0]), content);
+}
+
+#[test]
 fn truncated_archive_gives_its_start_and_then_damage() {
     let content = generate_lines(0..8000);
     for (extension, archive) in compress_with_each_format(content.as_bytes()) {

@@ -42,6 +42,8 @@ fn directory_source_takes_logs_and_nothing_else() {
     logs.create_symlink("dangling.log", "absent");
     logs.create_symlink("self.log", "self.log");
     logs.create_symlink("sub/parent", "..");
+    logs.write("../outside.log", generate_lines(0..9));
+    logs.create_symlink("sub/grandparent", "../..");
     fs::hard_link(logs.get_path("app-1.log"), logs.get_path("hard-link.log")).unwrap();
     let catalog = logs.open_catalog();
     assert_eq!(list_names(&catalog).join(" "), expected.replace("sub/", ""));

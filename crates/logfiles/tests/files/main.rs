@@ -4,5 +4,6 @@
 mod compression;
 mod concurrency;
 mod discovery;
+mod page_cache;
 mod rotation;
 mod support;

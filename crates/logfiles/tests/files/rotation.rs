@@ -239,14 +239,52 @@ fn restored_and_repeated_copies_add_nothing() {
 }
 
 #[test]
-fn reader_follows_a_file_into_another_directory() {
+fn reader_follows_its_content_into_another_stream() {
     let logs = LogDirectory::new();
     logs.write("a.log", generate_lines(0..100));
-    logs.write("archive/a.log.2", "");
+    logs.write("2027-01/b.log", "");
     let catalog = logs.open_catalog();
     let listed = list_generations(&catalog).remove(0);
-    logs.rename("a.log", "archive/a.log.1");
+    logs.rename("a.log", "2027-01/a-1.log");
     assert_eq!(read_generation(&listed), generate_lines(0..100));
+    logs.compress("2027-01/a-1.log", "2027-01/a-1.log.gz");
+    assert_eq!(read_generation(&listed), generate_lines(0..100));
+}
+
+#[test]
+fn copies_in_an_archive_directory_belong_to_the_stream() {
+    let logs = LogDirectory::new();
+    for number in 2..6 {
+        logs.write(&format!("old/a.log.{number}"), generate_lines(5 - number..6 - number));
+    }
+    logs.write("a.log", generate_lines(4..100));
+    let catalog = logs.open_catalog();
+    let ids = list_ids(&catalog);
+    logs.copy("a.log", "old/a.log.1");
+    assert_content(&catalog, &generate_lines(0..100));
+    logs.write("a.log", "");
+    assert_eq!(list_ids(&catalog), ids);
+    assert_eq!(catalog.list().streams[0].path, logs.get_path("a.log"));
+}
+
+#[test]
+fn preallocated_file_ends_where_its_padding_starts() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", vec![0; 1 << 20]);
+    let file = File::options().write(true).open(logs.get_path("a.log")).unwrap();
+    let catalog = logs.open_catalog();
+    assert_content(&catalog, "");
+    let content = generate_lines(0..3000);
+    let mut listed = Vec::new();
+    for range in [0..200, 200..300, 300..200_000, 200_000..content.len()] {
+        file.write_all_at(content[range.clone()].as_bytes(), range.start as u64).unwrap();
+        assert_content(&catalog, &content[..range.end]);
+        listed.extend(list_generations(&catalog));
+    }
+    file.set_len(content.len() as u64).unwrap();
+    assert_content(&catalog, &content);
+    assert!(listed.iter().all(|generation| [generation.id] == *list_ids(&catalog)));
+    assert_eq!(read_generation(&listed[1]), content[..300]);
 }
 
 #[test]

@@ -147,16 +147,22 @@ pub fn count_descriptors(directory: &LogDirectory) -> usize {
     targets.filter(|target| target.starts_with(directory.0.path())).count()
 }
 
-/// The bytes that this thread reads from files while it runs `action`.
-pub fn count_bytes_read(action: impl FnOnce()) -> u64 {
+/// The increase of a counter of proc_pid_io(5) while this thread runs `action`, with the length of that file.
+pub fn measure_io(counter: &str, action: impl FnOnce()) -> (u64, u64) {
     let read_counter = || {
         let text = fs::read_to_string("/proc/thread-self/io").unwrap();
-        let total: u64 = text.lines().next().unwrap().strip_prefix("rchar: ").unwrap().parse().unwrap();
-        (total, text.len() as u64)
+        let value = text.lines().find_map(|line| line.strip_prefix(counter)?.strip_prefix(": ")).unwrap();
+        (value.parse::<u64>().unwrap(), text.len() as u64)
     };
     let (before, own_length) = read_counter();
     action();
-    read_counter().0 - before - own_length
+    (read_counter().0 - before, own_length)
+}
+
+/// The bytes that this thread reads from files while it runs `action`.
+pub fn count_bytes_read(action: impl FnOnce()) -> u64 {
+    let (total, own_length) = measure_io("rchar", action);
+    total - own_length
 }
 
 /// Waits until the stamps of files that were just written prove them unchanged.
