@@ -58,6 +58,28 @@ pub struct Field<'a> {
     pub is_derived: bool,
 }
 
+/// The syntax that an event was recognised as.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LineFormat {
+    #[default]
+    Json,
+    Logfmt,
+    Text,
+    Syslog,
+    Access,
+    Otlp,
+    Regex,
+}
+
+/// The container runtime format that an event was wrapped in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum EnvelopeFormat {
+    Docker,
+    Cri,
+}
+
 /// One line, or one multi-line record. It borrows the input and the reader's buffers.
 pub struct Event<'a> {
     /// The event's frame within the bytes given to the reader, with its final newline.
@@ -69,7 +91,9 @@ pub struct Event<'a> {
     pub parts: &'a [Range<usize>],
     /// The concatenation of `parts`.
     pub raw: &'a [u8],
-    pub time: Micros,
+    pub format: LineFormat,
+pub envelope: Option<EnvelopeFormat>,
+pub time: Micros,
     pub time_source: TimeSource,
     pub resolution: Resolution,
     pub level: Option<Level>,

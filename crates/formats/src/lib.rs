@@ -37,7 +37,7 @@ mod trace_id;
 mod zone;
 
 pub use clock::ReadState;
-pub use event::{Event, Field, Micros, Resolution, Role, TimeSource};
+pub use event::{EnvelopeFormat, Event, Field, LineFormat, Micros, Resolution, Role, TimeSource};
 pub use format::{Format, FormatConfig, FormatError, PARSER_VERSION};
 pub use level::Level;
 pub use reader::EventReader;

@@ -1,6 +1,6 @@
 //! OpenTelemetry's JSON encoding of logs, in which one line holds a batch of records.
 
-use crate::Role;
+use crate::{LineFormat, Role};
 use crate::escape::unescape;
 use crate::json::{Scanner, join_name};
 use crate::limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES};
@@ -90,7 +90,8 @@ impl<'a> BatchRecord<'a> {
 
 /// Adds the fields of the log record `text`.
 pub fn add_record<'a>(record: &mut Record<'a>, text: &'a [u8]) {
-    if add_value(record, &mut Scanner::new(text), b"", 0).is_none() || record.is_full() {
+    record.format = LineFormat::Otlp;
+if add_value(record, &mut Scanner::new(text), b"", 0).is_none() || record.is_full() {
         record.add_column(unescape(text, record.arena));
     }
 }

@@ -5,7 +5,7 @@ use crate::format::{Syntax, find_canonical_role};
 use crate::line::trim_line;
 use crate::names::{Meaning, priority};
 use crate::record::Record;
-use crate::{Level, Role, json, labels, logfmt, otlp, text};
+use crate::{Level, LineFormat, Role, json, labels, logfmt, otlp, text};
 use regex::bytes::Regex;
 
 /// Adds the fields of `text`, which is an event's decoded lines.
@@ -89,7 +89,8 @@ fn apply_logger_conventions(record: &mut Record<'_>) {
 fn add_logfmt<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option<()> {
     let line = trim_line(line).trim_ascii_start();
     logfmt::find_first_key(line)?;
-    let checkpoint = record.save();
+    record.format = LineFormat::Logfmt;
+let checkpoint = record.save();
     logfmt::add_pairs(record, line, false).or_else(|| {
         record.restore(checkpoint);
         None
@@ -99,6 +100,7 @@ fn add_logfmt<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option<()> {
 /// Adds the named groups of `regex`, the text between them, and the line's `key=value` pairs.
 fn add_groups<'a>(record: &mut Record<'a>, regex: &'a Regex, line: &'a [u8]) -> Option<()> {
     let captures = regex.captures(line)?;
+record.format = LineFormat::Regex;
     let mut covered = 0;
     for (name, group) in regex.capture_names().zip(captures.iter()) {
         let (Some(name), Some(group)) = (name, group.filter(|group| !group.is_empty())) else { continue };

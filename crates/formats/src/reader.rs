@@ -144,7 +144,7 @@ fn emit(
         frame: location.frame.range.clone(),
         index_in_frame: location.index_in_frame as u32,
         parts: location.parts,
-        raw: location.raw,
+        raw: location.raw, format: record.format, envelope: record.envelope,
         time,
         time_source,
         resolution,

@@ -6,7 +6,7 @@ use crate::names::{Encoding, Meaning, priority};
 use crate::scan::parse_decimal;
 use crate::timestamp::Timestamp;
 use crate::trace_id::{format_hex, is_canonical, spell_id, split_carrier};
-use crate::{Field, Level, Micros, Resolution, Role};
+use crate::{EnvelopeFormat, Field, Level, LineFormat, Micros, Resolution, Role};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 
@@ -45,6 +45,8 @@ pub struct Record<'a> {
     pub names: &'a mut NameTable,
     pub fields: ArenaVec<'a, Field<'a>>,
     pub canonical: Canonical<'a>,
+pub format: LineFormat,
+pub envelope: Option<EnvelopeFormat>,
 }
 
 impl<'a> Record<'a> {
@@ -53,8 +55,7 @@ impl<'a> Record<'a> {
             arena,
             names,
             fields: ArenaVec::with_capacity_in(32, arena),
-            canonical: Canonical::default(),
-        }
+            canonical: Canonical::default(), format: LineFormat::Json, envelope: None }
     }
 
     pub fn is_full(&self) -> bool {

@@ -8,12 +8,13 @@ use crate::names::{Meaning, priority};
 use crate::record::Record;
 use crate::scan::{find_any, is_word_byte};
 use crate::timestamp::Date;
-use crate::{Role, access, json, labels, logfmt};
+use crate::{LineFormat, Role, access, json, labels, logfmt};
 
 /// Adds the fields of `text`, whose first line has `line_length` bytes.
 pub fn add_fields<'a>(record: &mut Record<'a>, text: &'a [u8], line_length: usize) {
     let line = &text[..line_length];
     let header = Header::parse(line);
+record.format = if header.syslog.is_some() { LineFormat::Syslog } else { LineFormat::Text };
     let message = &text[header.message_start..];
     if header.message_start > 0 && line_length == text.len() && add_structured_message(record, message) {
         // A record inside a syslog line knows its own service, and its time has a year and a zone.
@@ -27,6 +28,7 @@ pub fn add_fields<'a>(record: &mut Record<'a>, text: &'a [u8], line_length: usiz
     record.add(b"", message, false, Meaning::new(Role::Message, priority::HEADER));
     let time = header.time.map_or(0..0, |(_, range)| range);
     if let Some(end) = access::add_fields(record, line, time.start) {
+record.format = LineFormat::Access;
         labels::add_pairs_and_ids(record, &text[time.end..find_any(line, 0, [b'"']).max(time.end)]);
         labels::add_pairs_and_ids(record, &text[end..]);
         return;

@@ -9,7 +9,7 @@ mod footer;
 mod lines;
 mod reports;
 mod rows;
-mod style;
+pub mod style;
 mod table;
 mod timeline;
 

@@ -1,5 +1,6 @@
 //! Tests that drive the `insitu` binary and real agent processes. docs/testing.md describes them.
 
+mod check;
 mod errors;
 mod exports;
 mod index_faults;
@@ -8,6 +9,7 @@ mod operations;
 mod output;
 mod promises;
 mod properties;
+mod sample_facts;
 mod samples;
 mod scale;
 mod stalls;

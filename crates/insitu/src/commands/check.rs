@@ -1,0 +1,86 @@
+//! `insitu check`: how an agent would find and parse each source, without starting one.
+
+mod report;
+mod sample;
+
+use crate::ExitStatus;
+use crate::config::{AgentFile, NODE_SETTINGS_FILE_NAME, read_node_sources};
+use crate::output::finish_printing;
+use insitu_formats::{Format, FormatConfig};
+use insitu_logfiles::{Catalog, SourcePaths};
+use insitu_storage::SourceConfig;
+use report::SourceReport;
+use sample::StreamSample;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("sources").required(true))]
+pub struct Arguments {
+    /// Log files, globs or directories
+    #[arg(value_name = "PATH", group = "sources")]
+    paths: Vec<PathBuf>,
+
+    /// Check the sources of an agent's config file, or of a node's insitu.toml
+    #[arg(long, value_name = "FILE", group = "sources")]
+    config: Option<PathBuf>,
+
+    /// Try this zone for timestamps that state none, such as Europe/Amsterdam
+    #[arg(long, value_name = "ZONE")]
+    timezone: Option<String>,
+
+    /// Try this pattern with format = "regex"
+    #[arg(long, value_name = "REGEX")]
+    pattern: Option<String>,
+
+    /// How many parsed events to show for each stream
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    events: usize,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
+    let mut status = ExitStatus::Complete;
+    for mut source in collect_sources(&arguments)? {
+        source.format.timezone = arguments.timezone.clone().or(source.format.timezone);
+        if arguments.pattern.is_some() {
+            (source.format.format, source.format.pattern) = (None, arguments.pattern.clone());
+        }
+        let report = examine_source(source, arguments.events)?;
+        if !report.find_errors().is_empty() {
+            status = ExitStatus::Failure;
+        }
+        finish_printing(writeln!(std::io::stdout(), "{report}").map(|()| status))?;
+    }
+    Ok(status)
+}
+
+fn collect_sources(arguments: &Arguments) -> anyhow::Result<Vec<SourceConfig>> {
+    let Some(config) = &arguments.config else {
+        let sources = arguments.paths.iter().map(|path| resolve_path(path));
+        return Ok(sources.collect::<anyhow::Result<Vec<_>>>()?.concat());
+    };
+    if config.ends_with(NODE_SETTINGS_FILE_NAME) && config.try_exists()? {
+        return read_node_sources(&std::path::absolute(config)?.with_file_name(""));
+    }
+    let file = AgentFile::load(config)?;
+    file.resolve_sources(file.log_directory.as_deref().unwrap_or(Path::new("/")))
+}
+
+/// A directory is read as `insitu local` reads a node's. A path that does not exist is a glob.
+fn resolve_path(path: &Path) -> anyhow::Result<Vec<SourceConfig>> {
+    if path.is_dir() {
+        return read_node_sources(path);
+    }
+    let text = std::path::absolute(path)?.to_string_lossy().into_owned();
+    let paths = SourcePaths::Globs(vec![if path.exists() { globset::escape(&text) } else { text }]);
+    Ok(vec![SourceConfig { paths, service: None, path_pattern: None, format: FormatConfig::default() }])
+}
+
+fn examine_source(source: SourceConfig, example_count: usize) -> anyhow::Result<SourceReport> {
+    let format = Arc::new(Format::new(&source.format)?);
+    let catalog = Catalog::new(vec![source.paths.clone()], None)?;
+    let listing = catalog.list();
+    let samples = listing.streams.into_iter().map(|stream| StreamSample::read(stream, &format, example_count));
+    Ok(SourceReport { zone_name: format.get_zone_name(), samples: samples.collect(), problems: listing.problems, source })
+}

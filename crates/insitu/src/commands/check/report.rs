@@ -1,0 +1,112 @@
+//! The text that `insitu check` prints for one source, and the faults that make it fail.
+
+use super::sample::StreamSample;
+use crate::output::style::{escape_text, format_bytes, format_quantity, format_variant};
+use insitu_formats::LineFormat;
+use insitu_logfiles::{Problem, SourcePaths};
+use insitu_storage::SourceConfig;
+use std::fmt::{self, Display, Formatter};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+const MAX_LISTED_FILES: usize = 8;
+
+pub struct SourceReport {
+    pub source: SourceConfig,
+    pub zone_name: String,
+    pub samples: Vec<StreamSample>,
+    /// Files and directories that could not be listed.
+    pub problems: Vec<Problem>,
+}
+
+impl SourceReport {
+    fn sum(&self, get_count: impl Fn(&StreamSample) -> u64) -> u64 {
+        self.samples.iter().map(get_count).sum()
+    }
+
+    /// Why queries would miss some or all of the source's events.
+    pub fn find_errors(&self) -> Vec<String> {
+        let problems = self.problems.iter().chain(self.samples.iter().flat_map(|sample| &sample.problems));
+        let mut errors: Vec<_> =
+            problems.map(|problem| format!("{}: {}", escape_path(&problem.path), problem.error)).collect();
+        let mut formats = self.samples.iter().flat_map(|sample| sample.format_counts.keys());
+        let blindness = if self.samples.is_empty() {
+            "no readable log file with content matches the paths"
+        } else if self.sum(|sample| sample.event_count) == 0 {
+            "the files hold no event"
+        } else if self.source.format.pattern.is_some() && !formats.any(|(_, format)| *format == LineFormat::Regex) {
+            "the pattern matches no line"
+        } else if self.sum(|sample| sample.timestamp_count) == 0 {
+            "no event has a timestamp, so time windows use the files' modification times; set `fields` or `pattern`"
+        } else {
+            return errors;
+        };
+        errors.push(format!("the source is blind: {blindness}"));
+        errors
+    }
+
+    fn write_stream(&self, output: &mut Formatter<'_>, sample: &StreamSample) -> fmt::Result {
+        let generations = &sample.stream.generations;
+        let size = format_bytes(generations.iter().map(|generation| generation.file_size).sum());
+        let names = generations.iter().rev().take(MAX_LISTED_FILES);
+        let names: Vec<_> = names.map(|file| escape_path(file.path.file_name().unwrap_or_default().as_ref())).collect();
+        let ellipsis = if generations.len() > MAX_LISTED_FILES { ", …" } else { "" };
+        let format_share = |count: u64| format_share(count, sample.event_count);
+        let formats = sample.format_counts.iter().map(|(&(envelope, format), &count)| {
+            let envelope = envelope.map(|envelope| format!(" in {}", format_variant(envelope)));
+            format!("{}{} {}", format_variant(format), envelope.unwrap_or_default(), format_share(count))
+        });
+        writeln!(output, "  {}", escape_path(&sample.stream.path))?;
+        writeln!(output, "    files    {} ({size}): {}{ellipsis}", generations.len(), names.join(", "))?;
+        writeln!(output, "    format   {}", formats.collect::<Vec<_>>().join(", "))?;
+        if sample.service_count < sample.event_count {
+            writeln!(output, "    service  {}", escape_text(&self.source.find_default_service(&sample.stream)))?;
+        }
+        writeln!(
+            output,
+            "    {:<8} {}: timestamp {}, level {}, service {}, trace ID {}",
+            if sample.is_whole { "read" } else { "sampled" },
+            format_quantity(sample.event_count, "event"),
+            format_share(sample.timestamp_count),
+            format_share(sample.level_count),
+            format_share(sample.service_count),
+            format_share(sample.trace_id_count),
+        )?;
+        for example in &sample.examples {
+            writeln!(output, "    event    {}", example.join("\n             "))?;
+        }
+        Ok(())
+    }
+}
+
+impl Display for SourceReport {
+    fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        let paths = match &self.source.paths {
+            SourcePaths::Globs(globs) => escape_text(&globs.join(", ")).into_owned(),
+            SourcePaths::Directory(directory) => escape_path(directory),
+        };
+        let zone_origin = if self.source.format.timezone.is_some() { "" } else { " (this host's)" };
+        writeln!(output, "source {paths}")?;
+        writeln!(output, "  time zone {}{zone_origin}, for timestamps that state none", self.zone_name)?;
+        for sample in &self.samples {
+            self.write_stream(output, sample)?;
+        }
+        let errors = self.find_errors();
+        if errors.is_empty() && self.sum(|sample| sample.trace_id_count) == 0 {
+            writeln!(output, "  warning: no event has a trace ID, so trace queries skip this source; `fields` names one")?;
+        }
+        errors.iter().try_for_each(|error| writeln!(output, "  error: {error}"))
+    }
+}
+
+fn escape_path(path: &Path) -> String {
+    escape_text(path.as_os_str().as_bytes()).into_owned()
+}
+
+/// A percentage that is 0% only for none and 100% only for all.
+fn format_share(count: u64, total: u64) -> String {
+    match count * 100 / total.max(1) {
+        0 if count > 0 => "<1%".into(),
+        percent => format!("{percent}%"),
+    }
+}

@@ -1,0 +1,63 @@
+//! `insitu check` shows how sources are parsed, and fails on one that is blind.
+
+use crate::support::BINARY;
+use std::process::Command;
+
+const JSON_LINE: &str = "{\"ts\":\"2024-03-05 10:00:00\",\"level\":\"warn\",\"flow\":\"f1\",\"msg\":\"slow\\u0007\"}\n";
+
+/// Runs the command in a directory with `files`, and returns its exit code and output.
+fn run_check(files: &[(&str, &str)], arguments: &[&str]) -> (i32, String) {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, content) in files {
+        std::fs::write(directory.path().join(name), content).unwrap();
+    }
+    let output = Command::new(BINARY).arg("check").args(arguments).current_dir(&directory).output().unwrap();
+    (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[track_caller]
+fn assert_output((exit_code, output): (i32, String), expected_exit_code: i32, expected_parts: &[&str]) {
+    assert_eq!(exit_code, expected_exit_code, "{output}");
+    for part in expected_parts {
+        assert!(output.contains(part), "{part:?} is not in\n{output}");
+    }
+}
+
+#[test]
+fn a_path_shows_its_files_format_shares_and_events() {
+    let files = [("app.log", JSON_LINE), ("app.log.1", "no timestamp\n")];
+    let result = run_check(&files, &["app.log", "--timezone", "Asia/Tokyo"]);
+    assert!(!result.1.contains('\u{7}'));
+    let expected = [
+        "time zone Asia/Tokyo",
+        "app.log, app.log.1",
+        "json 50%, text 50%",
+        "service  app\n",
+        "2 events: timestamp 50%, level 50%, service 0%, trace ID 0%",
+        "2024-03-05T01:00:00Z level=warn",
+        "fields: flow=f1",
+        "warning: no event has a trace ID",
+    ];
+    assert_output(result, 0, &expected);
+}
+
+#[test]
+fn a_config_applies_its_options_and_one_blind_source_fails_it() {
+    let source = "[[source]]\npaths = ['*.log']\nservice = 'pay'\nfields = { trace_id = 'flow' }\n";
+    let with_missing = format!("{source}[[source]]\npaths = ['missing/*.log']\n");
+    for name in ["agent.toml", "insitu.toml"] {
+        let run = |config| run_check(&[("app.log", JSON_LINE), (name, config)], &["--config", name]);
+        assert_output(run(source), 0, &["service  pay", "trace ID 100%", "trace_id=f1"]);
+        assert_output(run(&with_missing), 1, &["trace_id=f1", "blind: no readable log file"]);
+    }
+}
+
+#[test]
+fn each_kind_of_blindness_is_named() {
+    let files = [("app.log", JSON_LINE), ("plain.log", "no timestamp\n")];
+    assert_output(run_check(&files, &["plain.log"]), 1, &["no event has a timestamp"]);
+    assert_output(run_check(&files, &["app.log", "--pattern", "^(?<level>INFO)"]), 1, &["the pattern matches no line"]);
+    assert_output(run_check(&files, &["app.log", "--timezone", "Mars"]), 1, &["unknown time zone"]);
+    assert_output(run_check(&files, &["."]), 0, &["app.log", "plain.log"]);
+    assert_output(run_check(&files, &[]), 2, &["PATH"]);
+}
