@@ -1,10 +1,10 @@
 //! The records that container runtimes wrap around a program's output: Docker json-file and CRI.
 
-use crate::{EnvelopeFormat, Role};
 use crate::json::{self, Scalar, Scanner};
 use crate::names::{Meaning, priority};
 use crate::record::Record;
 use crate::scan::find_any;
+use crate::{EnvelopeFormat, Role};
 
 /// One piece of a program's output.
 #[derive(Clone, Copy)]
@@ -14,7 +14,7 @@ pub struct Envelope<'a> {
     /// The line goes on in a later piece of the same stream.
     pub is_partial: bool,
     format: EnvelopeFormat,
-pub stream: &'a [u8],
+    pub stream: &'a [u8],
     pub time: &'a [u8],
     /// The whole Docker record, if it has other members, such as `attrs`.
     extended_record: Option<&'a [u8]>,
@@ -39,7 +39,7 @@ impl<'a> Envelope<'a> {
     /// program's.
     pub fn add_fields(&self, record: &mut Record<'a>) {
         record.envelope = Some(self.format);
-record.add(b"time", self.time, false, Meaning::new(Role::Time, priority::ENVELOPE));
+        record.add(b"time", self.time, false, Meaning::new(Role::Time, priority::ENVELOPE));
         record.add(b"stream", self.stream, false, Meaning::NONE);
         if let Some(text) = self.extended_record {
             json::add_object_except(record, text, &[b"log", b"stream", b"time"]);
@@ -71,7 +71,14 @@ fn parse_docker(line: &[u8]) -> Option<Envelope<'_>> {
     let count_backslashes = |text: &[u8]| text.iter().rev().take_while(|&&byte| byte == b'\\').count();
     let complete = content.text.strip_suffix(b"\\n").filter(|text| count_backslashes(text).is_multiple_of(2));
     content.text = complete.unwrap_or(content.text);
-    let envelope = Envelope { content, is_partial: complete.is_none(), format: EnvelopeFormat::Docker, stream, time, extended_record };
+    let envelope = Envelope {
+        content,
+        is_partial: complete.is_none(),
+        format: EnvelopeFormat::Docker,
+        stream,
+        time,
+        extended_record,
+    };
     (is_stream(stream) && scanner.peek().is_none()).then_some(envelope)
 }
 
@@ -86,5 +93,12 @@ fn parse_cri(line: &[u8]) -> Option<Envelope<'_>> {
         _ => return None,
     };
     let content = Scalar { text, has_escape: false };
-    Some(Envelope { content, is_partial: *tag == b'P', format: EnvelopeFormat::Cri, stream, time, extended_record: None })
+    Some(Envelope {
+        content,
+        is_partial: *tag == b'P',
+        format: EnvelopeFormat::Cri,
+        stream,
+        time,
+        extended_record: None,
+    })
 }

@@ -92,8 +92,8 @@ pub struct Event<'a> {
     /// The concatenation of `parts`.
     pub raw: &'a [u8],
     pub format: LineFormat,
-pub envelope: Option<EnvelopeFormat>,
-pub time: Micros,
+    pub envelope: Option<EnvelopeFormat>,
+    pub time: Micros,
     pub time_source: TimeSource,
     pub resolution: Resolution,
     pub level: Option<Level>,

@@ -1,11 +1,11 @@
 //! OpenTelemetry's JSON encoding of logs, in which one line holds a batch of records.
 
-use crate::{LineFormat, Role};
 use crate::escape::unescape;
 use crate::json::{Scanner, join_name};
 use crate::limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES};
 use crate::names::{Meaning, priority};
 use crate::record::Record;
+use crate::{LineFormat, Role};
 use std::ops::Range;
 
 /// Each record repeats the fields of its resource and scope. A batch that would repeat more bytes than
@@ -91,7 +91,7 @@ impl<'a> BatchRecord<'a> {
 /// Adds the fields of the log record `text`.
 pub fn add_record<'a>(record: &mut Record<'a>, text: &'a [u8]) {
     record.format = LineFormat::Otlp;
-if add_value(record, &mut Scanner::new(text), b"", 0).is_none() || record.is_full() {
+    if add_value(record, &mut Scanner::new(text), b"", 0).is_none() || record.is_full() {
         record.add_column(unescape(text, record.arena));
     }
 }

@@ -90,7 +90,7 @@ fn add_logfmt<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option<()> {
     let line = trim_line(line).trim_ascii_start();
     logfmt::find_first_key(line)?;
     record.format = LineFormat::Logfmt;
-let checkpoint = record.save();
+    let checkpoint = record.save();
     logfmt::add_pairs(record, line, false).or_else(|| {
         record.restore(checkpoint);
         None
@@ -100,7 +100,7 @@ let checkpoint = record.save();
 /// Adds the named groups of `regex`, the text between them, and the line's `key=value` pairs.
 fn add_groups<'a>(record: &mut Record<'a>, regex: &'a Regex, line: &'a [u8]) -> Option<()> {
     let captures = regex.captures(line)?;
-record.format = LineFormat::Regex;
+    record.format = LineFormat::Regex;
     let mut covered = 0;
     for (name, group) in regex.capture_names().zip(captures.iter()) {
         let (Some(name), Some(group)) = (name, group.filter(|group| !group.is_empty())) else { continue };

@@ -45,8 +45,8 @@ pub struct Record<'a> {
     pub names: &'a mut NameTable,
     pub fields: ArenaVec<'a, Field<'a>>,
     pub canonical: Canonical<'a>,
-pub format: LineFormat,
-pub envelope: Option<EnvelopeFormat>,
+    pub format: LineFormat,
+    pub envelope: Option<EnvelopeFormat>,
 }
 
 impl<'a> Record<'a> {
@@ -55,7 +55,10 @@ impl<'a> Record<'a> {
             arena,
             names,
             fields: ArenaVec::with_capacity_in(32, arena),
-            canonical: Canonical::default(), format: LineFormat::Json, envelope: None }
+            canonical: Canonical::default(),
+            format: LineFormat::Json,
+            envelope: None,
+        }
     }
 
     pub fn is_full(&self) -> bool {

@@ -14,7 +14,7 @@ use crate::{LineFormat, Role, access, json, labels, logfmt};
 pub fn add_fields<'a>(record: &mut Record<'a>, text: &'a [u8], line_length: usize) {
     let line = &text[..line_length];
     let header = Header::parse(line);
-record.format = if header.syslog.is_some() { LineFormat::Syslog } else { LineFormat::Text };
+    record.format = if header.syslog.is_some() { LineFormat::Syslog } else { LineFormat::Text };
     let message = &text[header.message_start..];
     if header.message_start > 0 && line_length == text.len() && add_structured_message(record, message) {
         // A record inside a syslog line knows its own service, and its time has a year and a zone.
@@ -28,7 +28,7 @@ record.format = if header.syslog.is_some() { LineFormat::Syslog } else { LineFor
     record.add(b"", message, false, Meaning::new(Role::Message, priority::HEADER));
     let time = header.time.map_or(0..0, |(_, range)| range);
     if let Some(end) = access::add_fields(record, line, time.start) {
-record.format = LineFormat::Access;
+        record.format = LineFormat::Access;
         labels::add_pairs_and_ids(record, &text[time.end..find_any(line, 0, [b'"']).max(time.end)]);
         labels::add_pairs_and_ids(record, &text[end..]);
         return;

@@ -13,4 +13,5 @@ mod survey;
 
 pub use config::{IndexConfig, OpenError, SourceConfig, StoreConfig};
 pub use insitu_logfiles::SourcePaths;
+pub use source::Source;
 pub use store::open_store;

@@ -6,14 +6,13 @@ mod sample;
 use crate::ExitStatus;
 use crate::config::{AgentFile, NODE_SETTINGS_FILE_NAME, read_node_sources};
 use crate::output::finish_printing;
-use insitu_formats::{Format, FormatConfig};
-use insitu_logfiles::{Catalog, SourcePaths};
-use insitu_storage::SourceConfig;
+use insitu_formats::FormatConfig;
+use insitu_logfiles::{Catalog, Listing, SourcePaths};
+use insitu_storage::{Source, SourceConfig, StoreConfig};
 use report::SourceReport;
 use sample::StreamSample;
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("sources").required(true))]
@@ -77,10 +76,19 @@ fn resolve_path(path: &Path) -> anyhow::Result<Vec<SourceConfig>> {
     Ok(vec![SourceConfig { paths, service: None, path_pattern: None, format: FormatConfig::default() }])
 }
 
-fn examine_source(source: SourceConfig, example_count: usize) -> anyhow::Result<SourceReport> {
-    let format = Arc::new(Format::new(&source.format)?);
-    let catalog = Catalog::new(vec![source.paths.clone()], None)?;
-    let listing = catalog.list();
-    let samples = listing.streams.into_iter().map(|stream| StreamSample::read(stream, &format, example_count));
-    Ok(SourceReport { zone_name: format.get_zone_name(), samples: samples.collect(), problems: listing.problems, source })
+fn examine_source(config: SourceConfig, example_count: usize) -> anyhow::Result<SourceReport> {
+    // The node's name and labels do not affect parsing.
+    let store = StoreConfig {
+        node: String::new(),
+        labels: Default::default(),
+        sources: Vec::new(),
+        fingerprint_seed: 0,
+        index: None,
+        scan_thread_count: 0,
+    };
+    let source = Source::new(&store, &config)?;
+    let catalog = Catalog::new(vec![config.paths.clone()], None)?;
+    let Listing { streams, problems } = catalog.list();
+    let samples = streams.into_iter().map(|stream| StreamSample::read(stream, &source.format, example_count));
+    Ok(SourceReport { samples: samples.collect(), problems, config, source })
 }

@@ -51,8 +51,8 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Start a cluster on this machine, with one agent for each subdirectory of logs
     Local(local::Arguments),
-/// Show how log files are found and parsed, and fail if a source has nothing to search
-Check(check::Arguments),
+    /// Show how log files are found and parsed, and fail if a source has nothing to search
+    Check(check::Arguments),
     /// Create or update a cluster's authority, credentials and configs from an inventory file
     Init(init::Arguments),
     /// Add or retire nodes, or renew their credentials
@@ -83,7 +83,7 @@ impl Command {
             Command::Demo(arguments) => block_on(demo::run(arguments)),
             Command::Local(arguments) => block_on(local::run(arguments)),
             Command::Check(arguments) => check::run(arguments),
-Command::Init(arguments) => init::run(arguments),
+            Command::Init(arguments) => init::run(arguments),
             Command::Node(arguments) => block_on(node::run(arguments)),
             Command::User(arguments) => block_on(user::run(arguments)),
             Command::Generate(arguments) => generate::run(arguments),

@@ -3,7 +3,8 @@
 use crate::support::BINARY;
 use std::process::Command;
 
-const JSON_LINE: &str = "{\"ts\":\"2024-03-05 10:00:00\",\"level\":\"warn\",\"flow\":\"f1\",\"msg\":\"slow\\u0007\"}\n";
+const JSON_LINE: &str =
+    "{\"ts\":\"2024-03-05 10:00:00\",\"level\":\"warn\",\"flow\":\"f1\",\"msg\":\"slow\\u0007\"}\n";
 
 /// Runs the command in a directory with `files`, and returns its exit code and output.
 fn run_check(files: &[(&str, &str)], arguments: &[&str]) -> (i32, String) {
@@ -56,7 +57,11 @@ fn a_config_applies_its_options_and_one_blind_source_fails_it() {
 fn each_kind_of_blindness_is_named() {
     let files = [("app.log", JSON_LINE), ("plain.log", "no timestamp\n")];
     assert_output(run_check(&files, &["plain.log"]), 1, &["no event has a timestamp"]);
-    assert_output(run_check(&files, &["app.log", "--pattern", "^(?<level>INFO)"]), 1, &["the pattern matches no line"]);
+    assert_output(
+        run_check(&files, &["app.log", "--pattern", "^(?<level>INFO)"]),
+        1,
+        &["the pattern matches no line"],
+    );
     assert_output(run_check(&files, &["app.log", "--timezone", "Mars"]), 1, &["unknown time zone"]);
     assert_output(run_check(&files, &["."]), 0, &["app.log", "plain.log"]);
     assert_output(run_check(&files, &[]), 2, &["PATH"]);

@@ -5,9 +5,10 @@ use flate2::{Compression, write::GzEncoder};
 use insitu_testkit::{Client, LocalCluster, Query};
 use std::fs::File;
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
-/// The samples do not change, so neither does the year of their timestamps that have none.
-const MODIFIED: &str = "2026-01-15T00:00:00Z";
+/// 15 January 2026, which fixes the year of timestamps that have none.
+const MODIFIED: Duration = Duration::from_secs(1_768_435_200);
 const SOURCE: &str = "[[source]]\ntimezone = 'Europe/Athens'\n";
 
 /// Copies the log files below `source`, and compresses those that are not compressed if `should_compress`.
@@ -20,7 +21,8 @@ fn copy_logs(source: &Path, target: &Path, should_compress: bool) {
         } else if !["LICENSE", "spans.csv"].contains(&name.as_str()) {
             let mut input = File::open(entry.path()).unwrap();
             let output = if should_compress && !name.ends_with(".gz") {
-                let mut encoder = GzEncoder::new(File::create(target.join(name + ".gz")).unwrap(), Compression::fast());
+                let mut encoder =
+                    GzEncoder::new(File::create(target.join(name + ".gz")).unwrap(), Compression::fast());
                 std::io::copy(&mut input, &mut encoder).unwrap();
                 encoder.finish().unwrap()
             } else {
@@ -28,7 +30,7 @@ fn copy_logs(source: &Path, target: &Path, should_compress: bool) {
                 std::io::copy(&mut input, &mut output).unwrap();
                 output
             };
-            output.set_modified(MODIFIED.parse::<jiff::Timestamp>().unwrap().into()).unwrap();
+            output.set_modified(UNIX_EPOCH + MODIFIED).unwrap();
         }
     }
 }
@@ -102,7 +104,9 @@ fn openstack() {
         assert_eq!(count_lines(client, "service:nova-compute level:error"), 46);
         let request = "req-022f2e61-b641-42c6-af94-490d95045ad8";
         let trace = client.run_query(&Query::trace(request, ALL_TIME)).unwrap();
-        for (service, expected) in [("nova-api", 10), ("nova-compute", 179), ("nova-conductor", 38), ("nova-scheduler", 35)] {
+        for (service, expected) in
+            [("nova-api", 10), ("nova-compute", 179), ("nova-conductor", 38), ("nova-scheduler", 35)]
+        {
             let events = trace.get_all_lines().filter(|event| event.service == service);
             let lines = events.flat_map(|event| event.text.as_ref().unwrap().lines());
             assert_eq!(lines.filter(|line| line.contains(request)).count(), expected, "{service}");
@@ -155,7 +159,9 @@ fn cloud_services() {
 #[test]
 fn small_formats() {
     let facts = [("search", "path:*otel_collector*", 11), ("search", "path:*ansi* disconnect", 3)];
-    check_facts("small-formats", &facts, |client| assert_eq!(count_lines(client, "not path:*otel_collector*"), 101));
+    check_facts("small-formats", &facts, |client| {
+        assert_eq!(count_lines(client, "not path:*otel_collector*"), 101)
+    });
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::sample::StreamSample;
 use crate::output::style::{escape_text, format_bytes, format_quantity, format_variant};
 use insitu_formats::LineFormat;
 use insitu_logfiles::{Problem, SourcePaths};
-use insitu_storage::SourceConfig;
+use insitu_storage::{Source, SourceConfig};
 use std::fmt::{self, Display, Formatter};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -12,8 +12,8 @@ use std::path::Path;
 const MAX_LISTED_FILES: usize = 8;
 
 pub struct SourceReport {
-    pub source: SourceConfig,
-    pub zone_name: String,
+    pub config: SourceConfig,
+    pub source: Source,
     pub samples: Vec<StreamSample>,
     /// Files and directories that could not be listed.
     pub problems: Vec<Problem>,
@@ -34,7 +34,9 @@ impl SourceReport {
             "no readable log file with content matches the paths"
         } else if self.sum(|sample| sample.event_count) == 0 {
             "the files hold no event"
-        } else if self.source.format.pattern.is_some() && !formats.any(|(_, format)| *format == LineFormat::Regex) {
+        } else if self.config.format.pattern.is_some()
+            && !formats.any(|(_, format)| *format == LineFormat::Regex)
+        {
             "the pattern matches no line"
         } else if self.sum(|sample| sample.timestamp_count) == 0 {
             "no event has a timestamp, so time windows use the files' modification times; set `fields` or `pattern`"
@@ -49,7 +51,8 @@ impl SourceReport {
         let generations = &sample.stream.generations;
         let size = format_bytes(generations.iter().map(|generation| generation.file_size).sum());
         let names = generations.iter().rev().take(MAX_LISTED_FILES);
-        let names: Vec<_> = names.map(|file| escape_path(file.path.file_name().unwrap_or_default().as_ref())).collect();
+        let names: Vec<_> =
+            names.map(|file| escape_path(file.path.file_name().unwrap_or_default().as_ref())).collect();
         let ellipsis = if generations.len() > MAX_LISTED_FILES { ", …" } else { "" };
         let format_share = |count: u64| format_share(count, sample.event_count);
         let formats = sample.format_counts.iter().map(|(&(envelope, format), &count)| {
@@ -60,7 +63,8 @@ impl SourceReport {
         writeln!(output, "    files    {} ({size}): {}{ellipsis}", generations.len(), names.join(", "))?;
         writeln!(output, "    format   {}", formats.collect::<Vec<_>>().join(", "))?;
         if sample.service_count < sample.event_count {
-            writeln!(output, "    service  {}", escape_text(&self.source.find_default_service(&sample.stream)))?;
+            let source_fields = self.source.create_fields(&sample.stream, &sample.stream.path);
+            writeln!(output, "    service  {}", escape_text(&source_fields.service))?;
         }
         writeln!(
             output,
@@ -81,19 +85,26 @@ impl SourceReport {
 
 impl Display for SourceReport {
     fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
-        let paths = match &self.source.paths {
+        let paths = match &self.config.paths {
             SourcePaths::Globs(globs) => escape_text(&globs.join(", ")).into_owned(),
             SourcePaths::Directory(directory) => escape_path(directory),
         };
-        let zone_origin = if self.source.format.timezone.is_some() { "" } else { " (this host's)" };
+        let zone_origin = if self.config.format.timezone.is_some() { "" } else { " (this host's)" };
         writeln!(output, "source {paths}")?;
-        writeln!(output, "  time zone {}{zone_origin}, for timestamps that state none", self.zone_name)?;
+        writeln!(
+            output,
+            "  time zone {}{zone_origin}, for timestamps that state none",
+            self.source.format.get_zone_name()
+        )?;
         for sample in &self.samples {
             self.write_stream(output, sample)?;
         }
         let errors = self.find_errors();
         if errors.is_empty() && self.sum(|sample| sample.trace_id_count) == 0 {
-            writeln!(output, "  warning: no event has a trace ID, so trace queries skip this source; `fields` names one")?;
+            writeln!(
+                output,
+                "  warning: no event has a trace ID, so trace queries skip this source; `fields` names one"
+            )?;
         }
         errors.iter().try_for_each(|error| writeln!(output, "  error: {error}"))
     }

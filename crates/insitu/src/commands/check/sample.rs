@@ -1,8 +1,8 @@
 //! Parses the start of a stream's newest files and counts what is recognised.
 
+use crate::output::style::{escape_text, truncate_text};
 use insitu_formats::{EnvelopeFormat, Event, EventReader, Format, LineFormat, ReadState, Role, TimeSource};
 use insitu_logfiles::{Generation, Problem, ReadError, Stream};
-use crate::output::style::{escape_text, truncate_text};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -47,9 +47,14 @@ impl StreamSample {
             let is_end = bytes.len() < remaining_bytes;
             remaining_bytes -= bytes.len();
             sample.is_whole &= is_end;
-            sample.problems.extend(error.map(|error| Problem { path: generation.path.clone(), modified: None, error }));
+            sample.problems.extend(error.map(|error| Problem {
+                path: generation.path.clone(),
+                modified: None,
+                error,
+            }));
             // A sample that ends inside the first event still shows that event.
-            let length = bytes.iter().rposition(|&byte| byte == b'\n').filter(|_| !is_end).unwrap_or(bytes.len());
+            let length =
+                bytes.iter().rposition(|&byte| byte == b'\n').filter(|_| !is_end).unwrap_or(bytes.len());
             let mut reader = EventReader::new(format.clone(), generation.modified, ReadState::default());
             reader.read(&bytes[..length], true, |event| {
                 sample.add_event(event, example_count);
@@ -101,13 +106,17 @@ fn describe_event(event: &Event<'_>) -> Vec<String> {
         ("span_id", event.span_id),
         ("parent_span_id", event.parent_span_id),
     ];
-    let canonical: String =
-        canonical.iter().filter_map(|(name, value)| Some(format!(" {name}={}", escape_text((*value)?)))).collect();
+    let canonical: String = canonical
+        .iter()
+        .filter_map(|(name, value)| Some(format!(" {name}={}", escape_text((*value)?))))
+        .collect();
     let others = event.fields().filter(|field| field.role == Role::Other && !field.name.is_empty());
-    let others: Vec<_> =
-        others.map(|field| format!("{}={}", escape_text(field.name), truncate_text(&escape_text(field.value), 40))).collect();
+    let others: Vec<_> = others
+        .map(|field| format!("{}={}", escape_text(field.name), truncate_text(&escape_text(field.value), 40)))
+        .collect();
     let details = [("message", escape_text(event.message).into_owned()), ("fields", others.join(" "))];
     let details = details.into_iter().filter(|(_, text)| !text.is_empty());
-    let details = details.map(|(label, text)| format!("  {label}: {}", truncate_text(&text, MAX_EXAMPLE_WIDTH)));
+    let details =
+        details.map(|(label, text)| format!("  {label}: {}", truncate_text(&text, MAX_EXAMPLE_WIDTH)));
     std::iter::once(time + &canonical).chain(details).collect()
 }
