@@ -33,4 +33,6 @@ mod timing;
 pub use agent::{run_agent, run_agent_on};
 pub use client::{Client, ClientError, Response};
 pub use config::{AgentConfig, Limits, Metrics};
+#[cfg(fuzzing)]
+pub use protocol::decode_every_message;
 pub use runtime::{JobKind, Runtime};

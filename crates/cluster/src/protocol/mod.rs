@@ -166,3 +166,19 @@ pub(crate) struct Pong {
     /// Present if the ping's serial number was lower.
     pub signed_inventory: Option<Bytes>,
 }
+
+/// The entry point of the fuzz target. A message that decodes must encode and decode again.
+#[cfg(fuzzing)]
+pub fn decode_every_message(bytes: &[u8]) {
+    fn check<T: Serialize + serde::de::DeserializeOwned>(bytes: &[u8]) {
+        if let Ok(message) = decode::<T>(bytes) {
+            assert!(decode::<T>(&encode(&message)).is_ok());
+        }
+    }
+    check::<Hello>(bytes);
+    check::<Query>(bytes);
+    check::<ToClient>(bytes);
+    check::<ToCallee>(bytes);
+    check::<ToCaller>(bytes);
+    check::<Pong>(bytes);
+}

@@ -99,7 +99,7 @@ fn online_boutique() {
 #[test]
 fn openstack() {
     // The 46 ERROR lines are two records, each with its traceback.
-    let facts = [("search", "service:nova-compute level:error trace_id:*", 2)];
+    let facts = [("search", "service:nova-compute level:error trace_id:*", 2), ("traces", "{*}", 248)];
     check_facts("openstack/run-12", &facts, |client| {
         assert_eq!(count_lines(client, "service:nova-compute level:error"), 46);
         let request = "req-022f2e61-b641-42c6-af94-490d95045ad8";
@@ -137,7 +137,7 @@ fn postgres() {
     let facts = [
         ("search", "service:pg_vacuums", 3_544),
         ("search", "\"automatic vacuum\"", 2_094),
-        ("search", "service:postgres", 59_921),
+        ("search", "path:*pg-syslog*", 59_921),
         ("search", "service:postgres pid:10864", 29_942),
         ("search", "\"postgres[10864]\"", 29_942),
     ];
