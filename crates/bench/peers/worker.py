@@ -3,10 +3,11 @@
 Usage: worker.py clickhouse|duckdb DATABASE_DIRECTORY THREAD_COUNT LOG_GLOB
 
 After loading, the worker prints one JSON line. It then answers each JSON line on stdin, such as
-{"name": "trace", "argument": "5e41..."}, with a list of results: one per configuration of the engine.
+{"name": "trace", "argument": "5e41..."}, with the time, the count and the returned lines.
 
 The queries favour the peers. They know each step's level and whole message, have no time predicate,
-and return parsed columns instead of source lines. Decoding the rows is not timed.
+and return parsed columns instead of source lines. Fields that no query filters on share one column,
+which makes fetching a row cheaper. Decoding the rows is not timed.
 """
 
 import json
@@ -27,14 +28,6 @@ COMPLETED = "service = 'checkout' AND level = 'info' AND msg = 'checkout complet
 SERVER_ERROR = "level = 'error' AND status >= 500"
 TENANT_REGEX = "tenant t-8[0-9]{2}$"
 
-ID_COLUMNS = ["trace_id", "span_id", "parent_span_id"]
-CATEGORY_COLUMNS = ["level", "service", "host", "method", "route", "tenant", "version", "currency", "provider"]
-TEXT_COLUMNS = ["msg", "user"]
-NUMBER_COLUMNS = [
-    *["status", "duration_ms", "item_count", "depot", "weight_kg", "sku"],
-    *["amount_cents", "attempt", "shard", "pause_ms", "heap_mb"],
-]
-
 # The node and the timestamp in microseconds of a returned line.
 LineKey = tuple[str, int]
 # The count, and the undecoded rows.
@@ -44,10 +37,7 @@ RawResult = tuple[int, Any]
 class Engine(ABC):
     """Both pattern queries are two statements: the count with the newest IDs, then a fetch by ID."""
 
-    configurations: tuple[str, ...]
-
-    @abstractmethod
-    def configure(self, configuration: str) -> None: ...
+    name: str
 
     @abstractmethod
     def find_flagship(self) -> tuple[int, list[str]]: ...
@@ -74,7 +64,7 @@ class Engine(ABC):
         count, trace_ids = find()
         return count, self.fetch_traces(trace_ids) if trace_ids else None
 
-    def time_query(self, name: str, argument: str, configuration: str) -> dict[str, Any]:
+    def time_query(self, name: str, argument: str) -> dict[str, Any]:
         queries: dict[str, Callable[[], RawResult]] = {
             "flagship": lambda: self.run_pattern(self.find_flagship),
             "broad join": lambda: self.run_pattern(self.find_broad_join),
@@ -83,57 +73,53 @@ class Engine(ABC):
             "rare token": lambda: self.search_order(argument),
             "message regex": lambda: (self.count_regex(), None),
         }
-        self.configure(configuration)
         start = time.perf_counter()
         count, rows = queries[name]()
         elapsed_ms = (time.perf_counter() - start) * 1000
         lines = [] if rows is None else self.decode_rows(rows)
-        return {"peer": configuration, "elapsed_ms": elapsed_ms, "count": count, "lines": lines}
+        return {"peer": self.name, "elapsed_ms": elapsed_ms, "count": count, "lines": lines}
 
 
 class ClickHouse(Engine):
-    configurations = ("ClickHouse", "ClickHouse + projection")
+    name = "ClickHouse"
     SELECT_ROWS = "SELECT host, toUnixTimestamp64Micro(ts), * FROM logs"
 
     def __init__(self, directory: str, thread_count: int, log_glob: str) -> None:
         self.session = chdb.session.Session(directory)
         # The condition cache would remember which granules matched in the previous repetition.
+        # On cached files, pread is faster than the default method, which hands reads to a thread pool.
         self.execute(
             f"SET max_threads = {thread_count}, max_insert_threads = {thread_count}, use_query_cache = 0,"
             " use_query_condition_cache = 0, use_query_condition_cache_for_top_k = 0,"
-            " exact_rows_before_limit = 1, date_time_input_format = 'best_effort'"
+            " exact_rows_before_limit = 1, local_filesystem_read_method = 'pread', optimize_use_projections = 0"
         )
-        plain_columns = {
-            **dict.fromkeys(CATEGORY_COLUMNS, "LowCardinality(String)"),
-            **dict.fromkeys(TEXT_COLUMNS, "String"),
-            **dict.fromkeys(NUMBER_COLUMNS, "UInt32"),
-        }
-        self.execute(f"""
+        self.execute("""
             CREATE TABLE logs (
                 ts DateTime64(6, 'UTC') CODEC(Delta, ZSTD(1)), trace_id UInt128, span_id UInt64, parent_span_id UInt64,
-                {", ".join(f"{name} {kind} CODEC(ZSTD(1))" for name, kind in plain_columns.items())},
-                INDEX trace_index trace_id TYPE bloom_filter(0.0001) GRANULARITY 1,
+                level LowCardinality(String), service LowCardinality(String), host LowCardinality(String),
+                msg String CODEC(ZSTD(1)), status UInt16 CODEC(ZSTD(1)), attributes String CODEC(ZSTD(1)),
                 INDEX msg_index msg TYPE text(tokenizer = 'splitByNonAlpha')
             ) ENGINE = MergeTree ORDER BY (service, level, ts) SETTINGS old_parts_lifetime = 1""")
-        structure = {"ts": "DateTime64(6, \\'UTC\\')", **dict.fromkeys(ID_COLUMNS, "String"), **plain_columns}
         self.execute(f"""
-            INSERT INTO logs SELECT ts, reinterpretAsUInt128(reverse(unhex(trace_id))),
-                reinterpretAsUInt64(reverse(unhex(span_id))), reinterpretAsUInt64(reverse(unhex(parent_span_id))),
-                {", ".join(plain_columns)}
-            FROM file('{log_glob}', JSONEachRow,
-                '{", ".join(f"{name} {kind}" for name, kind in structure.items())}')""")
+            INSERT INTO logs
+            WITH key -> simpleJSONExtractString(line, key) AS get_text
+            SELECT parseDateTime64BestEffort(get_text('ts'), 6, 'UTC'),
+                reinterpretAsUInt128(reverse(unhex(get_text('trace_id')))),
+                reinterpretAsUInt64(reverse(unhex(get_text('span_id')))),
+                reinterpretAsUInt64(reverse(unhex(get_text('parent_span_id')))),
+                get_text('level'), get_text('service'), get_text('host'), get_text('msg') AS msg,
+                simpleJSONExtractUInt(line, 'status'),
+                substring(line, position(line, '"msg":') + length('"msg":"",') + length(msg))
+            FROM file('{log_glob}', LineAsString)""")
         self.execute("OPTIMIZE TABLE logs FINAL")
         self.execute(
             "ALTER TABLE logs ADD PROJECTION by_trace (SELECT * ORDER BY trace_id)"
-            " WITH SETTINGS (index_granularity = 1024)"
+            " WITH SETTINGS (index_granularity = 256, min_compress_block_size = 2048)"
         )
         self.execute("ALTER TABLE logs MATERIALIZE PROJECTION by_trace SETTINGS mutations_sync = 1")
 
     def execute(self, statement: str) -> bytes:
         return bytes(self.session.query(statement, "JSONCompact").bytes())
-
-    def configure(self, configuration: str) -> None:
-        self.execute(f"SET optimize_use_projections = {int(configuration.endswith('projection'))}")
 
     def find_traces(self, statement: str) -> tuple[int, list[str]]:
         result = json.loads(self.execute(f"{statement} ORDER BY match_time DESC LIMIT {LIMIT}"))
@@ -159,7 +145,10 @@ class ClickHouse(Engine):
 
     def fetch_traces(self, trace_ids: list[str]) -> bytes:
         numbers = ", ".join(f"'{int(trace_id, 16)}'" for trace_id in trace_ids)
-        return self.execute(f"{self.SELECT_ROWS} WHERE trace_id IN ({numbers})")
+        return self.execute(
+            f"{self.SELECT_ROWS} WHERE trace_id IN ({numbers})"
+            " SETTINGS optimize_use_projections = 1, use_skip_indexes = 0, max_read_buffer_size_local_fs = 16384"
+        )
 
     def search_lines(self, condition: str) -> RawResult:
         # The top-k filters skip rows, and would make the count inexact.
@@ -181,29 +170,26 @@ class ClickHouse(Engine):
 
 
 class DuckDb(Engine):
-    configurations = ("DuckDB",)
+    name = "DuckDB"
     SELECT_ROWS = "SELECT host, epoch_us(ts), * EXCLUDE (host, ts) FROM logs"
 
     def __init__(self, directory: str, thread_count: int, log_glob: str) -> None:
         self.connection = duckdb.connect(f"{directory}/logs.duckdb", config={"threads": thread_count})
         self.execute("SET enable_progress_bar = false")
-        columns = {
-            "ts": "TIMESTAMP",
-            **dict.fromkeys(ID_COLUMNS + CATEGORY_COLUMNS + TEXT_COLUMNS, "VARCHAR"),
-            **dict.fromkeys(NUMBER_COLUMNS, "INTEGER"),
-        }
+        attributes = ["method", "route", "tenant", "user", "duration_ms", "item_count", "depot", "weight_kg", "sku"]
+        attributes += ["version", "amount_cents", "currency", "provider", "attempt", "pause_ms", "heap_mb", "shard"]
+        text_columns = ["trace_id", "span_id", "parent_span_id", "level", "service", "host", "msg", *attributes]
+        columns = {"ts": "TIMESTAMP", "status": "SMALLINT", **dict.fromkeys(text_columns, "VARCHAR")}
         self.execute(f"""
-            CREATE TABLE logs AS SELECT * REPLACE (trace_id::UUID AS trace_id,
-                ('0x' || span_id)::UBIGINT AS span_id, ('0x' || parent_span_id)::UBIGINT AS parent_span_id)
-            FROM read_json('{log_glob}', format = 'newline_delimited', columns = {columns})""")
+            CREATE TABLE logs AS SELECT ts, trace_id::UUID AS trace_id, ('0x' || span_id)::UBIGINT AS span_id,
+                ('0x' || parent_span_id)::UBIGINT AS parent_span_id, level, service, host, msg, status,
+                concat_ws(' ', {", ".join(f"source.{name}" for name in attributes)}) AS attributes
+            FROM read_json('{log_glob}', format = 'newline_delimited', columns = {columns}) source""")
         self.execute("CREATE INDEX trace_index ON logs (trace_id)")
         self.execute("CHECKPOINT")
 
     def execute(self, statement: str) -> list[tuple[Any, ...]]:
         return list(self.connection.execute(statement).fetchall())
-
-    def configure(self, configuration: str) -> None:
-        """The only configuration needs no setting."""
 
     def find_traces(self, statement: str) -> tuple[int, list[str]]:
         count, trace_ids = self.execute(f"SELECT count(*), max_by(trace_id, t, {LIMIT}) FROM ({statement})")[0]
@@ -254,8 +240,7 @@ def main() -> None:
     print(json.dumps(load), flush=True)
     for line in sys.stdin:
         request = json.loads(line)
-        results = [engine.time_query(request["name"], request["argument"], name) for name in engine.configurations]
-        print(json.dumps(results), flush=True)
+        print(json.dumps(engine.time_query(request["name"], request["argument"])), flush=True)
 
 
 if __name__ == "__main__":

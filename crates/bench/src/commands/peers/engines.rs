@@ -77,8 +77,8 @@ impl SqlEngine {
         Ok(engine)
     }
 
-    /// Runs the worker's query `name` once in each configuration of the engine.
-    pub fn run_query(&mut self, name: &str, argument: &str) -> Result<Vec<PeerResult>> {
+    /// Runs the worker's query `name` once.
+    pub fn run_query(&mut self, name: &str, argument: &str) -> Result<PeerResult> {
         writeln!(self.requests, "{}", serde_json::json!({ "name": name, "argument": argument }))?;
         self.read_reply()
     }

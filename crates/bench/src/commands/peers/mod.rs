@@ -189,7 +189,7 @@ impl Peers {
         let mut results = Vec::new();
         if let Some(argument) = &case.sql_argument {
             for engine in &mut self.sql_engines {
-                results.extend(engine.run_query(case.name, argument)?);
+                results.push(engine.run_query(case.name, argument)?);
             }
         }
         if !case.ripgrep_arguments.is_empty() {
