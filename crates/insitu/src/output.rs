@@ -133,6 +133,7 @@ impl Printer {
     }
 
     pub fn print_batch(&mut self, records: Vec<Record>) -> io::Result<()> {
+        self.line_writer.fit_sources(&records);
         for record in records {
             self.erase_progress()?;
             match record {
@@ -187,7 +188,12 @@ impl Printer {
     fn print_context(&mut self) -> io::Result<()> {
         let lines = std::mem::take(&mut self.context_lines);
         if matches!(self.request.operation, Operation::Trace { .. }) {
-            self.line_writer.write_nearby(&mut self.stdout, &self.terminal, &lines)
+            self.line_writer.write_nearby(
+                &mut self.stdout,
+                &self.terminal,
+                &lines,
+                self.max_timeline_rows.is_some(),
+            )
         } else {
             self.line_writer.write_blocks(&mut self.stdout, &self.terminal, lines)
         }

@@ -105,7 +105,10 @@ impl Aggregate {
         });
         buffer.clear();
         self.key_buffer = buffer;
-        self.total += count;
+        // Every event has the field `node` once, so that name counts the events.
+        if !matches!(spec.by, GroupBy::FieldName) || key == [Some(&b"node"[..])] {
+            self.total += count;
+        }
         self.first_time = Some(self.first_time.map_or(time, |first| first.min(time)));
         self.enforce_size_limit();
     }
@@ -162,7 +165,7 @@ impl Aggregate {
         }
     }
 
-    /// The sum of all counts, also of those that did not fit in a group.
+    /// The number of events or traces, also of those that did not fit in a group.
     pub fn get_total(&self) -> u64 {
         self.total
     }

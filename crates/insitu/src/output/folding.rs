@@ -32,7 +32,7 @@ pub enum Entry {
 }
 
 /// The words of `message` that have no digit, so that messages that differ only in numbers and IDs are equal.
-fn extract_template(message: &str) -> Vec<&str> {
+pub fn extract_template(message: &str) -> Vec<&str> {
     let words = find_words(message.as_bytes()).map(|range| &message[range]);
     words.filter(|word| !word.bytes().any(|byte| byte.is_ascii_digit())).collect()
 }

@@ -65,7 +65,11 @@ fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> 
         Operation::Cancel { query_id } => return format!("asked every node to cancel query {query_id:016x}"),
         Operation::Context { .. } => format_quantity(summary.returned, "event"),
         Operation::Stats { aggregate, .. } if aggregate.by == GroupBy::FieldName => {
-            format_quantity(summary.returned, "field")
+            format!(
+                "{} in {}",
+                format_quantity(summary.returned, "field"),
+                format_quantity(count.total, "event")
+            )
         }
         Operation::Stats { .. } => format_quantity(count.total, "event"),
         operation => {

@@ -1,15 +1,18 @@
 //! Search results as text.
 
-use super::style::{ACCENT, BOLD, DIM, HIGHLIGHT, PLAIN, Terminal, escape_lines, escape_text};
+use super::folding::extract_template;
+use super::style::{ACCENT, BOLD, DIM, HIGHLIGHT, PLAIN, Terminal, WARNING, escape_lines, escape_text};
 use anstyle::Style;
 use insitu_query::display::EventParser;
 use insitu_query::filter::{RequiredWord, Test};
-use insitu_query::record::Line;
+use insitu_query::record::{Line, Record};
 use insitu_query::request::{Operation, Request};
 use insitu_query::syntax::parse_filter;
 use insitu_query::words::{find_words, with_folded_case};
 use std::io::{self, Write};
 
+/// A longer source is not cut, but no longer widens its column.
+pub const MAX_SOURCE_WIDTH: usize = 44;
 /// The number of lines that are arranged in blocks at a time.
 pub const MAX_CONTEXT_LINES: usize = 100_000;
 /// Blank lines up to this many bytes may lie between the events of a block.
@@ -42,6 +45,16 @@ impl LineWriter {
             );
         }
         LineWriter { searched_words, parser: EventParser::default(), source_width: 0 }
+    }
+
+    /// Widens the source column in advance, so that the first batch of `records` is aligned.
+    pub fn fit_sources(&mut self, records: &[Record]) {
+        let measure_source = |record: &Record| {
+            if let Record::Line(line) = record { format_source(line).chars().count() } else { 0 }
+        };
+        if self.source_width == 0 {
+            self.source_width = records.iter().map(measure_source).max().unwrap_or(0);
+        }
     }
 
     /// Writes untrusted `text` in `style`, with the searched words highlighted.
@@ -78,7 +91,7 @@ impl LineWriter {
     ) -> io::Result<()> {
         let text = self.parser.parse_line(line);
         let source = format_source(line);
-        self.source_width = self.source_width.max(source.chars().count()).min(48);
+        self.source_width = self.source_width.max(source.chars().count()).min(MAX_SOURCE_WIDTH);
         let mut lines = text.message.lines();
         let first_line = lines.next().unwrap_or_default();
         write!(
@@ -129,17 +142,33 @@ impl LineWriter {
         Ok(())
     }
 
-    /// Writes `lines`, which are newest first, oldest first like the timeline above them.
+    /// Writes `lines`, which are newest first, oldest first like the timeline above them. If `is_folded`, the
+    /// first of a service's similar messages stands for all.
     pub fn write_nearby(
         &mut self,
         output: &mut impl Write,
         terminal: &Terminal,
         lines: &[Line],
+        is_folded: bool,
     ) -> io::Result<()> {
-        if !lines.is_empty() {
+        let texts: Vec<_> = lines.iter().map(|line| self.parser.parse_line(line)).collect();
+        let mut indexes = foldhash::HashMap::default();
+        let mut rows: Vec<(&Line, u64)> = Vec::new();
+        for (line, text) in lines.iter().zip(&texts).rev() {
+            let kind = (&line.service, line.level, extract_template(&text.message));
+            let index = *indexes.entry(kind).or_insert(rows.len());
+            match rows.get_mut(index).filter(|_| is_folded) {
+                Some((_, count)) => *count += 1,
+                None => rows.push((line, 1)),
+            }
+        }
+        if !rows.is_empty() {
             writeln!(output, "{}", terminal.paint(BOLD, "nearby events without a trace ID"))?;
         }
-        lines.iter().rev().try_for_each(|line| self.write_line(output, terminal, line, "  "))
+        rows.into_iter().try_for_each(|(line, count)| {
+            let repeats = if count > 1 { format!("×{count}") } else { String::new() };
+            self.write_line(output, terminal, line, &format!("{:>5} ", terminal.paint(WARNING, repeats)))
+        })
     }
 }
 

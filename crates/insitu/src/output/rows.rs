@@ -38,7 +38,7 @@ pub fn format_rows(terminal: &Terminal, request: &Request, rows: &[Row], summary
             format_table(terminal, &names, &fill_buckets(rows, axis), spec.step, None)
         }
         _ => {
-            let has_shares = spec.step.is_none() && matches!(spec.by, GroupBy::Fields(_));
+            let has_shares = spec.step.is_none() && spec.value.is_none() && spec.by != GroupBy::Nothing;
             format_table(terminal, &names, rows, spec.step, has_shares.then_some(summary.count.total))
         }
     };
@@ -76,6 +76,9 @@ fn format_table(
     columns.extend(step.map(|_| ("time", Align::Left)));
     columns.push(("count", Align::Right));
     columns.extend(total.map(|_| ("share", Align::Right)));
+    let count_values = |row: &Row| row.value.as_ref().map_or(0, |value| value.count);
+    let has_value_counts = has_values && rows.iter().any(|row| count_values(row) != row.count);
+    columns.extend(has_value_counts.then_some(("with value", Align::Right)));
     columns.extend(VALUE_COLUMNS.iter().filter(|_| has_values).map(|name| (*name, Align::Right)));
     columns.push(("", Align::Left));
     let mut table = Table::new(columns);
@@ -86,6 +89,7 @@ fn format_table(
         cells.extend(row.time.map(|time| terminal.format_time(time, decimal_count)));
         cells.push(format!("{}{}", if row.is_partial { "? " } else { "" }, format_count(row.count)));
         cells.extend(total.map(|total| format!("{:.1}%", 100.0 * row.count as f64 / total.max(1) as f64)));
+        cells.extend(has_value_counts.then(|| format_count(count_values(row))));
         if has_values {
             cells.extend(row.value.iter().flat_map(list_values).map(format_number));
         } else if rows.len() > 1 {

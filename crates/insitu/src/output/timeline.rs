@@ -1,7 +1,7 @@
 //! A trace as a waterfall: one row per event, indented by span, with the span's extent as a bar.
 
 use super::folding::{Candidate, Entry, fold_events};
-use super::lines::format_source;
+use super::lines::{MAX_SOURCE_WIDTH, format_source};
 use super::style::{ACCENT, BOLD, DIM, ERROR, PLAIN, Terminal, WARNING};
 use super::style::{escape_lines, escape_text, format_count, format_elapsed, format_quantity, truncate_text};
 use foldhash::{HashMap, HashSet};
@@ -16,7 +16,7 @@ use std::io::{self, Write};
 const BAR_WIDTH: usize = 16;
 const MAX_NAMED_SERVICES: usize = 3;
 const MAX_INDENT: usize = 8;
-const MAX_SOURCE_WIDTH: usize = 44;
+
 /// The width of the marker, offset, bar and level columns with their separators.
 const FIXED_WIDTH: usize = 2 + 9 + 1 + BAR_WIDTH + 2 + 6;
 /// The width of a message in a pipe or a file, and its least width in a terminal.

@@ -1,7 +1,12 @@
 //! The tree of a trace's spans.
 
+use crate::Micros;
 use crate::record::{Line, Span};
+use crate::time::{MILLISECOND, Window};
 use foldhash::HashMap;
+
+/// How far outside its inferred parent a span may lie: the default bound on clock skew.
+const CLOCK_TOLERANCE: Micros = 500 * MILLISECOND;
 
 /// Identifies a span within its trace. The events of one service and node that name no span share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -49,8 +54,8 @@ impl<'a> SpanTree<'a> {
         SpanTree { line_spans, parents, logged_parents }
     }
 
-    /// The spans in pre-order, with siblings in the order of their first events. `order` is the timeline as
-    /// indexes into `lines`.
+    /// The spans in pre-order, with siblings in the order of their first events and the largest tree first.
+    /// `order` is the timeline as indexes into `lines`.
     pub fn list_spans(&self, lines: &[Line], order: &[usize]) -> Vec<Span> {
         let mut spans: Vec<Option<Span>> = vec![None; self.parents.len()];
         let mut children = vec![Vec::new(); self.parents.len()];
@@ -80,8 +85,9 @@ impl<'a> SpanTree<'a> {
         }
         if listed.len() > 1 && self.logged_parents.iter().all(Option::is_none) {
             infer_depths(&mut listed);
+            return listed;
         }
-        listed
+        adopt_stray_roots(&listed)
     }
 }
 
@@ -99,6 +105,23 @@ fn break_cycles(parents: &mut [Option<usize>]) {
             current = parents[span];
         }
     }
+}
+
+/// Moves the largest tree to the front. A root that logs no parent, and whose time lies within that tree's root,
+/// is taken to come from a service that does not log parents, and is nested under it.
+fn adopt_stray_roots(spans: &[Span]) -> Vec<Span> {
+    let mut trees: Vec<&[Span]> = spans.chunk_by(|_, next| next.depth > 0).collect();
+    let largest = (0..trees.len()).rev().max_by_key(|index| trees[*index].len());
+    let Some(main) = largest.map(|index| trees.remove(index)).filter(|main| main.len() > 1) else {
+        return spans.to_vec();
+    };
+    let extent = Window { since: main[0].start, until: main[0].end }.widen(CLOCK_TOLERANCE, CLOCK_TOLERANCE);
+    let is_stray = |root: &Span| {
+        root.parent_span_id.is_none() && extent.contains(root.start) && extent.contains(root.end)
+    };
+    let (strays, others): (Vec<&[Span]>, _) = trees.into_iter().partition(|tree| is_stray(&tree[0]));
+    let nest_span = |span: Span| Span { depth: span.depth + 1, is_inferred: span.depth == 0, ..span };
+    main.iter().cloned().chain(strays.concat().into_iter().map(nest_span)).chain(others.concat()).collect()
 }
 
 /// Nests each span under the latest earlier span whose time range contains its own.

@@ -45,7 +45,7 @@ fn file_order_wins_over_timestamps_and_parents() {
 fn a_deadlock_releases_only_a_stream_on_its_cycle() {
     let events =
         [("w", 1, "e", "b"), ("x", 5, "c", "b"), ("x", 6, "a", "r"), ("y", 7, "d", "a"), ("y", 8, "b", "r")];
-    check(&events, &[1, 2, 3, 4, 0], "a0 d1 b0 c1 e1");
+    check(&events, &[1, 2, 3, 4, 0], "b0 c1 e1 a0 d1");
 }
 
 #[test]
@@ -60,6 +60,12 @@ fn nesting_is_inferred_when_no_parent_is_logged() {
         &[0, 2, 3, 4, 1],
         "a0? -1? c1?",
     );
+}
+
+#[test]
+fn a_span_that_logs_no_parent_nests_under_the_main_root() {
+    let events = [("x", 1, "s", ""), ("y", 5, "a", ""), ("y", 6, "b", "a"), ("z", 9_000_000, "t", "")];
+    check(&events, &[0, 1, 2, 3], "a0 b1 s1? t0");
 }
 
 /// Each parent is logged before its children, so no clock offset may put a child first.
