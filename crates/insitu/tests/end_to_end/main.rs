@@ -14,3 +14,4 @@ mod samples;
 mod scale;
 mod stalls;
 mod support;
+mod tutorial;
