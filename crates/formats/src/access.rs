@@ -119,7 +119,8 @@ fn add_envoy_fields<'a>(record: &mut Record<'a>, tokens: &mut Tokens<'a>) {
         add(record, name, tokens.take_number());
     }
     for name in ["forwarded_for", "user_agent", "request_id", "authority", "upstream_host"] {
-        add(record, name, tokens.take_quoted());
+        // A quote in the user agent is not escaped, and shifts the later columns.
+        add(record, name, tokens.take_quoted().filter(|value| name != "request_id" || value.len() >= 8));
     }
 }
 

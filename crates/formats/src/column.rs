@@ -52,6 +52,16 @@ impl<'a> Column<'a> {
         !self.is_bracketed && find_any(self.text, 0, [b'"']) < self.text.len()
     }
 
+    /// Where a date starts that punctuation joins to earlier text, as in `worker:2024-03-05`.
+    pub fn find_joined_date(&self) -> Option<usize> {
+        let [.., b':' | b',' | b';' | b'[', b'2', b'0', _, _, b'-' | b'/', _, _, b'-' | b'/', _, _] =
+            self.text
+        else {
+            return None;
+        };
+        (!self.is_bracketed).then_some(self.end - 10)
+    }
+
     /// Whether the column is a word of a sentence.
     #[inline]
     pub fn is_prose(&self) -> bool {
@@ -74,14 +84,14 @@ impl<'a> Column<'a> {
     /// is not in upper case counts only if `is_first`.
     #[inline]
     pub fn find_level(&self, is_first: bool) -> Option<LevelColumn<'a>> {
-        let (name, rest) = self.text.split_at(skip_while(self.text, 0, |byte| byte.is_ascii_alphabetic()));
+        let (name, rest) = self.text.split_at(skip_alphanumeric(self.text, 0, []));
         let Some(level) = Level::parse(name) else { return self.find_level_suffix() };
-        let is_uppercase = name.iter().all(u8::is_ascii_uppercase);
+        let is_uppercase = !name.iter().any(u8::is_ascii_lowercase);
         let is_marked = match rest {
             [] if self.is_bracketed => is_uppercase || !is_common_word(name),
             [] if self.is_delimited => (is_uppercase || is_first) && !name.eq_ignore_ascii_case(b"http"),
             [] | [b']'] => is_uppercase && !matches!(name, b"LOG" | b"HTTP" | b"NOTE" | b"FAIL" | b"ALERT"),
-            [b':'] | [b'1'..=b'5', b':'] if !is_common_word(name) => is_uppercase || is_first,
+            [b':'] if !is_common_word(name) => is_uppercase || is_first,
             [b':'] => name == b"LOG" || (is_first && matches!(name, b"fail" | b"CONFIG")),
             [b':' | b'/' | b'[' | b']' | b' ' | b',' | b';' | b'"' | b'+', ..] => {
                 is_uppercase && !is_common_word(name)

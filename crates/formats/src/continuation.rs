@@ -212,7 +212,7 @@ impl Trial<'_> {
         }
         let header = Header::parse(line);
         match header.time {
-            Some(_) => header.is_time_leading || !needs_leading_time,
+            Some(_) => header.is_time_leading || header.is_level_leading || !needs_leading_time,
             None => header.is_level_leading && indent == 0,
         }
     }

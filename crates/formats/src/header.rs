@@ -17,7 +17,7 @@ const SPRING_THREAD_WIDTH: usize = 15;
 #[derive(Default)]
 pub struct Header<'a> {
     pub time: Option<(Timestamp, Range<usize>)>,
-    /// The line has a timestamp, and no word precedes it.
+    /// The line has a timestamp in calendar form, and no word precedes it.
     pub is_time_leading: bool,
     /// The level and its name, which is empty if that is not a word of the line.
     pub level: Option<(Level, &'a [u8])>,
@@ -100,6 +100,8 @@ impl<'a> Header<'a> {
                     (self.time, self.level, self.ids) =
                         (Some((timestamp, start..start + length)), level, ids);
                 }
+                // Any large number looks like a time since the epoch, so it is weak evidence that an event starts.
+                self.is_time_leading &= column_index > 0 || Timestamp::parse_epoch(&line[start..]).is_none();
                 return;
             }
             let column = Column::parse(line, index);
@@ -108,6 +110,8 @@ impl<'a> Header<'a> {
                 (level, index) = (Some((found.level, found.name)), found.end);
             } else if column.has_quoted_value() {
                 return;
+            } else if let Some(date_start) = column.find_joined_date() {
+                index = date_start;
             } else if column.is_prose() && !matches!(column.text, [b'A'..=b'Z', b',']) {
                 // The exception is Ruby's `I, [2024-…`.
                 word_count += 1;
@@ -123,8 +127,12 @@ impl<'a> Header<'a> {
         let mut word_count = 0;
         let mut previous = None;
         for column_index in 0..MAX_COLUMN_COUNT {
-            index = skip_separators(line, index);
-            if matches!(line[index..], [] | [b'"' | b'{', ..]) {
+            // A colon may join the level to the timestamp.
+            index = skip_separators(
+                line,
+                index + usize::from(column_index == 0 && line[index..].starts_with(b":")),
+            );
+            if matches!(line[index..], [] | [b'"', ..] | [b'{', b'"', ..]) {
                 return;
             }
             let column = Column::parse(line, index);

@@ -53,6 +53,20 @@ impl Meaning {
 
 pub const MAX_KNOWN_NAME_BYTES: usize = 96;
 
+/// Objects that loggers put their own fields in. In any other object, such as `error`, a `message` or `service`
+/// describes that object and not the event.
+const WRAPPERS: [&str; 9] = [
+    "fields.",
+    "@fields.",
+    "log.",
+    "record.",
+    "jsonPayload.",
+    "labels.",
+    "mdc.",
+    "contextMap.",
+    "Properties.",
+];
+
 /// The default meaning of `name`, ignoring letter case and separators.
 pub fn find_default_meaning(name: &[u8]) -> Meaning {
     if name.len() > MAX_KNOWN_NAME_BYTES {
@@ -74,6 +88,13 @@ pub fn find_default_meaning(name: &[u8]) -> Meaning {
     let dots = name.iter().enumerate().filter(|&(_, &byte)| byte == b'.');
     if let Some(meaning) = dots.into_iter().find_map(|(index, _)| match_id_name(&fold(&name[index..]))) {
         return Meaning { priority: meaning.priority.min(priority::NESTED), ..meaning };
+    }
+    let unwrapped = WRAPPERS.iter().find_map(|wrapper| name.strip_prefix(wrapper.as_bytes()));
+    if let Some(meaning) = unwrapped
+        .and_then(|name| match_other_name(&fold(name)))
+        .filter(|it| it.priority >= priority::ALTERNATIVE)
+    {
+        return Meaning { priority: priority::FALLBACK, ..meaning };
     }
     if folded.ends_with("timestamp") || folded.ends_with("time") || folded.starts_with("time") {
         return Meaning::new(Role::Time, priority::LAST_RESORT);
@@ -132,6 +153,7 @@ fn match_other_name(folded: &str) -> Option<Meaning> {
         | "dt"
         | "epoch"
         | "starttime"
+        | "startedat"
         | "startutc"
         | "observedtimeunixnano" => (Role::Time, FALLBACK),
         "instantnanoofsecond" | "timestampnanos" => {

@@ -351,7 +351,7 @@ impl Cursor<'_> {
                 .then_some(timestamp);
         }
         let date = self.take_date_starting_with_number()?;
-        self.take_any(b"Tt:_-\t").map(drop).or_else(|| self.take_gap())?;
+        self.take_any(b"Tt:._-\t").map(drop).or_else(|| self.take_gap())?;
         // Gin writes `2024/01/02 - 15:04:05`.
         self.attempt(|cursor| cursor.take_any(b"-").and(cursor.take_gap()));
         self.take_time(date)

@@ -87,7 +87,11 @@ pub(crate) struct Carrier<'a> {
 
 /// Cuts the IDs from `value`. Returns `None` if it means "no trace".
 pub(crate) fn split_carrier(value: &[u8]) -> Option<Carrier<'_>> {
-    let value = value.trim_ascii();
+    let value = match value.trim_ascii() {
+        // Windows writes a GUID in braces.
+        [b'{', guid @ .., b'}'] if is_uuid(guid) => guid,
+        value => value,
+    };
     let carrier = split_header(value).unwrap_or(Carrier { trace_id: value, ..Carrier::default() });
     is_present(carrier.trace_id).then_some(carrier)
 }

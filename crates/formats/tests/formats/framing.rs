@@ -53,7 +53,7 @@ fn a_stack_trace_continues_any_kind_of_line_in_any_envelope() {
 fn a_timestamped_line_is_continued_until_a_line_starts_an_event() {
     check_events(&[
         "==== service started ====",
-        "2024-03-05 10:00:00 DEBUG Response:\nHTTP/1.1 200 OK\nDate: Wed, 27 Jun 2018 04:45:28 GMT\n\n{\"id\": 7}",
+        "2024-03-05 10:00:00 DEBUG Response:\nHTTP/1.1 200 OK\n1530160921 lease\nDate: Wed, 27 Jun 2018 04:45:28 GMT\n\n{\"id\": 7}",
         r#"{"time":"2024-03-05T10:00:01Z","msg":"a"}"#,
         "2024-03-05 10:00:02 INFO a",
         "ts=2024-03-05T10:00:03Z msg=a",

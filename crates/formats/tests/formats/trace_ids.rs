@@ -12,6 +12,7 @@ fn spellings_of_one_id_share_a_key_and_other_ids_do_not() {
             "4bf92f35-77b3-4da6-a3ce-929d0e0e4736",
             "req-4bf92f35-77b3-4da6-a3ce-929d0e0e4736",
             "0xTRACE_ID",
+            "{4BF92F35-77B3-4DA6-A3CE-929D0E0E4736}",
             "00-TRACE_ID-SPAN_ID-01",
             "TRACE_ID-SPAN_ID-1",
             "TRACE_ID/7;o=1",
