@@ -34,7 +34,7 @@ pub(crate) async fn join_partition(
         number: call.number,
         task: Task::ReadPartition(task.partition),
         targets: task.senders.clone(),
-        is_hedged: false,
+
         silences: call.silences.clone(),
     };
     let mut reply = Tree::new(session, is_direct).gather(&pull, control, &task.lost).await;

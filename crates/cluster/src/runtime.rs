@@ -3,7 +3,9 @@
 use futures::future::BoxFuture;
 use insitu_query::Micros;
 use insitu_query::coverage::GapReason;
+use insitu_query::store::Work;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use tokio::sync::oneshot;
 
@@ -19,10 +21,9 @@ pub trait Runtime: Send + Sync {
     fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>);
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JobKind {
-    /// A call to the log store, which blocks for as long as the disk does.
-    Store,
+    /// A call to the log store, which blocks for as long as the disk does, and reports to this [`Work`].
+    Store(Arc<Work>),
     Compute,
 }
 

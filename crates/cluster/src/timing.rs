@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep_until};
 /// How long a known suspect has to show that it is alive.
 pub(crate) const SUSPECT_TIMEOUT: Duration = Duration::from_millis(20);
 pub(crate) const MAX_HEDGE_DELAY: Duration = Duration::from_millis(200);
+pub(crate) const POLLS_PER_HEDGE_DELAY: u32 = 4;
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// The intervals of one query, which all derive from its stall timeout.
@@ -25,8 +26,13 @@ impl Timing {
         Timing { stall_timeout, hedge_delay, tick_period: (hedge_delay / 8).max(Duration::from_millis(1)) }
     }
 
-    pub fn get_heartbeat_period(self, is_hedged: bool) -> Duration {
-        if is_hedged { self.hedge_delay / 4 } else { self.stall_timeout / 5 }
+    pub fn get_leaf_poll_period(self) -> Duration {
+        self.stall_timeout / 5
+    }
+
+    /// For a role that is hedged.
+    pub fn get_delegate_poll_period(self) -> Duration {
+        self.hedge_delay / POLLS_PER_HEDGE_DELAY
     }
 }
 

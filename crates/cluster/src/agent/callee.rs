@@ -7,7 +7,7 @@ use crate::fanout::{CallControl, Tree};
 use crate::owner::join_partition;
 use crate::protocol::{Call, Hello, NodeIndex, Open, Reply, Start, Task, ToCallee, ToCaller, Wire};
 use crate::runtime::to_duration;
-use crate::timing::{Ticker, run_until};
+use crate::timing::run_until;
 use insitu_query::coverage::GapReason;
 use std::sync::Arc;
 use std::time::Duration;
@@ -105,7 +105,8 @@ impl Callee<'_> {
                 Err(reason) => ToCaller::Refusal(reason),
             };
             let writer = &mut self.wire.writer;
-            run_until(writer.send(&answer), wait_for_idle_timeout(self.session, self.caller)).await?.ok()?;
+            // If the caller has gone, the end of the query may still be among its unread messages.
+            run_until(writer.send(&answer), wait_for_idle_timeout(self.session, self.caller)).await?.ok();
             drop(answer);
             self.has_replied = true;
             call = self.receive_call().await?;
@@ -118,7 +119,7 @@ impl Callee<'_> {
             match run_until(self.wire.reader.receive(), idle_timeout).await?.ok()? {
                 ToCallee::Call(call) => return Some(call),
                 ToCallee::End { stalled } => return end_session(self.session, stalled),
-                ToCallee::Stop | ToCallee::Inventory(_) => {}
+                ToCallee::Poll(_) | ToCallee::Stop | ToCallee::Inventory(_) => {}
             }
         }
     }
@@ -132,22 +133,25 @@ impl Callee<'_> {
             }
         };
         tokio::pin!(work);
-        let mut ticker = Ticker::new(session.timing.get_heartbeat_period(call.is_hedged));
+        session.confirm_contact();
         loop {
             // The caller comes first, so that a call that it abandoned during a pause is not started.
-            tokio::select! {
+            let message = tokio::select! {
                 biased;
-                message = self.wire.reader.receive() => match message.ok()? {
-                    ToCallee::Stop => control.stop.cancel(),
-                    ToCallee::End { stalled } => return end_session(session, stalled),
-                    ToCallee::Call(_) | ToCallee::Inventory(_) => return None,
-                },
+                message = self.wire.reader.receive() => message.ok()?,
                 result = &mut work => return Some(result),
-                _ = ticker.tick() => {
-                    let heartbeat = ToCaller::Heartbeat(control.get_pending());
-                    let idle_timeout = wait_for_idle_timeout(session, self.caller);
-                    run_until(self.wire.writer.send(&heartbeat), idle_timeout).await?.ok()?;
+                () = wait_for_idle_timeout(session, self.caller) => return None,
+            };
+            match message {
+                ToCallee::Poll(poll) => {
+                    if poll.is_heard {
+                        session.confirm_contact();
+                    }
+                    self.wire.writer.send(&ToCaller::Heartbeat(control.get_pending())).await.ok();
                 }
+                ToCallee::Stop => control.stop.cancel(),
+                ToCallee::End { stalled } => return end_session(session, stalled),
+                ToCallee::Call(_) | ToCallee::Inventory(_) => return None,
             }
         }
     }

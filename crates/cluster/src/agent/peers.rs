@@ -11,9 +11,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::Notify;
+use tokio::time::Instant;
+
+const REMOTE_STALL_DURATION: Duration = Duration::from_secs(30);
 
 pub(crate) struct Peers {
     states: Mutex<BTreeMap<NodeIndex, PeerState>>,
+    /// When each node that is not a peer was last reported as stalled.
+    remote_stalls: Mutex<BTreeMap<NodeIndex, Instant>>,
     metrics: Arc<Metrics>,
 }
 
@@ -27,7 +32,7 @@ struct PeerState {
 
 impl Peers {
     pub fn new(metrics: Arc<Metrics>) -> Peers {
-        Peers { states: Mutex::default(), metrics }
+        Peers { states: Mutex::default(), remote_stalls: Mutex::default(), metrics }
     }
 
     /// Returns the peers that are new, each with the handle that identifies and wakes its ping task.
@@ -43,10 +48,13 @@ impl Peers {
         self.states.lock().get(&node).is_some_and(|state| Arc::ptr_eq(&state.wakeup, wakeup))
     }
 
-    /// Does nothing unless `node` is a peer, since only a ping can clear a suspect.
+    /// Only a ping can clear a suspect, so a node that is not a peer just gets no role for a while.
     pub fn add_suspect(&self, node: NodeIndex, silence: Duration) {
         let mut states = self.states.lock();
-        let Some(state) = states.get_mut(&node) else { return };
+        let Some(state) = states.get_mut(&node) else {
+            self.remote_stalls.lock().insert(node, Instant::now());
+            return;
+        };
         let previous_silence = state.silence;
         state.silence = previous_silence.max(silence);
         if previous_silence.is_zero() {
@@ -62,7 +70,11 @@ impl Peers {
         }
     }
 
-    /// Call when `node` has opened a ping channel, as it does after a restart.
+    pub fn request_all_pings(&self) {
+        self.states.lock().values().for_each(|state| state.wakeup.notify_one());
+    }
+
+    /// Call when `node` has been heard from.
     pub fn request_ping(&self, node: NodeIndex) {
         self.clear_suspect(node);
         if let Some(state) = self.states.lock().get(&node) {
@@ -77,6 +89,11 @@ impl Peers {
 
     pub fn is_suspect(&self, node: NodeIndex) -> bool {
         !self.get_silence(node).is_zero()
+    }
+
+    pub fn is_fit_for_role(&self, node: NodeIndex) -> bool {
+        !self.is_suspect(node)
+            && self.remote_stalls.lock().get(&node).is_none_or(|time| time.elapsed() > REMOTE_STALL_DURATION)
     }
 
     fn update_metrics(&self, states: &BTreeMap<NodeIndex, PeerState>) {

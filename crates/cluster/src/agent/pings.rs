@@ -31,6 +31,7 @@ pub(super) async fn ping_peers(agent: &Arc<Agent>) {
             for (peer, wakeup) in agent.peers.replace_peers(agent.list_peers()) {
                 agent.spawn(ping_peer(agent.clone(), peer, wakeup));
             }
+            agent.peers.request_all_pings();
         }
         sleep(INVENTORY_CHECK_PERIOD).await;
     }
@@ -47,7 +48,7 @@ pub(super) async fn save_history(agent: &Agent) {
     let Some(directory) = agent.config.state_directory.clone() else { return };
     let history = agent.clock_history.lock().clone();
     if let Ok(Err(error)) =
-        run_blocking(&*agent.runtime, JobKind::Store, move || history.save(&directory)).await
+        run_blocking(&*agent.runtime, JobKind::Store(Arc::default()), move || history.save(&directory)).await
     {
         tracing::warn!(%error, "cannot save the history of clock offsets");
     }
@@ -111,11 +112,16 @@ async fn exchange_ping(agent: &Agent, peer: NodeIndex, wire: &mut Option<Wire>) 
 }
 
 pub(super) async fn answer_pings(agent: &Agent, peer: &str, mut wire: Wire) {
-    if let Some(peer) = find_node(&agent.verifier.get_inventory(), peer) {
-        agent.peers.request_ping(peer);
-    }
+    // A peer that has restarted, or that has a newer inventory, is pinged back at once.
+    let request_ping =
+        || find_node(&agent.verifier.get_inventory(), peer).map(|it| agent.peers.request_ping(it));
+    request_ping();
     while let Ok(ping) = wire.reader.receive::<Ping>().await {
-        let is_outdated = ping.inventory_serial < agent.verifier.get_inventory().serial;
+        let inventory = agent.verifier.get_inventory();
+        let is_outdated = ping.inventory_serial < inventory.serial;
+        if ping.inventory_serial > inventory.serial {
+            request_ping();
+        }
         let signed_inventory = is_outdated.then(|| agent.verifier.export_inventory().into());
         if wire.writer.send(&Pong { time: agent.runtime.get_time(), signed_inventory }).await.is_err() {
             return;

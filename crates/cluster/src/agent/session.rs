@@ -8,12 +8,14 @@ use crate::leaf::Leaf;
 use crate::protocol::{NodeIndex, Query, Start, decode};
 use crate::runtime::to_duration;
 use crate::statement::Statement;
-use crate::timing::Timing;
+use crate::timing::{MAX_HEDGE_DELAY, Timing};
 use insitu_query::coverage::GapReason;
 use insitu_query::request::Request;
 use insitu_trust::{Inventory, Node};
+use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) struct Session {
@@ -32,6 +34,8 @@ pub(crate) struct Session {
     pub ended: CancellationToken,
     /// Set when the query ends.
     pub stalled_nodes: OnceLock<Vec<NodeIndex>>,
+    /// When a caller or the client last confirmed that it hears this node.
+    last_contact: Mutex<Instant>,
 }
 
 /// Why a node does not take part in a query.
@@ -87,6 +91,7 @@ impl Session {
             timing: Timing::new(to_duration(parameters.stall_timeout)),
             ended: CancellationToken::new(),
             stalled_nodes: OnceLock::new(),
+            last_contact: Mutex::new(Instant::now()),
             user,
             query,
             start,
@@ -129,6 +134,15 @@ impl Session {
     pub fn get_rank(&self) -> Rank {
         let parameters = self.start.parameters;
         Rank { user_share: parameters.user_share, started: parameters.started, query_id: self.query.id }
+    }
+
+    pub fn confirm_contact(&self) {
+        *self.last_contact.lock() = Instant::now();
+    }
+
+    /// A node that may itself be cut off must not blame others for their silence.
+    pub fn is_connected(&self) -> bool {
+        self.last_contact.lock().elapsed() <= MAX_HEDGE_DELAY
     }
 
     /// Stops this node's work. Each link of the session passes the end on when it is dropped.

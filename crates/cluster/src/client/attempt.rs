@@ -1,10 +1,11 @@
 //! One run of a query on one coordinator.
 
 use super::ClientState;
-use crate::protocol::{FromClient, Hello, NodeIndex, ToClient, Wire, WireError};
+use crate::protocol::{FromClient, Hello, Loss, Poll, ToClient, Wire, WireError};
+use crate::timing::{MAX_HEDGE_DELAY, POLLS_PER_HEDGE_DELAY, Ticker};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use insitu_query::coverage::GapReason;
+
 use insitu_query::record::Record;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,15 +16,17 @@ pub(super) struct Attempt {
     /// `Ok(None)` is a part of a message.
     pub messages: BoxStream<'static, Result<Option<ToClient>, WireError>>,
     pub silence: Duration,
-    pub lost: Vec<(NodeIndex, GapReason)>,
+    pub lost: Vec<Loss>,
     /// The records that no cursor can resume after, which are held back until the summary.
     pub held_records: Vec<Record>,
 }
 
 struct Connection {
     wire: Wire,
-    /// `None` once the interrupt has been sent.
-    interrupt: Option<CancellationToken>,
+    poll_ticker: Ticker,
+    silence: Duration,
+    interrupt: CancellationToken,
+    is_interrupt_sent: bool,
 }
 
 impl Attempt {
@@ -37,7 +40,14 @@ impl Attempt {
             let (name, address) = &client.coordinators[coordinator_index];
             let mut wire = Wire::new(client.network.open(name, address).await?);
             wire.writer.send(&hello).await?;
-            Ok::<_, WireError>(Connection { wire, interrupt: Some(interrupt) })
+            let poll_ticker = Ticker::new(MAX_HEDGE_DELAY / POLLS_PER_HEDGE_DELAY);
+            Ok::<_, WireError>(Connection {
+                wire,
+                poll_ticker,
+                silence: Duration::ZERO,
+                interrupt,
+                is_interrupt_sent: false,
+            })
         };
         let messages = stream::once(connect).flat_map(|connection| match connection {
             Ok(connection) => {
@@ -58,15 +68,24 @@ impl Attempt {
 
 impl Connection {
     async fn receive(&mut self) -> Result<Option<ToClient>, WireError> {
-        let Wire { reader, writer } = &mut self.wire;
-        if let Some(interrupt) = &self.interrupt {
-            tokio::select! {
+        loop {
+            let request = tokio::select! {
                 biased;
-                () = interrupt.cancelled() => writer.send(&FromClient::Interrupt).await.unwrap_or_default(),
-                message = reader.receive_part() => return message,
-            }
-            self.interrupt = None;
+                () = self.interrupt.cancelled(), if !self.is_interrupt_sent => {
+                    self.is_interrupt_sent = true;
+                    FromClient::Interrupt
+                }
+                message = self.wire.reader.receive_part() => {
+                    self.silence = Duration::ZERO;
+                    return message;
+                }
+                elapsed = self.poll_ticker.tick() => {
+                    self.silence += elapsed;
+                    FromClient::Poll(Poll { is_heard: self.silence < MAX_HEDGE_DELAY })
+                }
+            };
+            // A coordinator that has closed the channel may have sent its last records before.
+            self.wire.writer.send(&request).await.ok();
         }
-        reader.receive_part().await
     }
 }

@@ -224,7 +224,7 @@ impl Failover {
         };
         summary.returned = resume.returned_count;
         let expected_count = summary.count.total.min(self.request.options.limit.unwrap_or(u64::MAX));
-        if summary.returned < expected_count && summary.status < Status::Truncated {
+        if summary.returned < expected_count && summary.status == Status::Complete {
             summary.status = Status::Truncated;
             summary.reason =
                 Some("the coordinator failed, and the matches changed before another took over".into());

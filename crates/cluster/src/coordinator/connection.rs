@@ -7,7 +7,7 @@ use crate::agent::sessions::Attachment;
 use crate::protocol::{FromClient, Parameters, Start, ToClient, Wire, WireReader, WireWriter};
 use crate::runtime::to_duration;
 use crate::statement::is_administrative;
-use crate::timing::{MAX_HEDGE_DELAY, Ticker, run_until, run_with};
+use crate::timing::{run_until, run_with};
 use bytes::Bytes;
 use insitu_join::ClockOffset;
 use insitu_query::Micros;
@@ -15,14 +15,13 @@ use insitu_query::coverage::GapReason;
 use insitu_query::record::Record;
 use insitu_query::request::{Operation, Request};
 use insitu_query::time::{MILLISECOND, Window};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
-const HEARTBEATS_PER_HEDGE_DELAY: u32 = 4;
 const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
 /// A client that reads nothing for its query's timeout, or at least this long, loses its coordinator.
 const MIN_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,11 +43,13 @@ pub(crate) async fn serve_client(
         }
     };
     let request = verified.query.request.clone();
+    let started_session = OnceLock::new();
     let run_query = async {
         let (sender, started) = (sender, Instant::now());
         let message = match start_session(agent, verified, signed_query, interrupt.clone()).await {
             Ok(attachment) => {
                 let session = &attachment.session;
+                started_session.get_or_init(|| Arc::downgrade(session));
                 let mut coordinator =
                     Coordinator::new(session, &sender, &activity, started, &silent_coordinators);
                 let summary = Box::new(coordinator.run().await);
@@ -68,8 +69,10 @@ pub(crate) async fn serve_client(
         sender.send(message).await.ok();
     };
     let write_timeout = to_duration(request.options.timeout).max(MIN_WRITE_TIMEOUT);
-    let write_result = run_with(write_messages(&mut writer, receiver, &activity, write_timeout), run_query);
-    run_until(write_result, read_interrupts(&mut reader, &interrupt)).await;
+    let polled = Notify::new();
+    let write_result =
+        run_with(write_messages(&mut writer, receiver, &polled, &activity, write_timeout), run_query);
+    run_until(write_result, read_messages(&mut reader, &started_session, &polled, &interrupt)).await;
 }
 
 fn verify_query(agent: &Agent, user: &str, signed_query: &[u8]) -> Result<VerifiedQuery, Refusal> {
@@ -125,9 +128,22 @@ fn get_offset_window(verified: &VerifiedQuery, now: Micros) -> Option<Window> {
 }
 
 /// Returns when the client has gone.
-async fn read_interrupts(reader: &mut WireReader, interrupt: &CancellationToken) {
-    while let Ok(FromClient::Interrupt) = reader.receive().await {
-        interrupt.cancel();
+async fn read_messages(
+    reader: &mut WireReader,
+    session: &OnceLock<Weak<Session>>,
+    polled: &Notify,
+    interrupt: &CancellationToken,
+) {
+    while let Ok(message) = reader.receive().await {
+        match message {
+            FromClient::Poll(poll) => {
+                if let Some(session) = session.get().and_then(Weak::upgrade).filter(|_| poll.is_heard) {
+                    session.confirm_contact();
+                }
+                polled.notify_one();
+            }
+            FromClient::Interrupt => interrupt.cancel(),
+        }
     }
 }
 
@@ -135,20 +151,19 @@ async fn read_interrupts(reader: &mut WireReader, interrupt: &CancellationToken)
 async fn write_messages(
     writer: &mut WireWriter,
     mut messages: mpsc::Receiver<ToClient>,
+    polled: &Notify,
     activity: &Activity,
     write_timeout: Duration,
 ) -> Option<()> {
-    let mut ticker = Ticker::new(MAX_HEDGE_DELAY / HEARTBEATS_PER_HEDGE_DELAY);
-    let mut next_progress = Box::pin(sleep(PROGRESS_PERIOD));
+    let mut last_progress = Instant::now();
     loop {
-        let message = tokio::select! {
-            biased;
-            message = messages.recv() => message?,
-            () = &mut next_progress => {
-                next_progress.set(sleep(PROGRESS_PERIOD));
+        let message = match run_until(messages.recv(), polled.notified()).await {
+            Some(message) => message?,
+            None if last_progress.elapsed() < PROGRESS_PERIOD => ToClient::Heartbeat,
+            None => {
+                last_progress = Instant::now();
                 activity.get_progress().map_or(ToClient::Heartbeat, ToClient::Progress)
             }
-            _ = ticker.tick() => ToClient::Heartbeat,
         };
         timeout(write_timeout, writer.send(&message)).await.ok()?.ok()?;
     }

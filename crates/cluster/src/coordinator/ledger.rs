@@ -2,7 +2,7 @@
 
 use crate::agent::session::Session;
 use crate::leaf::{get_searched_window, get_timeline_window};
-use crate::protocol::{NodeIndex, Reply};
+use crate::protocol::{Loss, NodeIndex, Reply};
 use crate::statement::is_administrative;
 use insitu_query::Micros;
 use insitu_query::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
@@ -55,9 +55,9 @@ impl Ledger {
             Some(_) => NodeState { loss: Some((GapReason::Retired, None)), ..NodeState::default() },
         };
         let mut nodes: Vec<_> = session.get_nodes().iter().map(get_initial_state).collect();
-        for &(node, reason) in session.query.resume.iter().flat_map(|resume| &resume.lost) {
+        for &Loss { node, reason, round } in session.query.resume.iter().flat_map(|resume| &resume.lost) {
             if let Some(state) = nodes.get_mut(node as usize) {
-                state.loss.get_or_insert((reason, (reason != GapReason::Retired).then_some(Round::Fetch)));
+                state.loss.get_or_insert((reason, round));
             }
         }
         let covered_since = request.window.since;
@@ -88,19 +88,24 @@ impl Ledger {
         (0..self.nodes.len() as NodeIndex).filter(|&node| self.is_live(node)).collect()
     }
 
-    pub fn list_losses(&self) -> Vec<(NodeIndex, GapReason)> {
-        (0..).zip(&self.nodes).filter_map(|(node, state)| Some((node, state.loss?.0))).collect()
+    pub fn list_losses(&self) -> Vec<Loss> {
+        let states = (0..).zip(&self.nodes);
+        states
+            .filter_map(|(node, state)| state.loss.map(|(reason, round)| Loss { node, reason, round }))
+            .collect()
     }
 
     pub fn list_lost_nodes(&self) -> Vec<NodeIndex> {
-        self.list_losses().into_iter().map(|(node, _)| node).collect()
+        self.list_losses().into_iter().map(|loss| loss.node).collect()
     }
 
     pub fn add_reply(&mut self, round: Round, is_first_call: bool, elapsed: Duration, reply: Reply) {
         let later_round = (!is_first_call).then_some(round);
+        // The records from an earlier coordinator may hold the node's lines.
+        let loss_round = later_round.or(self.session.query.resume.as_ref().map(|_| Round::Fetch));
         for (node, reason) in reply.lost {
             if let Some(state) = self.nodes.get_mut(node as usize) {
-                state.loss.get_or_insert((reason, later_round));
+                state.loss.get_or_insert((reason, loss_round));
             }
         }
         for (node, report) in reply.reports {

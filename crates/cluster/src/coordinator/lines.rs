@@ -52,13 +52,13 @@ impl Coordinator<'_> {
             self.gather_line_counts(Task::CountLines { limit: limit as u32, before: cursor.clone() }).await;
         let mut merger = LineMerger { context, cursor, ..LineMerger::default() };
         let mut is_running = self.emit_lines(&output.newest_keys, &mut merger).await;
-        if remaining_count > limit && output.newest_keys.len() as u64 == limit {
+        // Older lines also replace those that could not be read, as when their node was lost.
+        if self.get_remaining_count() > 0 && output.newest_keys.len() as u64 == limit {
             let mut buffers = self.create_key_buffers(&output);
             while is_running && !buffers.is_empty() && self.get_remaining_count() > 0 && self.check_deadline()
             {
                 self.refill_key_buffers(&mut buffers).await;
-                let mut keys = take_ordered_keys(&mut buffers, self.session.get_nodes());
-                keys.truncate(self.get_remaining_count() as usize);
+                let keys = take_ordered_keys(&mut buffers, self.session.get_nodes());
                 is_running = self.emit_lines(&keys, &mut merger).await;
             }
         }
@@ -135,11 +135,13 @@ impl Coordinator<'_> {
         }
     }
 
-    /// Reads and emits the lines of `keys`, which are in descending order. Returns whether it did so in time.
+    /// Reads and emits the lines of `keys`, which are in descending order, up to the limit. Returns whether it
+    /// did so in time.
     async fn emit_lines(&mut self, mut keys: &[CompactKey], merger: &mut LineMerger) -> bool {
         let (nodes, context) = (self.session.get_nodes(), merger.context);
-        while !keys.is_empty() {
-            let mut page = &keys[..keys.len().min(EVENTS_PER_READ.div_ceil(2 * context as usize + 1))];
+        let max_length = EVENTS_PER_READ.div_ceil(2 * context as usize + 1);
+        while !keys.is_empty() && self.get_remaining_count() > 0 {
+            let mut page = &keys[..keys.len().min(max_length).min(self.get_remaining_count() as usize)];
             let targets = page.iter().map(|key| key.node).collect::<BTreeSet<_>>().into_iter().collect();
             let max_bytes_per_key = BYTES_PER_READ / page.len() as u64;
             let task = Task::ReadLines { keys: page.to_vec(), context, max_bytes_per_key };
@@ -149,7 +151,7 @@ impl Coordinator<'_> {
             }
             self.emit(merger.take_lines(output.lines, page.last().map(|key| key.expand(nodes)))).await;
             keys = &keys[page.len()..];
-            if !keys.is_empty() && !self.check_deadline() {
+            if !keys.is_empty() && self.get_remaining_count() > 0 && !self.check_deadline() {
                 return false;
             }
         }

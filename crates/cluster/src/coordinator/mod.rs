@@ -155,7 +155,7 @@ impl<'a> Coordinator<'a> {
         *self.activity.0.lock() =
             Some(RunningCall { round, target_count, control: control.clone(), inventory });
         let silences = std::mem::take(&mut self.silences);
-        (Call { number: self.call_count, task, targets, is_hedged: false, silences }, control)
+        (Call { number: self.call_count, task, targets, silences }, control)
     }
 
     fn finish_call(&mut self, round: Round, started: Instant, mut reply: Reply) -> Output {
@@ -265,9 +265,8 @@ impl<'a> Coordinator<'a> {
 
 impl Drop for Coordinator<'_> {
     fn drop(&mut self) {
-        let stalled =
-            self.ledger.list_losses().into_iter().filter(|(_, reason)| *reason == GapReason::Stalled);
-        self.session.end(stalled.map(|(node, _)| node).collect());
+        let stalled = self.ledger.list_losses().into_iter().filter(|loss| loss.reason == GapReason::Stalled);
+        self.session.end(stalled.map(|loss| loss.node).collect());
     }
 }
 

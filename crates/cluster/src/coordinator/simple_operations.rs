@@ -31,7 +31,7 @@ impl Coordinator<'_> {
 
     pub(super) async fn report_status(&mut self) {
         let output = self.gather_from_all(Round::Count, Task::GetStatus).await;
-        let losses = self.ledger.list_losses().into_iter().map(|(node, reason)| (node, Err(reason)));
+        let losses = self.ledger.list_losses().into_iter().map(|loss| (loss.node, Err(loss.reason)));
         let answers = output.health.into_iter().map(|(node, health)| (node, Ok(health)));
         let mut reports: BTreeMap<_, _> = losses.chain(answers).collect();
         let mut records = Vec::new();

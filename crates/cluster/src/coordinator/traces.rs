@@ -349,13 +349,7 @@ async fn call_owner(
         remote_candidates.filter_map(|node| Link::route(session, node, &task.lost)).take(MAX_OWNER_ATTEMPTS);
     let targets = vec![owner_index];
     control.start_branch(&targets);
-    let call = Call {
-        number,
-        task: Task::Join(Box::new(task.clone())),
-        targets,
-        is_hedged: true,
-        silences: Vec::new(),
-    };
+    let call = Call { number, task: Task::Join(Box::new(task.clone())), targets, silences: Vec::new() };
     let task = &task;
     let join_here = |call: Call| {
         let join = async move {

@@ -39,6 +39,7 @@ pub(crate) async fn race_attempts<'a>(
     let mut run_locally = Some(run_locally);
     let mut candidates: Vec<Candidate> = Vec::new();
     let mut attempts = FuturesUnordered::new();
+    let poll_period = session.timing.get_delegate_poll_period();
     let mut ticker = Ticker::new(session.timing.tick_period);
     let (mut time_since_stop, mut local_result) = (Duration::ZERO, None);
     loop {
@@ -58,7 +59,10 @@ pub(crate) async fn race_attempts<'a>(
                         silence: silence.clone(),
                         has_failed: false,
                     });
-                    Some((Some(candidates.len() - 1), call_link(link, call.clone(), control, silence)))
+                    Some((
+                        Some(candidates.len() - 1),
+                        call_link(link, call.clone(), control, silence, poll_period),
+                    ))
                 }
                 None => run_locally.take().map(|run| (None, run(call.clone()))),
             };
@@ -84,6 +88,14 @@ pub(crate) async fn race_attempts<'a>(
     }
 }
 
-fn call_link(mut link: Link, call: Call, control: &CallControl, silence: Arc<Silence>) -> Attempt<'_> {
-    Box::pin(async move { Ok((link.call(call, control, &silence).await?, Links::Delegate(link))) })
+fn call_link(
+    mut link: Link,
+    call: Call,
+    control: &CallControl,
+    silence: Arc<Silence>,
+    poll_period: Duration,
+) -> Attempt<'_> {
+    Box::pin(
+        async move { Ok((link.call(call, control, &silence, poll_period).await?, Links::Delegate(link))) },
+    )
 }

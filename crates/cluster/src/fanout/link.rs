@@ -2,9 +2,9 @@
 
 use super::CallControl;
 use crate::agent::session::Session;
-use crate::protocol::{Call, Hello, NodeIndex, Open, Reply, ToCallee, ToCaller, Wire};
+use crate::protocol::{Call, Hello, NodeIndex, Open, Poll, Reply, ToCallee, ToCaller, Wire};
 use crate::runtime::to_duration;
-use crate::timing::{SUSPECT_TIMEOUT, Silence, Ticker, run_until};
+use crate::timing::{SUSPECT_TIMEOUT, Silence, Ticker, Timing, run_until};
 use insitu_query::coverage::GapReason;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,7 +30,7 @@ impl Link {
     pub fn route(session: &Arc<Session>, node: NodeIndex, lost: &[NodeIndex]) -> Option<Link> {
         let is_usable = |&node: &NodeIndex| {
             session.get_nodes()[node as usize].retired.is_none()
-                && !session.agent.peers.is_suspect(node)
+                && session.agent.peers.is_fit_for_role(node)
                 && !lost.contains(&node)
         };
         let mut link = Link::new(session, Some(node).filter(is_usable)?);
@@ -48,12 +48,10 @@ impl Link {
     /// Calls a node for its own logs, which no other node has, so it is awaited for as long as it is heard.
     pub async fn call_leaf(&mut self, call: Call, control: &CallControl) -> Result<Reply, GapReason> {
         let (session, node, silence) = (self.session.clone(), self.node, Silence::default());
-        // The earlier callers may have had a broken path, so the node keeps time for two heartbeats.
-        let earlier_waits = call.silences.iter().filter(|entry| entry.0 == node).map(|entry| entry.1);
-        silence.add(to_duration(earlier_waits.max().unwrap_or(0)).min(session.timing.stall_timeout * 3 / 5));
+        silence.add(get_earlier_wait(&call, node, session.timing));
         tokio::select! {
             biased;
-            result = self.call(call, control, &silence) => result,
+            result = self.call(call, control, &silence, session.timing.get_leaf_poll_period()) => result,
             () = control.stop.cancelled() => Err(GapReason::Deadline),
             () = wait_for_stall(&session, node, &silence) => Err(GapReason::Stalled),
         }
@@ -65,6 +63,7 @@ impl Link {
         call: Call,
         control: &CallControl,
         silence: &Silence,
+        poll_period: Duration,
     ) -> Result<Reply, GapReason> {
         let first_target = call.targets[0];
         let wire = match &mut self.wire {
@@ -83,17 +82,22 @@ impl Link {
                 wire
             }
         };
-        let mut is_stop_sent = false;
+        let (mut is_stop_sent, mut poll_ticker) = (false, Ticker::new(poll_period));
         loop {
             let message = tokio::select! {
-                biased;
-                message = wire.reader.receive_part() => message?,
-                () = control.stop.cancelled(), if !is_stop_sent => {
-                    is_stop_sent = true;
-                    wire.writer.send(&ToCallee::Stop).await?;
-                    continue;
-                }
-            };
+                            biased;
+                            message = wire.reader.receive_part() => message?,
+                            () = control.stop.cancelled(), if !is_stop_sent => {
+                                is_stop_sent = true;
+                                wire.writer.send(&ToCallee::Stop).await.ok();
+                                continue;
+                            }
+                            _ = poll_ticker.tick() => {
+                                let is_heard = silence.get_duration() < self.session.timing.hedge_delay;
+            wire.writer.send(&ToCallee::Poll(Poll { is_heard })).await.ok();
+                                continue;
+                            }
+                        };
             silence.reset();
             self.session.agent.peers.clear_suspect(self.node);
             match message {
@@ -127,6 +131,15 @@ impl Drop for Link {
     }
 }
 
+/// The part of the stall timeout of `node` that earlier callers have used up.
+fn get_earlier_wait(call: &Call, node: NodeIndex, timing: Timing) -> Duration {
+    let waits = call.silences.iter().filter(|entry| entry.0 == node).map(|entry| to_duration(entry.1));
+    // After several hedges, every node gets less time, so that the query as a whole stays within a second.
+    let min_wait = if call.silences.len() > 1 { timing.hedge_delay } else { Duration::ZERO };
+    // The earlier callers may have had a broken path, so the node keeps time for two polls.
+    waits.fold(min_wait, Duration::max).min(timing.stall_timeout * 3 / 5)
+}
+
 async fn wait_for_stall(session: &Session, node: NodeIndex, silence: &Silence) {
     let (peers, timing) = (&session.agent.peers, session.timing);
     let mut ticker =
@@ -136,8 +149,10 @@ async fn wait_for_stall(session: &Session, node: NodeIndex, silence: &Silence) {
         || silence.get_duration() + peers.get_silence(node) < timing.stall_timeout
     {
         let elapsed = ticker.tick().await;
-        own_wait += elapsed;
-        silence.add(elapsed);
+        if session.is_connected() {
+            own_wait += elapsed;
+            silence.add(elapsed);
+        }
     }
     peers.add_suspect(node, timing.stall_timeout);
 }

@@ -91,12 +91,12 @@ impl Tree {
         for (group, targets) in groups {
             control.start_branch(&targets);
             let relay = self.relays.remove(&group).filter(|link| !link.has_suspect_hop());
-            branches.push(call_group(session, relay, call.restrict(targets, true), control, lost).boxed());
+            branches.push(call_group(session, relay, call.restrict(targets), control, lost).boxed());
         }
         for node in leaves {
             control.start_branch(&[node]);
             let link = self.leaves.remove(&node);
-            branches.push(call_leaf(session, link, call.restrict(vec![node], false), control).boxed());
+            branches.push(call_leaf(session, link, call.restrict(vec![node]), control).boxed());
         }
         branches
     }
@@ -132,9 +132,9 @@ async fn call_group(
     let targets = call.targets.clone();
     let current_node = current_relay.as_ref().map(|link| link.node);
     let candidates = session.grid.list_relays(session.own_node, session.grid.get_group(targets[0]));
-    let other_relays = candidates
-        .filter(|&node| Some(node) != current_node)
-        .filter_map(|node| Link::route(session, node, lost));
+    let unfit: Vec<_> =
+        call.silences.iter().map(|entry| entry.0).chain(current_node).chain(lost.iter().copied()).collect();
+    let other_relays = candidates.filter_map(|node| Link::route(session, node, &unfit));
     let relays = current_relay.into_iter().chain(other_relays).take(MAX_RELAY_ATTEMPTS);
     let call_members = |call: Call| {
         let gather = async move {

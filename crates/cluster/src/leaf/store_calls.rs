@@ -70,7 +70,7 @@ pub(super) async fn call_store<T: Send + 'static>(
     }
     let registration = calls.register(session.leaf.work.clone());
     let number = registration.number;
-    let result = run_blocking(&*agent.runtime, JobKind::Store, move || {
+    let result = run_blocking(&*agent.runtime, JobKind::Store(session.leaf.work.clone()), move || {
         let _registration = registration;
         job()
     });

@@ -11,7 +11,7 @@ pub(crate) use wire::{Wire, WireError, WireReader, WireWriter, decode, encode};
 use bytes::Bytes;
 use insitu_join::ClockOffset;
 use insitu_query::Micros;
-use insitu_query::coverage::GapReason;
+use insitu_query::coverage::{GapReason, Round};
 use insitu_query::record::{LineKey, Progress, Record};
 use insitu_query::request::Request;
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,15 @@ pub(crate) struct Resume {
     /// When the client started the query.
     pub started: Micros,
     /// The nodes that the earlier records lack, which stay missing.
-    pub lost: Vec<(NodeIndex, GapReason)>,
+    pub lost: Vec<Loss>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Loss {
+    pub node: NodeIndex,
+    pub reason: GapReason,
+    /// `None` if the node contributed nothing.
+    pub round: Option<Round>,
 }
 
 /// The sort key of the last record that the user has.
@@ -64,13 +72,14 @@ pub(crate) enum ToClient {
     Heartbeat,
     Progress(Progress),
     /// The nodes that are lost so far. It precedes the records that lack them.
-    Lost(Vec<(NodeIndex, GapReason)>),
+    Lost(Vec<Loss>),
     Records(Vec<Record>),
     Error(String),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum FromClient {
+    Poll(Poll),
     Interrupt,
 }
 
@@ -112,23 +121,23 @@ pub(crate) struct Call {
     pub task: Task,
     /// In increasing order.
     pub targets: Vec<NodeIndex>,
-    /// The caller replaces a callee that is silent, so heartbeats must be frequent.
-    pub is_hedged: bool,
+
     /// How long callers have already waited for these nodes.
     pub silences: Vec<(NodeIndex, Micros)>,
 }
 
 impl Call {
     /// The share of this call for `targets`, which are in increasing order.
-    pub fn restrict(&self, targets: Vec<NodeIndex>, is_hedged: bool) -> Call {
+    pub fn restrict(&self, targets: Vec<NodeIndex>) -> Call {
         let task = self.task.restrict(&targets);
-        Call { number: self.number, task, targets, is_hedged, silences: self.silences.clone() }
+        Call { number: self.number, task, targets, silences: self.silences.clone() }
     }
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ToCallee {
     Call(Call),
+    Poll(Poll),
     /// Asks for the reply to the current call now, with the unfinished nodes as lost.
     Stop,
     Inventory(Bytes),
@@ -145,6 +154,13 @@ pub(crate) enum ToCaller {
     Reply(Box<Reply>),
     /// The callee cannot take its role.
     Refusal(GapReason),
+}
+
+/// Asks for a heartbeat. None is sent unasked, so a node that cannot receive is silent too.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Poll {
+    /// The sender has heard from the receiver lately, so the receiver's network works in both directions.
+    pub is_heard: bool,
 }
 
 /// The nodes that a call still waits for.

@@ -104,11 +104,11 @@ impl WireReader {
         Ok(None)
     }
 
-    /// Copies frames to `writer` until either channel ends.
+    /// Copies frames to `writer` until this channel ends.
     pub async fn copy_to(&mut self, writer: &mut WireWriter) {
-        while let Ok(frame) = self.receive_frame().await
-            && writer.send_frame(frame).await.is_ok()
-        {}
+        while let Ok(frame) = self.receive_frame().await {
+            writer.send_frame(frame).await.ok();
+        }
     }
 
     async fn receive_frame(&mut self) -> Result<Bytes, WireError> {

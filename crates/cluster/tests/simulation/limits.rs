@@ -1,0 +1,157 @@
+//! Overload, budgets, deadlines and cancellation.
+
+use crate::checker::check_answer;
+use crate::fleet::*;
+use futures::future::join_all;
+use insitu_cluster::Limits;
+use insitu_query::coverage::GapReason;
+use insitu_query::record::{Record, Status};
+use insitu_query::request::Operation;
+use insitu_query::time::SECOND;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const LONG_SCAN: Duration = Duration::from_secs(50);
+
+async fn start_with_limits(node_count: usize, trace_count: u32, limits: Limits) -> Fleet {
+    Fleet::new(1, generate_events(1, node_count, trace_count), limits).start_agents().await
+}
+
+#[test]
+fn overload_refuses_whole_queries_and_admits_a_new_user() {
+    simulate(async {
+        let (fleet, request) = (&Fleet::start(1, 6, 50).await, &build_traces_request(FLAGSHIP));
+        (0..6).for_each(|node| fleet.slow_down_scans(node, Duration::from_millis(200)));
+        let answers = join_all((0..1_000).map(async |index: usize| {
+            sleep(Duration::from_millis(5 * index as u64)).await;
+            let user = if index % 100 == 99 { format!("user-{index}") } else { "alice".into() };
+            read_answer(fleet.create_client(&user, [index % 6]).run(request.clone())).await.unwrap()
+        }));
+        let answers = answers.await;
+        let count = |status| answers.iter().filter(|answer| answer.summary.status == status).count();
+        assert_eq!(count(Status::Complete) + count(Status::Refused), 1_000);
+        assert!(
+            count(Status::Complete) >= 200 && count(Status::Refused) >= 500,
+            "{} complete",
+            count(Status::Complete)
+        );
+        assert!(answers.iter().skip(99).step_by(100).all(|answer| answer.summary.status == Status::Complete));
+        assert!(
+            answers
+                .iter()
+                .all(|it| (it.summary.status == Status::Refused) == it.summary.retry_after_ms.is_some())
+        );
+    });
+}
+
+#[test]
+fn tuple_budget_moves_since_for_the_whole_fleet() {
+    simulate(async {
+        let fleet = start_with_limits(4, 1_000, Limits { max_join_tuples: 1_500, ..Limits::default() }).await;
+        let mut request = build_traces_request(FLAGSHIP);
+        (request.window.until, request.options.lookback) = (WINDOW.since + 70 * SECOND, 5 * SECOND);
+        let answer = fleet.run_query(0, &request).await;
+        assert_eq!((answer.summary.status, answer.summary.count.exact), (Status::Truncated, false));
+        let range = answer.summary.coverage.nodes[0].ranges[0];
+        for node in &answer.summary.coverage.nodes {
+            assert_eq!(
+                (node.ranges[0], node.gaps[0].window.until, node.gaps[0].reason),
+                (range, range.since, GapReason::Budget)
+            );
+        }
+        request.window = range;
+        let narrow_answer = fleet.run_query(0, &request).await;
+        assert_eq!(narrow_answer.summary.status, Status::Complete);
+        assert_eq!(
+            (answer.summary.count.total, &answer.records),
+            (narrow_answer.summary.count.total, &narrow_answer.records)
+        );
+    });
+}
+
+#[test]
+fn memory_budget_truncates_with_a_flag() {
+    for owner_count in [1, 3] {
+        simulate(async {
+            let fleet =
+                start_with_limits(4, 1_000, Limits { query_memory_bytes: 1_000, ..Limits::default() }).await;
+            let mut request = build_traces_request(FLAGSHIP);
+            request.options.plan.owner_count = Some(owner_count);
+            let summary = fleet.run_query(0, &request).await.summary;
+            assert_eq!((summary.status, summary.count.exact), (Status::Truncated, false));
+            assert!(summary.reason.unwrap().contains("memory budget"));
+        });
+    }
+}
+
+#[test]
+fn deadline_and_interrupt_return_what_is_covered() {
+    for (mut request, is_interrupted) in
+        [(build_traces_request(FLAGSHIP), false), (build_search_request("ok", None), true)]
+    {
+        simulate(async {
+            let fleet = Fleet::start(2, 70, 500).await;
+            fleet.slow_down_scans(43, LONG_SCAN);
+            request.options.timeout = 2 * SECOND;
+            let mut response = fleet.create_client("alice", [0]).run(request.clone());
+            if is_interrupted {
+                sleep(Duration::from_millis(400)).await;
+                response.interrupt();
+            }
+            let answer = read_answer(response).await.unwrap();
+            assert_eq!(
+                (answer.summary.status, answer.list_losses()),
+                (Status::Truncated, vec![(43, GapReason::Deadline)])
+            );
+            assert!(answer.summary.returned >= 20 && answer.elapsed < Duration::from_millis(2_100));
+            check_answer(&fleet, &request, &answer);
+        });
+    }
+}
+
+#[test]
+fn dropped_response_ends_the_query_on_every_node() {
+    for delay_ms in (1..50).step_by(3) {
+        simulate(async {
+            let fleet = Fleet::new(3, generate_events(3, 70, 200), Limits::default())
+                .start_agents_without_pings()
+                .await;
+            let mut request = build_traces_request(FLAGSHIP);
+            request.options.plan.owner_count = Some(4);
+            let response = fleet.create_client("alice", [0]).run(request);
+            sleep(Duration::from_millis(delay_ms)).await;
+            drop(response);
+            sleep(Duration::from_millis(30)).await;
+            fleet.assert_idle();
+        });
+    }
+}
+
+#[test]
+fn client_that_stops_reading_holds_nothing_and_can_continue() {
+    simulate(async {
+        let (fleet, request) = (Fleet::start(4, 4, 12_000).await, build_search_request("*", None));
+        let response = fleet.create_client("alice", [0]).run(request.clone());
+        sleep(Duration::from_secs(62)).await;
+        fleet.assert_idle();
+        let answer = read_answer(response).await.unwrap();
+        assert_eq!(answer.summary.status, Status::Complete);
+        check_answer(&fleet, &request, &answer);
+    });
+}
+
+#[test]
+fn listed_query_can_be_cancelled_from_another_agent() {
+    simulate(async {
+        let fleet = Fleet::start(5, 4, 50).await;
+        fleet.slow_down_scans(2, LONG_SCAN);
+        let response = fleet.create_client("bob", [1]).run(build_search_request("error", Some(5)));
+        sleep(Duration::from_millis(100)).await;
+        let listed = fleet.run_query(3, &build_request(Operation::ListQueries, None)).await.records;
+        let [Record::Query(query)] = &listed[..] else { panic!("{listed:?} is not one query") };
+        assert_eq!((&*query.user, &*query.coordinator, &*query.text), ("bob", "node-1", "search error"));
+        let cancel = build_request(Operation::Cancel { query_id: query.query_id }, None);
+        assert_eq!(fleet.run_query(0, &cancel).await.summary.count.total, 1);
+        assert_eq!(read_answer(response).await.unwrap().summary.status, Status::Truncated);
+    });
+}

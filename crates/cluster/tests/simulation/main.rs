@@ -1,0 +1,16 @@
+//! Runs the real protocol code of whole clusters in one thread, on virtual time.
+//!
+//! Only the network, the log store, trust and the runtime are simulated, and a run depends on its seed alone.
+//! `checker` is the oracle. `INSITU_SIMULATION_SEEDS=0..100000` chooses the seeds of `random_faults`.
+
+mod checker;
+mod fleet;
+mod limits;
+mod membership;
+mod network;
+mod operations;
+mod random_faults;
+mod runtime;
+mod scale;
+mod stalls;
+mod store;

@@ -1,0 +1,187 @@
+//! An in-memory network with latency, flow control, one-way partitions and byte counts.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use insitu_transport::{Channel, Incoming, Network, Peer, Receiver, Sender, TransportError};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep_until};
+
+/// The address of all clients.
+pub const CLIENT: usize = usize::MAX;
+const WINDOW_BYTES: usize = 128 << 10;
+const FRAME_OVERHEAD_BYTES: u64 = 32;
+
+pub struct Switch {
+    pub state: Mutex<SwitchState>,
+    healed: Notify,
+}
+
+pub struct SwitchState {
+    pub listeners: BTreeMap<usize, mpsc::Sender<Incoming>>,
+    pub latency_ms: Range<u64>,
+    /// Of the messages between agents.
+    pub message_count: u64,
+    pub received_bytes: BTreeMap<usize, u64>,
+    /// Messages are held back while their sender's or their receiver's side is cut.
+    cuts: BTreeSet<(usize, Direction)>,
+    rng: StdRng,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Direction {
+    Inbound,
+    Outbound,
+}
+
+pub struct Endpoint {
+    pub switch: Arc<Switch>,
+    pub address: usize,
+    pub identity: Peer,
+}
+
+/// One direction of a channel.
+struct Pipe {
+    switch: Arc<Switch>,
+    route: (usize, usize),
+    state: Mutex<PipeState>,
+    changed: Notify,
+}
+
+#[derive(Default)]
+struct PipeState {
+    /// `None` is the end.
+    queue: VecDeque<(Instant, Option<Bytes>)>,
+    queued_bytes: usize,
+    is_receiver_dropped: bool,
+}
+
+struct PipeSender(Arc<Pipe>);
+struct PipeReceiver(Arc<Pipe>);
+
+impl Switch {
+    pub fn new(seed: u64) -> Arc<Switch> {
+        let state = SwitchState {
+            listeners: BTreeMap::new(),
+            latency_ms: 1..3,
+            message_count: 0,
+            received_bytes: BTreeMap::new(),
+            cuts: BTreeSet::new(),
+            rng: StdRng::seed_from_u64(seed),
+        };
+        Arc::new(Switch { state: Mutex::new(state), healed: Notify::new() })
+    }
+
+    pub fn set_cut(&self, address: usize, direction: Direction, is_cut: bool) {
+        let cuts = &mut self.state.lock().cuts;
+        if is_cut {
+            cuts.insert((address, direction));
+        } else if cuts.remove(&(address, direction)) {
+            self.healed.notify_waiters();
+        }
+    }
+
+    fn create_pipe(self: &Arc<Self>, route: (usize, usize)) -> (Box<PipeSender>, Box<PipeReceiver>) {
+        let pipe =
+            Arc::new(Pipe { switch: self.clone(), route, state: Mutex::default(), changed: Notify::new() });
+        (Box::new(PipeSender(pipe.clone())), Box::new(PipeReceiver(pipe)))
+    }
+}
+
+#[async_trait]
+impl Network for Endpoint {
+    async fn open(&self, _node: &str, address: &str) -> Result<Channel, TransportError> {
+        let destination: usize = address.parse().unwrap();
+        let (sender, remote_receiver) = self.switch.create_pipe((self.address, destination));
+        let (remote_sender, receiver) = self.switch.create_pipe((destination, self.address));
+        let channel = Channel { sender: remote_sender, receiver: remote_receiver };
+        let listener = self.switch.state.lock().listeners.get(&destination).cloned();
+        match listener.map(|listener| listener.try_send(Incoming { peer: self.identity.clone(), channel })) {
+            Some(Ok(())) => Ok(Channel { sender, receiver }),
+            _ => Err(TransportError::Unreachable("connection refused".into())),
+        }
+    }
+}
+
+impl Pipe {
+    fn is_cut(&self) -> bool {
+        let cuts = &self.switch.state.lock().cuts;
+        cuts.contains(&(self.route.0, Direction::Outbound))
+            || cuts.contains(&(self.route.1, Direction::Inbound))
+    }
+
+    fn push(&self, message: Option<Bytes>) {
+        let mut switch = self.switch.state.lock();
+        let latency_ms = switch.latency_ms.clone();
+        let arrival = Instant::now() + Duration::from_millis(switch.rng.random_range(latency_ms));
+        let length = message.as_ref().map_or(0, Bytes::len);
+        if message.is_some() && self.route.0 != CLIENT && self.route.1 != CLIENT {
+            switch.message_count += 1;
+            *switch.received_bytes.entry(self.route.1).or_default() += length as u64 + FRAME_OVERHEAD_BYTES;
+        }
+        let mut state = self.state.lock();
+        state.queued_bytes += length;
+        state.queue.push_back((arrival, message));
+        self.changed.notify_waiters();
+    }
+}
+
+#[async_trait]
+impl Sender for PipeSender {
+    async fn send(&mut self, message: Bytes) -> Result<(), TransportError> {
+        loop {
+            let changed = self.0.changed.notified();
+            match &*self.0.state.lock() {
+                state if state.is_receiver_dropped => {
+                    return Err(TransportError::Unreachable("reset".into()));
+                }
+                state if state.queued_bytes < WINDOW_BYTES => break,
+                _ => {}
+            }
+            changed.await;
+        }
+        self.0.push(Some(message));
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Receiver for PipeReceiver {
+    async fn receive(&mut self) -> Result<Option<Bytes>, TransportError> {
+        let pipe = &self.0;
+        loop {
+            let changed = pipe.changed.notified();
+            let arrival = pipe.state.lock().queue.front().map(|entry| entry.0);
+            match arrival {
+                None => changed.await,
+                Some(arrival) if arrival > Instant::now() => sleep_until(arrival).await,
+                Some(_) if pipe.is_cut() => pipe.switch.healed.notified().await,
+                Some(_) => break,
+            }
+        }
+        let mut state = pipe.state.lock();
+        let message = state.queue.pop_front_if(|entry| entry.1.is_some()).and_then(|entry| entry.1);
+        state.queued_bytes -= message.as_ref().map_or(0, Bytes::len);
+        pipe.changed.notify_waiters();
+        Ok(message)
+    }
+}
+
+impl Drop for PipeSender {
+    fn drop(&mut self) {
+        self.0.push(None);
+    }
+}
+
+impl Drop for PipeReceiver {
+    fn drop(&mut self) {
+        self.0.state.lock().is_receiver_dropped = true;
+        self.0.changed.notify_waiters();
+    }
+}

@@ -1,0 +1,110 @@
+//! One simulated process: its tasks can be paused or killed, and its disk can be slow or hang.
+
+use futures::future::BoxFuture;
+use insitu_cluster::{JobKind, Runtime};
+use insitu_query::Micros;
+use insitu_query::time::SECOND;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+/// The true time at which every simulation starts.
+pub const START_TIME: Micros = 1_800_000_000 * SECOND;
+
+const PROGRESS_PERIOD: Duration = Duration::from_millis(10);
+
+/// Blocks the futures that pass through it while it is closed.
+#[derive(Default)]
+pub struct Gate(Mutex<Option<Vec<Waker>>>);
+
+impl Gate {
+    pub fn set_closed(&self, is_closed: bool) {
+        let wakers = std::mem::replace(&mut *self.0.lock(), is_closed.then(Vec::new));
+        wakers.into_iter().flatten().for_each(Waker::wake);
+    }
+
+    pub async fn run<T>(&self, future: impl Future<Output = T>) -> T {
+        let mut future = std::pin::pin!(future);
+        poll_fn(|context| {
+            if let Some(wakers) = &mut *self.0.lock() {
+                wakers.push(context.waker().clone());
+                return Poll::Pending;
+            }
+            future.as_mut().poll(context)
+        })
+        .await
+    }
+}
+
+pub struct Process {
+    pub scheduler: Arc<Gate>,
+    pub disk: Arc<Gate>,
+    pub killed: CancellationToken,
+    /// How long each store call takes.
+    pub store_latency: Mutex<Duration>,
+    /// While set, new tasks are discarded.
+    pub discards_tasks: AtomicBool,
+    epoch: Instant,
+    clock_offset: Micros,
+    rng: Mutex<StdRng>,
+}
+
+impl Process {
+    pub fn new(seed: u64, epoch: Instant, clock_offset: Micros) -> Arc<Process> {
+        Arc::new(Process {
+            scheduler: Arc::default(),
+            disk: Arc::default(),
+            killed: CancellationToken::new(),
+            store_latency: Mutex::new(Duration::from_millis(2)),
+            discards_tasks: AtomicBool::new(false),
+            epoch,
+            clock_offset,
+            rng: Mutex::new(StdRng::seed_from_u64(seed)),
+        })
+    }
+}
+
+impl Runtime for Process {
+    fn get_time(&self) -> Micros {
+        START_TIME + self.epoch.elapsed().as_micros() as Micros + self.clock_offset
+    }
+
+    fn get_random(&self) -> u64 {
+        self.rng.lock().random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        let (scheduler, killed) = (self.scheduler.clone(), self.killed.clone());
+        if !killed.is_cancelled() && !self.discards_tasks.load(Relaxed) {
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = killed.cancelled() => {}
+                    () = scheduler.run(task) => {}
+                }
+            });
+        }
+    }
+
+    fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>) {
+        let (disk, mut latency) = (self.disk.clone(), *self.store_latency.lock());
+        self.spawn(Box::pin(async move {
+            while let JobKind::Store(work) = &kind
+                && !latency.is_zero()
+                && !work.is_cancelled.load(Relaxed)
+            {
+                disk.run(sleep(latency.min(PROGRESS_PERIOD))).await;
+                work.progress.fetch_add(1, Relaxed);
+                latency = latency.saturating_sub(PROGRESS_PERIOD);
+            }
+            job();
+        }));
+    }
+}

@@ -1,0 +1,125 @@
+//! What a stalled node costs in time, in each of its roles.
+
+use crate::checker::check_answer;
+use crate::fleet::*;
+use futures::future::join;
+use insitu_query::coverage::GapReason;
+use insitu_query::record::{Record, Status};
+use insitu_query::request::Request;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const MAX_STALL_COST: Duration = Duration::from_secs(1);
+const MAX_SUSPECT_COST: Duration = Duration::from_millis(30);
+
+fn build_shuffle_request() -> Request {
+    let mut request = build_traces_request(FLAGSHIP);
+    request.options.plan.owner_count = Some(8);
+    request
+}
+
+async fn check_stalled_nodes(node_count: usize, stalled: &[usize], fault: Fault) {
+    let (fleet, request) = (Fleet::start(1, node_count, 500).await, build_shuffle_request());
+    let healthy_time = fleet.run_query(0, &request).await.elapsed;
+    stalled.iter().for_each(|&node| fleet.set_fault(node, fault, true));
+    let expected_losses: Vec<_> = stalled.iter().map(|&node| (node, GapReason::Stalled)).collect();
+    let other_coordinator = (node_count / 2..).find(|node| !stalled.contains(node)).unwrap();
+    for (coordinator, max_cost) in [(0, MAX_STALL_COST), (other_coordinator, MAX_SUSPECT_COST)] {
+        let answer = fleet.run_query(coordinator, &request).await;
+        assert_eq!(answer.list_losses(), expected_losses);
+        check_answer(&fleet, &request, &answer);
+        let cost = answer.elapsed.saturating_sub(healthy_time);
+        assert!(cost <= max_cost, "{fault:?} of {stalled:?} cost {cost:?} on coordinator {coordinator}");
+        sleep(Duration::from_millis(20)).await;
+    }
+    stalled.iter().for_each(|&node| fleet.set_fault(node, fault, false));
+    sleep(Duration::from_millis(20)).await;
+    assert_eq!(fleet.run_query(0, &request).await.summary.status, Status::Complete);
+}
+
+#[test]
+fn stalled_leaf_relay_or_coordinator_costs_one_wait() {
+    for fault in [Fault::Pause, Fault::HungDisk, Fault::PowerLoss] {
+        for (node_count, node) in [(8, 0), (8, 3), (70, 0), (70, 3), (70, 8), (70, 67)] {
+            simulate(check_stalled_nodes(node_count, &[node], fault));
+        }
+    }
+}
+
+#[test]
+fn ten_stalled_nodes_cost_one_wait() {
+    for seed in 0..6 {
+        let mut stalled = rand::seq::index::sample(&mut StdRng::seed_from_u64(seed), 100, 10).into_vec();
+        stalled.sort_unstable();
+        simulate(check_stalled_nodes(100, &stalled, Fault::Pause));
+    }
+}
+
+#[test]
+fn node_that_stalls_in_any_round_costs_one_wait() {
+    for (node, delay_ms) in (1..10).flat_map(|node| (0..40).step_by(4).map(move |delay_ms| (node, delay_ms)))
+    {
+        simulate(async {
+            let (fleet, mut request) = (Fleet::start(2, 10, 200).await, build_shuffle_request());
+            (request.options.plan.flat_fan_out, request.options.plan.direct_shuffle) =
+                (Some(false), Some(false));
+            let healthy_time = fleet.run_query(0, &request).await.elapsed;
+            let pause = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                fleet.set_fault(node, Fault::Pause, true);
+            };
+            let (answer, ()) = join(fleet.run_query(0, &request), pause).await;
+            check_answer(&fleet, &request, &answer);
+            assert!(answer.list_losses().iter().all(|loss| *loss == (node, GapReason::Stalled)));
+            assert!(
+                answer.elapsed <= healthy_time + MAX_STALL_COST,
+                "node {node} at {delay_ms} ms: {:?}",
+                answer.elapsed
+            );
+        });
+    }
+}
+
+#[test]
+fn pause_of_the_whole_machine_loses_no_node() {
+    simulate(async {
+        let (fleet, request) = (Fleet::start(3, 70, 200).await, build_shuffle_request());
+        let pause_all = async {
+            sleep(Duration::from_millis(5)).await;
+            (0..70).for_each(|node| fleet.set_fault(node, Fault::Pause, true));
+            sleep(Duration::from_secs(3)).await;
+            for node in 0..70 {
+                fleet.set_fault(node, Fault::Pause, false);
+                sleep(Duration::from_millis(2)).await;
+            }
+        };
+        let (answer, ()) = join(fleet.run_query(0, &request), pause_all).await;
+        assert_eq!(answer.summary.status, Status::Complete);
+    });
+}
+
+#[test]
+fn slow_node_is_awaited_and_named_in_progress_records() {
+    simulate(async {
+        let (fleet, request) = (Fleet::start(4, 70, 200).await, build_search_request("error", Some(0)));
+        fleet.slow_down_scans(43, Duration::from_secs(5));
+        let answer = fleet.run_query(0, &request).await;
+        assert_eq!(answer.summary.status, Status::Complete);
+        let Record::Progress(progress) = &answer.records[0] else { panic!("no progress record") };
+        assert_eq!((progress.finished_node_count, &progress.waiting_for[..]), (69, &["node-43".into()][..]));
+    });
+}
+
+#[test]
+fn panic_in_the_store_fails_only_that_node() {
+    simulate(async {
+        let (fleet, request) = (Fleet::start(5, 4, 50).await, build_traces_request(FLAGSHIP));
+        fleet.nodes[0].logs.panics.store(true, Relaxed);
+        assert_eq!(fleet.run_query(0, &request).await.list_losses(), [(0, GapReason::Failed)]);
+        fleet.nodes[0].logs.panics.store(false, Relaxed);
+        assert_eq!(fleet.run_query(0, &request).await.summary.status, Status::Complete);
+    });
+}

@@ -1,0 +1,192 @@
+//! A log store in memory, with one stream whose lines hold one word each.
+
+use crate::runtime::START_TIME;
+use insitu_query::aggregate::{Aggregate, AggregateSpec};
+use insitu_query::filter::{Filter, Predicate, Target};
+use insitu_query::record::{EventId, Line, LineKey};
+use insitu_query::store::*;
+use insitu_query::time::Window;
+use insitu_query::{Micros, Resolution, fingerprint_trace_id};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+pub const FINGERPRINT_SEED: u64 = 7;
+const RUN_LENGTH: usize = 4_096;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Event {
+    pub time: Micros,
+    pub trace: u32,
+    pub word: &'static str,
+}
+
+#[derive(Default)]
+pub struct Logs {
+    pub node: String,
+    /// In file order.
+    pub events: Vec<Event>,
+    /// The bytes that each line has after its word.
+    pub padding: AtomicUsize,
+    pub panics: AtomicBool,
+}
+
+pub struct Store(pub Arc<Logs>);
+
+pub fn format_trace_id(trace: u32) -> String {
+    format!("{:032x}", u128::from(trace + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835))
+}
+
+fn get_fingerprint(event: &Event) -> u64 {
+    fingerprint_trace_id(FINGERPRINT_SEED, format_trace_id(event.trace).as_bytes()).unwrap()
+}
+
+impl Logs {
+    fn matches(&self, event: &Event, filter: &Filter, window: Window) -> bool {
+        let mut decide = |Predicate { target, test }: &Predicate| {
+            Some(test.matches(if *target == Target::Node {
+                self.node.as_bytes()
+            } else {
+                event.word.as_bytes()
+            }))
+        };
+        window.contains(event.time) && filter.evaluate(&mut decide) == Some(true)
+    }
+
+    pub fn get_steps(&self, event: &Event, steps: &[StepScan]) -> u16 {
+        steps
+            .iter()
+            .enumerate()
+            .map(|(index, it)| u16::from(self.matches(event, &it.filter, it.window)) << index)
+            .sum()
+    }
+
+    pub fn get_key(&self, index: usize) -> LineKey {
+        let id = EventId { generation: 0x0123_4567_89ab_cdef, offset: index as u64 };
+        LineKey { time: self.events[index].time, node: self.node.clone(), id }
+    }
+
+    pub fn list_keys(&self, filter: &Filter, window: Window) -> impl Iterator<Item = LineKey> {
+        let indexes =
+            (0..self.events.len()).filter(move |&index| self.matches(&self.events[index], filter, window));
+        indexes.map(|index| self.get_key(index))
+    }
+
+    fn get_line(&self, index: usize) -> Line {
+        Line {
+            key: self.get_key(index),
+            stream: 0,
+            position: index as u64,
+            resolution: Resolution::Microsecond,
+            service: "app".into(),
+            path: "/var/log/app.log".into(),
+            level: None,
+            trace_id: Some(format_trace_id(self.events[index].trace)),
+            span_id: None,
+            parent_span_id: None,
+            text: [self.events[index].word.as_bytes(), &vec![b' '; self.padding.load(Relaxed)]].concat(),
+            parts: Vec::new(),
+            is_unterminated: false,
+            steps: 0,
+            is_matched: false,
+            is_context: false,
+        }
+    }
+}
+
+impl LogStore for Store {
+    fn open_snapshot(&self, _: Arc<Work>) -> Arc<dyn Snapshot> {
+        assert!(!self.0.panics.load(Relaxed), "planted panic in the store");
+        Arc::new(StoreSnapshot { logs: self.0.clone() })
+    }
+
+    fn get_status(&self) -> StoreStatus {
+        StoreStatus::default()
+    }
+}
+
+/// The reference count of `logs` tells how many snapshots are open.
+struct StoreSnapshot {
+    logs: Arc<Logs>,
+}
+
+impl Snapshot for StoreSnapshot {
+    fn count_steps(&self, steps: &[StepScan]) -> Vec<u64> {
+        let count = |step: &StepScan| {
+            self.logs.events.iter().filter(|it| self.logs.matches(it, &step.filter, step.window)).count()
+        };
+        steps.iter().map(|step| count(step) as u64).collect()
+    }
+
+    fn read_tuples(
+        &self,
+        steps: &[StepScan],
+        _: Option<&str>,
+        emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
+    ) {
+        for (index, events) in self.logs.events.chunks(RUN_LENGTH).enumerate().rev() {
+            let matching =
+                events.iter().map(|event| (event, self.logs.get_steps(event, steps))).filter(|it| it.1 != 0);
+            let resolution = Resolution::Microsecond;
+            let tuples = matching.map(|(it, steps)| Tuple {
+                fingerprint: get_fingerprint(it),
+                time: it.time,
+                steps,
+                resolution,
+            });
+            let run = TupleRun {
+                position: (index * RUN_LENGTH) as u64,
+                tuples: tuples.collect(),
+                ..TupleRun::default()
+            };
+            if emit(&run).is_break() {
+                return;
+            }
+        }
+    }
+
+    fn read_traces(
+        &self,
+        fingerprints: &[u64],
+        window: Window,
+        steps: &[StepScan],
+        emit: &(dyn Fn(Vec<(u64, Line)>) -> ControlFlow<()> + Sync),
+    ) {
+        let events = self.logs.events.iter().enumerate().filter(|(_, event)| window.contains(event.time));
+        let found = events
+            .map(|(index, it)| (get_fingerprint(it), index, it))
+            .filter(|it| fingerprints.contains(&it.0));
+        let lines = found.map(|(id, index, it)| {
+            (id, Line { steps: self.logs.get_steps(it, steps), ..self.logs.get_line(index) })
+        });
+        assert!(emit(lines.collect()).is_continue());
+    }
+
+    fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {
+        let mut keys: Vec<_> = self.logs.list_keys(search.filter, search.window).collect();
+        let count = if search.needs_count { keys.len() as u64 } else { 0 };
+        keys.retain(|key| search.before.is_none_or(|before| key < before));
+        keys.sort_by(|left, right| right.cmp(left));
+        keys.truncate(search.limit);
+        FoundLines { count, keys }
+    }
+
+    fn read_lines(&self, keys: &[LineKey], context: u32) -> Vec<Line> {
+        let read_around = |center: usize| {
+            let indexes = center.saturating_sub(context as usize)
+                ..self.logs.events.len().min(center + context as usize + 1);
+            indexes.rev().map(move |index| Line { is_context: index != center, ..self.logs.get_line(index) })
+        };
+        keys.iter().flat_map(|key| read_around(key.id.offset as usize)).collect()
+    }
+
+    fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {
+        let mut aggregate = Aggregate::default();
+        self.logs.list_keys(filter, window).for_each(|key| aggregate.add(spec, key.time, &[], 1, None));
+        aggregate
+    }
+
+    fn get_report(&self, _: Window) -> SnapshotReport {
+        SnapshotReport { snapshot_time: START_TIME, ..SnapshotReport::default() }
+    }
+}
