@@ -1,0 +1,63 @@
+# File identity and consistent listings
+
+## Problem
+
+An index, an event ID and a running query all refer to "the same file", while logrotate renames it, copies and truncates it, and
+compresses it. Inodes fail at copytruncate, compression and inode reuse. A hash of the first N bytes fails for files that are
+shorter than N, and for files that start with one banner. Those two were ruled out on paper, from other readers' bug reports.
+
+## Design
+
+One identifier was asked to do three jobs. They are separate now.
+
+| Job | Mechanism | If it is wrong |
+| --- | --- | --- |
+| Name a generation | Hash of the stream's path and the content up to the first line with a time; carried from listing to listing | An index is rebuilt |
+| Trust an index or a read | Marks: hashes of the 1 KiB before an offset. A read is verified *after* it, by the file's stamp or by two marks | Wrong bytes |
+| Drop a copy | The longer file has the end mark of the shorter one, within one stream | Lost or repeated lines |
+
+So the ID may be a heuristic. The first timed line is the shortest prefix that tells generations apart, and it is there from the
+first event on, so the ID does not depend on when the file was first seen.
+
+A listing is consistent if the directory had the same names and inodes before and after the files were examined. That does not
+cover copytruncate, which changes no entry once the copy exists. There the order matters: the source is examined before the
+copy, so a source that is found truncated implies a copy that is found complete. The opposite race makes the copy look longer
+than its source. It is told from a new live file that holds only the banner by looking at the source again.
+
+A stamp (inode, size, mtime, ctime) proves that nothing changed only if it was 20 ms old when it was taken, since two writes within one
+kernel tick get one timestamp before Linux 6.13. Younger files are verified by content.
+
+A listing holds no descriptors. Opening every file for each snapshot would pin deleted files, and need thousands of descriptors
+under load. The price is that a reader must find its content again by listing, and that a file deleted in mid-query is a gap.
+
+## What went wrong
+
+- **Matching a new file to a vanished one by their starts alone** swapped IDs between files with a banner longer than the 1 KiB
+  head, and gave a regrown file its predecessor's ID. Now the vanished file's end mark is read from the new file. That was still
+  not enough with a 92 KB banner: a shorter file passed as a cut-off copy of a longer one. An exact match now beats a short one.
+- **A one-byte `.gz`** was listed as a plain log, because it is too short for the magic number.
+- **`olddir`.** A file in another directory was another stream, and a reader followed it there by inode. The logrotate soak broke that twice in its first
+  minutes: a slow query saw the file moved and then compressed, and reported `gone`. Readers now accept a file of any stream with
+  the same first events and end mark, and well-known archive directories belong to their parent's streams.
+- **Unknown length taken as "has not grown".** The model test failed on 2 of its first 160 or so seeds: a file was scanned to its end,
+  grew, and was compressed, and the store reused the scan because the archive's length was not known yet. The late lines were
+  lost without a gap. The six seeds of the normal run had passed.
+- **Preallocated files** grow without changing their size or their last bytes. Found by review. Their length is now where the
+  padding starts.
+- **Compressing an indexed file** made the next query inflate all of it to verify the index: 2.7 s for one full-size hour, on every node at
+  the same minute. An archive with the plain file's first 64 KiB and its exact length in the trailer now inherits the marks, and
+  the indexer verifies it in the background.
+
+## Listing cost
+
+200 files, 169 of them gzip; p50 of 1,000 listings, in two alternating runs on a busy machine.
+
+| Change | Before | After |
+| --- | --- | --- |
+| `fstatat` relative to the open directory, and no rebuilt ID map (one commit; not timed apart) | 475, 384 µs | 346, 331 µs |
+| Storing each fingerprint once instead of twice: state file | 443 KB | 223 KB |
+| The same: restart and first listing | 4.3, 3.1 ms | 1.9, 1.8 ms |
+
+On a quieter machine the first version had taken 303 µs, so the noise is as large as the first gain. The kernel has about two thirds of what is
+left. Going lower means not calling `stat`. Skipping old archives was rejected because `gzip -c more >> a.gz` changes no
+directory. inotify was not tried: it misses writes through NFS and memory maps, and the default limit is 128 instances per user.
