@@ -2,7 +2,8 @@
 //!
 //! [`run_command_line`] parses the arguments and runs one module of `commands`. [`config`] reads the agent's
 //! and the client's config files. [`load_client`] turns a client config into a client of the cluster, for the
-//! commands, the tests and the benchmarks alike.
+//! commands, the tests and the benchmarks alike. `agent` assembles the daemon, `deployment` maintains the operator's
+//! directory of keys and configs, and `local_cluster` runs such a deployment on one machine.
 
 mod agent;
 mod commands;

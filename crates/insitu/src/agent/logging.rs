@@ -3,6 +3,7 @@
 //! One thread writes them from a bounded queue, so a slow disk or a full pipe never blocks a query. Refusals have
 //! their own audit file, so that a flood of them cannot rotate the record of accepted queries away.
 
+use anyhow::Context;
 use insitu_storage::{SourceConfig, SourcePaths};
 use std::fs::File;
 use std::io::{self, Write};
@@ -149,8 +150,10 @@ struct RotatingFile {
 }
 
 impl RotatingFile {
-    fn open(path: PathBuf, max_bytes: u64) -> io::Result<RotatingFile> {
-        std::fs::create_dir_all(path.parent().unwrap_or(&path))?;
+    fn open(path: PathBuf, max_bytes: u64) -> anyhow::Result<RotatingFile> {
+        let directory = path.parent().unwrap_or(&path);
+        std::fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
         Ok(RotatingFile { path, max_bytes })
     }
 

@@ -16,7 +16,7 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub fn claim_state_directory(state_directory: &Path) -> anyhow::Result<File> {
     let path = state_directory.join(FILE_NAME);
     let mut file = std::fs::create_dir_all(state_directory)
-        .and_then(|()| File::options().append(true).create(true).open(&path))
+        .and_then(|()| File::options().write(true).create(true).truncate(false).open(&path))
         .with_context(|| format!("cannot write to state_directory {}", state_directory.display()))?;
     let deadline = Instant::now() + LOCK_TIMEOUT;
     while let Err(error) = file.try_lock() {
@@ -30,8 +30,10 @@ pub fn claim_state_directory(state_directory: &Path) -> anyhow::Result<File> {
             }
         }
     }
-    file.set_len(0)?;
-    file.write_all(format!("{}\n", std::process::id()).as_bytes())?;
+    // Overwriting in place needs no new block, so an agent can restart on a full disk.
+    let line = format!("{}\n", std::process::id());
+    let result = file.write_all(line.as_bytes()).and_then(|()| file.set_len(line.len() as u64));
+    result.with_context(|| format!("cannot write {}", path.display()))?;
     Ok(file)
 }
 

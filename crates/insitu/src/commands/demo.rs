@@ -10,6 +10,7 @@ use insitu_generator::{
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
 use insitu_server::{Server, ServerConfig};
+use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -109,9 +110,13 @@ async fn run_cluster(
         return Ok(exit_status);
     }
     let server = Server::bind(ServerConfig::default()).await?;
-    println!("\nWeb UI: {}", server.get_url());
-    println!("To query from another terminal:\n  export INSITU_CONFIG={}", cluster.client_config.display());
-    println!("The logs keep growing. Ctrl-C stops the agents and removes all files.");
+    writeln!(stdout(), "\nWeb UI: {}", server.get_url())?;
+    writeln!(
+        stdout(),
+        "To query from another terminal:\n  export INSITU_CONFIG={}",
+        cluster.client_config.display()
+    )?;
+    writeln!(stdout(), "The logs keep growing. Ctrl-C stops the agents and removes all files.")?;
     server.run(load_client(Some(&cluster.client_config))?).await?;
     Ok(ExitStatus::Complete)
 }
@@ -119,7 +124,7 @@ async fn run_cluster(
 /// Runs the command that it prints, as a process of its own like a user's.
 async fn run_flagship(client_config: &Path) -> anyhow::Result<ExitStatus> {
     let flags = "--since 10m --limit 2";
-    println!("$ insitu traces {flags} '{FLAGSHIP_PATTERN}'\n");
+    writeln!(stdout(), "$ insitu traces {flags} '{FLAGSHIP_PATTERN}'\n")?;
     let mut command = tokio::process::Command::new(std::env::current_exe()?);
     command.arg("traces").args(flags.split(' ')).arg(FLAGSHIP_PATTERN).env("INSITU_CONFIG", client_config);
     let status = command.kill_on_drop(true).status().await?;
