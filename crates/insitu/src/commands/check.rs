@@ -5,7 +5,7 @@ mod sample;
 
 use crate::ExitStatus;
 use crate::config::{AgentFile, NODE_SETTINGS_FILE_NAME, read_node_sources};
-use crate::output::finish_printing;
+use crate::output::finish_output;
 use insitu_formats::FormatConfig;
 use insitu_logfiles::{Catalog, Listing, SourcePaths};
 use insitu_storage::{Source, SourceConfig, StoreConfig};
@@ -49,7 +49,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         if !report.find_errors().is_empty() {
             status = ExitStatus::Failure;
         }
-        finish_printing(writeln!(std::io::stdout(), "{report}").map(|()| status))?;
+        finish_output(writeln!(std::io::stdout(), "{report}"), None)?;
     }
     Ok(status)
 }

@@ -2,16 +2,18 @@
 
 use crate::ExitStatus;
 use crate::config::ClientSetup;
-use crate::output::{OutputArguments, Printer, finish_printing, print_error};
+use crate::output::{Chunk, Console, OutputArguments, Renderer, finish_output, print_error};
 use insitu_client::arguments::BuildQuery;
 use insitu_client::{CancellationToken, Extension, run_query};
+use insitu_query::record::Record;
 use jiff::ZonedDateTime;
+use std::io;
 use std::path::PathBuf;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc;
 
-/// The number of batches that may wait for a slow reader before the query waits too.
-const QUEUED_BATCH_COUNT: usize = 4;
+/// The number of chunks that may wait for a slow reader before the query waits too.
+const QUEUED_CHUNK_COUNT: usize = 4;
 /// What a shell reports for a process that SIGINT has killed.
 const INTERRUPTED_EXIT_CODE: i32 = 130;
 
@@ -47,24 +49,42 @@ pub async fn run<T: BuildQuery>(arguments: Arguments<T>) -> anyhow::Result<ExitS
     let has_default_histogram = arguments.output.is_text()
         && query.request.options.limit != Some(0)
         && query.add_default_histogram(now.timestamp().as_microsecond());
-    let mut printer = Printer::new(&arguments.output, query.request.clone(), now.time_zone().clone());
-    printer.has_default_histogram = has_default_histogram;
-    printer.is_following = query.extension == Some(Extension::Follow);
+    let mut renderer = Renderer::new(&arguments.output, query.request.clone(), now.time_zone().clone());
+    renderer.has_default_histogram = has_default_histogram;
+    renderer.is_following = query.extension == Some(Extension::Follow);
 
-    // Writing blocks while a pager waits, so it has its own thread and the connection stays alive.
-    let (sender, mut receiver) = mpsc::channel(QUEUED_BATCH_COUNT);
-    let printing = tokio::task::spawn_blocking(move || {
-        while let Some(batch) = receiver.blocking_recv() {
-            printer.print_batch(batch)?;
-        }
-        Ok(printer.get_exit_status())
-    });
     let interrupt = CancellationToken::new();
     tokio::spawn(handle_interrupts(signal(SignalKind::interrupt())?, interrupt.clone()));
-    let result = run_query(&client, &query, sender, &interrupt).await;
-    let exit_status = finish_printing(printing.await?)?;
+    let (sender, receiver) = mpsc::channel(1);
+    let (result, written) =
+        tokio::join!(run_query(&client, &query, sender, &interrupt), print_records(receiver, &mut renderer));
     result?;
-    Ok(exit_status)
+    finish_output(written, renderer.get_exit_status())
+}
+
+/// Writing blocks while a pager waits, so it has its own thread and the connection stays alive. Rendering does
+/// not: freeing records on another thread contends for the allocator's lock (journal/terminal-output.md).
+async fn print_records(mut batches: mpsc::Receiver<Vec<Record>>, renderer: &mut Renderer) -> io::Result<()> {
+    let (sender, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
+    let writer = tokio::task::spawn_blocking(move || {
+        let mut console = Console::default();
+        while let Some(chunk) = chunks.blocking_recv() {
+            console.write_chunk(&chunk)?;
+        }
+        console.write_chunk(&Chunk::default())
+    });
+    loop {
+        let batch = tokio::select! {
+            batch = batches.recv() => batch,
+            () = sender.closed() => None,
+        };
+        let Some(batch) = batch else { break };
+        if sender.send(renderer.render_batch(batch)?).await.is_err() {
+            break;
+        }
+    }
+    drop((batches, sender));
+    writer.await?
 }
 
 /// The first Ctrl-C ends the query with what it has covered, and the second ends the process.

@@ -1,7 +1,7 @@
 //! `insitu show`: renders saved results without a cluster.
 
 use crate::ExitStatus;
-use crate::output::{OutputArguments, Printer, finish_printing};
+use crate::output::{Console, OutputArguments, Renderer, finish_output};
 use anyhow::Context;
 use insitu_query::ndjson::ResultReader;
 use insitu_query::request::{Operation, Options, Request};
@@ -29,17 +29,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let mut reader = ResultReader::new(input);
     let mut exit_status = None;
     while let Some(result) = reader.read_result().with_context(describe_file)? {
-        let has_summary = result.request.is_some();
         let operation = Operation::Search { filter: String::new(), context: 0 };
-        let request =
-            result.request.unwrap_or(Request { operation, window: Window::ALL, options: Options::default() });
-        let mut printer = Printer::new(&arguments.output, request, TimeZone::system());
-        let printed = printer.print_query().and_then(|()| printer.print_batch(result.records));
-        let mut status = finish_printing(printed.map(|()| printer.get_exit_status()))?;
-        if !has_summary {
-            eprintln!("TRUNCATED: the file ends before the summary, so its coverage is unknown");
-            status = ExitStatus::Partial;
+        let unknown_request = Request { operation, window: Window::ALL, options: Options::default() };
+        let mut renderer =
+            Renderer::new(&arguments.output, result.request.unwrap_or(unknown_request), TimeZone::system());
+        renderer.add_query_heading();
+        let mut chunk = renderer.render_batch(result.records)?;
+        if renderer.get_exit_status().is_none() {
+            chunk.stderr += "TRUNCATED: the file ends before the summary, so its coverage is unknown\n";
         }
+        let status = renderer.get_exit_status().or(Some(ExitStatus::Partial));
+        let status = finish_output(Console::default().write_chunk(&chunk), status)?;
         exit_status = exit_status.filter(|previous| *previous != ExitStatus::Complete).or(Some(status));
     }
     exit_status.with_context(|| format!("{} has no records", arguments.file.display()))

@@ -144,10 +144,7 @@ fn describe_coverage(coverage: &Coverage) -> String {
         text += &format!("; {} {names}", format_variant(status));
     }
     if searched_count < coverage.nodes.len() {
-        text += &format!(
-            "; {} excluded by the filter",
-            format_count((coverage.nodes.len() - searched_count) as u64)
-        );
+        text += &format!("; {} excluded", format_count((coverage.nodes.len() - searched_count) as u64));
     }
     text
 }

@@ -58,7 +58,9 @@ pub fn format_nodes(terminal: &Terminal, nodes: &[NodeReport]) -> String {
             format_bytes(health.store.index_lag_bytes),
             format_time(health.store.oldest_time),
             format_time(health.store.newest_time),
-            health.clock_offset.map_or("-".to_owned(), format_elapsed),
+            health
+                .clock_offset
+                .map_or("-".to_owned(), |offset| format!("{:+.1} ms", offset as f64 / MILLISECOND as f64)),
         ]);
     }
     table.format(terminal) + &notices

@@ -1,0 +1,51 @@
+//! Writes to stdout and stderr.
+
+use super::style::escape_lines;
+use crate::ExitStatus;
+use anyhow::Context;
+use std::io::{self, Write};
+
+/// Returns the cursor to the start of the line and erases the line.
+const ERASE_LINE: &[u8] = b"\r\x1b[K";
+
+/// Rendered output, in the order in which it is written.
+#[derive(Default)]
+pub struct Chunk {
+    pub stdout: Vec<u8>,
+    pub stderr: String,
+    /// A line on stderr that the next chunk erases.
+    pub progress: Option<String>,
+}
+
+#[derive(Default)]
+pub struct Console {
+    is_progress_visible: bool,
+}
+
+impl Console {
+    pub fn write_chunk(&mut self, chunk: &Chunk) -> io::Result<()> {
+        let (mut stdout, mut stderr) = (io::stdout(), io::stderr());
+        if std::mem::replace(&mut self.is_progress_visible, chunk.progress.is_some()) {
+            stderr.write_all(ERASE_LINE)?;
+        }
+        stdout.write_all(&chunk.stdout)?;
+        stdout.flush()?;
+        stderr.write_all(chunk.stderr.as_bytes())?;
+        stderr.write_all(chunk.progress.as_deref().unwrap_or_default().as_bytes())
+    }
+}
+
+pub fn print_error(error: &impl std::fmt::Display) {
+    eprintln!("error: {}", escape_lines(error.to_string().as_bytes()));
+}
+
+/// The exit status after `written`, where `status` is that of the result if it had ended. A reader that has seen
+/// enough, such as `head`, is no failure.
+pub fn finish_output(written: io::Result<()>, status: Option<ExitStatus>) -> anyhow::Result<ExitStatus> {
+    match written {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+            Err(error).context("cannot write the output")
+        }
+        _ => Ok(status.unwrap_or(ExitStatus::Complete)),
+    }
+}

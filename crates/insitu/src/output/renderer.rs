@@ -1,0 +1,179 @@
+//! Sends each record of one result to the module that renders it.
+
+use super::lines::{LineWriter, MAX_CONTEXT_LINES};
+use super::style::{BOLD, Terminal, escape_lines};
+use super::{Chunk, Format, OutputArguments, chart, folding, footer, reports, rows, timeline};
+use crate::ExitStatus;
+use insitu_query::aggregate::Row;
+use insitu_query::ndjson;
+use insitu_query::record::{Line, NodeReport, Progress, Record, RunningQuery, Status, Summary};
+use insitu_query::request::{Operation, Request};
+use jiff::tz::TimeZone;
+use std::io::{self, Write};
+
+/// Lines and traces stream, and tables wait for the summary.
+pub struct Renderer {
+    /// The rows were not asked for, so they are drawn small.
+    pub has_default_histogram: bool,
+    /// Progress reports name only the nodes that are missing.
+    pub is_following: bool,
+    format: Format,
+    /// The row limit of the next timeline, or `None` with `--full`.
+    max_timeline_rows: Option<usize>,
+    request: Request,
+    chunk: Chunk,
+    terminal: Terminal,
+    error_terminal: Terminal,
+    line_writer: LineWriter,
+    /// Lines that wait to be arranged in file order.
+    context_lines: Vec<Line>,
+    rows: Vec<Row>,
+    nodes: Vec<NodeReport>,
+    queries: Vec<RunningQuery>,
+    missing_nodes: Vec<String>,
+    status: Option<Status>,
+}
+
+impl Renderer {
+    pub fn new(arguments: &OutputArguments, request: Request, zone: TimeZone) -> Renderer {
+        Renderer {
+            has_default_histogram: false,
+            is_following: false,
+            format: arguments.output,
+            max_timeline_rows: (!arguments.full).then_some(folding::MAX_ROWS),
+            line_writer: LineWriter::new(&request),
+            request,
+            chunk: Chunk::default(),
+            terminal: Terminal::detect(io::stdout(), arguments.color, zone.clone()),
+            error_terminal: Terminal::detect(io::stderr(), arguments.color, zone),
+            context_lines: Vec::new(),
+            rows: Vec::new(),
+            nodes: Vec::new(),
+            queries: Vec::new(),
+            missing_nodes: Vec::new(),
+            status: None,
+        }
+    }
+
+    /// `None` until the summary.
+    pub fn get_exit_status(&self) -> Option<ExitStatus> {
+        self.status.map(|status| match status {
+            Status::Complete => ExitStatus::Complete,
+            Status::Partial | Status::Truncated => ExitStatus::Partial,
+            Status::Refused => ExitStatus::Refused,
+        })
+    }
+
+    /// Starts the next chunk with the query, for a saved result.
+    pub fn add_query_heading(&mut self) {
+        if let Some(query) = footer::describe_query(&self.request).filter(|_| self.format == Format::Text) {
+            self.chunk.stdout.extend(format!("{}\n\n", self.terminal.paint(BOLD, query)).bytes());
+        }
+    }
+
+    pub fn render_batch(&mut self, records: Vec<Record>) -> io::Result<Chunk> {
+        self.line_writer.fit_sources(&records);
+        for record in records {
+            self.chunk.progress = None;
+            match record {
+                Record::Progress(progress) => self.render_progress(&progress),
+                Record::Summary(summary) => self.render_summary(summary)?,
+                record if self.format == Format::Ndjson => {
+                    ndjson::write_record(record, &self.request, None, &mut self.chunk.stdout)?;
+                }
+                Record::Line(line) => self.render_line(line)?,
+                Record::Trace(trace) if self.format == Format::Raw => {
+                    trace.events.into_iter().try_for_each(|line| self.render_line(line))?;
+                }
+                Record::Trace(trace) => {
+                    let (output, parser) = (&mut self.chunk.stdout, &mut self.line_writer.parser);
+                    timeline::write_timeline(output, &self.terminal, parser, &trace, self.max_timeline_rows)?;
+                    self.max_timeline_rows = self.max_timeline_rows.and(Some(folding::MAX_LISTED_ROWS));
+                }
+                Record::Row(row) => self.rows.push(row),
+                Record::Node(node) => self.nodes.push(node),
+                Record::Query(query) => self.queries.push(query),
+            }
+        }
+        let next = Chunk { stdout: Vec::with_capacity(self.chunk.stdout.len()), ..Chunk::default() };
+        Ok(std::mem::replace(&mut self.chunk, next))
+    }
+
+    fn render_line(&mut self, line: Line) -> io::Result<()> {
+        let output = &mut self.chunk.stdout;
+        match (self.format, &self.request.operation) {
+            (Format::Raw, _) if self.terminal.width.is_some() => {
+                writeln!(output, "{}", escape_lines(&line.text))
+            }
+            (Format::Raw, _) => output.write_all(&line.text).and_then(|()| output.write_all(b"\n")),
+            (_, Operation::Search { context: 0, .. }) => {
+                self.line_writer.write_line(output, &self.terminal, &line, "")
+            }
+            _ => {
+                self.context_lines.push(line);
+                if self.context_lines.len() < MAX_CONTEXT_LINES { Ok(()) } else { self.render_context() }
+            }
+        }
+    }
+
+    fn render_context(&mut self) -> io::Result<()> {
+        let (output, lines) = (&mut self.chunk.stdout, std::mem::take(&mut self.context_lines));
+        if matches!(self.request.operation, Operation::Trace { .. }) {
+            self.line_writer.write_nearby(output, &self.terminal, &lines, self.max_timeline_rows.is_some())
+        } else {
+            self.line_writer.write_blocks(output, &self.terminal, lines)
+        }
+    }
+
+    fn render_summary(&mut self, summary: Box<Summary>) -> io::Result<()> {
+        self.status = Some(summary.status);
+        let footer = footer::build_footer(&self.error_terminal, &self.request, &summary);
+        if self.format == Format::Ndjson {
+            self.chunk.stderr.extend((summary.status != Status::Complete).then_some(footer));
+            return ndjson::write_record(
+                Record::Summary(summary),
+                &self.request,
+                None,
+                &mut self.chunk.stdout,
+            );
+        }
+        self.render_context()?;
+        let tables = self.format_tables(&summary);
+        self.chunk.stdout.extend(tables.bytes());
+        let plan = summary.plan.as_ref().map(reports::format_plan).unwrap_or_default();
+        if self.format == Format::Text {
+            self.chunk.stdout.extend(plan.bytes());
+        } else {
+            self.chunk.stderr += &plan;
+        }
+        self.chunk.stderr += &footer;
+        Ok(())
+    }
+
+    fn format_tables(&self, summary: &Summary) -> String {
+        let (terminal, request) = (&self.terminal, &self.request);
+        let is_count_only = request.options.limit == Some(0) && !self.is_following;
+        match (&request.operation, request.operation.get_aggregate()) {
+            _ if summary.status == Status::Refused => String::new(),
+            (Operation::Status, _) => reports::format_nodes(terminal, &self.nodes),
+            (Operation::ListQueries, _) => reports::format_queries(terminal, &self.queries),
+            _ if self.has_default_histogram => {
+                chart::format_histogram(terminal, request, &self.rows, summary)
+            }
+            (_, Some(_)) if self.format == Format::Raw => rows::format_tsv(&self.rows),
+            (_, Some(_)) => rows::format_rows(terminal, request, &self.rows, summary),
+            _ if is_count_only && self.format == Format::Text => format!("{}\n", summary.count.total),
+            _ => String::new(),
+        }
+    }
+
+    fn render_progress(&mut self, progress: &Progress) {
+        let terminal = &self.error_terminal;
+        if self.is_following && progress.waiting_for != self.missing_nodes {
+            self.missing_nodes.clone_from(&progress.waiting_for);
+            self.chunk.stderr += &(footer::describe_outage(terminal, progress) + "\n");
+        } else if !self.is_following && terminal.width.is_some() {
+            self.chunk.progress = Some(footer::describe_progress(terminal, &self.request, progress));
+        }
+    }
+}
