@@ -95,6 +95,8 @@ pub struct Event<'a> {
     pub envelope: Option<EnvelopeFormat>,
     pub time: Micros,
     pub time_source: TimeSource,
+    /// The date has several readings, like `03/04/2024`, and the source has no `date_order`.
+    pub is_date_ambiguous: bool,
     pub resolution: Resolution,
     pub level: Option<Level>,
     /// With its continuation lines.

@@ -1,6 +1,7 @@
 //! The parsing options of one source.
 
 use crate::Role;
+use crate::time::clock::DateOrder;
 use jiff::tz::TimeZone;
 use regex::bytes::Regex;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,8 @@ pub struct FormatConfig {
     pub fields: BTreeMap<String, String>,
     /// The host's zone if absent.
     pub timezone: Option<String>,
+    /// `dmy`, `mdy` or `ymd`. If absent, a date such as `03/04/2024` takes the reading nearest the previous event.
+    pub date_order: Option<String>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -59,6 +62,7 @@ pub struct Format {
     pub(crate) syntax: Syntax,
     pub(crate) configured_names: Vec<(Vec<u8>, Role)>,
     pub(crate) zone: TimeZone,
+    pub(crate) date_order: Option<DateOrder>,
     digest: u64,
 }
 
@@ -71,9 +75,10 @@ impl Format {
             .map(|(canonical, logged)| Ok((logged.clone().into_bytes(), parse_role(canonical)?)))
             .collect::<Result<_, _>>()?;
         let zone = config.timezone.as_deref().map_or_else(|| Ok(TimeZone::system()), parse_time_zone)?;
-        let identity = (PARSER_VERSION, &syntax, &config.fields, describe_zone(&zone));
+        let date_order = config.date_order.as_deref().map(parse_date_order).transpose()?;
+        let identity = (PARSER_VERSION, &syntax, &config.fields, date_order, describe_zone(&zone));
         let digest = xxh3_64(format!("{identity:?}").as_bytes());
-        Ok(Format { syntax, configured_names, zone, digest })
+        Ok(Format { syntax, configured_names, zone, date_order, digest })
     }
 
     /// A hash of everything that decides the parse: parser version, config and effective time zone.
@@ -121,6 +126,18 @@ fn parse_role(canonical_name: &str) -> Result<Role, FormatError> {
         let expected = CANONICAL_NAMES.map(|(name, _)| name).join(", ");
         FormatError { key: "fields", cause: format!("\"{canonical_name}\" is not one of {expected}") }
     })
+}
+
+fn parse_date_order(name: &str) -> Result<DateOrder, FormatError> {
+    match name.to_ascii_lowercase().as_str() {
+        "ymd" => Ok(DateOrder::YearMonthDay),
+        "mdy" => Ok(DateOrder::MonthDayYear),
+        "dmy" => Ok(DateOrder::DayMonthYear),
+        _ => Err(FormatError {
+            key: "date_order",
+            cause: format!("expected dmy, mdy or ymd, found \"{name}\""),
+        }),
+    }
 }
 
 fn parse_time_zone(name: &str) -> Result<TimeZone, FormatError> {

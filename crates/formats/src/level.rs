@@ -1,5 +1,6 @@
 //! Maps the level names and numbers of all loggers to six levels.
 
+use crate::scan::parse_decimal;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -62,7 +63,9 @@ impl Level {
     fn parse_code(value: &[u8]) -> Option<Level> {
         match value.trim_ascii() {
             [letter] if letter.is_ascii_alphabetic() => Level::from_letter(letter.to_ascii_uppercase()),
-            digits @ [b'0'..=b'9', ..] => Level::from_number(crate::scan::parse_decimal(digits)?),
+            digits @ [b'0'..=b'9', ..] => {
+                Level::from_number(parse_decimal(digits.strip_suffix(b".0").unwrap_or(digits))?)
+            }
             name => Level::parse(name),
         }
     }

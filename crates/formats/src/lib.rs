@@ -4,41 +4,48 @@
 //! always holds one event. It holds several when a line has several OTLP records, or when the pieces of
 //! a container runtime's stdout and stderr interleave. Reading a frame alone gives the same events as
 //! reading it inside its file, except for their time and resolution, which may depend on earlier frames.
+//!
+//! [`EventReader::read`] takes these steps for each frame:
+//!
+//! 1. `framing` finds its lines: a line, its continuation lines, and the pieces that Docker or CRI cut it into.
+//! 2. `parse` picks a parser by the look of the text: one of `structured`, or `text`. No file is sniffed.
+//! 3. The parser adds the values that it finds to a `fields::record::Record`, which chooses the ones that
+//!    supply the time, level, message, service and IDs.
+//! 4. `time::clock` supplies what the timestamp leaves out, and converts it to UTC.
+//!
+//! Values borrow the input or an arena that is reset for each event, so a usual event allocates nothing.
+//!
+//! ```
+//! use insitu_formats::{EventReader, Format, FormatConfig, Level, ReadState};
+//! use std::{ops::ControlFlow, sync::Arc};
+//!
+//! let format = Arc::new(Format::new(&FormatConfig::default()).unwrap());
+//! let log = b"2024-03-05T10:00:00Z WARN retrying trace_id=4BF92F3577B34DA6\n";
+//! let length = EventReader::new(format, 0, ReadState::default()).read(log, true, |event| {
+//!     assert_eq!((event.level, event.trace_id), (Some(Level::Warn), Some(&b"4bf92f3577b34da6"[..])));
+//!     ControlFlow::Continue(())
+//! });
+//! assert_eq!(length, log.len());
+//! ```
 
-mod access;
-mod clock;
-mod column;
-mod continuation;
-mod envelope;
 mod escape;
 mod event;
+mod fields;
 mod format;
-mod frame;
-mod header;
-mod json;
-mod labels;
+mod framing;
 mod level;
 pub mod limits;
-mod line;
-mod logfmt;
-mod name_table;
-mod names;
-mod otlp;
 mod parse;
-mod predicted;
 mod reader;
-mod record;
 mod scan;
-mod stack_trace;
-mod syslog;
+mod structured;
 mod text;
-mod timestamp;
+mod time;
 mod trace_id;
-mod zone;
 
-pub use clock::ReadState;
 pub use event::{EnvelopeFormat, Event, Field, LineFormat, Micros, Resolution, Role, TimeSource};
 pub use format::{Format, FormatConfig, FormatError, PARSER_VERSION};
 pub use level::Level;
 pub use reader::EventReader;
+pub use time::clock::ReadState;
 pub use trace_id::{fingerprint_trace_id, normalize_trace_id};

@@ -1,11 +1,13 @@
 //! Chooses the parser for one event's text.
 
 use crate::escape::unescape;
+use crate::fields::names::{Meaning, priority};
+use crate::fields::record::Record;
 use crate::format::{Syntax, find_canonical_role};
-use crate::line::trim_line;
-use crate::names::{Meaning, priority};
-use crate::record::Record;
-use crate::{Level, LineFormat, Role, json, labels, logfmt, otlp, text};
+use crate::framing::line::remove_carriage_returns;
+use crate::structured::{json, logfmt, otlp};
+use crate::text::labels;
+use crate::{Level, LineFormat, Role, text};
 use regex::bytes::Regex;
 
 /// Adds the fields of `text`, which is an event's decoded lines.
@@ -15,8 +17,11 @@ pub fn add_fields<'a>(record: &mut Record<'a>, syntax: &'a Syntax, text: &'a [u8
         return;
     }
     let line_end = memchr::memchr(b'\n', text).unwrap_or(text.len());
-    let (line, continuation) = (&text[..line_end], &text[line_end..]);
-    let line = line.strip_suffix(b"\r").unwrap_or(line);
+    let (text, line_end) = match text[..line_end] {
+        [.., b'\r'] if line_end < text.len() => (remove_carriage_returns(text, record.arena), line_end - 1),
+        _ => (text, line_end),
+    };
+    let (line, continuation) = text.split_at(line_end);
     let is_structured = match syntax {
         Syntax::Text => false,
         Syntax::Regex(regex) if add_groups(record, regex, line).is_some() => true,
@@ -25,7 +30,7 @@ pub fn add_fields<'a>(record: &mut Record<'a>, syntax: &'a Syntax, text: &'a [u8
     };
     if is_structured {
         record.extend_message(continuation);
-        record.add_message_ids();
+        labels::add_message_ids(record);
     } else {
         text::add_fields(record, text, line.len());
     }
@@ -48,7 +53,7 @@ fn add_json<'a>(record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
             otlp::add_record(record, text);
         }
         Some(length) if matches!(text[length..].trim_ascii(), b"" | b",") => {}
-        Some(length) => record.extend_message(&text[length..]),
+        Some(length) => record.extend_message(remove_carriage_returns(&text[length..], record.arena)),
         None if record.fields.len() == field_count => return None,
         // A line that was cut off keeps the fields before the error, and all its words.
         None => record.add(
@@ -59,7 +64,7 @@ fn add_json<'a>(record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
         ),
     }
     apply_logger_conventions(record);
-    record.add_message_ids();
+    labels::add_message_ids(record);
     Some(())
 }
 
@@ -72,7 +77,9 @@ fn apply_logger_conventions(record: &mut Record<'_>) {
             record.canonical.level = Some(Level::Info)
         }
         // `name` is the service in bunyan, which has numeric levels and a format version `v`.
-        Some(level) if record.canonical.service.is_none() && level.value.len() == 2 => {
+        Some(level)
+            if record.canonical.service.is_none() && level.value.first().is_some_and(u8::is_ascii_digit) =>
+        {
             if record.fields.iter().any(|field| field.name == b"v")
                 && let Some(name) =
                     record.fields.iter_mut().find(|field| field.name == b"name" && field.role == Role::Other)
@@ -87,7 +94,7 @@ fn apply_logger_conventions(record: &mut Record<'_>) {
 
 #[inline]
 fn add_logfmt<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option<()> {
-    let line = trim_line(line).trim_ascii_start();
+    let line = line.trim_ascii_start();
     logfmt::find_first_key(line)?;
     record.format = LineFormat::Logfmt;
     let checkpoint = record.save();

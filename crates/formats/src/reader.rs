@@ -1,14 +1,15 @@
 //! Reads the events of a file's content: frames it, parses each frame and gives each event its time.
 
-use crate::clock::{Clock, ReadState};
-use crate::continuation::Classifier;
-use crate::envelope::Envelope;
 use crate::escape::ESCAPE;
+use crate::fields::record::Record;
 use crate::format::Syntax;
-use crate::frame::{Frame, Framer, Piece};
-use crate::line::{Line, decode_text, trim_line};
-use crate::record::Record;
-use crate::{Event, Format, Micros, otlp, parse};
+use crate::framing::continuation::Classifier;
+use crate::framing::envelope::Envelope;
+use crate::framing::frame::{Frame, Framer, Piece};
+use crate::framing::line::{Line, decode_text, trim_line};
+use crate::structured::otlp;
+use crate::time::clock::{Clock, ReadState};
+use crate::{Event, Format, Micros, parse};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use std::ops::{ControlFlow, Range};
@@ -34,7 +35,7 @@ struct Location<'a> {
 impl EventReader {
     /// `modified` is the file's modification time, which supplies a missing year or timestamp.
     pub fn new(format: Arc<Format>, modified: Micros, state: ReadState) -> EventReader {
-        let clock = Clock::new(format.zone.clone(), modified, state);
+        let clock = Clock::new(&format, modified, state);
         EventReader { classifier: Classifier::new(format), clock, arena: Bump::new() }
     }
 
@@ -137,7 +138,7 @@ fn emit(
     clock: &mut Clock,
     visit: &mut impl FnMut(&Event<'_>),
 ) {
-    record.finish();
+    record.canonical.finish(record.arena);
     let canonical = &record.canonical;
     let (time, resolution, time_source) = clock.advance(canonical.timestamp);
     visit(&Event {
@@ -149,6 +150,7 @@ fn emit(
         envelope: record.envelope,
         time,
         time_source,
+        is_date_ambiguous: clock.is_date_ambiguous(canonical.timestamp),
         resolution,
         level: canonical.level,
         message: canonical.message.unwrap_or_default(),

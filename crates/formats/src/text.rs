@@ -3,12 +3,20 @@
 //! The timestamp, the message and the unnamed text around the timestamp cover every word of the event.
 //! The level, IDs, `key=value` pairs and embedded JSON are derived from them.
 
-use crate::header::Header;
-use crate::names::{Meaning, priority};
-use crate::record::Record;
+mod access;
+mod column;
+pub mod header;
+pub mod labels;
+mod syslog;
+
+use crate::fields::names::{Meaning, priority};
+use crate::fields::record::Record;
 use crate::scan::{find_any, is_word_byte};
-use crate::timestamp::Date;
-use crate::{LineFormat, Role, access, json, labels, logfmt};
+use crate::structured::json_scanner::Scanner;
+use crate::structured::{json, logfmt};
+use crate::time::timestamp::Date;
+use crate::{LineFormat, Role};
+use header::Header;
 
 /// Adds the fields of `text`, whose first line has `line_length` bytes.
 pub fn add_fields<'a>(record: &mut Record<'a>, text: &'a [u8], line_length: usize) {
@@ -21,7 +29,7 @@ pub fn add_fields<'a>(record: &mut Record<'a>, text: &'a [u8], line_length: usiz
         add_header(record, line, &header, header.syslog.map_or(priority::HEADER, |_| priority::CARRIER));
         record.add_column(message);
         labels::add_pairs_and_ids(record, &text[..header.message_start]);
-        record.add_message_ids();
+        labels::add_message_ids(record);
         return;
     }
     add_header(record, line, &header, priority::HEADER);
@@ -66,7 +74,7 @@ fn find_trailing_object(line: &[u8]) -> Option<usize> {
     let line = line.trim_ascii_end();
     line.strip_suffix(b"}")?;
     let start = memchr::memmem::find(line, b"{\"")?;
-    (json::Scanner::new(&line[start..]).skip_value()?.len() == line.len() - start).then_some(start)
+    (Scanner::new(&line[start..]).skip_value()?.len() == line.len() - start).then_some(start)
 }
 
 #[inline]

@@ -40,7 +40,7 @@ fn a_stack_trace_continues_any_kind_of_line_in_any_envelope() {
     ];
     for (head, stack_trace) in heads.iter().flat_map(|head| STACK_TRACES.map(|trace| (head, trace))) {
         let output = expand_ids(&format!("{head}\n{stack_trace}\n{head}\n"));
-        for log in [wrap_in_docker(&output), wrap_in_cri(&output), output] {
+        for log in [output.replace('\n', "\r\n"), wrap_in_docker(&output), wrap_in_cri(&output), output] {
             let events = read(&log);
             assert_eq!(events.len(), 2, "{log}");
             assert!(events[0].message.ends_with(stack_trace), "{log}");
@@ -124,6 +124,25 @@ fn an_unfinished_docker_piece_does_not_take_the_next_event() {
     assert_eq!(count_events("17:24:13.004 INFO starts at ", "2013-05-04 09:00:00, ends later\n"), 1);
     assert_eq!(count_events("17:24:13.004 INFO a long li", "17:24:14.000 INFO next\n"), 2);
     assert_eq!(count_events(r#"{"level":"info","msg":"a lo"#, "{\"level\":\"info\",\"msg\":\"next\"}\n"), 2);
+}
+
+#[test]
+fn a_line_may_be_split_at_any_byte() {
+    for line in [
+        "2024-03-05 10:00:00 ERROR failed a=1",
+        r#"{"level":"warn","a":{"level":"info","msg":"b"},"msg":"c"}"#,
+    ] {
+        for (first, second) in (1..line.len()).map(|index| line.split_at(index)) {
+            let events = read(format!(
+                "2024-03-05T10:00:00Z stdout P {first}\n2024-03-05T10:00:01Z stdout F {second}\n"
+            ));
+            assert_eq!(
+                events.iter().map(|event| &event.message).collect::<Vec<_>>(),
+                [&read_one(line).message],
+                "{first}"
+            );
+        }
+    }
 }
 
 #[test]

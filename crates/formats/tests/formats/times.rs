@@ -1,7 +1,7 @@
 //! Timestamps: their forms, and the year, zone and resolution that they leave out.
 
 use crate::support::{MODIFIED, get_field, make_config, read, read_one, read_with};
-use insitu_formats::{Resolution, TimeSource};
+use insitu_formats::{FormatConfig, Resolution, TimeSource};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 /// Each case is a timestamp as logged and its time in UTC.
@@ -76,6 +76,15 @@ fn neighbours_decide_the_order_of_day_and_month() {
         [("28/02/2024 10:00:00", "2024-02-28T10:00:00Z"), ("01/03/2024 10:00:00", "2024-03-01T10:00:00Z")];
     check_times("UTC", MODIFIED, &day_first);
     check_times("UTC", MODIFIED, &[("03/01/2024 10:00:00", "2024-03-01T10:00:00Z")]);
+}
+
+#[test]
+fn a_configured_order_decides_an_ambiguous_date() {
+    for (order, expected) in [("ymd", "2003-04-05"), ("mdy", "2005-03-04"), ("dmy", "2005-04-03")] {
+        let config = FormatConfig { date_order: Some(order.into()), ..make_config("UTC") };
+        let events = read_with(&config, MODIFIED, "03/04/05 10:00:00 INFO a");
+        assert_eq!(get_field(&events[0], "time"), format!("{expected}T10:00:00Z"));
+    }
 }
 
 #[test]

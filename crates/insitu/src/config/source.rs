@@ -18,6 +18,7 @@ struct SourceKeys {
     #[serde(default)]
     fields: BTreeMap<String, String>,
     timezone: Option<String>,
+    date_order: Option<String>,
 }
 
 /// A source whose globs, patterns, format and time zone are valid. The default is every log file, in any format.
@@ -35,7 +36,7 @@ impl TryFrom<SourceKeys> for SourceTable {
     type Error = String;
 
     fn try_from(keys: SourceKeys) -> Result<SourceTable, String> {
-        let SourceKeys { paths, service, path_pattern, format, pattern, fields, timezone } = keys;
+        let SourceKeys { paths, service, path_pattern, format, pattern, fields, timezone, date_order } = keys;
         if paths.as_ref().is_some_and(|paths| paths.is_empty() || paths.iter().any(String::is_empty)) {
             return Err("invalid paths: expected at least one glob, and no empty one".into());
         }
@@ -45,7 +46,7 @@ impl TryFrom<SourceKeys> for SourceTable {
         if let Some(path_pattern) = &path_pattern {
             regex::Regex::new(path_pattern).map_err(|error| format!("invalid path_pattern: {error}"))?;
         }
-        let format = FormatConfig { format, pattern, fields, timezone };
+        let format = FormatConfig { format, pattern, fields, timezone, date_order };
         Format::new(&format).map_err(|error| error.to_string())?;
         Ok(SourceTable { paths, service, path_pattern, format })
     }

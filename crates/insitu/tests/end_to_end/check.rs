@@ -54,6 +54,16 @@ fn a_config_applies_its_options_and_one_blind_source_fails_it() {
 }
 
 #[test]
+fn an_ambiguous_date_gets_a_warning_unless_its_order_is_set() {
+    let log = ("app.log", "03/04/2024 10:00:00 INFO started\n");
+    assert_output(run_check(&[log], &["app.log"]), 0, &["set `date_order`"]);
+    let result =
+        run_check(&[log, ("insitu.toml", "[[source]]\ndate_order = 'mdy'\ntimezone = 'UTC'\n")], &["."]);
+    assert!(!result.1.contains("date_order"));
+    assert_output(result, 0, &["2024-03-04T10:00:00Z"]);
+}
+
+#[test]
 fn each_kind_of_blindness_is_named() {
     let files = [("app.log", JSON_LINE), ("plain.log", "no timestamp\n")];
     assert_output(run_check(&files, &["plain.log"]), 1, &["no event has a timestamp"]);

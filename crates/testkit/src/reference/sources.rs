@@ -46,6 +46,7 @@ struct SourceConfig {
     pattern: Option<String>,
     fields: BTreeMap<String, String>,
     timezone: Option<String>,
+    date_order: Option<String>,
 }
 
 #[derive(Clone)]
@@ -77,6 +78,7 @@ pub fn find_streams(node: &str, directory: &Path) -> Result<Vec<Stream>> {
             pattern: source.pattern.clone(),
             fields: source.fields.clone(),
             timezone: source.timezone.clone(),
+            date_order: source.date_order.clone(),
         })?);
         for (live_path, paths) in group_files(directory, &source.paths)? {
             let mut stream = Vec::new();

@@ -99,6 +99,12 @@ impl Display for SourceReport {
         for sample in &self.samples {
             self.write_stream(output, sample)?;
         }
+        if self.sum(|sample| sample.ambiguous_date_count) > 0 {
+            writeln!(
+                output,
+                "  warning: the order of day and month is inferred in dates like 03/04/2024; set `date_order`"
+            )?;
+        }
         let errors = self.find_errors();
         if errors.is_empty() && self.sum(|sample| sample.trace_id_count) == 0 {
             writeln!(

@@ -17,6 +17,7 @@ pub struct StreamSample {
     pub is_whole: bool,
     pub event_count: u64,
     pub timestamp_count: u64,
+    pub ambiguous_date_count: u64,
     pub level_count: u64,
     pub service_count: u64,
     pub trace_id_count: u64,
@@ -34,6 +35,7 @@ impl StreamSample {
             is_whole: true,
             event_count: 0,
             timestamp_count: 0,
+            ambiguous_date_count: 0,
             level_count: 0,
             service_count: 0,
             trace_id_count: 0,
@@ -67,6 +69,7 @@ impl StreamSample {
     fn add_event(&mut self, event: &Event<'_>, example_count: usize) {
         self.event_count += 1;
         self.timestamp_count += u64::from(event.time_source == TimeSource::Own);
+        self.ambiguous_date_count += u64::from(event.is_date_ambiguous);
         self.level_count += u64::from(event.level.is_some());
         self.service_count += u64::from(event.service.is_some());
         self.trace_id_count += u64::from(event.trace_id.is_some());

@@ -1,8 +1,8 @@
 //! The fields of HTTP access logs, found around the quoted request line.
 
 use crate::Role;
-use crate::names::{Meaning, priority};
-use crate::record::Record;
+use crate::fields::names::{Meaning, priority};
+use crate::fields::record::Record;
 use crate::scan::{find_any, find_closing_quote, skip_while};
 use crate::trace_id::{is_hex_id, is_uuid};
 

@@ -1,11 +1,9 @@
-//! Recognises timestamps by their form. [`crate::clock`] supplies what they leave out.
+//! The general grammar of timestamps: a date in numbers or with a month name, a time of day and a zone.
 
-use crate::scan::{parse_decimal, skip_while};
-use crate::zone::parse_zone;
+use crate::scan::skip_while;
+use crate::time::timestamp::{Date, MICROS_PER_SECOND, Timestamp, Zone, count_days, count_seconds};
+use crate::time::zone::parse_zone;
 use crate::{Micros, Resolution};
-
-pub const MICROS_PER_SECOND: Micros = 1_000_000;
-pub const MICROS_PER_DAY: Micros = 86_400 * MICROS_PER_SECOND;
 
 const MONTHS: [&str; 12] = [
     "january",
@@ -23,177 +21,13 @@ const MONTHS: [&str; 12] = [
 ];
 const WEEKDAYS: [&str; 7] = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
 
-/// A calendar date. Days count from the Unix epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Date {
-    Days(i32),
-    /// Two readings of a date such as `03/04/2024`.
-    Either(i32, i32),
-    WithoutYear {
-        month: u8,
-        day: u8,
-    },
-    /// The timestamp is a time of day.
-    Absent,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Zone {
-    /// Seconds east of UTC.
-    Offset(i32),
-    /// An index into [`crate::zone::ABBREVIATIONS`].
-    Abbreviation(u8),
-    Absent,
-}
-
-/// A timestamp as it is written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Timestamp {
-    pub date: Date,
-    pub time_of_day: Micros,
-    pub resolution: Resolution,
-    pub zone: Zone,
-}
-
-impl Timestamp {
-    /// Parses a field's whole value: a timestamp with a date, or a number since the epoch.
-    pub fn parse_value(value: &[u8]) -> Option<Timestamp> {
-        parse_utc(value).map(|(timestamp, _)| timestamp).or_else(|| Timestamp::parse_other_value(value))
+/// `readings` is indexed by [`crate::time::clock::DateOrder`].
+fn collect_readings(readings: [Option<i32>; 3]) -> Option<Date> {
+    let first = readings.into_iter().flatten().next()?;
+    if readings.into_iter().flatten().all(|days| days == first) {
+        return Some(Date::Days(first));
     }
-
-    #[inline(never)]
-    fn parse_other_value(value: &[u8]) -> Option<Timestamp> {
-        let value = value.strip_prefix(b"[").unwrap_or(value);
-        let (timestamp, _) = Timestamp::parse_epoch(value)
-            .filter(|&(_, length)| length == value.len())
-            .or_else(|| Timestamp::parse_prefix(value))
-            .or_else(|| parse_exponent_form(value))?;
-        (timestamp.date != Date::Absent).then_some(timestamp)
-    }
-
-    /// Parses the calendar timestamp or time of day that `text` starts with, and returns its length too.
-    pub fn parse_prefix(text: &[u8]) -> Option<(Timestamp, usize)> {
-        parse_utc(text).or_else(|| Timestamp::parse_other_prefix(text))
-    }
-
-    #[inline(never)]
-    fn parse_other_prefix(text: &[u8]) -> Option<(Timestamp, usize)> {
-        let mut cursor = Cursor { text, index: 0 };
-        let timestamp = match parse_iso_seconds(text) {
-            Some((days, seconds)) => {
-                cursor.index = 19;
-                cursor.finish(Date::Days(days), seconds)
-            }
-            None => cursor.parse_any_form()?,
-        };
-        Some((timestamp, cursor.index))
-    }
-
-    /// Parses seconds, ms, µs or ns since the epoch. The digit count gives the unit, for 2001 to 2096.
-    #[inline]
-    pub fn parse_epoch(text: &[u8]) -> Option<(Timestamp, usize)> {
-        text.get(4).filter(|byte| byte.is_ascii_digit())?;
-        let digit_count = skip_while(text, 0, |byte| byte.is_ascii_digit());
-        if !matches!(digit_count, 10 | 13 | 16 | 19) || !matches!(text[0], b'1'..=b'3') {
-            return None;
-        }
-        let mut cursor = Cursor { text, index: 10 };
-        let (mut micros, mut resolution) = cursor.take_fraction_digits();
-        if matches!(text[cursor.index..], [b'.', b'0'..=b'9', ..]) {
-            cursor.index += 1;
-            let (fraction, fraction_resolution) = cursor.take_fraction_digits();
-            match digit_count {
-                10 => (micros, resolution) = (fraction, fraction_resolution),
-                13 => (micros, resolution) = (micros + fraction / 1000, Resolution::Microsecond),
-                _ => {}
-            }
-        }
-        let seconds = parse_decimal(&text[..10])? as i64;
-        let time_of_day = seconds % 86_400 * MICROS_PER_SECOND + micros;
-        let date = Date::Days((seconds / 86_400) as i32);
-        Some((Timestamp { date, time_of_day, resolution, zone: Zone::Offset(0) }, cursor.index))
-    }
-}
-
-/// Parses epoch seconds such as `1.7e+09`, which older zap versions write.
-fn parse_exponent_form(value: &[u8]) -> Option<(Timestamp, usize)> {
-    let [b'1'..=b'3', b'.', ..] = value else { return None };
-    let seconds: f64 = str::from_utf8(value).ok()?.parse().ok()?;
-    Timestamp::parse_epoch(seconds.to_string().as_bytes())
-}
-
-/// Days since the epoch, or `None` if the date does not exist or is outside 1970 to 2199.
-#[inline]
-pub fn count_days(year: u32, month: u32, day: u32) -> Option<i32> {
-    const DAYS_BEFORE_MONTH: [u32; 13] = [0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334, 365];
-    if !(1970..2200).contains(&year) || !(1..=12).contains(&month) {
-        return None;
-    }
-    let is_leap_year = year.is_multiple_of(4) && year != 2100;
-    let count_before =
-        |month: u32| DAYS_BEFORE_MONTH[month as usize - 1] + u32::from(is_leap_year && month > 2);
-    let leap_days = (year - 1969) / 4 - u32::from(year > 2100);
-    (day >= 1 && day <= count_before(month + 1) - count_before(month))
-        .then(|| ((year - 1970) * 365 + leap_days + count_before(month) + day - 1) as i32)
-}
-
-/// The fast path for RFC 3339 in UTC with 3, 6 or 9 fraction digits, which is what most services write.
-#[inline(always)]
-fn parse_utc(text: &[u8]) -> Option<(Timestamp, usize)> {
-    let parse_three = |[hundreds, tens, ones]: [u8; 3]| {
-        let parse_digit = |byte: u8| Micros::from(byte.wrapping_sub(b'0'));
-        let (hundreds, tens, ones) = (parse_digit(hundreds), parse_digit(tens), parse_digit(ones));
-        (hundreds.max(tens).max(ones) < 10).then_some(hundreds * 100 + tens * 10 + ones)
-    };
-    let (micros, resolution, length) = match *text.get(19..)? {
-        [b'.', a, b, c, b'Z', ..] => (parse_three([a, b, c])? * 1000, Resolution::Millisecond, 24),
-        [b'.', a, b, c, d, e, f, ref rest @ ..] => {
-            let length = match *rest {
-                [b'Z', ..] => 27,
-                [g, h, i, b'Z', ..] => parse_three([g, h, i]).map(|_| 30)?,
-                _ => return None,
-            };
-            (parse_three([a, b, c])? * 1000 + parse_three([d, e, f])?, Resolution::Microsecond, length)
-        }
-        _ => return None,
-    };
-    let (days, seconds) = parse_iso_seconds(text)?;
-    let time_of_day = Micros::from(seconds) * MICROS_PER_SECOND + micros;
-    Some((Timestamp { date: Date::Days(days), time_of_day, resolution, zone: Zone::Offset(0) }, length))
-}
-
-/// The fast path for `YYYY-MM-DD HH:MM:SS`. Returns days since the epoch and seconds of the day.
-#[inline(always)]
-fn parse_iso_seconds(text: &[u8]) -> Option<(i32, u32)> {
-    let text: &[u8; 19] = text.first_chunk()?;
-    let load = |start: usize| text[start..].first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
-    // After the XOR, a digit's byte is its value and a correct separator's byte is 0.
-    let date = load(0) ^ u64::from_le_bytes(*b"0000-00-");
-    let day = (load(8) ^ u64::from_le_bytes(*b"00000000")) & 0xffff;
-    let time = load(11) ^ u64::from_le_bytes(*b"00:00:00");
-    let exceeds = |word: u64, limits: [u8; 8]| {
-        word | word.wrapping_add(0x7f7f_7f7f_7f7f_7f7f - u64::from_le_bytes(limits))
-    };
-    let errors = exceeds(date, [9, 9, 9, 9, 0, 9, 9, 0])
-        | exceeds(day, [9; 8])
-        | exceeds(time, [9, 9, 0, 9, 9, 0, 9, 9]);
-    if errors & 0x8080_8080_8080_8080 != 0 || !matches!(text[10], b'T' | b' ') {
-        return None;
-    }
-    let get_pair = |word: u64, index: u32| u32::from(((word * 10 + (word >> 8)) >> (8 * index)) as u8);
-    let days = count_days(get_pair(date, 0) * 100 + get_pair(date, 2), get_pair(date, 5), get_pair(day, 0))?;
-    Some((days, count_seconds(get_pair(time, 0), get_pair(time, 3), get_pair(time, 6))?))
-}
-
-fn count_seconds(hour: u32, minute: u32, second: u32) -> Option<u32> {
-    (hour < 24 && minute < 60 && second <= 60).then(|| hour * 3600 + minute * 60 + second)
-}
-
-fn choose_date(preferred: Option<i32>, other: Option<i32>) -> Option<Date> {
-    match (preferred, other) {
-        (Some(first), Some(second)) if first != second => Some(Date::Either(first, second)),
-        _ => preferred.or(other).map(Date::Days),
-    }
+    Some(Date::Ambiguous(readings.map(|days| days.and_then(|days| days.try_into().ok()).unwrap_or(0))))
 }
 
 fn make_yearless_date(month: u32, day: u32) -> Option<Date> {
@@ -202,9 +36,9 @@ fn make_yearless_date(month: u32, day: u32) -> Option<Date> {
 }
 
 #[derive(Clone, Copy)]
-struct Cursor<'a> {
-    text: &'a [u8],
-    index: usize,
+pub struct Cursor<'a> {
+    pub text: &'a [u8],
+    pub index: usize,
 }
 
 impl Cursor<'_> {
@@ -277,7 +111,7 @@ impl Cursor<'_> {
     }
 
     #[inline(always)]
-    fn take_fraction_digits(&mut self) -> (Micros, Resolution) {
+    pub fn take_fraction_digits(&mut self) -> (Micros, Resolution) {
         const SCALES: [Micros; 7] = [0, 100_000, 10_000, 1_000, 100, 10, 1];
         let (mut value, mut digit_count) = (0, 0);
         while digit_count < 6
@@ -296,7 +130,7 @@ impl Cursor<'_> {
 
     /// Takes what follows the seconds: a fraction, AM or PM, and a zone.
     #[inline(always)]
-    fn finish(&mut self, date: Date, mut seconds: u32) -> Timestamp {
+    pub fn finish(&mut self, date: Date, mut seconds: u32) -> Timestamp {
         let has_fraction = match self.text[self.index..] {
             [b'.', b'0'..=b'9', ..] => true,
             // A comma or colon may also separate columns, so it needs three digits or more, then no dot.
@@ -320,7 +154,7 @@ impl Cursor<'_> {
 
     /// Takes `HH:MM:SS`. After a date, also `HH:MM`, `HH.MM.SS`, `HH-MM-SS` and `HHMMSS`.
     fn take_time(&mut self, date: Date) -> Option<Timestamp> {
-        let has_year = matches!(date, Date::Days(_) | Date::Either(..));
+        let has_year = matches!(date, Date::Days(_) | Date::Ambiguous(_));
         let seconds = match self.take_number()? {
             (packed, 6) if has_year => count_seconds(packed / 10_000, packed / 100 % 100, packed % 100)?,
             (hour, 1 | 2) => {
@@ -335,7 +169,7 @@ impl Cursor<'_> {
         Some(self.finish(date, seconds))
     }
 
-    fn parse_any_form(&mut self) -> Option<Timestamp> {
+    pub fn parse_any_form(&mut self) -> Option<Timestamp> {
         if self.text.first()?.is_ascii_alphabetic() {
             if self.take_name(&WEEKDAYS).is_some() {
                 self.take_gap()?;
@@ -401,8 +235,8 @@ impl Cursor<'_> {
         match (first_length, third_length) {
             (4, 1 | 2) => count_days(first, second, third).map(Date::Days),
             (1 | 2, 2 | 4) if month_name.is_some() || separator == b'.' => day_first.map(Date::Days),
-            (1 | 2, 4) => choose_date(month_first, day_first),
-            (1 | 2, 2) => choose_date(count_days(2000 + first, second, third), month_first.or(day_first)),
+            (1 | 2, 4) => collect_readings([None, month_first, day_first]),
+            (1 | 2, 2) => collect_readings([count_days(2000 + first, second, third), month_first, day_first]),
             _ => None,
         }
     }

@@ -1,42 +1,32 @@
 //! Collects an event's fields and chooses the ones that supply the canonical fields.
 
+use crate::fields::canonical::Canonical;
+use crate::fields::name_table::NameTable;
+use crate::fields::names::{Encoding, Meaning, priority};
 use crate::limits::MAX_FIELD_COUNT;
-use crate::name_table::NameTable;
-use crate::names::{Encoding, Meaning, priority};
 use crate::scan::parse_decimal;
-use crate::timestamp::Timestamp;
-use crate::trace_id::{format_hex, is_canonical, spell_id, split_carrier};
-use crate::{EnvelopeFormat, Field, Level, LineFormat, Micros, Resolution, Role};
+use crate::time::timestamp::Timestamp;
+use crate::{EnvelopeFormat, Field, Level, LineFormat, Role};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 
 const ROLE_COUNT: usize = Role::Other as usize;
 const CANONICAL_ROLES: [Role; ROLE_COUNT] =
     [Role::Time, Role::Level, Role::Message, Role::Service, Role::TraceId, Role::SpanId, Role::ParentSpanId];
-const MIN_LONG_ID_BYTES: usize = 16;
 
-/// The canonical values of an event.
+/// By role: the priority of the field that supplies it (0 if none does) and that field's index.
 #[derive(Clone, Copy, Default)]
-pub struct Canonical<'a> {
-    pub timestamp: Option<Timestamp>,
-    pub nanoseconds: Option<u64>,
-    pub level: Option<Level>,
-    pub message: Option<&'a [u8]>,
-    pub service: Option<&'a [u8]>,
-    pub trace_id: Option<&'a [u8]>,
-    pub span_id: Option<&'a [u8]>,
-    pub parent_span_id: Option<&'a [u8]>,
-    /// The span and parent span in the trace ID's carrier, which dedicated fields override.
-    carried_span_ids: [Option<&'a [u8]>; 2],
-    /// By role: the priority of the field that supplies it (0 if none does) and that field's index.
+struct Suppliers {
     priorities: [u8; ROLE_COUNT],
     field_indexes: [u32; ROLE_COUNT],
 }
 
 /// A state that a failed parse returns to.
+#[derive(Default)]
 pub struct Checkpoint<'a> {
     field_count: usize,
     canonical: Canonical<'a>,
+    suppliers: Suppliers,
 }
 
 pub struct Record<'a> {
@@ -45,6 +35,7 @@ pub struct Record<'a> {
     pub names: &'a mut NameTable,
     pub fields: ArenaVec<'a, Field<'a>>,
     pub canonical: Canonical<'a>,
+    suppliers: Suppliers,
     pub format: LineFormat,
     pub envelope: Option<EnvelopeFormat>,
 }
@@ -56,6 +47,7 @@ impl<'a> Record<'a> {
             names,
             fields: ArenaVec::with_capacity_in(32, arena),
             canonical: Canonical::default(),
+            suppliers: Suppliers::default(),
             format: LineFormat::Json,
             envelope: None,
         }
@@ -67,31 +59,31 @@ impl<'a> Record<'a> {
 
     /// The priority of the field that supplies `role`, or 0.
     pub fn get_priority(&self, role: Role) -> u8 {
-        self.canonical.priorities[role as usize]
+        self.suppliers.priorities[role as usize]
     }
 
     pub fn get_field(&self, role: Role) -> Option<&Field<'a>> {
-        let index = self.canonical.field_indexes[role as usize];
+        let index = self.suppliers.field_indexes[role as usize];
         (self.get_priority(role) > 0).then(|| &self.fields[index as usize])
     }
 
     pub fn save(&self) -> Checkpoint<'a> {
-        Checkpoint { field_count: self.fields.len(), canonical: self.canonical }
+        Checkpoint { field_count: self.fields.len(), canonical: self.canonical, suppliers: self.suppliers }
     }
 
     pub fn restore(&mut self, checkpoint: Checkpoint<'a>) {
         self.fields.truncate(checkpoint.field_count);
-        self.canonical = checkpoint.canonical;
+        (self.canonical, self.suppliers) = (checkpoint.canonical, checkpoint.suppliers);
         // A removed field may have taken the role of an earlier one.
         for role in CANONICAL_ROLES {
             if self.get_priority(role) > 0 {
-                self.fields[self.canonical.field_indexes[role as usize] as usize].role = role;
+                self.fields[self.suppliers.field_indexes[role as usize] as usize].role = role;
             }
         }
     }
 
     pub fn clear(&mut self) {
-        self.restore(Checkpoint { field_count: 0, canonical: Canonical::default() });
+        self.restore(Checkpoint::default());
     }
 
     /// Adds a field whose name decides its meaning.
@@ -153,20 +145,10 @@ impl<'a> Record<'a> {
             Some(message) => {
                 let separator: &[u8] = if text[0].is_ascii_whitespace() { b"" } else { b" " };
                 let message: &[u8] = self.arena.alloc_slice_copy(&[message, separator, text].concat());
-                let field = &mut self.fields[self.canonical.field_indexes[Role::Message as usize] as usize];
+                let field = &mut self.fields[self.suppliers.field_indexes[Role::Message as usize] as usize];
                 (field.value, field.is_derived) = (message, false);
                 self.canonical.message = Some(message);
             }
-        }
-    }
-
-    /// Searches the message for IDs, unless a field has the trace ID.
-    #[inline]
-    pub fn add_message_ids(&mut self) {
-        if self.get_priority(Role::TraceId) < priority::CARRIER
-            && let Some(message) = self.canonical.message
-        {
-            crate::labels::add_ids(self, message);
         }
     }
 
@@ -177,12 +159,12 @@ impl<'a> Record<'a> {
         if priority <= current_priority {
             return false;
         }
-        let index = &mut self.canonical.field_indexes[role as usize];
+        let index = &mut self.suppliers.field_indexes[role as usize];
         if current_priority > 0 {
             self.fields[*index as usize].role = Role::Other;
         }
         *index = self.fields.len() as u32;
-        self.canonical.priorities[role as usize] = priority;
+        self.suppliers.priorities[role as usize] = priority;
         true
     }
 
@@ -191,30 +173,11 @@ impl<'a> Record<'a> {
     fn choose(&mut self, value: &'a [u8], meaning: Meaning) -> bool {
         if meaning.encoding == Encoding::Plain
             && self.get_priority(meaning.role) == 0
-            && self.decode_usual(value, meaning.role).is_some()
+            && self.canonical.decode_usual(value, meaning.role).is_some()
         {
             return self.claim_role(meaning.role, meaning.priority);
         }
         self.choose_among_candidates(value, meaning)
-    }
-
-    /// The cases of [`Record::decode`] that nearly all lines need, small enough to inline.
-    #[inline(always)]
-    fn decode_usual(&mut self, value: &'a [u8], role: Role) -> Option<()> {
-        let canonical = &mut self.canonical;
-        match role {
-            Role::Time => canonical.timestamp = Some(Timestamp::parse_value(value)?),
-            Role::Level => canonical.level = Some(Level::parse_value(value)?),
-            Role::Message => canonical.message = Some(value),
-            Role::Service if !matches!(value, [] | [b'-']) => canonical.service = Some(value),
-            Role::TraceId if is_canonical(value) => {
-                (canonical.trace_id, canonical.carried_span_ids) = (Some(value), [None; 2])
-            }
-            Role::SpanId if is_canonical(value) => canonical.span_id = Some(value),
-            Role::ParentSpanId if is_canonical(value) => canonical.parent_span_id = Some(value),
-            _ => return None,
-        }
-        Some(())
     }
 
     #[inline(never)]
@@ -225,58 +188,7 @@ impl<'a> Record<'a> {
             return false;
         }
         meaning.priority > self.get_priority(meaning.role)
-            && self.decode(value, meaning).is_some()
+            && self.canonical.decode(value, meaning, self.arena).is_some()
             && self.claim_role(meaning.role, meaning.priority)
     }
-
-    #[inline]
-    fn decode(&mut self, value: &'a [u8], meaning: Meaning) -> Option<()> {
-        let (arena, canonical) = (self.arena, &mut self.canonical);
-        let value = match meaning.encoding {
-            Encoding::Decimal => parse_decimal(value).map_or(value, |number| arena.alloc(format_hex(number))),
-            Encoding::LevelName => Some(value).filter(|value| parse_decimal(value).is_none())?,
-            Encoding::LongId => Some(value).filter(|value| is_long_id(value))?,
-            _ => value,
-        };
-        match meaning.role {
-            Role::Level if meaning.encoding == Encoding::SeverityNumber => {
-                canonical.level = Some(Level::from_severity_number(parse_decimal(value)?)?);
-            }
-            Role::TraceId => {
-                let carrier = split_carrier(value)?;
-                canonical.trace_id = Some(spell_id(carrier.trace_id, arena)?);
-                canonical.carried_span_ids = [carrier.span_id, carrier.parent_span_id];
-            }
-            Role::SpanId => canonical.span_id = Some(spell_id(value, arena)?),
-            Role::ParentSpanId => canonical.parent_span_id = Some(spell_id(value, arena)?),
-            role => self.decode_usual(value, role)?,
-        }
-        Some(())
-    }
-
-    /// Combines the values that come from several fields. Call it after the last field.
-    #[inline]
-    pub fn finish(&mut self) {
-        let (arena, canonical) = (self.arena, &mut self.canonical);
-        if let (Some(timestamp), Some(nanoseconds)) = (&mut canonical.timestamp, canonical.nanoseconds)
-            && timestamp.resolution == Resolution::Second
-        {
-            timestamp.time_of_day += (nanoseconds / 1000) as Micros;
-            let is_whole_millisecond = nanoseconds % 1_000_000 == 0;
-            timestamp.resolution =
-                if is_whole_millisecond { Resolution::Millisecond } else { Resolution::Microsecond };
-        }
-        let [span_id, parent_span_id] = canonical.carried_span_ids;
-        canonical.span_id = canonical.span_id.or_else(|| spell_id(span_id?, arena));
-        if canonical.parent_span_id.is_none() {
-            let carried = parent_span_id.and_then(|id| spell_id(id, arena));
-            canonical.parent_span_id = carried.filter(|&id| Some(id) != canonical.span_id);
-        }
-    }
-}
-
-fn is_long_id(value: &[u8]) -> bool {
-    value.len() >= MIN_LONG_ID_BYTES
-        && value.iter().any(u8::is_ascii_digit)
-        && value.iter().all(|&byte| byte.is_ascii_alphanumeric() || b"-_/".contains(&byte))
 }

@@ -1,8 +1,8 @@
 //! Turns written timestamps into UTC, supplying the year, date or zone that they leave out.
 
-use crate::timestamp::{Date, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp, Zone, count_days};
-use crate::zone::ABBREVIATIONS;
-use crate::{Micros, Resolution, TimeSource};
+use crate::time::timestamp::{Date, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp, Zone, count_days};
+use crate::time::zone::ABBREVIATIONS;
+use crate::{Format, Micros, Resolution, TimeSource};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use serde::{Deserialize, Serialize};
 
@@ -34,8 +34,17 @@ struct PreviousTime {
     resolution: Resolution,
 }
 
+/// The order of the numbers in a date such as `03/04/05`.
+#[derive(Clone, Copy, Debug)]
+pub enum DateOrder {
+    YearMonthDay,
+    MonthDayYear,
+    DayMonthYear,
+}
+
 pub struct Clock {
     zone: TimeZone,
+    date_order: Option<DateOrder>,
     modified: Micros,
     modified_year: u32,
     pub state: ReadState,
@@ -44,9 +53,16 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn new(zone: TimeZone, modified: Micros, state: ReadState) -> Clock {
+    pub fn new(format: &Format, modified: Micros, state: ReadState) -> Clock {
         let modified_year = Offset::UTC.to_datetime(to_instant(modified)).year().max(1970) as u32;
-        Clock { zone, modified, modified_year, state, cached_offsets: (Micros::MIN, [0; 2]) }
+        Clock {
+            zone: format.zone.clone(),
+            date_order: format.date_order,
+            modified,
+            modified_year,
+            state,
+            cached_offsets: (Micros::MIN, [0; 2]),
+        }
     }
 
     /// The time of the next event, which has `timestamp`.
@@ -65,6 +81,12 @@ impl Clock {
             (None, Some(previous)) => (previous.time, previous.resolution, TimeSource::Previous),
             (None, None) => (self.modified, Resolution::Second, TimeSource::Modified),
         }
+    }
+
+    /// Whether the order of day and month in `timestamp` has to be inferred.
+    #[inline]
+    pub fn is_date_ambiguous(&self, timestamp: Option<Timestamp>) -> bool {
+        matches!(timestamp, Some(Timestamp { date: Date::Ambiguous(_), .. })) && self.date_order.is_none()
     }
 
     #[inline]
@@ -91,9 +113,12 @@ impl Clock {
                 .rev()
                 .filter_map(|year| count_days(year, month.into(), day.into()))
                 .find(|&days| days <= last_day),
-            Date::Either(first, second) => {
+            Date::Ambiguous(readings) => {
+                let readings = readings.map(|days| (days > 0).then_some(i32::from(days)));
                 let reference = (previous.unwrap_or(self.modified) / MICROS_PER_DAY) as i32;
-                [first, second].into_iter().min_by_key(|&days| (days > last_day, days.abs_diff(reference)))
+                let rank = |&days: &i32| (days > last_day, days.abs_diff(reference));
+                let configured = self.date_order.and_then(|order| readings[order as usize]);
+                configured.or_else(|| readings.into_iter().flatten().min_by_key(rank))
             }
             Date::Absent => {
                 let offset = Micros::from(self.zone.to_offset(to_instant(previous?)).seconds());

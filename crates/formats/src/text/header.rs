@@ -1,10 +1,10 @@
 //! Finds the timestamp, level and start of the message of a text line, by form and not by layout.
 
 use crate::Level;
-use crate::column::{Column, IdColumn, skip_separators};
 use crate::scan::{find_any, is_blank, is_word_byte, skip_while};
-use crate::syslog::{self, SyslogHeader};
-use crate::timestamp::{Date, Timestamp, Zone};
+use crate::text::column::{Column, IdColumn, skip_separators};
+use crate::text::syslog::{self, SyslogHeader};
+use crate::time::timestamp::{Date, Timestamp, Zone};
 use std::ops::Range;
 
 /// How much of a line can be its header.

@@ -1,9 +1,9 @@
 //! Groups lines into frames. A frame's extent depends only on its own lines and the line after them.
 
-use crate::continuation::{Classifier, MultilineState, is_obvious_boundary};
-use crate::envelope::Envelope;
+use crate::framing::continuation::{Classifier, MultilineState, is_obvious_boundary};
+use crate::framing::envelope::Envelope;
+use crate::framing::line::{Ending, Line, trim_line};
 use crate::limits::{MAX_FRAME_BYTES, MAX_FRAME_LINES};
-use crate::line::{Ending, Line, trim_line};
 use crate::scan::skip_while;
 use std::ops::Range;
 

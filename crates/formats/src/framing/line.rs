@@ -86,6 +86,12 @@ pub fn trim_line(text: &[u8]) -> &[u8] {
     text
 }
 
+/// Turns each CRLF into LF.
+pub fn remove_carriage_returns<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
+    let kept = text.iter().enumerate().filter(|(index, _)| !text[*index..].starts_with(b"\r\n"));
+    bumpalo::collections::Vec::from_iter_in(kept.map(|(_, &byte)| byte), arena).into_bump_slice()
+}
+
 /// The text of one or more lines: trimmed, in UTF-8 and without colour codes.
 #[inline(always)]
 pub fn decode_text<'a>(bytes: &'a [u8], has_control: bool, arena: &'a Bump) -> &'a [u8] {

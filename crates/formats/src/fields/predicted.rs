@@ -3,8 +3,8 @@
 //! It handles only values without escapes or nesting. At any other pair it stops, and the parser takes that
 //! pair itself, so results never depend on what was predicted.
 
-use crate::name_table::{KeySyntax, NameId};
-use crate::record::Record;
+use crate::fields::name_table::{KeySyntax, NameId};
+use crate::fields::record::Record;
 use crate::scan::find_any;
 
 /// How far a parser is in its text.

@@ -1,7 +1,7 @@
 //! The zone at the end of a timestamp: `Z`, a numeric offset or an abbreviation.
 
 use crate::scan::{parse_decimal, skip_while};
-use crate::timestamp::Zone;
+use crate::time::timestamp::Zone;
 
 /// Abbreviations with their usual offset in minutes. Where one has several meanings (CST, IST), the
 /// source's time zone decides if it uses that abbreviation.

@@ -1,15 +1,15 @@
 //! Finds `key=value` pairs and labelled IDs in free text. All are derived fields.
 
 use crate::Role;
-use crate::json::Scalar;
-use crate::logfmt::KEY_PUNCTUATION;
-use crate::name_table::{Key, KeySyntax, NameId};
-use crate::names::{Meaning, priority};
-use crate::predicted::{self, Position};
-use crate::record::Record;
+use crate::fields::name_table::{Key, KeySyntax, NameId};
+use crate::fields::names::{Meaning, priority};
+use crate::fields::predicted::{self, Position};
+use crate::fields::record::Record;
 use crate::scan::{
     find_any, find_closing_quote, is_word_byte, measure_alphanumeric_suffix, skip_alphanumeric, skip_while,
 };
+use crate::structured::json_scanner::Scalar;
+use crate::structured::logfmt::KEY_PUNCTUATION;
 use crate::trace_id::is_uuid;
 use memchr::memmem::Finder;
 use std::ops::Range;
@@ -48,8 +48,17 @@ fn find_plain_value_end(text: &[u8], start: usize) -> Option<usize> {
         .then_some(end)
 }
 
-/// Adds the labelled IDs of `text`, such as `TraceID: 4bf9…` and `span_id=00f0…`.
-pub fn add_ids<'a>(record: &mut Record<'a>, text: &'a [u8]) {
+/// Adds the labelled IDs of the message, such as `TraceID: 4bf9…`, unless a field has the trace ID.
+#[inline]
+pub fn add_message_ids(record: &mut Record<'_>) {
+    if record.get_priority(Role::TraceId) < priority::CARRIER
+        && let Some(message) = record.canonical.message
+    {
+        add_ids(record, message);
+    }
+}
+
+fn add_ids<'a>(record: &mut Record<'a>, text: &'a [u8]) {
     let mut index = find_any(text, 0, [b'=', b':']);
     while index < text.len() && !record.is_full() {
         let end = add_labelled_id(record, text, index);

@@ -1,11 +1,11 @@
 //! Lines that consist of `key=value` pairs only.
 
 use crate::escape::unescape;
-use crate::json::Scalar;
-use crate::name_table::{KeySyntax, NameId};
-use crate::predicted::{self, Position};
-use crate::record::Record;
+use crate::fields::name_table::{KeySyntax, NameId};
+use crate::fields::predicted::{self, Position};
+use crate::fields::record::Record;
 use crate::scan::{find_any, find_closing_quote, is_blank, skip_alphanumeric, skip_while};
+use crate::structured::json_scanner::Scalar;
 
 /// The bytes of a key beside letters and digits.
 pub const KEY_PUNCTUATION: [u8; 4] = *b"_.-@";

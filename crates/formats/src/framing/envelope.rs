@@ -1,9 +1,10 @@
 //! The records that container runtimes wrap around a program's output: Docker json-file and CRI.
 
-use crate::json::{self, Scalar, Scanner};
-use crate::names::{Meaning, priority};
-use crate::record::Record;
+use crate::fields::names::{Meaning, priority};
+use crate::fields::record::Record;
 use crate::scan::find_any;
+use crate::structured::json;
+use crate::structured::json_scanner::{Scalar, Scanner};
 use crate::{EnvelopeFormat, Role};
 
 /// One piece of a program's output.
@@ -25,6 +26,7 @@ impl<'a> Envelope<'a> {
     pub fn parse(line: &'a [u8]) -> Option<Envelope<'a>> {
         match line.first_chunk()? {
             b"{\"log\"" | b"{\"stre" | b"{\"attr" => parse_docker(line),
+            b"{\"time" if is_docker_key(line.get(find_any(line, 0, [b',']) + 1..)?) => parse_docker(line),
             [b'1' | b'2', _, _, _, b'-', _] => parse_cri(line),
             _ => None,
         }
@@ -45,6 +47,12 @@ impl<'a> Envelope<'a> {
             json::add_object_except(record, text, &[b"log", b"stream", b"time"]);
         }
     }
+}
+
+/// Many loggers start with `time` too, so the second key decides.
+fn is_docker_key(member: &[u8]) -> bool {
+    let member = member.trim_ascii_start();
+    member.starts_with(b"\"log\"") || member.starts_with(b"\"stream\"")
 }
 
 fn is_stream(name: &[u8]) -> bool {

@@ -1,10 +1,12 @@
 //! OpenTelemetry's JSON encoding of logs, in which one line holds a batch of records.
 
 use crate::escape::unescape;
-use crate::json::{Scanner, join_name};
+use crate::fields::names::{Meaning, priority};
+use crate::fields::record::Record;
 use crate::limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES};
-use crate::names::{Meaning, priority};
-use crate::record::Record;
+use crate::structured::json::join_name;
+use crate::structured::json_scanner::{Scalar, Scanner};
+use crate::text::labels;
 use crate::{LineFormat, Role};
 use std::ops::Range;
 
@@ -84,7 +86,7 @@ impl<'a> BatchRecord<'a> {
         add_record(record, &batch[self.range.clone()]);
         add_value(record, &mut Scanner::new(self.resource), b"", 0);
         add_value(record, &mut Scanner::new(self.scope), b"scope", 0);
-        record.add_message_ids();
+        labels::add_message_ids(record);
     }
 }
 
@@ -127,6 +129,7 @@ fn add_value<'a>(
                 scanner.skip_value()?
             };
             match name {
+                _ if first_byte == b'n' => {}
                 b"body" => record.add(name, value, false, Meaning::new(Role::Message, priority::HEADER)),
                 _ => record.add_named(name, value, false),
             }
@@ -136,7 +139,7 @@ fn add_value<'a>(
 }
 
 /// The `key` of the object at `scanner`, if it has the form `{"key": …, "value": …}`.
-fn find_attribute_key(mut scanner: Scanner<'_>) -> Option<crate::json::Scalar<'_>> {
+fn find_attribute_key(mut scanner: Scanner<'_>) -> Option<Scalar<'_>> {
     let mut attribute_key = None;
     // Returning `None` stops the scan.
     scanner.take_object(|scanner, key| match key.text {

@@ -5,17 +5,18 @@
 //! lines of a stack trace or an indented block do.
 
 use crate::escape::ESCAPE;
+use crate::fields::name_table::NameTable;
+use crate::fields::names::priority;
+use crate::fields::record::Record;
 use crate::format::Syntax;
-use crate::header::Header;
-use crate::json::Scalar;
-use crate::line::{Line, decode_text};
-use crate::name_table::NameTable;
-use crate::names::priority;
-use crate::record::Record;
+use crate::framing::line::{Line, decode_text};
+use crate::framing::stack_trace::{self, PrefixedTraceback};
 use crate::scan::{find_any, is_blank, skip_while};
-use crate::stack_trace::{self, PrefixedTraceback};
-use crate::timestamp::Timestamp;
-use crate::{Format, Role, json, logfmt};
+use crate::structured::json_scanner::Scalar;
+use crate::structured::{json, logfmt};
+use crate::text::header::Header;
+use crate::time::timestamp::Timestamp;
+use crate::{Format, Role};
 use bumpalo::Bump;
 use std::sync::Arc;
 
@@ -120,7 +121,10 @@ impl Classifier {
             head.text.iter().take(6).map(mask_digit).eq(piece.text.iter().take(6).map(mask_digit));
         let piece = decode_output(piece, trial.arena);
         let header = Header::parse(piece);
-        (header.is_time_leading && header.level.is_some()) || (is_similar && trial.starts_event(piece, true))
+        let has_same_header = header.is_time_leading
+            && header.level.is_some()
+            && Header::parse(decode_output(head, trial.arena)).level.is_some();
+        has_same_header || (is_similar && trial.starts_event(piece, true))
     }
 }
 
@@ -204,8 +208,11 @@ impl Trial<'_> {
         }
         if text.starts_with(b"{") || logfmt::find_first_key(text).is_some() {
             let mut record = Record::new(self.arena, self.names);
-            if json::add_object(&mut record, text, false).is_none() {
-                logfmt::add_pairs(&mut record, text, false);
+            match json::add_object(&mut record, text, false) {
+                // More closing brackets make it the end of a larger value.
+                Some(length) if matches!(text[length..], [b'}' | b']', ..] | [b',', _, ..]) => return false,
+                Some(_) => {}
+                None => drop(logfmt::add_pairs(&mut record, text, false)),
             }
             let has = |role| record.get_priority(role) >= priority::NESTED;
             return has(Role::Time) || (has(Role::Level) && has(Role::Message));

@@ -2,7 +2,7 @@
 
 use crate::Level;
 use crate::scan::{find_any, find_closing_quote, parse_decimal, skip_alphanumeric, skip_while};
-use crate::timestamp::{Date, Timestamp, Zone};
+use crate::time::timestamp::{Date, Timestamp, Zone};
 use std::ops::Range;
 
 /// The `<PRI>` that a line may start with.

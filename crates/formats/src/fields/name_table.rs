@@ -5,7 +5,7 @@
 //! key's extent and meaning. A wrong prediction costs time and never changes a result.
 
 use crate::Role;
-use crate::names::{MAX_KNOWN_NAME_BYTES, Meaning, find_default_meaning, priority};
+use crate::fields::names::{MAX_KNOWN_NAME_BYTES, Meaning, find_default_meaning, priority};
 use foldhash::HashMap;
 use std::ops::Range;
 use wide::u8x32;

@@ -1,0 +1,6 @@
+//! The parsers of lines that name their fields.
+
+pub mod json;
+pub mod json_scanner;
+pub mod logfmt;
+pub mod otlp;

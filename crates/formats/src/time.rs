@@ -1,0 +1,7 @@
+//! Parses timestamps and converts them to UTC.
+
+pub mod clock;
+mod forms;
+mod iso;
+pub mod timestamp;
+mod zone;

@@ -1,0 +1,52 @@
+//! Fast paths for ISO 8601, the form that most services write.
+
+use crate::time::timestamp::{Date, MICROS_PER_SECOND, Timestamp, Zone, count_days, count_seconds};
+use crate::{Micros, Resolution};
+
+/// Parses RFC 3339 in UTC with 3, 6 or 9 fraction digits, and returns its length too.
+#[inline(always)]
+pub fn parse_utc(text: &[u8]) -> Option<(Timestamp, usize)> {
+    let parse_three = |[hundreds, tens, ones]: [u8; 3]| {
+        let parse_digit = |byte: u8| Micros::from(byte.wrapping_sub(b'0'));
+        let (hundreds, tens, ones) = (parse_digit(hundreds), parse_digit(tens), parse_digit(ones));
+        (hundreds.max(tens).max(ones) < 10).then_some(hundreds * 100 + tens * 10 + ones)
+    };
+    let (micros, resolution, length) = match *text.get(19..)? {
+        [b'.', a, b, c, b'Z', ..] => (parse_three([a, b, c])? * 1000, Resolution::Millisecond, 24),
+        [b'.', a, b, c, d, e, f, ref rest @ ..] => {
+            let length = match *rest {
+                [b'Z', ..] => 27,
+                [g, h, i, b'Z', ..] => parse_three([g, h, i]).map(|_| 30)?,
+                _ => return None,
+            };
+            (parse_three([a, b, c])? * 1000 + parse_three([d, e, f])?, Resolution::Microsecond, length)
+        }
+        _ => return None,
+    };
+    let (days, seconds) = parse_iso_seconds(text)?;
+    let time_of_day = Micros::from(seconds) * MICROS_PER_SECOND + micros;
+    Some((Timestamp { date: Date::Days(days), time_of_day, resolution, zone: Zone::Offset(0) }, length))
+}
+
+/// Parses `YYYY-MM-DD HH:MM:SS`. Returns days since the epoch and seconds of the day.
+#[inline(always)]
+pub fn parse_iso_seconds(text: &[u8]) -> Option<(i32, u32)> {
+    let text: &[u8; 19] = text.first_chunk()?;
+    let load = |start: usize| text[start..].first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
+    // After the XOR, a digit's byte is its value and a correct separator's byte is 0.
+    let date = load(0) ^ u64::from_le_bytes(*b"0000-00-");
+    let day = (load(8) ^ u64::from_le_bytes(*b"00000000")) & 0xffff;
+    let time = load(11) ^ u64::from_le_bytes(*b"00:00:00");
+    let exceeds = |word: u64, limits: [u8; 8]| {
+        word | word.wrapping_add(0x7f7f_7f7f_7f7f_7f7f - u64::from_le_bytes(limits))
+    };
+    let errors = exceeds(date, [9, 9, 9, 9, 0, 9, 9, 0])
+        | exceeds(day, [9; 8])
+        | exceeds(time, [9, 9, 0, 9, 9, 0, 9, 9]);
+    if errors & 0x8080_8080_8080_8080 != 0 || !matches!(text[10], b'T' | b' ') {
+        return None;
+    }
+    let get_pair = |word: u64, index: u32| u32::from(((word * 10 + (word >> 8)) >> (8 * index)) as u8);
+    let days = count_days(get_pair(date, 0) * 100 + get_pair(date, 2), get_pair(date, 5), get_pair(day, 0))?;
+    Some((days, count_seconds(get_pair(time, 0), get_pair(time, 3), get_pair(time, 6))?))
+}
