@@ -70,11 +70,12 @@ fn syntax_error_shows_the_position_and_the_cause() {
 
 #[test]
 fn bad_config_names_the_file_the_line_and_the_cause() {
-    for (settings, cause) in [
-        ("[[source]]\npaths = [\"app.log\"]\nservise = \"x\"\n", "servise"),
-        ("[[source]]\npaths = [\"app.log\"]\nservice = payment\n", "quote"),
-        ("[[source]]\npaths = [\"app.log\"]\ntimezone = \"Europe/Atlantis\"\n", "Europe/Atlantis"),
-        ("[[source]]\npaths = [\"app.log\"]\npath_pattern = \"(?<service>\"\n", "unclosed"),
+    // A value that is valid TOML but has no meaning is reported at its table.
+for (settings, line, cause) in [
+        ("[[source]]\npaths = [\"app.log\"]\nservise = \"x\"\n", 3, "servise"),
+        ("[[source]]\npaths = [\"app.log\"]\nservice = payment\n", 3, "quote"),
+        ("[[source]]\npaths = [\"app.log\"]\ntimezone = \"Europe/Atlantis\"\n", 1, "Europe/Atlantis"),
+        ("[[source]]\npaths = [\"app.log\"]\npath_pattern = \"(?<service>\"\n", 1, "unclosed"),
     ] {
         let (logs, state) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         write_logs(logs.path());
@@ -84,7 +85,7 @@ fn bad_config_names_the_file_the_line_and_the_cause() {
             [Path::new("local"), Path::new("--logs"), logs.path(), Path::new("--state"), state.path()];
         let output = client.run(&arguments).unwrap();
         assert_ne!(output.exit_code, 0);
-        let has_line = output.stderr.contains("line 3") || output.stderr.contains("insitu.toml:3");
+        let has_line = output.stderr.contains(&format!("line {line},"));
         assert!(
             output.stderr.contains("beta/insitu.toml") && has_line && output.stderr.contains(cause),
             "{}",
