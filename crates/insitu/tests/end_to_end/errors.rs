@@ -71,7 +71,7 @@ fn syntax_error_shows_the_position_and_the_cause() {
 #[test]
 fn bad_config_names_the_file_the_line_and_the_cause() {
     // A value that is valid TOML but has no meaning is reported at its table.
-for (settings, line, cause) in [
+    for (settings, line, cause) in [
         ("[[source]]\npaths = [\"app.log\"]\nservise = \"x\"\n", 3, "servise"),
         ("[[source]]\npaths = [\"app.log\"]\nservice = payment\n", 3, "quote"),
         ("[[source]]\npaths = [\"app.log\"]\ntimezone = \"Europe/Atlantis\"\n", 1, "Europe/Atlantis"),

@@ -2,7 +2,7 @@
 
 use crate::support::{Fixture, share_machine, write_fleet};
 use insitu_generator::FleetConfig;
-use insitu_testkit::answer::{Line, Status};
+use insitu_testkit::answer::{Line, NodeStatus, Status};
 use insitu_testkit::time::MINUTE;
 use insitu_testkit::{Answer, Client, Query};
 use std::io::{BufRead, BufReader, Read};
@@ -11,7 +11,8 @@ use std::process::Stdio;
 /// Calls `inject_fault` after the first record, while backpressure holds the export.
 fn run_export(client: &Client, query: &Query, inject_fault: impl FnOnce()) -> Answer {
     let arguments = query.clone().with_arguments(&["--output=ndjson"]).to_arguments();
-    let mut process = client.build_command(&arguments).stdout(Stdio::piped()).spawn().unwrap();
+    let mut process =
+        client.build_command(&arguments).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     let mut stdout = BufReader::new(process.stdout.take().unwrap());
     let mut ndjson = String::new();
     stdout.read_line(&mut ndjson).unwrap();
@@ -25,6 +26,9 @@ fn run_export(client: &Client, query: &Query, inject_fault: impl FnOnce()) -> An
 fn check_export(answer: &Answer, healthy: &Answer, lost_node: &str) {
     assert_eq!(answer.exit_code, answer.summary.status.get_exit_code());
     assert_eq!(answer.summary.returned as usize, answer.lines.len() + answer.traces.len());
+    let coverage = answer.summary.coverage.nodes.iter().find(|node| node.node == lost_node).unwrap();
+    let has_contributed = answer.get_all_lines().any(|line| line.node == lost_node);
+    assert!(!has_contributed || coverage.status != NodeStatus::Missing, "lines came from {coverage:?}");
     let is_lost_node_named = answer.get_uncovered_nodes().contains(&lost_node);
     let select_ids = |answer: &Answer| -> Vec<String> {
         let is_due = |line: &&Line| line.node != lost_node || !is_lost_node_named;

@@ -170,7 +170,13 @@ fn checker_catches_planted_faults() {
     sleep_until(get_now() + SECOND / 10);
     let (schedule, evidence) = (&run.schedule, run.load_evidence());
     for (probe, faults) in [(Probe::EVERY_LINE, LINE_FAULTS), (Probe::FLAGSHIP, TRACE_FAULTS)] {
-        let request = Request { probe, window: schedule.start..get_now(), limit: None, clock_skew: None };
+        let request = Request {
+            probe,
+            window: schedule.start..get_now(),
+            limit: None,
+            clock_skew: None,
+            plan: Vec::new(),
+        };
         let start = get_now();
         let answer = run.cluster.client.run_query(&request.to_query(schedule)).unwrap();
         let period = start..get_now();

@@ -16,13 +16,6 @@ use std::path::Path;
 
 const QUERIES_PER_STAGE: usize = 30;
 
-const PLAN_CHOICES: [&[&str]; 4] = [
-    &["--plan-owner-count=1", "--plan-owner-count=2", "--plan-owner-count=5"],
-    &["--plan-semi-join=off", "--plan-semi-join=sorted-set", "--plan-semi-join=bloom"],
-    &["--plan-flat-fan-out=true", "--plan-flat-fan-out=false"],
-    &["--plan-direct-shuffle=true", "--plan-direct-shuffle=false"],
-];
-
 fn get_seeds() -> Range<u64> {
     let text = read_variable("INSITU_TEST_SEEDS").unwrap_or_else(|| String::from("0..8"));
     let (start, end) = text.split_once("..").expect("INSITU_TEST_SEEDS is START..END");
@@ -76,12 +69,6 @@ fn check_queries(rng: &mut StdRng, logs: &RandomLogs, client: &Client, reference
     let mut result_count = 0;
     for _ in 0..QUERIES_PER_STAGE {
         let query = draw_query(rng, logs);
-        let plan: Vec<&str> = PLAN_CHOICES
-            .iter()
-            .filter_map(|flags| flags.get(rng.random_range(0..=flags.len())))
-            .copied()
-            .collect();
-        let query = query.with_arguments(&plan);
         let answer = client.run_query(&query)?;
         reference.evaluate(&query)?.check(&answer)?;
         result_count += answer.summary.returned;

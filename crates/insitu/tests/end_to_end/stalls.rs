@@ -4,7 +4,7 @@
 
 use crate::support::{BINARY, Fixture, reserve_machine, write_fleet};
 use insitu_generator::{FLAGSHIP_PATTERN, FleetConfig};
-use insitu_testkit::time::{MINUTE, Micros, SECOND};
+use insitu_testkit::time::{Micros, SECOND};
 use insitu_testkit::{Client, LocalCluster, Query, Reference, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use std::ops::Range;
@@ -17,19 +17,25 @@ use std::{fs, thread};
 fn write_logs(directory: &Path, node_count: usize) -> Range<Micros> {
     let config =
         FleetConfig { node_count, gigabytes_per_day: 1.0, failure_scale: 100.0, ..FleetConfig::default() };
-    write_fleet(directory, config, MINUTE)
+    write_fleet(directory, config, 20 * SECOND)
 }
 
-/// With as many owners as nodes, a stalled node is an owner too.
+/// The first query leaves the plan to the cluster. The others use relays and make every node an owner, which a
+/// cluster this small would not do by itself.
 fn build_queries(window: &Range<Micros>, node_count: usize) -> Vec<Query> {
     let owners = format!("--plan-owner-count={node_count}");
-    let flagship = Query::traces(FLAGSHIP_PATTERN, window.clone()).with_clock_skew(SECOND / 2);
+    let plan = [owners.as_str(), "--plan-flat-fan-out=false", "--plan-direct-shuffle=false"];
+    let flagship =
+        Query::traces(FLAGSHIP_PATTERN, window.clone()).with_limit(Some(10)).with_clock_skew(SECOND / 2);
     vec![
         flagship.clone(),
-        flagship.with_arguments(&[&owners, "--plan-semi-join=sorted-set"]),
-        Query::traces("{level:info} times 2", window.clone()).with_clock_skew(0).with_arguments(&[&owners]),
-        Query::search("level>=info", window.clone()),
-        Query::search("level>=warn", window.clone()).with_limit(None),
+        flagship.with_arguments(&plan).with_arguments(&["--plan-semi-join=sorted-set"]),
+        Query::traces("{level:info} times 2", window.clone())
+            .with_limit(Some(10))
+            .with_clock_skew(0)
+            .with_arguments(&plan),
+        Query::search("level>=info", window.clone()).with_arguments(&plan),
+        Query::search("level>=warn", window.clone()).with_limit(None).with_arguments(&plan),
     ]
 }
 
@@ -67,7 +73,7 @@ fn check_stall(
     let recovery = start.elapsed();
     check_queries(client, reference, queries);
     println!(
-        "{nodes:?}: healthy {healthy:.0?}, stalled {first:.0?}, known suspect {second:.0?}, recovery {recovery:.0?}"
+        "{nodes:?}: healthy {healthy:.2?}, stalled {first:.2?}, known suspect {second:.2?}, recovery {recovery:.2?}"
     );
 }
 
@@ -191,7 +197,7 @@ fn busy_cores_make_no_node_missing() {
         }
         for _ in 0..4 {
             println!(
-                "busy cores: {:.0?}",
+                "busy cores: {:.2?}",
                 check_queries(&fixture.cluster.client, &fixture.reference, &queries)
             );
         }

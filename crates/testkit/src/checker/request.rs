@@ -2,6 +2,7 @@
 
 use super::schedule::{Event, Kind, Schedule};
 use crate::Query;
+use crate::random::draw_plan;
 use crate::time::{HOUR, Micros, SECOND};
 use rand::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -69,6 +70,8 @@ pub struct Request {
     pub window: Range<Micros>,
     pub limit: Option<usize>,
     pub clock_skew: Option<Micros>,
+    /// Flags that override the planner, so that a small cluster also uses relays and several owners.
+    pub plan: Vec<String>,
 }
 
 impl Request {
@@ -84,6 +87,7 @@ impl Request {
         let end = if rng.random_bool(0.6) { now } else { rng.random_range(schedule.start..=now) };
         let window = end - length..if end == now { now + 5 * SECOND } else { end };
         let trace = schedule.get_first_trace(rng.random_range(window.start..end));
+        let plan = if rng.random() { draw_plan(rng) } else { Vec::new() };
         let probe = match rng.random_range(0..12) {
             0..3 => Probe::Filter(rng.random_range(0..FILTERS.len())),
             3 => Probe::Order(trace),
@@ -92,7 +96,13 @@ impl Request {
             7..10 => Probe::Pattern(rng.random_range(0..PATTERNS.len())),
             _ => {
                 let window = schedule.start - HOUR..now + HOUR;
-                return Request { probe: Probe::Trace(trace), window, limit: Some(1), clock_skew: None };
+                return Request {
+                    probe: Probe::Trace(trace),
+                    window,
+                    limit: Some(1),
+                    clock_skew: None,
+                    plan,
+                };
             }
         };
         Request {
@@ -100,6 +110,7 @@ impl Request {
             window,
             limit: (!is_export).then(|| [0, 1, 20, 100][rng.random_range(0..4)]),
             clock_skew: rng.random_bool(0.2).then_some(SECOND / 2),
+            plan,
         }
     }
 
@@ -112,6 +123,6 @@ impl Request {
             Probe::Pattern(index) => Query::traces(PATTERNS[index].0, window),
             Probe::Trace(trace) => Query::trace(&schedule.get_trace_id(trace), window),
         };
-        Query { limit: self.limit, clock_skew: self.clock_skew, ..query }
+        Query { limit: self.limit, clock_skew: self.clock_skew, extra_arguments: self.plan.clone(), ..query }
     }
 }

@@ -28,6 +28,22 @@ const GROUP_FIELDS: &[&str] = &[
     "service", "node", "level", "region", "status", "route", "user", "http.method", "order", "absent",
 ];
 
+const PLAN_CHOICES: [&[&str]; 4] = [
+    &["--plan-owner-count=1", "--plan-owner-count=2", "--plan-owner-count=5"],
+    &["--plan-semi-join=off", "--plan-semi-join=sorted-set", "--plan-semi-join=bloom"],
+    &["--plan-flat-fan-out=true", "--plan-flat-fan-out=false"],
+    &["--plan-direct-shuffle=true", "--plan-direct-shuffle=false"],
+];
+
+/// The hidden flags that override some of the planner's choices. No choice may change an answer.
+pub(crate) fn draw_plan(rng: &mut StdRng) -> Vec<String> {
+    PLAN_CHOICES
+        .iter()
+        .filter_map(|flags| flags.get(rng.random_range(0..=flags.len())))
+        .map(ToString::to_string)
+        .collect()
+}
+
 pub fn draw_query(rng: &mut StdRng, logs: &RandomLogs) -> Query {
     let operation = match rng.random_range(0..15) {
         0 => Operation::Trace { trace_id: choose(rng, &logs.trace_ids) },
@@ -48,6 +64,7 @@ pub fn draw_query(rng: &mut StdRng, logs: &RandomLogs) -> Query {
         margin: choose(rng, &[0, 2 * SECOND, HOUR]),
         limit: if is_lookup { Some(100) } else { choose(rng, &[Some(0), Some(1), Some(7), Some(100), None]) },
         clock_skew: Some(choose(rng, &[0, GRID, 2 * GRID, 2 * GRID, 8 * GRID])),
+        extra_arguments: draw_plan(rng),
         ..Query::new(operation, if is_lookup { windows[0].clone() } else { choose(rng, &windows) })
     }
 }

@@ -67,8 +67,9 @@ impl Reference {
 impl ScannedEvent<'_> {
     /// One group for each name that a filter can test on this event.
     pub(super) fn list_field_names(&self) -> Vec<Group> {
-        let canonical = ["level", "message", "trace_id", "span_id", "parent_span_id"].map(String::from);
-        let canonical = canonical.into_iter().filter(|name| self.get_field(name).is_some());
+        let canonical =
+            ["time", "level", "message", "trace_id", "span_id", "parent_span_id"].map(String::from);
+        let canonical = canonical.into_iter().filter(|name| name == "time" || self.get_field(name).is_some());
         let own = self.event.fields().filter(|field| field.role == Role::Other && !field.name.is_empty());
         let own = own.map(|field| String::from_utf8_lossy(field.name).into_owned());
         let names: BTreeSet<String> = canonical.chain(own).chain(self.file.fields.keys().cloned()).collect();
