@@ -25,14 +25,15 @@ fn get_seeds() -> Range<u64> {
 #[test]
 fn random_queries_equal_the_reference() {
     let _machine = share_machine();
-    let mut result_count = 0;
+    let (mut result_count, mut failures) = (0, Vec::new());
     for seed in get_seeds() {
         let directory = tempfile::tempdir().unwrap();
         match check_seed(seed, directory.path()) {
             Ok(count) => result_count += count,
-            Err(error) => panic!("seed {seed}, logs kept in {}: {error:?}", directory.keep().display()),
+            Err(error) => failures.push(format!("seed {seed}, logs kept in {}: {error:#}", directory.keep().display())),
         }
     }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(result_count > 0, "no query had a result");
 }
 

@@ -5,7 +5,6 @@ use super::{Expected, Reference, ScannedEvent, syntax};
 use crate::Grouping;
 use crate::time::Micros;
 use anyhow::Result;
-use insitu_formats::Role;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// One value for each field of [`Grouping::by`], or `None` where it is absent.
@@ -70,7 +69,7 @@ impl ScannedEvent<'_> {
         let canonical =
             ["time", "level", "message", "trace_id", "span_id", "parent_span_id"].map(String::from);
         let canonical = canonical.into_iter().filter(|name| name == "time" || self.get_field(name).is_some());
-        let own = self.event.fields().filter(|field| field.role == Role::Other && !field.name.is_empty());
+        let own = self.event.fields().filter(|field| !field.name.is_empty());
         let own = own.map(|field| String::from_utf8_lossy(field.name).into_owned());
         let names: BTreeSet<String> = canonical.chain(own).chain(self.file.fields.keys().cloned()).collect();
         names.into_iter().map(|name| vec![Some(name)]).collect()
