@@ -14,7 +14,8 @@ use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 
-const QUERIES_PER_STAGE: usize = 30;
+const STAGE_COUNT: usize = 4;
+const QUERIES_PER_CHECK: usize = 15;
 
 fn get_seeds() -> Range<u64> {
     let text = read_variable("INSITU_TEST_SEEDS").unwrap_or_else(|| String::from("0..8"));
@@ -30,7 +31,9 @@ fn random_queries_equal_the_reference() {
         let directory = tempfile::tempdir().unwrap();
         match check_seed(seed, directory.path()) {
             Ok(count) => result_count += count,
-            Err(error) => failures.push(format!("seed {seed}, logs kept in {}: {error:#}", directory.keep().display())),
+            Err(error) => {
+                failures.push(format!("seed {seed}, logs kept in {}: {error:#}", directory.keep().display()))
+            }
         }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
@@ -47,16 +50,22 @@ fn check_seed(seed: u64, directory: &Path) -> Result<u64> {
             std::fs::File::options().append(true).open(directory.join(node).join("insitu.toml"))?;
         writeln!(settings, "\n[index]\nenabled = false")?;
     }
-    logs.write_until(logs.window.start.midpoint(logs.window.end))?;
+    let mut stage_ends: Vec<Micros> =
+        (1..STAGE_COUNT).map(|_| rng.random_range(logs.window.clone())).collect();
+    stage_ends.sort_unstable();
+    stage_ends.push(Micros::MAX);
+    logs.write_until(stage_ends[0])?;
     let mut cluster = LocalCluster::start(BINARY, directory)?;
     let client = cluster.client.clone();
     let mut result_count = 0;
-    for time in [Micros::MIN, Micros::MAX] {
-        logs.write_until(time)?;
+    for (stage, end) in stage_ends.into_iter().enumerate() {
+        logs.write_until(end)?;
         let reference = Reference::open(directory)?;
-        result_count += check_queries(rng, &logs, &client, &reference).context("before indexing")?;
+        let result = check_queries(rng, &logs, &client, &reference);
+        result_count += result.with_context(|| format!("stage {stage}, while indexing"))?;
         client.wait_until_indexed()?;
-        result_count += check_queries(rng, &logs, &client, &reference).context("after indexing")?;
+        let result = check_queries(rng, &logs, &client, &reference);
+        result_count += result.with_context(|| format!("stage {stage}, indexed"))?;
     }
     if let [dead_node, _, ..] = logs.node_names.as_slice() {
         cluster.kill_agent(dead_node)?;
@@ -68,7 +77,7 @@ fn check_seed(seed: u64, directory: &Path) -> Result<u64> {
 
 fn check_queries(rng: &mut StdRng, logs: &RandomLogs, client: &Client, reference: &Reference) -> Result<u64> {
     let mut result_count = 0;
-    for _ in 0..QUERIES_PER_STAGE {
+    for _ in 0..QUERIES_PER_CHECK {
         let query = draw_query(rng, logs);
         let answer = client.run_query(&query)?;
         reference.evaluate(&query)?.check(&answer)?;

@@ -3,10 +3,12 @@
 //! The logs are small by default. `INSITU_TEST_FULL_SIZE=1` gives 8 nodes a full-size hour each (14 GB in
 //! `TMPDIR`), and joins a million trace IDs on 200 agents.
 
-use crate::support::{Fixture, read_variable, reserve_machine, write_fleet};
+use crate::support::{ALL_TIME, FLEET_START, Fixture, read_variable, reserve_machine, write_fleet};
 use insitu_generator::{FLAGSHIP_PATTERN, FleetConfig};
 use insitu_testkit::Query;
-use insitu_testkit::time::{HOUR, MINUTE, SECOND};
+use insitu_testkit::time::{HOUR, MILLISECOND, MINUTE, SECOND, format_time};
+use rand::prelude::*;
+use std::fs;
 use std::path::Path;
 
 fn is_full_size() -> bool {
@@ -34,29 +36,46 @@ fn flagship_counts_and_joins_from_the_index() {
     assert!(summary.count.certain > 0 && summary.count.possible > 0, "{:?}", summary.count);
     let plan = summary.plan.expect("--explain adds a plan");
     let rounds = plan["rounds"].as_array().unwrap().iter().filter(|round| round["round"] != "fetch");
-    let bytes_read: Vec<u64> = rounds.map(|round| round["log_bytes_read"].as_u64().unwrap()).collect();
+    let bytes_read: Vec<u64> =
+        rounds.map(|round| round["stats"]["log_bytes_read"].as_u64().unwrap()).collect();
     let log_bytes = measure_directory(logs.path());
     println!("{:?}; {bytes_read:?} of {log_bytes} log bytes read before the fetch; {plan}", summary.count);
     assert!(!bytes_read.is_empty() && bytes_read.iter().sum::<u64>() < log_bytes / 100);
 }
 
+/// Each trace is received on one random node and, unless its number is a multiple of 10, completed on another.
+fn write_two_line_traces(directory: &Path, node_count: usize, trace_count: i64) {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut logs = vec![String::new(); node_count];
+    for number in 0..trace_count {
+        let (time, id) = (format_time(FLEET_START + number * MILLISECOND + 1), rng.random::<u128>());
+        for message in ["received", "completed"].iter().take(if number % 10 == 0 { 1 } else { 2 }) {
+            logs[rng.random_range(0..node_count)] += &format!("ts={time} trace_id={id:032x} msg={message}\n");
+        }
+    }
+    for (index, log) in logs.iter().enumerate() {
+        let node_directory = directory.join(format!("host-{index}"));
+        fs::create_dir(&node_directory).unwrap();
+        fs::write(node_directory.join("app.log"), log).unwrap();
+    }
+}
+
 #[test]
 fn no_agent_receives_all_trace_ids() {
     let _machine = reserve_machine();
-    let (node_count, duration, min_trace_count) =
-        if is_full_size() { (200, HOUR, 1_000_000) } else { (25, 30 * MINUTE, 100_000) };
+    let (node_count, trace_count) = if is_full_size() { (200, 1_200_000) } else { (25, 300_000) };
     let logs = tempfile::tempdir().unwrap();
-    let config = FleetConfig { node_count, gigabytes_per_day: 1.0, ..FleetConfig::default() };
-    let window = write_fleet(logs.path(), config, duration);
+    write_two_line_traces(logs.path(), node_count, trace_count);
     let fixture = Fixture::start(logs.path());
     fixture.cluster.client.wait_until_indexed().unwrap();
 
-    for pattern in ["{service:gateway}", "{service:gateway} and {not service:gateway}"] {
-        let summary =
-            fixture.check_query(&Query::traces(pattern, window.clone()).with_limit(Some(5))).summary;
+    for (pattern, tenths) in
+        [("{received}", 10), ("{received} then {completed}", 9), ("{received} and not {completed}", 1)]
+    {
+        let summary = fixture.check_query(&Query::traces(pattern, ALL_TIME)).summary;
         println!("{pattern}: {:?}, {:?}", summary.count, summary.stats);
-        assert!(summary.count.total >= min_trace_count);
+        assert_eq!(summary.count.total, trace_count as u64 / 10 * tenths);
         // No encoding holds this many random 64-bit fingerprints in fewer than 5 bytes each.
-        assert!(summary.stats.max_node_bytes < 5 * summary.count.total);
+        assert!(summary.stats.max_node_bytes < 5 * trace_count as u64);
     }
 }
