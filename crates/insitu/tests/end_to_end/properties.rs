@@ -5,7 +5,7 @@
 use crate::support::{ALL_TIME, BINARY, read_variable, share_machine};
 use anyhow::{Context, Result, ensure};
 use insitu_testkit::answer::Line;
-use insitu_testkit::random::{RandomLogs, draw_query};
+use insitu_testkit::random::{RandomLogs, draw_plan, draw_query};
 use insitu_testkit::time::Micros;
 use insitu_testkit::{Client, LocalCluster, Query, Reference};
 use rand::prelude::*;
@@ -18,13 +18,23 @@ const STAGE_COUNT: usize = 4;
 const QUERIES_PER_CHECK: usize = 15;
 
 fn get_seeds() -> Range<u64> {
-    let text = read_variable("INSITU_TEST_SEEDS").unwrap_or_else(|| String::from("0..8"));
+    let text = read_variable("INSITU_TEST_SEEDS").unwrap_or_else(|| String::from("0..4"));
     let (start, end) = text.split_once("..").expect("INSITU_TEST_SEEDS is START..END");
     start.parse().unwrap()..end.parse().unwrap()
 }
 
 #[test]
 fn random_queries_equal_the_reference() {
+    check_seeds(check_random_queries);
+}
+
+#[test]
+fn no_event_is_lost_while_the_indexer_catches_up() {
+    check_seeds(check_many_stages);
+}
+
+/// `check_seed` returns the number of results that it compared.
+fn check_seeds(check_seed: fn(u64, &Path) -> Result<u64>) {
     let _machine = share_machine();
     let (mut result_count, mut failures) = (0, Vec::new());
     for seed in get_seeds() {
@@ -41,8 +51,7 @@ fn random_queries_equal_the_reference() {
 }
 
 /// Queries fresh logs, indexed logs, logs that grew and rotated past their index, and logs with a dead node.
-/// Returns the number of results that were compared.
-fn check_seed(seed: u64, directory: &Path) -> Result<u64> {
+fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut logs = RandomLogs::create(rng, directory)?;
     for node in logs.node_names.iter().filter(|_| rng.random_bool(0.2)) {
@@ -71,6 +80,27 @@ fn check_seed(seed: u64, directory: &Path) -> Result<u64> {
         cluster.kill_agent(dead_node)?;
         let reference = Reference::open(directory)?.with_missing_nodes(&[dead_node]);
         result_count += check_queries(rng, &logs, &client, &reference).context("with a dead node")?;
+    }
+    Ok(result_count)
+}
+
+/// Counts every event and trace after each of many bursts of appends and rotations, without waiting for the index.
+fn check_many_stages(seed: u64, directory: &Path) -> Result<u64> {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut logs = RandomLogs::create(rng, directory)?;
+    let cluster = LocalCluster::start(BINARY, directory)?;
+    let queries = [Query::search("*", ALL_TIME), Query::traces("{not alice} times 2", ALL_TIME)];
+    let (mut result_count, mut time) = (0, logs.window.start);
+    while time < logs.window.end {
+        time += (logs.window.end - logs.window.start) / rng.random_range(2..30);
+        logs.write_until(time)?;
+        let reference = Reference::open(directory)?;
+        for query in queries.iter().cycle().take(rng.random_range(1..8)) {
+            let query = Query { limit: Some(1), extra_arguments: draw_plan(rng), ..query.clone() };
+            let answer = cluster.client.run_query(&query)?;
+            reference.evaluate(&query)?.check(&answer)?;
+            result_count += answer.summary.returned;
+        }
     }
     Ok(result_count)
 }

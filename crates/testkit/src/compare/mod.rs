@@ -19,9 +19,7 @@ impl Expected {
     pub fn check(&self, answer: &Answer) -> Result<()> {
         let check_all = || {
             self.check_coverage(answer)?;
-            if !matches!(self.query.operation, Operation::Fields { .. }) {
-                self.check_count(answer)?;
-            } //TEMP
+            self.check_count(answer)?;
             let mut ids = HashSet::new();
             if let Some(line) = answer.get_all_lines().find(|line| !ids.insert(&line.id)) {
                 bail!("two lines have the ID of {line:?}");

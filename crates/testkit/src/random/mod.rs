@@ -8,8 +8,7 @@ mod queries;
 mod render;
 
 pub use logs::RandomLogs;
-pub(crate) use queries::draw_plan;
-pub use queries::draw_query;
+pub use queries::{draw_plan, draw_query};
 
 use crate::time::{MILLISECOND, Micros};
 use rand::prelude::*;

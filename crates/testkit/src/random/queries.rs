@@ -36,7 +36,7 @@ const PLAN_CHOICES: [&[&str]; 4] = [
 ];
 
 /// The hidden flags that override some of the planner's choices. No choice may change an answer.
-pub(crate) fn draw_plan(rng: &mut StdRng) -> Vec<String> {
+pub fn draw_plan(rng: &mut StdRng) -> Vec<String> {
     PLAN_CHOICES
         .iter()
         .filter_map(|flags| flags.get(rng.random_range(0..=flags.len())))
