@@ -2,7 +2,7 @@
 
 use crate::fields::names::{Meaning, priority};
 use crate::fields::record::Record;
-use crate::scan::find_any;
+use crate::scan::{find_any, find_closing_quote};
 use crate::structured::json;
 use crate::structured::json_scanner::{Scalar, Scanner};
 use crate::{EnvelopeFormat, Role};
@@ -61,6 +61,20 @@ fn is_stream(name: &[u8]) -> bool {
 
 /// `{"log":"text\n","stream":"stdout","time":"…"}`
 fn parse_docker(line: &[u8]) -> Option<Envelope<'_>> {
+    parse_daemon_layout(line).or_else(|| parse_any_layout(line))
+}
+
+/// The exact bytes that Docker's daemon writes.
+fn parse_daemon_layout(line: &[u8]) -> Option<Envelope<'_>> {
+    let log = line.strip_prefix(b"{\"log\":\"")?;
+    let (length, _) = find_closing_quote(log, 0)?;
+    let (stream, rest) = log[length..].strip_prefix(b"\",\"stream\":\"")?.split_at_checked(6)?;
+    let time = rest.strip_prefix(b"\",\"time\":\"")?.strip_suffix(b"\"}")?;
+    (find_any(time, 0, [b'"']) == time.len()).then_some(())?;
+    create_docker_envelope(&log[..length], stream, time, None)
+}
+
+fn parse_any_layout(line: &[u8]) -> Option<Envelope<'_>> {
     let (mut log, mut stream, mut time, mut extended_record) = (None, None, None, None);
     let mut scanner = Scanner::new(line);
     scanner.take_object(|scanner, key| {
@@ -75,19 +89,23 @@ fn parse_docker(line: &[u8]) -> Option<Envelope<'_>> {
         };
         member.replace(scanner.take_string()?).is_none().then_some(())
     })?;
-    let (mut content, stream, time) = (log?, stream?.text, time?.text);
+    scanner.peek().is_none().then_some(())?;
+    create_docker_envelope(log?.text, stream?.text, time?.text, extended_record)
+}
+
+#[inline]
+fn create_docker_envelope<'a>(
+    log: &'a [u8],
+    stream: &'a [u8],
+    time: &'a [u8],
+    extended_record: Option<&'a [u8]>,
+) -> Option<Envelope<'a>> {
     let count_backslashes = |text: &[u8]| text.iter().rev().take_while(|&&byte| byte == b'\\').count();
-    let complete = content.text.strip_suffix(b"\\n").filter(|text| count_backslashes(text).is_multiple_of(2));
-    content.text = complete.unwrap_or(content.text);
-    let envelope = Envelope {
-        content,
-        is_partial: complete.is_none(),
-        format: EnvelopeFormat::Docker,
-        stream,
-        time,
-        extended_record,
-    };
-    (is_stream(stream) && scanner.peek().is_none()).then_some(envelope)
+    let complete = log.strip_suffix(b"\\n").filter(|text| count_backslashes(text).is_multiple_of(2));
+    let text = complete.unwrap_or(log);
+    let content = Scalar { text, has_escape: memchr::memchr(b'\\', text).is_some() };
+    let (format, is_partial) = (EnvelopeFormat::Docker, complete.is_none());
+    is_stream(stream).then_some(Envelope { content, is_partial, format, stream, time, extended_record })
 }
 
 /// `2024-01-02T03:04:05.678Z stdout F text`

@@ -63,7 +63,7 @@ fn add<'a>(record: &mut Record<'a>, name: &'static str, value: Option<&'a [u8]>)
 /// Adds the fields of `line` if it is an access log line, and returns the length of the part that they
 /// describe. That part holds text that clients chose, so it is not searched for `key=value` pairs.
 pub fn add_fields<'a>(record: &mut Record<'a>, line: &'a [u8], time_start: usize) -> Option<usize> {
-    let quote = find_any(line, 0, [b'"']);
+    let quote = memchr::memchr(b'"', line)?;
     let before = line[..quote].strip_suffix(b" ")?;
     let mut tokens = Tokens { line, index: quote };
     let request = tokens.take_quoted()?;
@@ -86,7 +86,7 @@ pub fn add_fields<'a>(record: &mut Record<'a>, line: &'a [u8], time_start: usize
     }
     tokens.take_if(|text, _| text == b"status:");
     add(record, "status", tokens.take_number());
-    if time_start == 1 && follows_time && before.iter().filter(|&&byte| byte == b' ').count() == 0 {
+    if time_start == 1 && follows_time && !before.contains(&b' ') {
         add_envoy_fields(record, &mut tokens);
     } else {
         add_combined_fields(record, &line[..time_start], &mut tokens);

@@ -205,7 +205,9 @@ fn parse_timestamp_column(text: &[u8], column_index: usize) -> Option<(Timestamp
 
 /// Skips the separators between the header and the message.
 fn skip_punctuation(line: &[u8], start: usize) -> usize {
-    let index = skip_while(line, start, |byte| b" \t|]):,;>".contains(&byte));
+    let index = skip_while(line, start, |byte| {
+        matches!(byte, b' ' | b'\t' | b'|' | b']' | b')' | b':' | b',' | b';' | b'>')
+    });
     if line[index..].starts_with(b"- ") { skip_while(line, index + 1, is_blank) } else { index }
 }
 

@@ -11,9 +11,8 @@ use crate::scan::{
 use crate::structured::json_scanner::Scalar;
 use crate::structured::logfmt::KEY_PUNCTUATION;
 use crate::trace_id::is_uuid;
-use memchr::memmem::Finder;
+
 use std::ops::Range;
-use std::sync::LazyLock;
 
 const MAX_KEY_BYTES: usize = 96;
 /// Bytes that never end an unquoted value.
@@ -24,9 +23,8 @@ const MAX_LABELLED_ID_BYTES: usize = 128;
 pub fn add_pairs_and_ids<'a>(record: &mut Record<'a>, text: &'a [u8]) {
     let mut position = Position { index: 0, previous: NameId::START };
     while !record.is_full() {
-        let separator = find_any(text, position.index, [b'=', b':']);
-        let Some(&byte) = text.get(separator) else { break };
-        if byte == b'='
+        let Some(separator) = find_separator(text, position.index) else { break };
+        if text[separator] == b'='
             && let Some(key) = find_key(record, text, position.index..separator, position.previous)
             && let Some(index) = add_pair(record, key, text, separator)
         {
@@ -59,12 +57,19 @@ pub fn add_message_ids(record: &mut Record<'_>) {
 }
 
 fn add_ids<'a>(record: &mut Record<'a>, text: &'a [u8]) {
-    let mut index = find_any(text, 0, [b'=', b':']);
-    while index < text.len() && !record.is_full() {
-        let end = add_labelled_id(record, text, index);
-        index = find_any(text, end.unwrap_or(index + 1), [b'=', b':']);
+    let mut index = 0;
+    while let Some(separator) = find_separator(text, index) {
+        index = add_labelled_id(record, text, separator).unwrap_or(separator + 1);
+        if record.is_full() {
+            break;
+        }
     }
     add_unlabelled_id(record, text);
+}
+
+#[inline]
+fn find_separator(text: &[u8], start: usize) -> Option<usize> {
+    Some(start + memchr::memchr2(b'=', b':', &text[start..])?)
 }
 
 /// Where the key that ends at `end` starts.
@@ -150,13 +155,22 @@ fn cut_bare_value(text: &[u8], start: usize) -> Option<&[u8]> {
 }
 
 /// Adds the ID after the `:` or `=` at `separator` if its label names one, and returns where it ends.
-#[inline]
+#[inline(always)]
 fn add_labelled_id<'a>(record: &mut Record<'a>, text: &'a [u8], separator: usize) -> Option<usize> {
     let key_end = separator - usize::from(matches!(text[..separator].last()?, b'"' | b'\'' | b' '));
     // Every label ends in id, trace, span, parent, context or b3.
     if !matches!(text[..key_end].last()? | 0x20, b'd' | b'e' | b'n' | b't' | b'3') {
         return None;
     }
+    add_id_after_label(record, text, key_end, separator)
+}
+
+fn add_id_after_label<'a>(
+    record: &mut Record<'a>,
+    text: &'a [u8],
+    key_end: usize,
+    separator: usize,
+) -> Option<usize> {
     let mut key_start = find_key_start(text, key_end);
     if text[key_start..key_end].eq_ignore_ascii_case(b"id") && text[..key_start].ends_with(b" ") {
         key_start = find_key_start(text, key_start - 1);
@@ -182,46 +196,28 @@ fn add_labelled_id<'a>(record: &mut Record<'a>, text: &'a [u8], separator: usize
 
 /// Adds an ID that its own form identifies: a `traceparent` value, X-Ray's root or OpenStack's `req-<uuid>`.
 fn add_unlabelled_id<'a>(record: &mut Record<'a>, text: &'a [u8]) {
-    struct Form {
-        finder: Finder<'static>,
-        length: usize,
-        is_valid: fn(&[u8]) -> bool,
-        priority: u8,
-    }
-    static FORMS: LazyLock<[Form; 3]> = LazyLock::new(|| {
-        let form = |prefix, length, is_valid, priority| Form {
-            finder: Finder::new(prefix),
-            length,
-            is_valid,
-            priority,
-        };
-        fn is_hex(id: &[u8]) -> bool {
-            id.iter().all(u8::is_ascii_hexdigit)
-        }
-        [
-            form(
-                "00-",
-                55,
-                (|id| is_hex(&id[3..35]) && is_hex(&id[36..52])) as fn(&[u8]) -> bool,
-                priority::CARRIER,
-            ),
-            form("Root=1-", 40, |id| is_hex(&id[7..15]) && is_hex(&id[16..]), priority::CARRIER),
-            form("req-", 40, |id| is_uuid(&id[4..]), priority::FALLBACK),
-        ]
-    });
-    if text.len() < 40 || record.get_priority(Role::TraceId) >= priority::CARRIER {
+    const MIN_BYTES_AFTER_DASH: usize = 33;
+    if record.get_priority(Role::TraceId) >= priority::CARRIER {
         return;
     }
-
-    for form in &*FORMS {
-        let found = form.finder.find_iter(text).find_map(|start| {
-            let (id, after) = text[start..].split_at_checked(form.length)?;
-            let is_delimited = !text[..start].last().copied().is_some_and(is_word_byte)
-                && !after.first().copied().is_some_and(is_word_byte);
-            (is_delimited && (form.is_valid)(id)).then_some(id)
-        });
-        if let Some(id) = found {
-            return record.add(b"", id, true, Meaning::new(Role::TraceId, form.priority));
+    let is_hex = |digits: &[u8]| digits.iter().all(u8::is_ascii_hexdigit);
+    for dash in memchr::memchr_iter(b'-', &text[..text.len().saturating_sub(MIN_BYTES_AFTER_DASH)]) {
+        let rest = &text[dash + 1..];
+        let (range, id_priority) = match &text[..dash] {
+            [.., b'r', b'e', b'q'] if rest.get(..36).is_some_and(is_uuid) => {
+                (dash - 3..dash + 37, priority::FALLBACK)
+            }
+            [.., b'0', b'0'] if rest.len() >= 52 && is_hex(&rest[..32]) && is_hex(&rest[33..49]) => {
+                (dash - 2..dash + 53, priority::CARRIER)
+            }
+            [.., b'R', b'o', b'o', b't', b'=', b'1'] if is_hex(&rest[..8]) && is_hex(&rest[9..33]) => {
+                (dash - 6..dash + 34, priority::CARRIER)
+            }
+            _ => continue,
+        };
+        let neighbours = [text[..range.start].last(), text.get(range.end)];
+        if !neighbours.into_iter().flatten().any(|&byte| is_word_byte(byte)) {
+            return record.add(b"", &text[range], true, Meaning::new(Role::TraceId, id_priority));
         }
     }
 }
