@@ -11,9 +11,11 @@ use std::ops::Range;
 use wide::u8x32;
 
 /// The table starts afresh at this size, which only logs with IDs in their keys reach.
-const MAX_NAME_COUNT: usize = 2048;
+const MAX_NAME_COUNT: usize = 1024;
 /// The longest literal, which is the width of one compare.
 const BLOCK_BYTES: usize = 32;
+/// How many successors a name keeps, since a service alternates between a few kinds of line.
+const WAY_COUNT: usize = 3;
 
 /// The syntax that keys are written in. A prediction made in one must not be used in another.
 #[derive(Clone, Copy)]
@@ -69,13 +71,17 @@ impl Prediction {
 pub struct NameTable {
     configured: Vec<(Vec<u8>, Role)>,
     known: HashMap<Box<[u8]>, (Meaning, NameId)>,
-    /// By [`NameId`] and [`KeySyntax`]: the key that followed.
-    successors: Vec<[Prediction; 3]>,
+    /// By [`NameId`] and [`KeySyntax`]: the keys that followed, the most recently learned first.
+    successors: Vec<[[Prediction; WAY_COUNT]; 3]>,
 }
 
 impl NameTable {
     pub fn new(configured: Vec<(Vec<u8>, Role)>) -> NameTable {
-        NameTable { configured, known: HashMap::default(), successors: vec![[Prediction::NONE; 3]; 2] }
+        NameTable {
+            configured,
+            known: HashMap::default(),
+            successors: vec![[[Prediction::NONE; WAY_COUNT]; 3]; 2],
+        }
     }
 
     #[inline]
@@ -99,7 +105,7 @@ impl NameTable {
         }
         let id = self.known.len() + 2;
         if id == self.successors.len() {
-            self.successors.push([Prediction::NONE; 3]);
+            self.successors.push([[Prediction::NONE; WAY_COUNT]; 3]);
         }
         self.known.insert(name.into(), (meaning, NameId(id as u16)));
         (meaning, NameId(id as u16))
@@ -114,17 +120,18 @@ impl NameTable {
         text: &'a [u8],
         index: usize,
     ) -> Option<(Key<'a>, usize)> {
-        let prediction = &self.successors.get(usize::from(previous.0))?[syntax as usize];
+        let predictions = &self.successors.get(usize::from(previous.0))?[syntax as usize];
         // Near the end of `text`, the block starts before `index`.
         let block_start = index.min(text.len().checked_sub(BLOCK_BYTES)?);
         let shift = index - block_start;
         let block = u8x32::from_array(*text[block_start..].first_chunk()?);
-        let literal = u8x32::from_array(
-            *prediction.padded_literal.get(BLOCK_BYTES.checked_sub(shift)?..)?.first_chunk()?,
-        );
-        if u64::from(block.simd_eq(literal).to_bitmask()) >> shift & prediction.mask != prediction.mask {
-            return None;
-        }
+        let literal_start = BLOCK_BYTES.checked_sub(shift)?;
+        let prediction = predictions.iter().find(|prediction| {
+            prediction.padded_literal[literal_start..].first_chunk().is_some_and(|&literal| {
+                let equal = u64::from(block.simd_eq(u8x32::from_array(literal)).to_bitmask());
+                equal >> shift & prediction.mask == prediction.mask
+            })
+        })?;
         let name_start = index + usize::from(prediction.name_start);
         let name = text.get(name_start..name_start + usize::from(prediction.name_length))?;
         Some((
@@ -144,7 +151,11 @@ impl NameTable {
     ) -> Key<'a> {
         let key = self.look_up(&literal[name.clone()]);
         if literal.len() <= BLOCK_BYTES {
-            let prediction = &mut self.successors[usize::from(previous.0)][syntax as usize];
+            let predictions = &mut self.successors[usize::from(previous.0)][syntax as usize];
+            if predictions[0].id != key.id {
+                predictions.copy_within(..WAY_COUNT - 1, 1);
+            }
+            let prediction = &mut predictions[0];
             prediction.padded_literal[BLOCK_BYTES..][..literal.len()].copy_from_slice(literal);
             prediction.mask = (1 << literal.len()) - 1;
             prediction.length = literal.len() as u8;
