@@ -8,7 +8,7 @@ use insitu_generator::{Fleet, FleetConfig, LogWriter, Manifest, Rotation, get_cu
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, MINUTE, parse_duration};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use tempfile::TempDir;
 
 /// A machine with this many cores gets one hour of logs by default.
@@ -19,14 +19,14 @@ const NODE_SETTINGS: &str = "[index]\nbackfill_per_second = 0\nmin_free_space = 
 #[derive(Clone, clap::Args)]
 #[command(mut_arg("node_count", |argument| argument.default_value("8")))]
 pub struct DatasetArguments {
-    /// Use the output of `insitu generate` instead of new logs
+    /// Use this output of `insitu generate`. If DIR does not exist, write the logs there and keep them
     #[arg(long, value_name = "DIR")]
     pub logs: Option<PathBuf>,
     /// Where to keep logs and indexes during the run
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     pub scratch: PathBuf,
     /// The length of the logs [default: 1h, or less on a small machine]
-    #[arg(long, value_name = "D", value_parser = parse_duration, conflicts_with = "logs")]
+    #[arg(long, value_name = "D", value_parser = parse_duration)]
     pub history: Option<Micros>,
     #[command(flatten)]
     pub fleet: FleetConfig,
@@ -63,7 +63,7 @@ impl Layout {
 pub struct Dataset {
     pub model: Model,
     pub log_directory: PathBuf,
-    /// The uncompressed size of new logs, or the size on disk of given ones.
+    /// The uncompressed size.
     pub byte_count: u64,
     pub scratch_directory: TempDir,
 }
@@ -82,31 +82,26 @@ impl DatasetArguments {
         let scratch_directory = tempfile::Builder::new().prefix("insitu-bench-").tempdir_in(&self.scratch);
         let scratch_directory =
             scratch_directory.with_context(|| format!("cannot write in {}", self.scratch.display()))?;
-        if let Some(log_directory) = self.logs.clone() {
-            let model = Model::from_manifest(Manifest::load(&log_directory)?)?;
-            let byte_count = system::sum_file_sizes(&log_directory)?;
-            return Ok(Dataset { model, log_directory, byte_count, scratch_directory });
+        let log_directory = self.logs.clone().unwrap_or_else(|| scratch_directory.path().join("logs"));
+        if !log_directory.try_exists()? {
+            self.write_logs(layout, &log_directory)?;
         }
-        let log_directory = scratch_directory.path().join("logs");
-        let history = layout.until - self.choose_history()?..layout.until;
+        let manifest = Manifest::load(&log_directory)?;
+        let byte_count = manifest.byte_count;
+        Ok(Dataset { model: Model::from_manifest(manifest)?, log_directory, byte_count, scratch_directory })
+    }
+
+    fn write_logs(&self, layout: &Layout, directory: &Path) -> Result<()> {
+        let history = self.choose_history()?;
         let fleet = Fleet::new(self.fleet.clone())?;
         let nodes = layout.nodes.clone().unwrap_or(0..fleet.nodes.len());
-        let writer = LogWriter {
-            fleet: &fleet,
-            directory: &log_directory,
-            nodes: nodes.clone(),
-            rotation: layout.rotation,
-        };
-        let byte_count = writer.write_history(history.clone())?;
+        let writer = LogWriter { fleet: &fleet, directory, nodes: nodes.clone(), rotation: layout.rotation };
+        let byte_count = writer.write_history(layout.until - history..layout.until)?;
         for node in &fleet.nodes[nodes] {
-            std::fs::write(log_directory.join(&node.name).join("insitu.toml"), NODE_SETTINGS)?;
+            std::fs::write(directory.join(&node.name).join("insitu.toml"), NODE_SETTINGS)?;
         }
-        eprintln!(
-            "generated {} in {} min of logs",
-            format_bytes(byte_count as f64),
-            (history.end - history.start) / MINUTE
-        );
-        Ok(Dataset { model: Model { fleet, history }, log_directory, byte_count, scratch_directory })
+        eprintln!("generated {} in {} min of logs", format_bytes(byte_count as f64), history / MINUTE);
+        Ok(())
     }
 }
 

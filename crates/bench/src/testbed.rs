@@ -4,7 +4,7 @@ use crate::connection::Connection;
 use crate::dataset::{Dataset, DatasetArguments, FULL_SIZE_CORE_COUNT};
 use crate::model::Model;
 use crate::observation::Observation;
-use crate::statistics::{Sample, to_milliseconds};
+use crate::statistics::{Sample, format_bytes, to_milliseconds};
 use crate::system;
 use anyhow::{Result, ensure};
 use insitu_query::request::PlanOverrides;
@@ -36,6 +36,7 @@ pub struct Testbed<'a> {
     pub cluster: LocalCluster,
     pub connection: Connection,
     pub runtime: Runtime,
+    is_index_reused: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,6 +60,7 @@ impl TestbedArguments {
     pub fn start_testbed<'a>(&self, dataset: &'a Dataset) -> Result<Testbed<'a>> {
         let state_directory =
             self.state.clone().unwrap_or_else(|| dataset.scratch_directory.path().join("state"));
+        let is_index_reused = state_directory.try_exists()?;
         let start = Instant::now();
         let cluster =
             LocalCluster::start_with(&self.binary, &dataset.log_directory, Some(&state_directory), &[])?;
@@ -72,7 +74,7 @@ impl TestbedArguments {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let connection = runtime
             .block_on(async { Connection::new(Some(&cluster.client.config), PlanOverrides::default()) })?;
-        Ok(Testbed { model: &dataset.model, cluster, connection, runtime })
+        Ok(Testbed { model: &dataset.model, cluster, connection, runtime, is_index_reused })
     }
 }
 
@@ -131,6 +133,22 @@ impl Testbed<'_> {
             .filter(|directory| directory.is_dir())
             .map(|directory| system::sum_file_sizes(&directory))
             .sum()
+    }
+
+    /// Call it before the first query, while the agents' CPU time and memory are those of indexing.
+    pub fn describe_index(&self, dataset: &Dataset) -> Result<String> {
+        let cpu_seconds = self.get_cpu_time()?.as_secs_f64();
+        let cost = if self.is_index_reused {
+            "reused".to_owned()
+        } else {
+            format!("built at {:.0} MB/s per core", dataset.byte_count as f64 / 1e6 / cpu_seconds)
+        };
+        Ok(format!(
+            "{} of logs, index {:.2}%, {cost}, peak memory {}",
+            format_bytes(dataset.byte_count as f64),
+            100.0 * self.get_index_size()? as f64 / dataset.byte_count as f64,
+            format_bytes(self.get_peak_memory()? as f64)
+        ))
     }
 
     /// Starts the killed agent of `node`, and returns the time until a query covered it.

@@ -102,6 +102,9 @@ pub struct Manifest {
     pub since: Micros,
     /// The end of the history. Live traffic continues from here.
     pub until: Micros,
+    /// The uncompressed size of the history.
+    #[serde(default)]
+    pub byte_count: u64,
 }
 
 impl Manifest {

@@ -74,7 +74,7 @@ impl<'a> LogWriter<'a> {
             .with_max_len(1)
             .map(|(stream, period)| self.write_history_file(stream, period, &window))
             .sum::<Result<u64, GeneratorError>>()?;
-        Manifest { config: self.fleet.config.clone(), since: window.start, until: window.end }
+        Manifest { config: self.fleet.config.clone(), since: window.start, until: window.end, byte_count }
             .save(self.directory)?;
         Ok(byte_count)
     }

@@ -182,7 +182,8 @@ fn history_is_rotated_and_never_overwritten() {
     assert_eq!(names, ["gateway.log-1800000010.gz", "gateway.log-1800000020", "gateway.log"]);
     assert_eq!(byte_count, content.len() as u64);
     assert!(content == render_stream(&fleet, 0, window.clone()));
-    let expected = Manifest { config: fleet.config.clone(), since: window.start, until: window.end };
+    let expected =
+        Manifest { config: fleet.config.clone(), since: window.start, until: window.end, byte_count };
     assert_eq!(Manifest::load(directory.path()).unwrap(), expected);
 }
 

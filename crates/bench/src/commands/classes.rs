@@ -111,7 +111,7 @@ fn measure_classes(
     mut report: impl FnMut(&str, Measurement),
 ) -> Result<()> {
     let testbed = arguments.testbed.start_testbed(dataset)?;
-    let indexing_time = testbed.get_cpu_time()?;
+    let index_description = testbed.describe_index(dataset)?;
     let reference = (!arguments.no_reference).then(|| Reference::open(&dataset.log_directory)).transpose()?;
     for (name, query) in list_classes(dataset) {
         if arguments.only.is_empty() || arguments.only.iter().any(|selected| selected == name) {
@@ -119,10 +119,7 @@ fn measure_classes(
         }
     }
     println!(
-        "{} of logs: index {:.2}%, built at {:.0} MB/s per core; peak memory of an agent {}",
-        format_bytes(dataset.byte_count as f64),
-        100.0 * testbed.get_index_size()? as f64 / dataset.byte_count as f64,
-        dataset.byte_count as f64 / 1e6 / indexing_time.as_secs_f64(),
+        "{index_description}; peak memory with queries {}",
         format_bytes(testbed.get_peak_memory()? as f64)
     );
     Ok(())

@@ -1,10 +1,11 @@
 //! `insitu-bench host`: what one agent costs the server that it runs on.
 
-use crate::dataset::{Dataset, Layout};
+use crate::dataset::Layout;
+use crate::observation::Observation;
 use crate::statistics::{Sample, format_bytes, to_milliseconds};
 use crate::system;
-use crate::testbed::{Testbed, TestbedArguments};
-use anyhow::{Context, Result};
+use crate::testbed::{Interface, Testbed, TestbedArguments};
+use anyhow::{Context, Result, ensure};
 use insitu_generator::{Fleet, LogWriter, Rotation, get_current_time};
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
@@ -52,24 +53,14 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         arguments.testbed.dataset.prepare_dataset(&Layout { until: get_current_time(), rotation, nodes })?;
     system::restrict_cores(arguments.testbed.cores)?;
 
-    report_backfill("gzip", &arguments.testbed.start_testbed(&compressed)?, &compressed)?;
+    println!("gzip: {}", arguments.testbed.start_testbed(&compressed)?.describe_index(&compressed)?);
     let mut testbed = arguments.testbed.start_testbed(&plain)?;
-    report_backfill("plain", &testbed, &plain)?;
+    println!("plain: {}", testbed.describe_index(&plain)?);
     let writer =
         LogWriter { fleet: &fleet, directory: &plain.log_directory, nodes: node..node + 1, rotation };
     report_live_indexing(&testbed, &writer, Duration::from_micros(arguments.live_duration as u64))?;
     let name = &fleet.nodes[node].name;
     report_overload(&mut testbed, name, &plain.log_directory.join(name).join("probe.log"))
-}
-
-fn report_backfill(label: &str, testbed: &Testbed, dataset: &Dataset) -> Result<()> {
-    println!(
-        "{label} backfill: {:.0} MB/s per core, peak memory {}, index {:.2}% of the raw logs",
-        dataset.byte_count as f64 / 1e6 / testbed.get_cpu_time()?.as_secs_f64(),
-        format_bytes(testbed.get_peak_memory()? as f64),
-        100.0 * testbed.get_index_size()? as f64 / dataset.byte_count as f64
-    );
-    Ok(())
 }
 
 fn report_live_indexing(testbed: &Testbed, writer: &LogWriter, duration: Duration) -> Result<()> {
@@ -103,10 +94,11 @@ fn report_overload(testbed: &mut Testbed, node: &str, probe_path: &Path) -> Resu
     let (mut loaded_times, mut unloaded_times, mut restart_times) = (Vec::new(), Vec::new(), Vec::new());
     let mut status_counts = BTreeMap::new();
     let mut peak_memory = 0;
+    let queries = prepare_overload_queries(testbed)?;
     for _ in 0..OVERLOAD_ROUND_COUNT {
         std::thread::scope(|scope| -> Result<()> {
             let writing = scope.spawn(|| time_writes(&mut probe));
-            for status in testbed.runtime.block_on(overload_agent(testbed))? {
+            for status in testbed.runtime.block_on(overload_agent(testbed, &queries))? {
                 *status_counts.entry(status).or_insert(0) += 1;
             }
             loaded_times.extend(writing.join().expect("the writer does not panic")?);
@@ -135,24 +127,37 @@ fn report_overload(testbed: &mut Testbed, node: &str, probe_path: &Path) -> Resu
     Ok(())
 }
 
-/// Each client sends scans and broad joins back to back for one round. Returns the answers' statuses.
-async fn overload_agent(testbed: &Testbed<'_>) -> Result<Vec<Status>> {
+/// A scan, a broad join and a cheap search, each with its answer from the unloaded agent.
+fn prepare_overload_queries(testbed: &Testbed) -> Result<Vec<(Query, Observation)>> {
     let window = || testbed.model.history.clone();
     let queries = [
         Query::search("*c0ffee*", window()),
         Query::traces("{status:200} and {level:debug}", window()),
         Query::search("level:error", window()),
     ];
+    queries
+        .iter()
+        .map(|query| Ok((query.clone(), testbed.run_query(query, Interface::OpenConnection)?)))
+        .collect()
+}
+
+/// Each client repeats one of `queries` for one round. Returns the answers' statuses.
+async fn overload_agent(testbed: &Testbed<'_>, queries: &[(Query, Observation)]) -> Result<Vec<Status>> {
     let deadline = Instant::now() + OVERLOAD_ROUND_DURATION;
     let mut clients = JoinSet::new();
-    for query in queries.iter().cycle().take(OVERLOAD_CLIENT_COUNT) {
-        let (connection, query) = (testbed.connection.clone(), query.clone());
+    for (query, expected) in queries.iter().cycle().take(OVERLOAD_CLIENT_COUNT) {
+        let (connection, query, expected) = (testbed.connection.clone(), query.clone(), expected.clone());
         clients.spawn(async move {
             let mut statuses = Vec::new();
             while let Ok(result) =
                 tokio::time::timeout_at(deadline.into(), connection.run_query(&query, Instant::now())).await
             {
-                statuses.push(result?.status);
+                let observation = result?;
+                ensure!(
+                    observation.status != Status::Complete || observation.has_same_results(&expected),
+                    "{query} gave other results under overload"
+                );
+                statuses.push(observation.status);
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
             Ok(statuses)

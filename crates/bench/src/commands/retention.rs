@@ -35,24 +35,21 @@ pub struct Arguments {
 
 pub fn run(mut arguments: Arguments) -> Result<()> {
     let options = &mut arguments.testbed.dataset;
-    ensure!(options.logs.is_none() && options.fleet.node_count == 8, "--logs and --nodes do not apply");
-    ensure!(rustix::fs::statfs(&options.scratch)?.f_type != TMPFS_TYPE, "--scratch must be on a disk");
+    ensure!(options.fleet.node_count == 8, "--nodes does not apply");
     options.history.get_or_insert(7 * DAY);
     options.fleet.gigabytes_per_day /= MERGED_NODES.len() as f64;
     let rotation = Rotation { gzip_level: arguments.gzip_level, ..Rotation::default() };
     let nodes = Some(MERGED_NODES[0]..MERGED_NODES[1] + 1);
     let dataset = options.prepare_dataset(&Layout { rotation, nodes, ..Layout::default() })?;
+    ensure!(
+        rustix::fs::statfs(&dataset.log_directory)?.f_type != TMPFS_TYPE,
+        "the logs are in memory: pass --scratch on a disk"
+    );
     let node = merge_nodes(&dataset)?;
     system::restrict_cores(arguments.testbed.cores)?;
     let mut testbed = arguments.testbed.start_testbed(&dataset)?;
-    println!(
-        "{} of logs in {} on disk; index {}, built at {:.0} MB/s per core with {} of memory",
-        format_bytes(dataset.byte_count as f64),
-        format_bytes(system::sum_file_sizes(&dataset.log_directory)? as f64),
-        format_bytes(testbed.get_index_size()? as f64),
-        dataset.byte_count as f64 / 1e6 / testbed.get_cpu_time()?.as_secs_f64(),
-        format_bytes(testbed.get_peak_memory()? as f64)
-    );
+    let size_on_disk = system::sum_file_sizes(&dataset.log_directory)?;
+    println!("{} on disk; {}", format_bytes(size_on_disk as f64), testbed.describe_index(&dataset)?);
 
     let model = &dataset.model;
     let is_on_node = |request: &_| {
@@ -75,14 +72,16 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Moves the second node's logs to the first, and returns its name.
+/// Moves the second node's logs to the first unless an earlier run did, and returns its name.
 fn merge_nodes(dataset: &Dataset) -> Result<&str> {
     let names = MERGED_NODES.map(|node| dataset.model.fleet.nodes[node].name.as_str());
     let [target, source] = names.map(|name| dataset.log_directory.join(name));
-    for path in system::list_files(&source)? {
-        std::fs::rename(&path, target.join(path.strip_prefix(&source)?))?;
+    if source.try_exists()? {
+        for path in system::list_files(&source)? {
+            std::fs::rename(&path, target.join(path.strip_prefix(&source)?))?;
+        }
+        std::fs::remove_dir(source)?;
     }
-    std::fs::remove_dir(source)?;
     Ok(names[0])
 }
 

@@ -123,7 +123,7 @@ impl Arguments {
             None => {
                 let [since, until] =
                     [self.since, self.until].map(|time| time.unwrap_or_default().as_microsecond());
-                Manifest { config: self.fleet.clone(), since, until }
+                Manifest { config: self.fleet.clone(), since, until, byte_count: 0 }
             }
         };
         if self.live {

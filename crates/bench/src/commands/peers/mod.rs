@@ -4,7 +4,7 @@ mod engines;
 
 use crate::dataset::{Dataset, Layout};
 use crate::observation::Observation;
-use crate::statistics::{Sample, format_bytes, to_milliseconds};
+use crate::statistics::{Sample, to_milliseconds};
 use crate::system;
 use crate::testbed::{Interface, Testbed, TestbedArguments};
 use anyhow::{Result, ensure};
@@ -129,10 +129,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
             )?);
         }
     }
-    println!(
-        "{} of logs, {thread_count} cores; milliseconds as median (range)",
-        format_bytes(dataset.byte_count as f64)
-    );
+    println!("{thread_count} cores; milliseconds as median (range)");
     let mut cases = list_indexed_cases(&dataset);
     cases.extend(list_scan_cases(&dataset));
     peers.compare(&arguments, &dataset, &cases)?;
@@ -148,7 +145,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
 impl Peers {
     fn compare(&mut self, arguments: &Arguments, dataset: &Dataset, cases: &[Case]) -> Result<()> {
         let testbed = arguments.testbed.start_testbed(dataset)?;
-        println!("insitu indexed the logs with {:.0} s of CPU", testbed.get_cpu_time()?.as_secs_f64());
+        println!("insitu: {}", testbed.describe_index(dataset)?);
         cases.iter().try_for_each(|case| self.compare_case(&testbed, dataset, case, arguments.repeats))
     }
 
