@@ -1,7 +1,7 @@
 //! An index that is killed in the middle of a write, damaged, or out of space costs time and never an answer.
 
 use crate::support::{BINARY, check_query, share_machine, write_fleet};
-use insitu_generator::{FLAGSHIP_PATTERN, FleetConfig};
+use insitu_generator::{FLAGSHIP_PATTERN, FleetConfig, Variant};
 use insitu_testkit::time::SECOND;
 use insitu_testkit::{LocalCluster, Query, Reference, damage_files, wait_until};
 use rand::prelude::*;
@@ -25,9 +25,14 @@ struct Fleet {
 impl Fleet {
     fn start() -> Fleet {
         let logs = tempfile::tempdir().unwrap();
-        let config = FleetConfig { node_count: 4, failure_scale: 20.0, ..FleetConfig::default() };
-        let window = write_fleet(logs.path(), config, 20 * SECOND);
-        run_command(Command::new("gzip").arg(logs.path().join(NODE).join("payment.log")));
+        let config = FleetConfig {
+            node_count: 8,
+            variants: vec![Variant::JsonOnly],
+            failure_scale: 20.0,
+            ..FleetConfig::default()
+        };
+        let window = write_fleet(logs.path(), config, 15 * SECOND);
+        run_command(Command::new("gzip").arg("--recursive").arg(logs.path().join(NODE)));
         let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
         let queries = [
             Query::traces(FLAGSHIP_PATTERN, window.clone()).with_clock_skew(SECOND / 2).with_limit(Some(5)),
@@ -147,13 +152,19 @@ fn full_disk_only_delays_the_index() {
     };
     // Without a floor, the writes themselves fail.
     let config_path = fleet.cluster.get_node_directory(NODE).join("agent.toml");
-    let config = fs::read_to_string(&config_path).unwrap();
-    fs::write(config_path, config + "\n[index]\nmin_free_space = \"0B\"\n").unwrap();
+    let mut config: toml::Table = fs::read_to_string(&config_path).unwrap().parse().unwrap();
+    config.insert("index".to_owned(), toml::toml! { min_free_space = "0B" }.into());
+    fs::write(config_path, config.to_string()).unwrap();
     fleet.restart_agent();
     for _ in 0..5 {
         fleet.check_queries();
         std::thread::sleep(Duration::from_millis(200));
     }
+    let has_notice =
+        || Ok(String::from_utf8(fleet.cluster.client.run(&["status"])?.stdout)?.contains("No space left"));
+    wait_until("status names the full disk", Duration::from_secs(60), has_notice).unwrap();
     disk.resize("64m");
+    let has_resumed = || Ok(!has_notice()?);
+    wait_until("indexing resumes", Duration::from_secs(60), has_resumed).unwrap();
     fleet.check_recovery();
 }
