@@ -5,7 +5,9 @@ use super::sessions::Attachment;
 use super::{Agent, find_node};
 use crate::fanout::{CallControl, Tree};
 use crate::owner::join_partition;
-use crate::protocol::{Call, Hello, NodeIndex, Open, Reply, Start, Task, ToCallee, ToCaller, Wire};
+use crate::protocol::{
+    Call, Hello, NodeIndex, Open, Reply, Start, Task, ToCallee, ToCaller, Wire, WireError, WireWriter,
+};
 use crate::runtime::to_duration;
 use crate::timing::run_until;
 use insitu_query::coverage::GapReason;
@@ -17,6 +19,8 @@ use tokio::time::{sleep, timeout};
 const LINGER_DURATION: Duration = Duration::from_secs(10);
 /// How long a link outlives its query's timeout, which covers the rounds that follow the deadline.
 const IDLE_MARGIN: Duration = Duration::from_secs(5);
+/// A batch of this size gets its own frame, which saves three copies of it on each hop.
+const MIN_BATCH_FRAME_BYTES: usize = 8 << 10;
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) async fn serve_caller(agent: &Arc<Agent>, caller: &str, mut open: Open, mut wire: Wire) {
@@ -100,14 +104,11 @@ impl Callee<'_> {
     /// Returns when the link or the query has ended.
     async fn serve_calls(&mut self, mut call: Call) -> Option<()> {
         loop {
-            let answer = match self.run_call(&call).await? {
-                Ok(reply) => ToCaller::Reply(Box::new(reply)),
-                Err(reason) => ToCaller::Refusal(reason),
-            };
-            let writer = &mut self.wire.writer;
+            let result = self.run_call(&call).await?;
+            let send = send_result(&mut self.wire.writer, result);
             // If the caller has gone, the end of the query may still be among its unread messages.
-            run_until(writer.send(&answer), wait_for_idle_timeout(self.session, self.caller)).await?.ok();
-            drop(answer);
+            run_until(send, wait_for_idle_timeout(self.session, self.caller)).await?.ok();
+
             self.has_replied = true;
             call = self.receive_call().await?;
         }
@@ -155,6 +156,18 @@ impl Callee<'_> {
             }
         }
     }
+}
+
+async fn send_result(writer: &mut WireWriter, result: Result<Reply, GapReason>) -> Result<(), WireError> {
+    let mut reply = match result {
+        Ok(reply) => reply,
+        Err(reason) => return writer.send(&ToCaller::Refusal(reason)).await,
+    };
+    for batch in reply.output.batches.extract_if(.., |batch| batch.bytes.len() >= MIN_BATCH_FRAME_BYTES) {
+        writer.send(&ToCaller::Batch(batch.node)).await?;
+        writer.send_frame(batch.bytes).await?;
+    }
+    writer.send(&ToCaller::Reply(Box::new(reply))).await
 }
 
 /// Always `None`.

@@ -39,19 +39,26 @@ fn get_forced_filter(overrides: &PlanOverrides) -> Option<SemiJoin> {
     overrides.semi_join.filter(|&kind| kind != SemiJoin::Off)
 }
 
+/// The tuples of the steps that a semi-join would start from.
+pub(super) struct Source {
+    pub tuple_count: u64,
+    /// The coordinator has them all, so the filter costs no extra call.
+    pub is_inline: bool,
+}
+
 /// Whether a node with `other_tuple_count` tuples outside the source steps should get the filter.
 pub(super) fn is_filter_worthwhile(
     overrides: &PlanOverrides,
     total_tuple_count: u64,
-    source_tuple_count: u64,
+    source: &Source,
     other_tuple_count: u64,
 ) -> bool {
-    let filter_bytes = source_tuple_count as f64 * FILTER_BYTES_PER_ID;
+    let filter_bytes = source.tuple_count as f64 * FILTER_BYTES_PER_ID;
     match overrides.semi_join {
         Some(kind) => kind != SemiJoin::Off && other_tuple_count > 0,
         None => {
-            total_tuple_count > MAX_COORDINATOR_TUPLES
-                && source_tuple_count <= MAX_SOURCE_TUPLES.min(total_tuple_count / 4)
+            (source.is_inline || total_tuple_count > MAX_COORDINATOR_TUPLES)
+                && source.tuple_count <= MAX_SOURCE_TUPLES.min(total_tuple_count / 4)
                 && (other_tuple_count * ENCODED_TUPLE_BYTES) as f64 >= MIN_SAVING_FACTOR * filter_bytes
         }
     }
@@ -103,8 +110,14 @@ mod tests {
 
     #[test]
     fn filter_goes_only_where_it_saves_bytes() {
-        let is_worthwhile =
-            |total, source, other| is_filter_worthwhile(&PlanOverrides::default(), total, source, other);
+        let is_worthwhile = |total, tuple_count, other| {
+            is_filter_worthwhile(
+                &PlanOverrides::default(),
+                total,
+                &Source { tuple_count, is_inline: false },
+                other,
+            )
+        };
         assert!(is_worthwhile(5_000_000, 2_000, 5_000));
         assert!(!is_worthwhile(5_000_000, 2_000, 100));
         assert!(!is_worthwhile(120_000, 2_000, 5_000));

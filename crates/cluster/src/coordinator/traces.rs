@@ -1,6 +1,6 @@
 //! The count and join rounds of a pattern query.
 
-use super::planner::{Shuffle, get_max_inline_tuples, is_filter_worthwhile, plan_shuffle};
+use super::planner::{Shuffle, Source, get_max_inline_tuples, is_filter_worthwhile, plan_shuffle};
 use super::{Coordinator, run_call};
 use crate::agent::session::Session;
 use crate::fanout::{CallControl, Link, Links, race_attempts};
@@ -166,14 +166,15 @@ impl Coordinator<'_> {
                 .map(|it| it.1)
                 .sum()
         };
+        let sources = selections.list_nodes(|tuples| !tuples.is_inline && count_sources(tuples) > 0);
+        let source = Source { tuple_count: source_count, is_inline: sources.is_empty() };
         let targets = selections.list_nodes(|tuples| {
             let other_count = tuples.tuple_count.saturating_sub(count_sources(tuples));
-            !tuples.is_inline && is_filter_worthwhile(overrides, total, source_count, other_count)
+            !tuples.is_inline && is_filter_worthwhile(overrides, total, &source, other_count)
         });
         if targets.is_empty() {
             return;
         }
-        let sources = selections.list_nodes(|tuples| !tuples.is_inline && count_sources(tuples) > 0);
         let mut batches =
             self.gather(Round::Join, Task::ReadTuples { steps: source_steps }, sources).await.batches;
         batches.extend(selections.batches.iter().cloned());

@@ -2,7 +2,7 @@
 
 use super::CallControl;
 use crate::agent::session::Session;
-use crate::protocol::{Call, Hello, NodeIndex, Open, Poll, Reply, ToCallee, ToCaller, Wire};
+use crate::protocol::{Batch, Call, Hello, NodeIndex, Open, Poll, Reply, ToCallee, ToCaller, Wire};
 use crate::runtime::to_duration;
 use crate::timing::{SUSPECT_TIMEOUT, Silence, Ticker, Timing, run_until};
 use insitu_query::coverage::GapReason;
@@ -82,6 +82,7 @@ impl Link {
                 wire
             }
         };
+        let mut batches = Vec::new();
         let (mut is_stop_sent, mut poll_ticker) = (false, Ticker::new(poll_period));
         loop {
             let message = tokio::select! {
@@ -107,12 +108,16 @@ impl Link {
                     let signed_inventory = self.session.agent.verifier.export_inventory().into();
                     wire.writer.send(&ToCallee::Inventory(signed_inventory)).await?;
                 }
+                Some(ToCaller::Batch(node)) => {
+                    batches.push(Batch { node, bytes: wire.reader.receive_frame().await? })
+                }
                 Some(ToCaller::Refusal(reason)) => return Err(reason),
                 Some(ToCaller::Reply(mut reply)) => {
                     let sent = std::mem::take(&mut wire.writer.byte_count);
                     let received = std::mem::take(&mut wire.reader.byte_count);
                     reply.received_bytes.extend([(self.node, sent), (self.session.own_node, received)]);
                     reply.received_bytes.extend(self.forwarder.map(|node| (node, sent + received)));
+                    reply.output.batches.append(&mut batches);
                     return Ok(*reply);
                 }
             }

@@ -151,6 +151,8 @@ pub(crate) enum ToCallee {
 pub(crate) enum ToCaller {
     Heartbeat(Pending),
     NeedInventory,
+    /// The next frame is a tuple batch of this node, and belongs to the reply that follows.
+    Batch(NodeIndex),
     Reply(Box<Reply>),
     /// The callee cannot take its role.
     Refusal(GapReason),

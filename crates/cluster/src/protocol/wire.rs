@@ -67,7 +67,8 @@ impl WireWriter {
         Ok(())
     }
 
-    async fn send_frame(&mut self, frame: Bytes) -> Result<(), WireError> {
+    /// Sends `frame` as it is, without a copy.
+    pub async fn send_frame(&mut self, frame: Bytes) -> Result<(), WireError> {
         self.byte_count += frame.len() as u64 + FRAME_OVERHEAD_BYTES;
         Ok(self.sender.send(frame).await?)
     }
@@ -111,7 +112,8 @@ impl WireReader {
         }
     }
 
-    async fn receive_frame(&mut self) -> Result<Bytes, WireError> {
+    /// Safe to cancel.
+    pub async fn receive_frame(&mut self) -> Result<Bytes, WireError> {
         let frame = self.receiver.receive().await?.ok_or(WireError::Closed)?;
         self.byte_count += frame.len() as u64 + FRAME_OVERHEAD_BYTES;
         Ok(frame)

@@ -108,12 +108,7 @@ impl Fleet {
             ..Node::default()
         };
         let nodes = (0..events.len()).map(build_node).collect();
-        let inventory = Arc::new(Inventory {
-            serial: 1,
-            fingerprint_seed: FINGERPRINT_SEED,
-            nodes,
-            ..Inventory::default()
-        });
+        let inventory = Arc::new(Inventory { serial: 1, fingerprint_seed: FINGERPRINT_SEED, nodes });
         let build_simulated_node = |(node, events): (&Node, _)| SimulatedNode {
             logs: Arc::new(Logs { node: node.name.clone(), events, ..Logs::default() }),
             trust: Arc::new(Trust(Mutex::new(inventory.clone()))),
