@@ -1,5 +1,5 @@
 #!/bin/sh
-# Builds a static binary and a .deb that contains it, into dist/. Needs cargo, a C compiler and dpkg-deb.
+# Builds a static binary and a .deb that contains it, into dist/. Needs cargo, a C compiler, make and dpkg-deb.
 set -eu
 cd "$(dirname "$0")/.."
 umask 022

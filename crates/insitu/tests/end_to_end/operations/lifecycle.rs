@@ -147,7 +147,7 @@ fn agent_reports_health_and_metrics_and_lowers_all_but_its_network_threads() {
         let stat = fs::read_to_string(task.unwrap().path().join("stat")).unwrap();
         let (name, fields) = stat.rsplit_once(") ").unwrap();
         let nice: i32 = fields.split(' ').nth(16).unwrap().parse().unwrap();
-        let is_prompt = name.ends_with("(network") || name.ends_with("(log");
+        let is_prompt = ["(network", "(log", "(jemalloc"].iter().any(|prefix| name.contains(prefix));
         assert!(if is_prompt { nice == base_nice } else { nice >= (base_nice + 10).min(19) }, "{stat}");
     }
     for line in fs::read_to_string(installation.get_path("a/stderr")).unwrap().lines() {

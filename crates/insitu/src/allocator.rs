@@ -1,0 +1,13 @@
+//! jemalloc, set up to return a query's memory to the host within seconds, even if the agent is then idle.
+//! journal/allocator.md compares it with glibc's allocator and mimalloc.
+
+#![expect(unsafe_code, reason = "jemalloc reads its options from an exported symbol")]
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+// SAFETY: jemalloc declares this symbol as a pointer to a NUL-terminated string, and defines it only weakly.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static OPTIONS: &u8 =
+    &c"background_thread:true,max_background_threads:1,dirty_decay_ms:2000,muzzy_decay_ms:0,narenas:4"
+        .to_bytes_with_nul()[0];
