@@ -80,6 +80,7 @@ pub(crate) fn borrow_batches(batches: &[Batch]) -> Vec<(u32, &[u8])> {
 pub(crate) struct Matcher {
     window: Window,
     settled_until: Micros,
+    has_gaps: bool,
     clocks: Clocks,
 }
 
@@ -96,11 +97,18 @@ impl Matcher {
         Matcher {
             window: Window { since: task.since, until: request.window.until },
             settled_until: session.start.parameters.started.saturating_sub(request.options.settle),
+            has_gaps: task.has_gaps,
             clocks: Clocks { skew: task.clock_skew, offsets },
         }
     }
 
     pub fn get_context<'a>(&'a self, pattern: &'a Pattern) -> MatchContext<'a> {
-        MatchContext { pattern, window: self.window, settled_until: self.settled_until, clocks: &self.clocks }
+        MatchContext {
+            pattern,
+            window: self.window,
+            settled_until: self.settled_until,
+            has_gaps: self.has_gaps,
+            clocks: &self.clocks,
+        }
     }
 }

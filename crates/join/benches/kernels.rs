@@ -58,8 +58,13 @@ fn measure_join(pattern_text: &str, trace_count: usize, random: &mut StdRng) {
     let partition: Vec<_> =
         batches.iter().filter(|batch| batch.0 == 0).map(|batch| (batch.1, &batch.2[..])).collect();
     let clocks = Clocks { skew: 0, offsets: Vec::new() };
-    let context =
-        MatchContext { pattern: &pattern, window: Window::ALL, settled_until: Micros::MAX, clocks: &clocks };
+    let context = MatchContext {
+        pattern: &pattern,
+        window: Window::ALL,
+        settled_until: Micros::MAX,
+        has_gaps: false,
+        clocks: &clocks,
+    };
     let request = JoinRequest {
         context,
         limit: 100,

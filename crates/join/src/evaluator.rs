@@ -33,6 +33,8 @@ pub struct MatchContext<'a> {
     pub window: Window,
     /// An absence is not certain in a trace with a later match time, since the request may still be running.
     pub settled_until: Micros,
+    /// A node is known to be missing or partial, so no absence is certain, and none excludes a trace.
+    pub has_gaps: bool,
     pub clocks: &'a Clocks,
 }
 
@@ -65,6 +67,7 @@ pub fn find_match(context: MatchContext<'_>, events: &[TraceEvent]) -> Option<Ma
 pub(crate) enum Outcome {
     Certain,
     Absence,
+    UncoveredAbsence,
     UnsettledAbsence,
     PossibleNegatedMatch,
     /// The events, by index, on which a test passes only under the best error.
@@ -89,7 +92,9 @@ impl Outcome {
     fn describe(self, events: &[TraceEvent], clocks: &Clocks) -> Option<String> {
         Some(match self {
             Outcome::Certain => return None,
-            Outcome::Absence => "a node is missing or partial in the range of a negated step".into(),
+            Outcome::Absence | Outcome::UncoveredAbsence => {
+                "a node is missing or partial in the range of a negated step".into()
+            }
             Outcome::UnsettledAbsence => "newer than --settle, so a negated step may still occur".into(),
             Outcome::PossibleNegatedMatch => "the negated pattern has a possible match".into(),
             Outcome::Undecided => "too many combinations of events to test them all".into(),
@@ -178,6 +183,7 @@ impl<'a> Evaluator<'a> {
                 let left = self.evaluate_expression(left, events, is_settled)?;
                 let witness_length = self.witness.len();
                 let absence = match self.evaluate_expression(right, events, is_settled) {
+                    None if self.context.has_gaps => Outcome::UncoveredAbsence,
                     None if is_settled => Outcome::Absence,
                     None => Outcome::UnsettledAbsence,
                     Some(Outcome::Certain | Outcome::Absence) => return None,

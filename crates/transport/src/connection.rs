@@ -2,6 +2,7 @@
 
 use crate::frame::{ChannelId, Frame};
 use crate::multiplexer::Multiplexer;
+use crate::socket::Socket;
 use crate::{Channel, MAX_MESSAGE_BYTES, Receiver, Sender, TransportError};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -38,12 +39,17 @@ impl ChannelAcceptor for NoChannels {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Connection {
+    is_loopback: bool,
     pub multiplexer: Arc<Mutex<Multiplexer>>,
 }
 
 impl Connection {
+    pub(crate) fn new(socket: &Socket) -> Connection {
+        Connection { is_loopback: socket.is_loopback(), multiplexer: Arc::default() }
+    }
+
     pub(crate) fn open_channel(&self) -> Result<Channel, TransportError> {
         let mut multiplexer = self.multiplexer.lock();
         multiplexer.check_health()?;
@@ -146,6 +152,10 @@ struct ChannelSender {
 
 #[async_trait]
 impl Sender for ChannelSender {
+    fn is_loopback(&self) -> bool {
+        self.connection.is_loopback
+    }
+
     async fn send(&mut self, mut message: Bytes) -> Result<(), TransportError> {
         if message.len() > MAX_MESSAGE_BYTES {
             let length = message.len();

@@ -64,6 +64,9 @@ pub struct Channel {
 
 #[async_trait]
 pub trait Sender: Send {
+    /// Whether the peer is on this machine, where bytes cost less than compressing them.
+    fn is_loopback(&self) -> bool;
+
     /// Waits while the peer has not read this channel's earlier messages. Other channels are unaffected.
     /// Safe to cancel: the message is then not sent.
     async fn send(&mut self, message: Bytes) -> Result<(), TransportError>;

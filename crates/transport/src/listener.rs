@@ -81,8 +81,9 @@ impl Listener {
             }
             return;
         }
-        let error =
-            Connection::default().run(&mut stream, PeerAcceptor { listener: self, peer: &peer }).await;
+        let error = Connection::new(stream.get_ref().0)
+            .run(&mut stream, PeerAcceptor { listener: self, peer: &peer })
+            .await;
         self.log_end(address, Some(&peer), &error);
         if let TransportError::Unauthorized(reason) = error {
             send_refusal(&mut stream, &reason).await;

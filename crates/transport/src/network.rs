@@ -50,7 +50,7 @@ impl PoolEntry {
         let (credential, entry_address) = ((endpoint.get_credential)(), address.clone());
         let attempt = async move {
             let session = endpoint.connect(&node, &address, Protocol::Channels).await?;
-            let connection = Connection::default();
+            let connection = Connection::new(session.stream.get_ref().0);
             let link = Link { connection: connection.clone(), peer_expiry: session.peer.expiry };
             tokio::spawn(async move {
                 let cause = connection.run(session.stream, NoChannels).await;

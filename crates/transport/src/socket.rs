@@ -45,6 +45,10 @@ impl Socket {
         counters.open_connections.fetch_add(1, Ordering::Relaxed);
         Ok(Socket { stream, read_buffer: BytesMut::new(), counters })
     }
+
+    pub(crate) fn is_loopback(&self) -> bool {
+        self.stream.peer_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback())
+    }
 }
 
 impl Drop for Socket {

@@ -215,6 +215,7 @@ impl Coordinator<'_> {
             lost: Vec::new(),
             expected_bytes: 0,
             since: selections.since,
+            has_gaps: !self.ledger.is_complete(),
             clock_skew: self.request.options.clock_skew.unwrap_or(self.session.agent.config.clock_skew),
             clock_offsets,
             limit: 0,

@@ -96,6 +96,8 @@ pub(crate) struct JoinTask {
     pub lost: Vec<NodeIndex>,
     pub expected_bytes: u64,
     pub since: Micros,
+    /// A node is already known to be missing or partial.
+    pub has_gaps: bool,
     pub clock_skew: Micros,
     pub clock_offsets: Vec<(NodeIndex, ClockOffset)>,
     pub limit: u64,

@@ -1,7 +1,7 @@
 //! Typed messages on a channel.
 //!
 //! A large message is sent in chunks, so that its receiver sees progress on a slow network, and so that it
-//! does not hold up the other channels of its connection.
+//! does not hold up the other channels of its connection. Between machines, each chunk is compressed.
 
 use bytes::Bytes;
 use insitu_query::coverage::GapReason;
@@ -10,10 +10,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const CHUNK_BYTES: usize = 256 << 10;
+/// A shorter message is one or two log lines or a list of hashes, and would shrink by less than its header.
+const MIN_COMPRESSED_BYTES: usize = 1_200;
+const COMPRESSION_LEVEL: i32 = 1;
 const MAX_MESSAGE_BYTES: usize = 128 << 20;
 /// What the transport adds to a message: its frame header, and a TLS record's header and tag.
 const FRAME_OVERHEAD_BYTES: u64 = 32;
-/// Starts the frame that announces the length of a chunked message. Any other frame starts with an enum
+/// Starts the frame that announces a chunked message: 1 if it is compressed, then its length. Any other frame starts with an enum
 /// variant or, for a ping, is shorter than this frame.
 const CHUNKED_TAG: [u8; 12] = [0xff; 12];
 
@@ -41,9 +44,35 @@ pub(crate) struct WireWriter {
 
 pub(crate) struct WireReader {
     receiver: Box<dyn Receiver>,
-    /// The chunks so far of a message, and its full length.
-    partial: Option<(Vec<u8>, usize)>,
+    partial: Option<PartialMessage>,
     pub byte_count: u64,
+}
+
+struct PartialMessage {
+    bytes: Vec<u8>,
+    full_length: usize,
+    is_compressed: bool,
+}
+
+impl PartialMessage {
+    fn from_header(header: &[u8]) -> Result<PartialMessage, WireError> {
+        let (&flag, length) = header.split_first().ok_or(WireError::Malformed)?;
+        let length = length.try_into().map(u64::from_le_bytes).map_err(|_| WireError::Malformed)?;
+        if length > MAX_MESSAGE_BYTES as u64 {
+            return Err(WireError::TooLarge);
+        }
+        let full_length = length as usize;
+        Ok(PartialMessage { bytes: Vec::with_capacity(full_length), full_length, is_compressed: flag == 1 })
+    }
+
+    fn append_chunk(&mut self, chunk: &[u8]) -> Result<(), WireError> {
+        if self.is_compressed {
+            self.bytes.extend(zstd::bulk::decompress(chunk, CHUNK_BYTES).map_err(|_| WireError::Malformed)?);
+        } else {
+            self.bytes.extend_from_slice(chunk);
+        }
+        Ok(())
+    }
 }
 
 impl Wire {
@@ -58,11 +87,21 @@ impl Wire {
 impl WireWriter {
     pub async fn send(&mut self, message: &(impl Serialize + Sync)) -> Result<(), WireError> {
         let mut bytes = encode(message);
-        if bytes.len() > CHUNK_BYTES {
-            self.send_frame([&CHUNKED_TAG[..], &(bytes.len() as u64).to_le_bytes()].concat().into()).await?;
+        let is_compressed = bytes.len() >= MIN_COMPRESSED_BYTES && !self.sender.is_loopback();
+        if is_compressed || bytes.len() > CHUNK_BYTES {
+            self.send_frame(
+                [&CHUNKED_TAG[..], &[u8::from(is_compressed)], &(bytes.len() as u64).to_le_bytes()]
+                    .concat()
+                    .into(),
+            )
+            .await?;
         }
         while !bytes.is_empty() {
-            self.send_frame(bytes.split_to(bytes.len().min(CHUNK_BYTES))).await?;
+            let mut chunk = bytes.split_to(bytes.len().min(CHUNK_BYTES));
+            if is_compressed {
+                chunk = zstd::bulk::compress(&chunk, COMPRESSION_LEVEL).expect("the level is valid").into();
+            }
+            self.send_frame(chunk).await?;
         }
         Ok(())
     }
@@ -87,18 +126,14 @@ impl WireReader {
     /// Like [`Self::receive`], but returns `None` for each chunk that does not complete a message.
     pub async fn receive_part<T: DeserializeOwned>(&mut self) -> Result<Option<T>, WireError> {
         let frame = self.receive_frame().await?;
-        if let Some((mut bytes, length)) = self.partial.take() {
-            bytes.extend_from_slice(&frame);
-            if bytes.len() >= length {
-                return decode(&bytes).map(Some);
+        if let Some(mut message) = self.partial.take() {
+            message.append_chunk(&frame)?;
+            if message.bytes.len() >= message.full_length {
+                return decode(&message.bytes).map(Some);
             }
-            self.partial = Some((bytes, length));
-        } else if let Some(length) = frame.strip_prefix(&CHUNKED_TAG) {
-            let length = length.try_into().map(u64::from_le_bytes).map_err(|_| WireError::Malformed)?;
-            if length > MAX_MESSAGE_BYTES as u64 {
-                return Err(WireError::TooLarge);
-            }
-            self.partial = Some((Vec::with_capacity(length as usize), length as usize));
+            self.partial = Some(message);
+        } else if let Some(header) = frame.strip_prefix(&CHUNKED_TAG) {
+            self.partial = Some(PartialMessage::from_header(header)?);
         } else {
             return decode(&frame).map(Some);
         }

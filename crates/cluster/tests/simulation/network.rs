@@ -134,6 +134,10 @@ impl Pipe {
 
 #[async_trait]
 impl Sender for PipeSender {
+    fn is_loopback(&self) -> bool {
+        false
+    }
+
     async fn send(&mut self, message: Bytes) -> Result<(), TransportError> {
         loop {
             let changed = self.0.changed.notified();

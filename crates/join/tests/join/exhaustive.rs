@@ -153,6 +153,16 @@ fn boolean_operators_combine_certainty() {
 }
 
 #[test]
+fn an_absence_does_not_exclude_a_trace_while_a_node_is_missing() {
+    let (pattern, clocks) = (parse_pattern("{a} and not ({b} and not {c})").unwrap(), Clocks::default());
+    let events = [create_event(0, 0, 0, 0b011)];
+    let mut context = create_context(&pattern, &clocks);
+    assert_eq!(find_match(context, &events), None);
+    context.has_gaps = true;
+    assert_eq!(find_match(context, &events).unwrap().verdict, Verdict::Possible);
+}
+
+#[test]
 fn the_match_time_decides_the_window_and_whether_an_absence_is_settled() {
     let (pattern, clocks) = (parse_pattern("{a} and not {b}").unwrap(), Clocks::default());
     let events = [create_event(0, 0, 0, 1), create_event(0, 1, 10 * SECOND, 1)];

@@ -17,7 +17,7 @@ fn create_event(node: u32, position: u64, time: Micros, steps: StepMask) -> Trac
 }
 
 fn create_context<'a>(pattern: &'a Pattern, clocks: &'a Clocks) -> MatchContext<'a> {
-    MatchContext { pattern, window: Window::ALL, settled_until: Micros::MAX, clocks }
+    MatchContext { pattern, window: Window::ALL, settled_until: Micros::MAX, has_gaps: false, clocks }
 }
 
 fn evaluate(pattern: &str, events: &[TraceEvent]) -> Option<Match> {
