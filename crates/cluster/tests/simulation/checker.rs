@@ -108,6 +108,7 @@ fn list_matches(
         pattern: &pattern,
         window: request.window,
         settled_until: START_TIME,
+        has_gaps: false,
         clocks: &clocks,
     };
     let found = traces.iter().filter_map(|(&trace, events)| Some((trace, find_match(context, events)?)));
