@@ -6,7 +6,7 @@ use crate::support::{ALL_TIME, BINARY, read_variable, share_machine};
 use anyhow::{Context, Result, ensure};
 use insitu_testkit::answer::Line;
 use insitu_testkit::random::{RandomLogs, draw_plan, draw_query};
-use insitu_testkit::time::Micros;
+use insitu_testkit::time::{MINUTE, Micros};
 use insitu_testkit::{Client, LocalCluster, Query, Reference};
 use rand::prelude::*;
 use std::collections::BTreeSet;
@@ -50,15 +50,21 @@ fn check_seeds(check_seed: fn(u64, &Path) -> Result<u64>) {
     assert!(result_count > 0, "no query had a result");
 }
 
-/// Queries fresh logs, indexed logs, logs that grew and rotated past their index, and logs with a dead node.
-fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
-    let rng = &mut StdRng::seed_from_u64(seed);
-    let mut logs = RandomLogs::create(rng, directory)?;
+/// Some nodes get no index.
+fn create_logs(rng: &mut StdRng, directory: &Path) -> Result<RandomLogs> {
+    let logs = RandomLogs::create(rng, directory)?;
     for node in logs.node_names.iter().filter(|_| rng.random_bool(0.2)) {
         let mut settings =
             std::fs::File::options().append(true).open(directory.join(node).join("insitu.toml"))?;
         writeln!(settings, "\n[index]\nenabled = false")?;
     }
+    Ok(logs)
+}
+
+/// Queries fresh logs, indexed logs, logs that grew and rotated past their index, and logs with a dead node.
+fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut logs = create_logs(rng, directory)?;
     let mut stage_ends: Vec<Micros> =
         (1..STAGE_COUNT).map(|_| rng.random_range(logs.window.clone())).collect();
     stage_ends.sort_unstable();
@@ -84,10 +90,10 @@ fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
     Ok(result_count)
 }
 
-/// Counts every event and trace after each of many bursts of appends and rotations, without waiting for the index.
+/// Counts the events and traces of random windows after each of many bursts of appends and rotations, without waiting for the index.
 fn check_many_stages(seed: u64, directory: &Path) -> Result<u64> {
     let rng = &mut StdRng::seed_from_u64(seed);
-    let mut logs = RandomLogs::create(rng, directory)?;
+    let mut logs = create_logs(rng, directory)?;
     let cluster = LocalCluster::start(BINARY, directory)?;
     let queries = [Query::search("*", ALL_TIME), Query::traces("{not alice} times 2", ALL_TIME)];
     let (mut result_count, mut time) = (0, logs.window.start);
@@ -96,7 +102,15 @@ fn check_many_stages(seed: u64, directory: &Path) -> Result<u64> {
         logs.write_until(time)?;
         let reference = Reference::open(directory)?;
         for query in queries.iter().cycle().take(rng.random_range(1..8)) {
-            let query = Query { limit: Some(1), extra_arguments: draw_plan(rng), ..query.clone() };
+            let since = rng.random_range(logs.window.start - MINUTE..time);
+            let window = since..rng.random_range(since + 1..time + MINUTE);
+            let query = Query {
+                window,
+                lookback: 0,
+                limit: Some(1),
+                extra_arguments: draw_plan(rng),
+                ..query.clone()
+            };
             let answer = cluster.client.run_query(&query)?;
             reference.evaluate(&query)?.check(&answer)?;
             result_count += answer.summary.returned;
