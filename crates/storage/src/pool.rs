@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 pub type Cost = u64;
 
 /// Waking a thread pays only if it gets at least this much work.
-pub const THREAD_COST: Cost = 150_000;
+pub const THREAD_COST: Cost = 250_000;
 
 /// The calling thread always runs its own tasks, and borrows only threads that are idle. So no query waits
 /// in a queue behind another query's hung read or slow consumer.

@@ -3,13 +3,17 @@
 mod blocks;
 mod decide;
 mod lines;
+mod locate;
+mod output;
 mod plan;
 mod predicates;
+mod prefilter;
 mod report;
 mod scan;
 mod select;
 mod sinks;
 mod traces;
+mod verify;
 
 use crate::layout::{Layout, LogFile, SegmentUse};
 use crate::store::Shared;
@@ -70,7 +74,7 @@ impl Snapshot for NodeSnapshot {
         emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
     ) {
         let targets = group_by.map(Target::from_name).into_iter().collect();
-        let projection = Projection { targets, has_field_names: false };
+        let projection = Projection { targets, aggregate: None };
         self.select(&Selection::of_steps(steps, projection), &TupleSink { emit });
     }
 
@@ -86,7 +90,13 @@ impl Snapshot for NodeSnapshot {
 
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {
         let sink = NewestSink::new(search, &self.shared.node);
-        self.select(&Selection::of_filter(search.filter, search.window, Projection::default()), &sink);
+        self.select(
+            &Selection {
+                needs_offsets: true,
+                ..Selection::of_filter(search.filter, search.window, Projection::default())
+            },
+            &sink,
+        );
         sink.into_found_lines()
     }
 
@@ -96,7 +106,7 @@ impl Snapshot for NodeSnapshot {
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {
         let sink = AggregateSink::new(spec);
-        self.select(&Selection::of_filter(filter, window, sink.get_projection()), &sink);
+        self.select(&Selection::of_filter(filter, window, Projection::of_aggregate(spec)), &sink);
         sink.into_aggregate()
     }
 

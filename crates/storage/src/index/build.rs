@@ -1,30 +1,32 @@
 //! Builds a segment from log content: collects rows, chooses templates and shapes, and encodes the result.
 
+mod budget;
 mod collect;
 mod generalize;
 mod shapes;
+mod short_key;
 mod tokens;
 
 use super::block::{Block, Rows};
 use super::codec::Result;
+use super::decimal::Decimal;
 use super::dictionary::{Dictionary, DictionaryBuilder, Kind, Template};
 use super::directory::{Directory, Entry, get_key};
 use super::section::SectionWriter;
 use super::segment::{Extent, SegmentWriter};
 use crate::content::{Cursor, EventStream, Stage, TimeRange};
 use crate::survey::{Chunk, Head};
+use budget::Budget;
 use collect::Collector;
+use foldhash::HashMap;
 use generalize::Mapping;
 use insitu_logfiles::ReadError;
-use shapes::{BASE_BUDGET_BYTES, Shapes};
-use std::collections::hash_map;
+use shapes::Shapes;
 
 /// A block ends after the read that brings it to this size, which is just under four reads.
 const BLOCK_BYTES: u64 = 900 << 10;
 /// A build ends early when it has collected this much.
 const MAX_MEMORY_BYTES: usize = 14 << 20;
-/// The word directory may take this share of the log's size, in thousandths.
-const WORD_DIRECTORY_PERMILLE: u64 = 10;
 
 /// Where [`SegmentBuilder::add_stream`] stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +37,12 @@ pub enum Stop {
     BeforeLastFrame,
     /// At the end of the content, with the last frame in an extent of its own.
     AfterLastFrame,
+}
+
+/// The dictionary's ID for each collected value that has rows, and for each shape of [`Shapes`].
+struct DictionaryIds {
+    templates: Vec<Option<u32>>,
+    shapes: Vec<u32>,
 }
 
 pub struct SegmentBuilder {
@@ -132,50 +140,73 @@ impl SegmentBuilder {
     /// The bytes of the segment's file.
     pub fn finish(mut self) -> Result<Vec<u8>> {
         let log_bytes = self.get_log_bytes();
-        let shapes = Shapes::assign(&self.collector, log_bytes);
+        let budget = Budget::new(log_bytes, &self.collector.rows);
+        let shapes = Shapes::assign(&self.collector, &budget);
         let mut mappings: Vec<Option<&Mapping>> = vec![None; self.collector.values.len()];
         for (&id, mapping) in shapes.plans.iter().flat_map(|plan| plan.value_ids.iter().zip(&plan.mappings)) {
             mappings[id as usize] = Some(mapping);
         }
         let numbers = self.apply_mappings(&mappings);
-        let max_bytes = log_bytes * WORD_DIRECTORY_PERMILLE / 1000 + BASE_BUDGET_BYTES;
+        let (dictionary, ids) = self.create_dictionary(&shapes, &mappings);
+        let mut writer = SegmentWriter::new(Vec::new(), dictionary);
+        let shape_ids = shapes.shape_ids.iter().map(|&id| ids.shapes[id as usize]);
+        let traces = self.write_blocks(&mut writer, shape_ids, &numbers)?;
+        let traces = write_directory(&mut writer.sections, traces, self.blocks.len())?;
+
+        let tokens = std::mem::take(&mut self.collector.tokens);
         let (mut words, dropped_lengths) =
-            std::mem::take(&mut self.collector.tokens).finish(self.collector.fields.len(), max_bytes);
+            tokens.finish(self.collector.fields.len(), budget.get_word_bytes(writer.get_size()));
+        for (value, &template_id) in self.collector.values.iter().zip(&ids.templates) {
+            if let Some(template_id) = template_id {
+                writer.dictionary.variables[template_id as usize].unindex(dropped_lengths[value.field]);
+            }
+        }
         // A discarded block can leave entries behind.
         words.retain(|entry| (entry.get_block() as usize) < self.blocks.len());
-        let (dictionary, final_ids) = self.create_dictionary(&shapes, &mappings, &dropped_lengths);
-        let number_counts: Vec<usize> =
-            dictionary.shapes.iter().map(|shape| shape.number_templates.len()).collect();
-
-        let mut writer = SegmentWriter::new(Vec::new(), dictionary);
-        let (mut rows, mut traces, mut first_row, mut numbers) =
-            (Rows::default(), Vec::new(), 0, numbers.into_iter());
-        for (index, block) in self.blocks.iter().enumerate() {
-            let range = first_row..first_row + block.row_count as usize;
-            let collected = &self.collector.rows[range.clone()];
-            rows.clear();
-            rows.shapes.extend(shapes.shape_ids[range.clone()].iter().map(|&id| final_ids[id as usize]));
-            rows.starts.extend(collected.iter().map(|row| (row.offset - block.start.offset) as u32));
-            rows.times.extend(collected.iter().map(|row| row.time));
-            rows.fingerprints.extend(collected.iter().map(|row| row.fingerprint));
-            rows.numbers.extend(
-                numbers.by_ref().take(rows.shapes.iter().map(|&id| number_counts[id as usize]).sum()),
-            );
-            traces.extend(
-                writer
-                    .add_block(block, &rows)?
-                    .iter()
-                    .map(|&fingerprint| Entry::new(get_key(fingerprint), index as u32)),
-            );
-            first_row = range.end;
-        }
-        let traces = write_directory(&mut writer.sections, traces, self.blocks.len())?;
         let words = write_directory(&mut writer.sections, words, self.blocks.len())?;
         writer.finish(self.fingerprint_seed, self.extents, traces, words)
     }
 
+    /// Returns the entries of the trace directory.
+    fn write_blocks(
+        &self,
+        writer: &mut SegmentWriter<Vec<u8>>,
+        mut shape_ids: impl Iterator<Item = u32>,
+        mut numbers: &[Decimal],
+    ) -> Result<Vec<Entry>> {
+        let (mut rows, mut entries, mut rest) = (Rows::default(), Vec::new(), self.collector.rows.as_slice());
+        let mut trace_indexes: HashMap<u64, u32> = HashMap::default();
+        for (index, block) in self.blocks.iter().enumerate() {
+            let collected;
+            (collected, rest) = rest.split_at(block.row_count as usize);
+            rows.clear();
+            rows.shapes.extend(shape_ids.by_ref().take(collected.len()));
+            rows.starts.extend(collected.iter().map(|row| (row.offset - block.start.offset) as u32));
+            rows.times.extend(collected.iter().map(|row| row.time));
+            let number_count = rows.compute_first_numbers(&writer.dictionary.shapes);
+            rows.numbers.extend_from_slice(&numbers[..number_count]);
+            numbers = &numbers[number_count..];
+            trace_indexes.clear();
+            trace_indexes.insert(0, 0);
+            rows.fingerprints.push(0);
+            rows.traces.extend(collected.iter().map(|row| {
+                *trace_indexes.entry(row.fingerprint).or_insert_with(|| {
+                    rows.fingerprints.push(row.fingerprint);
+                    rows.fingerprints.len() as u32 - 1
+                })
+            }));
+            entries.extend(
+                rows.fingerprints[1..]
+                    .iter()
+                    .map(|&fingerprint| Entry::new(get_key(fingerprint), index as u32)),
+            );
+            writer.add_block(block, &rows)?;
+        }
+        Ok(entries)
+    }
+
     /// Adds the tokens that the mappings took out of templates, and returns the numbers of all rows.
-    fn apply_mappings(&mut self, mappings: &[Option<&Mapping>]) -> Vec<super::decimal::Decimal> {
+    fn apply_mappings(&mut self, mappings: &[Option<&Mapping>]) -> Vec<Decimal> {
         let Collector { rows, values, value_ids, numbers: collected_numbers, tokens, .. } =
             &mut self.collector;
         let needs_work = |(value, mapping): (&collect::Value, &Option<&Mapping>)| {
@@ -204,32 +235,23 @@ impl SegmentBuilder {
         numbers
     }
 
-    /// Also returns the dictionary's ID for each shape of `shapes`.
     fn create_dictionary(
         &self,
         shapes: &Shapes,
         mappings: &[Option<&Mapping>],
-        dropped_lengths: &[u64],
-    ) -> (Dictionary, Vec<u32>) {
+    ) -> (Dictionary, DictionaryIds) {
         let mut builder = DictionaryBuilder::default();
-        let mut template_ids = foldhash::HashMap::default();
-        for ((value, mapping), &provisional_id) in
-            self.collector.values.iter().zip(mappings).zip(&shapes.template_ids)
-        {
-            let Some(Mapping { field, kind, text, variables, .. }) = *mapping else { continue };
-            let mut variables = *variables;
-            variables.unindex(dropped_lengths[value.field]);
-            match template_ids.entry(provisional_id) {
-                hash_map::Entry::Occupied(entry) => builder.add_variables(*entry.get(), variables),
-                hash_map::Entry::Vacant(entry) => {
-                    let field = self.collector.fields[*field].key.clone();
-                    entry.insert(builder.add_template(
-                        &Template { field, kind: *kind, text: text.as_slice().into() },
-                        variables,
-                    ));
-                }
-            }
-        }
+        let mut template_ids = HashMap::default();
+        let add_value = |(mapping, &provisional_id): (&Option<&Mapping>, &u32)| {
+            let Mapping { field, kind, text, variables, .. } = (*mapping)?;
+            let id = *template_ids.entry(provisional_id).or_insert_with(|| {
+                let field = self.collector.fields[*field].key.clone();
+                builder.add_template(&Template { field, kind: *kind, text: text.as_slice().into() })
+            });
+            builder.add_variables(id, *variables);
+            Some(id)
+        };
+        let templates = mappings.iter().zip(&shapes.template_ids).map(add_value).collect();
         let mut statistics = vec![(0, u32::MAX); shapes.shapes.len()];
         let mut rows = self.collector.rows.iter().zip(&shapes.shape_ids).rev();
         for block in self.blocks.iter().rev() {
@@ -252,7 +274,10 @@ impl SegmentBuilder {
             });
         let ids: Vec<u32> = ids.collect();
         let (dictionary, final_ids) = builder.finish();
-        (dictionary, ids.into_iter().map(|id| final_ids[id as usize]).collect())
+        (
+            dictionary,
+            DictionaryIds { templates, shapes: ids.into_iter().map(|id| final_ids[id as usize]).collect() },
+        )
     }
 }
 

@@ -71,6 +71,16 @@ impl<'a> Decoder<'a> {
 
     #[inline]
     pub fn read_varint(&mut self) -> Result<u64> {
+        // Without a branch on the length, which is unpredictable.
+        if let Some(word) = self.0.first_chunk().map(|bytes| u64::from_le_bytes(*bytes))
+            && let ends @ 1.. = !word & 0x8080_8080_8080_8080
+        {
+            self.0 = &self.0[ends.trailing_zeros() as usize / 8 + 1..];
+            let groups = word & (ends ^ (ends - 1)) & 0x7f7f_7f7f_7f7f_7f7f;
+            let pairs = groups & 0x007f_007f_007f_007f | (groups & 0x7f00_7f00_7f00_7f00) >> 1;
+            let halves = pairs & 0x0000_3fff_0000_3fff | (pairs & 0x3fff_0000_3fff_0000) >> 2;
+            return Ok(halves & 0x0fff_ffff | (halves >> 32) << 28);
+        }
         let mut value = 0;
         for (index, &byte) in self.0.iter().take(10).enumerate() {
             value |= u64::from(byte & 0x7f) << (7 * index);
@@ -87,18 +97,17 @@ impl<'a> Decoder<'a> {
         self.read_varint().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
     }
 
-    /// Replaces `output` with `convert` applied to each of `count` values, in order.
+    /// Appends `convert` applied to each of `count` values to `output`.
     #[inline]
     pub fn read_column<T>(
         &mut self,
         count: usize,
         output: &mut Vec<T>,
-        mut convert: impl FnMut(i64) -> T,
+        convert: impl Fn(i64) -> T,
     ) -> Result<()> {
         ensure(count / GROUP_LENGTH <= self.0.len(), "column length")?;
         let packer = BitPacker4x::new();
         let (mut low, mut high) = ([0; GROUP_LENGTH], [0; GROUP_LENGTH]);
-        output.clear();
         output.reserve(count);
         for _ in 0..count / GROUP_LENGTH {
             let (min, width) = (self.read_signed()?, self.read_bytes(1)?[0]);

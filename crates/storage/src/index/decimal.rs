@@ -1,7 +1,7 @@
 //! Numbers whose exact text a numeric column can restore.
 
 /// The digits without the decimal point, above 1 bit for the sign and 4 for the number of decimals.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Decimal(pub u64);
 
 pub const FORMAT_BITS: u32 = 5;
@@ -11,6 +11,9 @@ const MAX_DIGITS: usize = 15;
 pub type DecimalText = [u8; 24];
 
 impl Decimal {
+    /// Equal to no parsed number.
+    pub const NONE: Decimal = Decimal(u64::MAX);
+
     /// `None` unless [`Decimal::format`] gives `text` back.
     #[inline]
     pub fn parse(text: &[u8]) -> Option<Decimal> {

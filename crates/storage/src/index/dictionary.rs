@@ -57,22 +57,26 @@ pub struct Template {
 pub struct Attributes {
     pub level: Option<Level>,
     pub resolution: Resolution,
-    pub flags: u8,
+    pub flags: u16,
 }
 
 impl Attributes {
-    pub const HAS_FINGERPRINT: u8 = 1;
-    pub const HAS_TRACE_ID: u8 = 2;
-    pub const HAS_SPAN_ID: u8 = 4;
-    pub const HAS_PARENT_SPAN_ID: u8 = 8;
-    pub const HAS_TIME_FIELD: u8 = 16;
+    pub const HAS_FINGERPRINT: u16 = 1;
+    pub const HAS_TRACE_ID: u16 = 2;
+    pub const HAS_SPAN_ID: u16 = 4;
+    pub const HAS_PARENT_SPAN_ID: u16 = 8;
+    pub const HAS_TIME_FIELD: u16 = 16;
     /// The time is the file's modification time.
-    pub const USES_MODIFIED: u8 = 32;
+    pub const USES_MODIFIED: u16 = 32;
     /// The raw bytes spell letters, digits and simple punctuation as the values do.
-    pub const IS_VERBATIM: u8 = 64;
+    pub const IS_VERBATIM: u16 = 64;
+    /// Each value is a substring of the raw bytes.
+    pub const IS_BORROWED: u16 = 128;
+    /// The raw bytes are one range of the file.
+    pub const IS_CONTIGUOUS: u16 = 256;
 
     #[inline]
-    pub fn has(self, flag: u8) -> bool {
+    pub fn has(self, flag: u16) -> bool {
         self.flags & flag != 0
     }
 }
@@ -145,16 +149,14 @@ pub struct DictionaryBuilder {
 }
 
 impl DictionaryBuilder {
-    pub fn add_template(&mut self, template: &Template, variables: Variables) -> u32 {
+    pub fn add_template(&mut self, template: &Template) -> u32 {
         let dictionary = &mut self.dictionary;
-        let id = self.template_ids.get(template).copied().unwrap_or_else(|| {
+        self.template_ids.get(template).copied().unwrap_or_else(|| {
             self.template_ids.insert(template.clone(), dictionary.templates.len() as u32);
             dictionary.templates.push(template.clone());
             dictionary.variables.push(Variables::default());
             dictionary.templates.len() as u32 - 1
-        });
-        self.add_variables(id, variables);
-        id
+        })
     }
 
     pub fn add_variables(&mut self, template_id: u32, variables: Variables) {

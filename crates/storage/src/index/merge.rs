@@ -1,7 +1,7 @@
 //! Merges segments without reading the logs, and drops the extents that are no longer in use.
 
 use super::ExtentRef;
-use super::block::{BlockCodec, Columns, Rows};
+use super::block::{BlockReader, Column};
 use super::codec::{IndexError, Result};
 use super::dictionary::{Dictionary, DictionaryBuilder};
 use super::directory::{Directory, Entry};
@@ -40,21 +40,27 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], output: W) -> Result<W> {
         .collect();
     sources.sort_by_key(|(_, extent)| (extent.generation, extent.chunk.start.offset));
 
-    let (mut codec, mut rows, mut buffer) = (BlockCodec::default(), Rows::default(), Vec::new());
+    let mut reader = BlockReader::default();
     let mut extents: Vec<Extent> = Vec::new();
     for (input_index, extent) in sources {
         let input = &mut inputs[input_index];
         let first_block = writer.get_block_count() as u32;
         for index in extent.blocks.clone() {
             let block = &block_tables[input_index].0[index as usize];
-            let result =
-                input.segment.reader.read_sections(&[block.section], &work, &mut buffer, |_, bytes| {
-                    codec.decode(bytes, block, &input.dictionary.shapes, Columns::ALL, &mut rows)
-                });
-            check(input.segment, result)?;
-            rows.shapes.iter_mut().for_each(|shape| *shape = input.shape_ids[*shape as usize]);
+            reader.rows.clear();
+            check(
+                input.segment,
+                reader.load_columns(
+                    &input.segment.reader,
+                    &work,
+                    block,
+                    &input.dictionary.shapes,
+                    &Column::ALL,
+                ),
+            )?;
+            reader.rows.shapes.iter_mut().for_each(|shape| *shape = input.shape_ids[*shape as usize]);
             input.block_ids[index as usize] = Some(writer.get_block_count() as u32);
-            writer.add_block(block, &rows)?;
+            writer.add_block(block, &reader.rows)?;
         }
         append_extent(
             &mut extents,
@@ -71,9 +77,11 @@ fn merge_dictionaries<'a>(uses: &[&'a SegmentUse], work: &Work) -> Result<(Dicti
     let mut inputs = Vec::new();
     for SegmentUse { segment, .. } in uses {
         let dictionary = check(segment, segment.read_shape_table(work))?.0.dictionary;
-        let templates = dictionary.templates.iter().zip(&dictionary.variables);
         let template_ids: Vec<u32> =
-            templates.map(|(template, &variables)| builder.add_template(template, variables)).collect();
+            dictionary.templates.iter().map(|template| builder.add_template(template)).collect();
+        for (&id, &variables) in template_ids.iter().zip(&dictionary.variables) {
+            builder.add_variables(id, variables);
+        }
         let shape_ids = dictionary.shapes.iter().map(|shape| {
             let templates = shape.templates.iter().map(|&id| template_ids[id as usize]).collect();
             builder.add_shape(shape.attributes, templates, shape.row_count, shape.min_length)

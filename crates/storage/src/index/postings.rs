@@ -29,15 +29,12 @@ impl PostingsWriter {
 
     pub fn add_block(&mut self, block_index: u32, block: &Block, rows: &Rows, shapes: &[Shape]) {
         let mut block_shapes = Vec::new();
-        let mut numbers = rows.numbers.as_slice();
         for (row, &shape_id) in rows.shapes.iter().enumerate() {
             let (list, shape) = (&mut self.lists[shape_id as usize], &shapes[shape_id as usize]);
             if list.row_count == 0 {
                 block_shapes.push(shape_id as usize);
             }
             list.row_count += 1;
-            let (row_numbers, rest) = numbers.split_at(shape.number_templates.len());
-            numbers = rest;
             if shape.is_stored {
                 let (output, start) = (&mut list.row_bytes, rows.starts[row]);
                 write_varint(output, (start - std::mem::replace(&mut list.last_start, start)).into());
@@ -47,9 +44,9 @@ impl PostingsWriter {
                 );
                 write_signed(output, rows.times[row].wrapping_sub(block.times.min));
                 if shape.attributes.has(Attributes::HAS_FINGERPRINT) {
-                    output.extend_from_slice(&rows.fingerprints[row].to_le_bytes());
+                    output.extend_from_slice(&rows.get_fingerprint(row).to_le_bytes());
                 }
-                row_numbers.iter().for_each(|number| write_varint(output, number.0));
+                rows.get_numbers(row, shape).iter().for_each(|number| write_varint(output, number.0));
             }
         }
         for shape_id in block_shapes {
@@ -62,6 +59,10 @@ impl PostingsWriter {
             }
             (list.last_block, list.row_count, list.last_start) = (block_index, 0, 0);
         }
+    }
+
+    pub fn get_size(&self) -> usize {
+        self.lists.iter().map(|list| list.bytes.len()).sum()
     }
 
     /// The encoded postings of each shape.
@@ -108,7 +109,8 @@ struct StoredRow {
 #[derive(Default)]
 pub struct StoredRows {
     rows: Vec<StoredRow>,
-    numbers: Vec<Decimal>,
+    /// A row's start above its index in `rows`.
+    order: Vec<u64>,
 }
 
 impl StoredRows {
@@ -121,7 +123,8 @@ impl StoredRows {
         output: &mut Rows,
     ) -> Result<()> {
         self.rows.clear();
-        self.numbers.clear();
+        self.order.clear();
+        output.clear();
         for (shape_id, bytes) in postings {
             let (shape, mut decoder, mut start) = (&shapes[shape_id as usize], Decoder(bytes), 0u32);
             while !decoder.0.is_empty() {
@@ -131,24 +134,30 @@ impl StoredRows {
                 let time = decoder.read_signed()?.wrapping_add(block.times.min);
                 let fingerprint =
                     if shape.attributes.has(Attributes::HAS_FINGERPRINT) { decoder.read_u64()? } else { 0 };
-                let first_number = self.numbers.len() as u32;
+                let first_number = output.numbers.len() as u32;
                 for _ in &shape.number_templates {
-                    self.numbers.push(Decimal(decoder.read_varint()?));
+                    output.numbers.push(Decimal(decoder.read_varint()?));
                 }
+                self.order.push(u64::from(start) << 32 | self.rows.len() as u64);
                 self.rows.push(StoredRow { start, end, shape: shape_id, first_number, time, fingerprint });
             }
         }
-        self.rows.sort_unstable_by_key(|row| row.start);
-        output.clear();
-        output.shapes.extend(self.rows.iter().map(|row| row.shape));
-        output.starts.extend(self.rows.iter().map(|row| row.start));
-        output.ends.extend(self.rows.iter().map(|row| row.end));
-        output.times.extend(self.rows.iter().map(|row| row.time));
-        output.fingerprints.extend(self.rows.iter().map(|row| row.fingerprint));
-        for row in &self.rows {
-            let count = shapes[row.shape as usize].number_templates.len();
-            output.numbers.extend(self.numbers[row.first_number as usize..][..count].iter().copied());
-        }
-        Ok(())
+        self.order.sort_unstable();
+        let rows = self.order.iter().map(|&key| &self.rows[key as u32 as usize]);
+        output.shapes.extend(rows.clone().map(|row| row.shape));
+        output.starts.extend(rows.clone().map(|row| row.start));
+        output.ends.extend(rows.clone().map(|row| row.end));
+        output.times.extend(rows.clone().map(|row| row.time));
+        output.first_numbers.extend(rows.clone().map(|row| row.first_number));
+        output.traces.extend(1..=self.rows.len() as u32);
+        output.fingerprints.push(0);
+        output.fingerprints.extend(rows.map(|row| row.fingerprint));
+        ensure(
+            output.starts[output.starts.len().min(1)..]
+                .iter()
+                .zip(&output.ends)
+                .all(|(start, end)| start >= end),
+            "stored row",
+        )
     }
 }

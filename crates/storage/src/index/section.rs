@@ -73,25 +73,38 @@ impl SectionReader {
                     && pair[1].end.saturating_sub(first.start) <= MAX_READ_BYTES
             };
             let group = &sections[index..][..1 + sections[index..].windows(2).take_while(is_near).count()];
-            let end = group[group.len() - 1].end;
-            let is_in_file =
-                u64::from(end) <= self.length && group.iter().all(|section| section.start <= section.end);
-            ensure(is_in_file, "section range")?;
-            let length = (end - first.start) as usize;
-            buffer.resize(buffer.len().max(length), 0);
-            self.file.read_exact_at(&mut buffer[..length], first.start.into())?;
-            work.index_bytes_read.fetch_add(length as u64, Ordering::Relaxed);
-            work.progress.fetch_add(1, Ordering::Relaxed);
-            for section in group {
-                let bytes =
-                    &buffer[(section.start - first.start) as usize..(section.end - first.start) as usize];
-                let (payload, checksum) = bytes.split_at(bytes.len().saturating_sub(CHECKSUM_BYTES));
-                ensure(bytes.is_empty() || checksum == compute_checksum(section.start, payload), "checksum")?;
+            for payload in self.read_span(group, work, buffer)? {
                 visit(index, payload)?;
                 index += 1;
             }
         }
         Ok(())
+    }
+
+    /// The payloads of `sections`, which ascend, from one read.
+    pub fn read_span<'a>(
+        &self,
+        sections: &[Section],
+        work: &Work,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<Vec<&'a [u8]>> {
+        let (Some(first), Some(last)) = (sections.first(), sections.last()) else { return Ok(Vec::new()) };
+        ensure(first.start <= last.end && u64::from(last.end) <= self.length, "section range")?;
+        let length = (last.end - first.start) as usize;
+        buffer.resize(buffer.len().max(length), 0);
+        self.file.read_exact_at(&mut buffer[..length], first.start.into())?;
+        work.index_bytes_read.fetch_add(length as u64, Ordering::Relaxed);
+        work.progress.fetch_add(1, Ordering::Relaxed);
+        let span = &buffer[..length];
+        let check_section = |section: &Section| {
+            let range = section.start.wrapping_sub(first.start) as usize
+                ..section.end.wrapping_sub(first.start) as usize;
+            let bytes = span.get(range).ok_or(IndexError::Corrupt("section range"))?;
+            let (payload, checksum) = bytes.split_at(bytes.len().saturating_sub(CHECKSUM_BYTES));
+            ensure(bytes.is_empty() || checksum == compute_checksum(section.start, payload), "checksum")?;
+            Ok(payload)
+        };
+        sections.iter().map(check_section).collect()
     }
 
     /// Also returns the size of the serialized value.

@@ -4,7 +4,7 @@
 //! blocks | trace directory | word directory | postings | shape table | block table | header | footer
 //! ```
 
-use super::block::{Block, BlockCodec, Rows};
+use super::block::{Block, BlockWriter, Rows};
 use super::codec::{IndexError, Result, ensure};
 use super::dictionary::Dictionary;
 use super::directory::Directory;
@@ -21,7 +21,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Ends every segment. Its last byte is the format's version, and a file of another version counts as absent.
-const MAGIC: [u8; 8] = *b"insitu\0\x01";
+const MAGIC: [u8; 8] = *b"insitu\0\x02";
 /// The position of the header, and then [`MAGIC`].
 const FOOTER_BYTES: usize = 4 + MAGIC.len();
 
@@ -137,11 +137,10 @@ impl Segment {
 /// Writes a segment's parts in the order of the file.
 pub struct SegmentWriter<W> {
     pub sections: SectionWriter<W>,
-    dictionary: Dictionary,
+    pub dictionary: Dictionary,
     blocks: Vec<Block>,
     postings: PostingsWriter,
-    codec: BlockCodec,
-    buffer: Vec<u8>,
+    block_writer: BlockWriter,
 }
 
 impl<W: Write> SegmentWriter<W> {
@@ -151,8 +150,7 @@ impl<W: Write> SegmentWriter<W> {
             postings: PostingsWriter::new(dictionary.shapes.len()),
             dictionary,
             blocks: Vec::new(),
-            codec: BlockCodec::default(),
-            buffer: Vec::new(),
+            block_writer: BlockWriter::default(),
         }
     }
 
@@ -160,13 +158,16 @@ impl<W: Write> SegmentWriter<W> {
         self.blocks.len()
     }
 
-    /// Returns the distinct fingerprints of the block.
-    pub fn add_block(&mut self, block: &Block, rows: &Rows) -> Result<&[u64]> {
-        self.buffer.clear();
-        self.codec.encode(rows, &self.dictionary.shapes, &mut self.buffer);
-        self.postings.add_block(self.blocks.len() as u32, block, rows, &self.dictionary.shapes);
-        self.blocks.push(Block { section: self.sections.write_section(&self.buffer)?, ..block.clone() });
-        Ok(&self.codec.fingerprints)
+    /// What has been written, plus the postings.
+    pub fn get_size(&self) -> u64 {
+        u64::from(self.sections.position) + self.postings.get_size() as u64
+    }
+
+    pub fn add_block(&mut self, block: &Block, rows: &Rows) -> Result<()> {
+        let shapes = &self.dictionary.shapes;
+        self.postings.add_block(self.blocks.len() as u32, block, rows, shapes);
+        self.blocks.push(self.block_writer.write_block(&mut self.sections, block, rows, shapes)?);
+        Ok(())
     }
 
     /// `traces` and `words` were written to `sections` after the last block.

@@ -1,6 +1,7 @@
 //! Evaluates a selection on a shape, in three-valued logic, from whatever is known about a block or a row.
 
 use super::predicates::{Outcome, Predicates, is_target};
+use super::prefilter::Prefilter;
 use super::select::{Value, join_field_names};
 use crate::index::decimal::{Decimal, DecimalText};
 use crate::index::dictionary::{Attributes, FieldKey, Kind, Shape};
@@ -9,6 +10,9 @@ use insitu_query::filter::{SourceFields, Target, Test};
 use insitu_query::pattern::StepMask;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+
+/// With this many borrowed rows for each other row, a regex is a better prefilter than its literals.
+const MIN_BORROWED_RATIO: f64 = 20.0;
 
 /// What holds for all rows of a block.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -58,6 +62,8 @@ pub struct Decider<'a> {
     pub table: Arc<ShapeTable>,
     /// By predicate and template: 0 until the outcome is needed, and then its code.
     outcomes: Vec<AtomicU32>,
+    /// Nearly all rows have their values as substrings, so a regex can search their raw bytes.
+    is_borrowed: bool,
 }
 
 impl<'a> Decider<'a> {
@@ -66,12 +72,44 @@ impl<'a> Decider<'a> {
 
     pub fn new(predicates: &'a Predicates<'a>, table: Arc<ShapeTable>) -> Decider<'a> {
         let count = (predicates.infos.len() * table.dictionary.templates.len()).min(Self::MAX_OUTCOME_COUNT);
-        Decider { predicates, table, outcomes: (0..count).map(|_| AtomicU32::new(0)).collect() }
+        let rows = table
+            .dictionary
+            .shapes
+            .iter()
+            .map(|shape| (shape.attributes.has(Attributes::IS_BORROWED), shape.row_count as f64));
+        let is_borrowed = rows
+            .map(|(is_borrowed, count)| if is_borrowed { count } else { -MIN_BORROWED_RATIO * count })
+            .sum::<f64>()
+            >= 0.0;
+        Decider { predicates, table, is_borrowed, outcomes: (0..count).map(|_| AtomicU32::new(0)).collect() }
     }
 
     #[inline]
     pub fn get_shapes(&self) -> &[Shape] {
         &self.table.dictionary.shapes
+    }
+
+    /// The predicate's prefilter, and the flag of the shapes in which it finds every row that passes.
+    pub fn get_prefilter(&self, predicate: usize) -> Option<(&'a Prefilter, u16)> {
+        let info = &self.predicates.infos[predicate];
+        let get_literal = || Some((info.get_literal_prefilter()?, Attributes::IS_VERBATIM));
+        let get_regex = |flag| Some((info.get_regex_prefilter()?, flag));
+        match info.predicate.target {
+            Target::Raw => get_regex(Attributes::IS_CONTIGUOUS),
+            // The canonical spelling of an ID need not be the logged one.
+            Target::TraceId | Target::SpanId | Target::ParentSpanId => get_literal(),
+            _ if self.is_borrowed => get_regex(Attributes::IS_BORROWED).or_else(get_literal),
+            _ => get_literal().or_else(|| get_regex(Attributes::IS_BORROWED)),
+        }
+    }
+
+    /// Those of `predicates` that have a prefilter.
+    pub fn find_searchable(&self, predicates: PredicateMask) -> PredicateMask {
+        let indexes = (0..PredicateMask::BITS - predicates.leading_zeros())
+            .filter(|index| predicates >> index & 1 == 1);
+        indexes
+            .filter(|&index| self.get_prefilter(index as usize).is_some())
+            .fold(0, |mask, index| mask | 1 << index)
     }
 
     #[inline]
@@ -131,9 +169,9 @@ impl<'a> Decider<'a> {
     ) -> Option<bool> {
         let info = &self.predicates.infos[index];
         let (target, test, attributes) = (&info.predicate.target, &info.predicate.test, shape.attributes);
-        let trusts_miss =
-            attributes.has(Attributes::IS_VERBATIM) || *target == Target::Raw || info.fingerprint.is_some();
-        let is_miss = trusts_miss && row.misses.unbounded_shr(index as u32) & 1 == 1;
+        let is_miss = row.misses.unbounded_shr(index as u32) & 1 == 1
+            && (info.fingerprint.is_some()
+                || self.get_prefilter(index).is_some_and(|(_, flag)| attributes.has(flag)));
         let is_found = |probe_bits: u16| {
             let mut probes = (0..u16::BITS as usize).filter(|bit| probe_bits >> bit & 1 == 1);
             block
@@ -210,7 +248,7 @@ impl<'a> Decider<'a> {
             }
         };
         let mut values = projection.targets.iter().map(project).collect::<Option<Vec<_>>>()?;
-        if projection.has_field_names {
+        if projection.has_field_names() {
             let has_value = |target: &Target| {
                 get_presence(target, shape.attributes).unwrap_or_else(|| {
                     target.get_source_value(source).is_some()

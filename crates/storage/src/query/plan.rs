@@ -1,18 +1,19 @@
 //! Decides, for one segment, which blocks a selection must visit and what it must read of each.
 
 use super::NodeSnapshot;
-use super::decide::{BlockFacts, Decider, RowFacts, Verdict};
+use super::decide::{BlockFacts, Decider, PredicateMask, RowFacts, Verdict};
 use super::predicates::{Predicates, Probe};
 use super::scan::get_task_bytes;
 use super::select::{Demand, Sink};
 use crate::index::block::Block;
 use crate::index::codec::Result;
 use crate::index::directory::Directory;
-use crate::index::postings::read_postings;
+use crate::index::postings::{Posting, read_postings};
 use crate::index::segment::Segment;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, THREAD_COST};
 use foldhash::HashMap;
+use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_query::store::Work;
 use insitu_query::time::Window;
@@ -33,6 +34,26 @@ pub struct VerdictTable {
     pub facts: BlockFacts,
     pub verdicts: Vec<Verdict>,
     has_candidate: bool,
+    /// By shape: the steps that it may match, or 0 if its rows are quiet. Empty until a task uses the table.
+    pub visited_steps: Vec<StepMask>,
+}
+
+impl VerdictTable {
+    /// The steps that a quiet row of `shape` may match if a prefilter matches in it, or 0 if it is not quiet.
+    #[inline]
+    pub fn get_quiet_steps(&self, shape: usize) -> StepMask {
+        self.verdicts[shape].get_possible() & !self.visited_steps[shape]
+    }
+
+    fn find_quiet_shapes(&mut self, decider: &Decider<'_>) {
+        let get_visited_steps = |(shape, verdict): (_, &Verdict)| {
+            let row = RowFacts { numbers: None, misses: decider.find_searchable(verdict.open_predicates) };
+            let is_quiet =
+                row.misses != 0 && decider.decide_shape(shape, &self.facts, row).get_possible() == 0;
+            if is_quiet { 0 } else { verdict.get_possible() }
+        };
+        self.visited_steps = decider.get_shapes().iter().zip(&self.verdicts).map(get_visited_steps).collect();
+    }
 }
 
 /// A block that may have matches.
@@ -46,17 +67,38 @@ pub struct BlockTask<'a> {
     /// The steps whose windows overlap `window`, and those whose windows contain it.
     pub overlapping_steps: StepMask,
     pub containing_steps: StepMask,
-    /// The rows that may match, and those of them for which some step is unknown.
+    /// The rows that may match, those of them for which some step is unknown, and those of them that are quiet.
     pub row_count: u32,
     pub unknown_count: u32,
+    pub quiet_count: u32,
+    /// The predicates that are unknown for a quiet row.
+    pub quiet_predicates: PredicateMask,
     /// Some row that may match is not stored in postings.
     pub needs_columns: bool,
     pub needs_numbers: bool,
-    /// In [`SegmentPlan::stored`].
-    pub stored: Range<usize>,
+    /// In [`SegmentPlan::postings`].
+    pub postings: Range<usize>,
 }
 
 impl BlockTask<'_> {
+    /// Counts rows of `shape`, and returns the steps that they all match, or `None` if none of them can match.
+    #[inline]
+    fn add_rows(&mut self, table: &VerdictTable, shape: usize, count: u32) -> Option<StepMask> {
+        let verdict = Some(&table.verdicts[shape])
+            .filter(|verdict| verdict.get_possible() & self.overlapping_steps != 0)?;
+        self.row_count = self.row_count.saturating_add(count);
+        if verdict.unknown & self.overlapping_steps != 0 {
+            self.unknown_count = self.unknown_count.saturating_add(count);
+            if table.visited_steps[shape] == 0 {
+                self.quiet_count = self.quiet_count.saturating_add(count);
+                self.quiet_predicates |= verdict.open_predicates;
+            } else {
+                self.needs_numbers |= verdict.open_numbers != 0;
+            }
+        }
+        Some(verdict.matched & self.containing_steps)
+    }
+
     /// Whether the postings give the number of matches of each step.
     pub fn is_counted(&self, block: &Block) -> bool {
         self.unknown_count == 0
@@ -71,12 +113,13 @@ pub struct TaskGroup {
     pub cost: Cost,
 }
 
-/// The stored rows of one shape in one block.
-pub struct StoredPosting {
+/// The rows of one shape in one block.
+pub struct TaskPosting {
     task: u32,
     pub shape: u32,
-    /// In [`SegmentPlan::stored_bytes`].
-    pub bytes: Range<usize>,
+    pub row_count: u32,
+    /// In [`SegmentPlan::row_bytes`].
+    bytes: Range<u32>,
 }
 
 pub struct SegmentPlan<'a> {
@@ -88,8 +131,11 @@ pub struct SegmentPlan<'a> {
     pub tasks: Vec<BlockTask<'a>>,
     /// By task and step.
     pub counts: Vec<u64>,
-    pub stored: Vec<StoredPosting>,
-    pub stored_bytes: Vec<u8>,
+    /// By task. Only those that a task may need in place of its block's columns.
+    pub postings: Vec<TaskPosting>,
+    row_bytes: Vec<u8>,
+    /// The oldest match is before this time.
+    first_match_bound: Micros,
     /// Newest first.
     pub groups: Vec<TaskGroup>,
 }
@@ -114,8 +160,9 @@ impl<'a> SegmentPlan<'a> {
             table_indexes: HashMap::default(),
             tasks: Vec::new(),
             counts: Vec::new(),
-            stored: Vec::new(),
-            stored_bytes: Vec::new(),
+            postings: Vec::new(),
+            row_bytes: Vec::new(),
+            first_match_bound: Micros::MAX,
             groups: Vec::new(),
         };
         let window = predicates.selection.get_window();
@@ -199,7 +246,7 @@ impl<'a> SegmentPlan<'a> {
     fn add_table(&mut self, facts: BlockFacts, verdicts: Vec<Verdict>) -> usize {
         let has_candidate = verdicts.iter().any(|verdict| verdict.get_possible() != 0);
         self.table_indexes.insert(facts.clone(), self.tables.len());
-        self.tables.push(VerdictTable { facts, verdicts, has_candidate });
+        self.tables.push(VerdictTable { facts, verdicts, has_candidate, visited_steps: Vec::new() });
         self.tables.len() - 1
     }
 
@@ -213,6 +260,9 @@ impl<'a> SegmentPlan<'a> {
                     << step;
         }
         if overlapping_steps != 0 {
+            if self.tables[table].visited_steps.is_empty() {
+                self.tables[table].find_quiet_shapes(&self.decider);
+            }
             self.tasks.push(BlockTask {
                 file,
                 block,
@@ -222,9 +272,11 @@ impl<'a> SegmentPlan<'a> {
                 containing_steps: containing_steps & overlapping_steps,
                 row_count: 0,
                 unknown_count: 0,
+                quiet_count: 0,
+                quiet_predicates: 0,
                 needs_columns: false,
                 needs_numbers: false,
-                stored: 0..0,
+                postings: 0..0,
             });
         }
     }
@@ -234,65 +286,76 @@ impl<'a> SegmentPlan<'a> {
         let table = self.decider.table.clone();
         let (shapes, step_count) = (&table.dictionary.shapes, self.decider.predicates.selection.steps.len());
         let mut task_indexes = vec![u32::MAX; self.blocks.len()];
-        let mut is_table_used = vec![false; self.tables.len()];
         for (index, task) in self.tasks.iter().enumerate() {
             task_indexes[task.block] = index as u32;
-            is_table_used[task.table] = true;
         }
-        let used_tables = || {
-            self.tables.iter().zip(&is_table_used).filter(|(_, is_used)| **is_used).map(|(table, _)| table)
-        };
-        let shape_ids: Vec<usize> = (0..shapes.len())
-            .filter(|&id| used_tables().any(|table| table.verdicts[id].get_possible() != 0))
-            .collect();
+        let used_tables = self.tables.iter().filter(|table| !table.visited_steps.is_empty());
+        let may_match = |&id: &usize| used_tables.clone().any(|table| table.verdicts[id].get_possible() != 0);
+        let shape_ids: Vec<usize> = (0..shapes.len()).filter(may_match).collect();
         let sections: Vec<_> = shape_ids.iter().map(|&id| table.postings[id]).collect();
-        let only_counts = sink.get_demand(Window::ALL) == Demand::Counts
-            && used_tables().flat_map(|table| &table.verdicts).all(|verdict| verdict.unknown == 0);
+        let is_decided = used_tables.flat_map(|table| &table.verdicts).all(|verdict| verdict.unknown == 0);
+        let only_counts = is_decided && sink.get_demand(Window::ALL) == Demand::Counts;
+        let is_aggregate = self.decider.predicates.selection.projection.aggregate.is_some();
         self.counts = vec![0; self.tasks.len() * step_count];
         self.segment.reader.read_sections(&sections, work, &mut Vec::new(), |index, bytes| {
             let (shape_id, shape) = (shape_ids[index], &shapes[shape_ids[index]]);
-            read_postings(bytes, shape, self.blocks.len(), |posting| {
-                let task_index = task_indexes[posting.block];
+            read_postings(bytes, shape, self.blocks.len(), |Posting { block, row_count, row_bytes }| {
+                let task_index = task_indexes[block];
                 let Some(task) = self.tasks.get_mut(task_index as usize) else { return };
-                let verdict = &self.tables[task.table].verdicts[shape_id];
-                if verdict.get_possible() & task.overlapping_steps == 0 {
+                let Some(steps) = task.add_rows(&self.tables[task.table], shape_id, row_count) else {
                     return;
-                }
-                task.row_count = task.row_count.saturating_add(posting.row_count);
+                };
                 task.needs_columns |= !shape.is_stored;
-                if verdict.unknown & task.overlapping_steps != 0 {
-                    task.unknown_count = task.unknown_count.saturating_add(posting.row_count);
-                    task.needs_numbers |= verdict.open_numbers != 0;
-                }
                 for (step, count) in
                     self.counts[task_index as usize * step_count..][..step_count].iter_mut().enumerate()
                 {
-                    *count += u64::from(posting.row_count)
-                        * u64::from((verdict.matched & task.containing_steps) >> step & 1);
+                    *count += u64::from(row_count) * u64::from(steps >> step & 1);
                 }
-                if !(task.needs_columns || only_counts && task.is_counted(&self.blocks[task.block])) {
-                    let start = self.stored_bytes.len();
-                    self.stored_bytes.extend_from_slice(posting.row_bytes);
-                    self.stored.push(StoredPosting {
+                if is_aggregate
+                    || !(task.needs_columns || only_counts && task.is_counted(&self.blocks[block]))
+                {
+                    let start = self.row_bytes.len() as u32;
+                    self.row_bytes.extend_from_slice(if task.needs_columns { &[] } else { row_bytes });
+                    let bytes = start..self.row_bytes.len() as u32;
+                    self.postings.push(TaskPosting {
                         task: task_index,
                         shape: shape_id as u32,
-                        bytes: start..self.stored_bytes.len(),
+                        row_count,
+                        bytes,
                     });
                 }
             })
         })?;
-        self.stored.sort_by_key(|posting| posting.task);
+        // The stable sort merges the runs that the shapes have left.
+        self.postings.sort_by_key(|posting| posting.task);
         let mut start = 0;
-        for postings in self.stored.chunk_by(|left, right| left.task == right.task) {
-            self.tasks[postings[0].task as usize].stored = start..start + postings.len();
+        for postings in self.postings.chunk_by(|left, right| left.task == right.task) {
+            let task = &mut self.tasks[postings[0].task as usize];
+            task.postings = start..start + postings.len();
             start += postings.len();
+            if task.is_counted(&self.blocks[task.block]) {
+                self.first_match_bound = self.first_match_bound.min(task.window.until);
+            }
         }
         Ok(())
     }
 
+    pub fn get_row_bytes(&self, posting: &TaskPosting) -> &[u8] {
+        &self.row_bytes[posting.bytes.start as usize..posting.bytes.end as usize]
+    }
+
+    /// Whether an aggregate can take the postings of `task`. It needs the rows of the oldest match's block.
+    pub fn is_grouped(&self, task: &BlockTask<'_>) -> bool {
+        task.is_counted(&self.blocks[task.block]) && task.window.since >= self.first_match_bound
+    }
+
     fn estimate_cost(&self, task: &BlockTask<'_>, sink: &dyn Sink) -> Cost {
         let block = &self.blocks[task.block];
-        if task.row_count == 0 || task.is_counted(block) && sink.get_demand(task.window) != Demand::Matches {
+        let is_free = match sink.get_demand(task.window) {
+            Demand::Nothing | Demand::Counts => task.is_counted(block),
+            Demand::Groups | Demand::Matches => false,
+        };
+        if task.row_count == 0 || is_free {
             return 0;
         }
         let row_cost = match task.needs_columns {
@@ -316,10 +379,11 @@ impl<'a> SegmentPlan<'a> {
                 let first = &self.tasks[group.tasks.start];
                 let length =
                     self.blocks[task.block].start.offset.wrapping_sub(self.blocks[first.block].start.offset);
-                let follows = self.blocks[task.block].start.offset
-                    > self.blocks[self.tasks[index - 1].block].start.offset;
-                std::ptr::eq(first.file, task.file)
-                    && follows
+                // A batch must not span content that another segment or a scan covers.
+                let extents = &self.segment.header.extents;
+                let extent =
+                    &extents[extents.partition_point(|extent| extent.blocks.end as usize <= task.block)];
+                extent.blocks.start as usize <= first.block
                     && (group.cost < min_cost || may_read_log && length < get_task_bytes(task.file))
             };
             match groups.last_mut() {

@@ -1,5 +1,6 @@
 //! What the index needs to know about a selection's predicates, worked out once for all segments.
 
+use super::prefilter::Prefilter;
 use super::select::Selection;
 use crate::index::dictionary::{FieldKey, Kind, PLACEHOLDER, Template};
 use crate::index::directory::get_key;
@@ -10,7 +11,6 @@ use insitu_query::filter::{
     Alternatives, Filter, Predicate, RequiredWord, SourceFields, Target, Test, WordKind,
 };
 use insitu_query::words::{find_words, with_folded_case};
-use regex::bytes::{Regex, RegexBuilder};
 use std::sync::OnceLock;
 
 /// The most words of one predicate that are looked up in directories.
@@ -50,7 +50,8 @@ pub struct PredicateInfo<'a> {
     /// Set for [`Test::SameTraceId`].
     pub fingerprint: Option<u64>,
     literals: OnceLock<Vec<Alternatives>>,
-    prefilter: OnceLock<Option<Regex>>,
+    literal_prefilter: OnceLock<Option<Prefilter>>,
+    regex_prefilter: OnceLock<Option<Prefilter>>,
 }
 
 pub struct Predicates<'a> {
@@ -87,7 +88,8 @@ impl<'a> PredicateInfo<'a> {
             first_probe: probes.len(),
             fingerprint: None,
             literals: OnceLock::new(),
-            prefilter: OnceLock::new(),
+            literal_prefilter: OnceLock::new(),
+            regex_prefilter: OnceLock::new(),
         };
         let conditions: Vec<Vec<Vec<RequiredWord>>> = match &predicate.test {
             Test::SameTraceId(id) => {
@@ -133,14 +135,14 @@ impl<'a> PredicateInfo<'a> {
     }
 
     /// Matches in the raw bytes of every verbatim event whose own values pass.
-    pub fn get_prefilter(&self) -> Option<&Regex> {
-        let create_prefilter = || {
-            let escape =
-                |literal: &Vec<u8>| literal.iter().map(|byte| format!("\\x{byte:02x}")).collect::<String>();
-            let pattern = self.get_literals().first()?.iter().map(escape).collect::<Vec<_>>().join("|");
-            RegexBuilder::new(&pattern).unicode(false).case_insensitive(true).build().ok()
-        };
-        self.prefilter.get_or_init(create_prefilter).as_ref()
+    pub fn get_literal_prefilter(&self) -> Option<&Prefilter> {
+        self.literal_prefilter.get_or_init(|| Prefilter::from_literals(self.get_literals().first()?)).as_ref()
+    }
+
+    /// Matches in the raw bytes of every event that has a passing value as a substring.
+    pub fn get_regex_prefilter(&self) -> Option<&Prefilter> {
+        let Test::Regex(regex) = &self.predicate.test else { return None };
+        self.regex_prefilter.get_or_init(|| Prefilter::from_regex(regex)).as_ref()
     }
 
     pub fn decide_template(&self, template: &Template, variables: &Variables) -> Outcome {

@@ -9,6 +9,7 @@ use crate::layout::{LogFile, SegmentUse};
 use crate::pool::Cost;
 use insitu_formats::{Event, fingerprint_trace_id};
 use insitu_query::Micros;
+use insitu_query::aggregate::{AggregateSpec, GroupBy};
 use insitu_query::filter::{Filter, SourceFields, Target};
 use insitu_query::pattern::StepMask;
 use insitu_query::store::{StepScan, Tuple};
@@ -20,15 +21,16 @@ pub struct Selection<'a> {
     pub steps: Vec<(&'a Filter, Window)>,
     /// Only events with a trace ID match.
     pub needs_trace: bool,
-    pub projection: Projection,
+    pub needs_offsets: bool,
+    pub projection: Projection<'a>,
 }
 
 /// The values that each match carries.
 #[derive(Default)]
-pub struct Projection {
+pub struct Projection<'a> {
     pub targets: Vec<Target>,
-    /// One more value has the names of the event's fields, joined by [`NAME_SEPARATOR`].
-    pub has_field_names: bool,
+    /// If set, matches with equal values in one time bucket may be combined, and their order is free.
+    pub aggregate: Option<&'a AggregateSpec>,
 }
 
 /// Not a byte of valid UTF-8.
@@ -44,9 +46,14 @@ pub type Value = Option<Arc<[u8]>>;
 /// Matches of one file, in file order.
 #[derive(Default)]
 pub struct Batch {
-    /// Fingerprints are 0 unless the selection needs a trace.
+    /// No match starts before this, and no match of an earlier batch of the file at or after it.
+    pub start_offset: u64,
+    /// Fingerprints are valid only if the selection needs a trace.
     pub tuples: Vec<Tuple>,
+    /// Empty unless the selection needs offsets.
     pub offsets: Vec<u64>,
+    /// The number of matches that each tuple stands for, which is 1 for the tuples past its end.
+    pub weights: Vec<u64>,
     /// The projection's values, match by match.
     pub values: Vec<Value>,
 }
@@ -68,17 +75,19 @@ pub trait Sink: Sync {
 pub enum Demand {
     Nothing,
     Counts,
+    /// The number of matches for each set of projected values.
+    Groups,
     Matches,
 }
 
 impl<'a> Selection<'a> {
-    pub fn of_steps(steps: &'a [StepScan], projection: Projection) -> Selection<'a> {
+    pub fn of_steps(steps: &'a [StepScan], projection: Projection<'a>) -> Selection<'a> {
         let steps = steps.iter().map(|step| (&step.filter, step.window)).collect();
-        Selection { steps, needs_trace: true, projection }
+        Selection { steps, needs_trace: true, needs_offsets: false, projection }
     }
 
-    pub fn of_filter(filter: &'a Filter, window: Window, projection: Projection) -> Selection<'a> {
-        Selection { steps: vec![(filter, window)], needs_trace: false, projection }
+    pub fn of_filter(filter: &'a Filter, window: Window, projection: Projection<'a>) -> Selection<'a> {
+        Selection { steps: vec![(filter, window)], needs_trace: false, needs_offsets: false, projection }
     }
 
     /// The smallest window that contains those of all steps.
@@ -98,14 +107,27 @@ impl<'a> Selection<'a> {
     }
 }
 
-impl Projection {
+impl<'a> Projection<'a> {
+    /// The field of `spec.value`, if any, and then the key.
+    pub fn of_aggregate(spec: &'a AggregateSpec) -> Projection<'a> {
+        let key_names = if let GroupBy::Fields(names) = &spec.by { names.as_slice() } else { &[] };
+        let targets = spec.value.iter().chain(key_names).map(|name| Target::from_name(name)).collect();
+        Projection { targets, aggregate: Some(spec) }
+    }
+
+    /// If so, the last value has the names of the event's fields, joined by [`NAME_SEPARATOR`].
+    pub fn has_field_names(&self) -> bool {
+        self.aggregate.is_some_and(|spec| spec.by == GroupBy::FieldName)
+    }
+
+    #[inline]
     pub fn get_width(&self) -> usize {
-        self.targets.len() + usize::from(self.has_field_names)
+        self.targets.len() + usize::from(self.has_field_names())
     }
 
     pub fn add_values(&self, event: &Event<'_>, source: &SourceFields, values: &mut Vec<Value>) {
         values.extend(self.targets.iter().map(|target| target.get_value(event, source).map(Arc::from)));
-        if self.has_field_names {
+        if self.has_field_names() {
             let own_names = event.fields().map(|field| field.name);
             let has_value = |target: &Target| target.get_value(event, source).is_some();
             values.push(join_field_names(own_names, source, has_value));
@@ -136,6 +158,7 @@ impl Batch {
         let flow = if self.tuples.is_empty() { ControlFlow::Continue(()) } else { sink.accept(file, self) };
         self.tuples.clear();
         self.offsets.clear();
+        self.weights.clear();
         self.values.clear();
         flow
     }
@@ -196,13 +219,16 @@ impl NodeSnapshot {
             };
             if let Some(fingerprint) = fingerprint.filter(|_| steps != 0) {
                 let locator = located.locator;
+                if batch.tuples.is_empty() {
+                    batch.start_offset = locator.offset;
+                }
                 batch.tuples.push(Tuple {
                     fingerprint,
                     time: locator.time,
                     steps,
                     resolution: locator.resolution,
                 });
-                batch.offsets.push(locator.offset);
+                batch.offsets.extend(selection.needs_offsets.then_some(locator.offset));
                 selection.projection.add_values(located.event, source, &mut batch.values);
             }
             ControlFlow::Continue(())

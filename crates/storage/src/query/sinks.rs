@@ -3,8 +3,7 @@
 use super::select::{Batch, Demand, NAME_SEPARATOR, Projection, Sink};
 use crate::layout::LogFile;
 use insitu_query::Micros;
-use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
-use insitu_query::filter::Target;
+use insitu_query::aggregate::{Aggregate, AggregateSpec};
 use insitu_query::number::Number;
 use insitu_query::record::{EventId, LineKey};
 use insitu_query::store::{FoundLines, LineSearch, MAX_RUN_TUPLES, TupleRun};
@@ -58,13 +57,13 @@ impl Sink for TupleSink<'_> {
         // The last run takes over the batch's vectors, so only an oversized batch is copied.
         while batch.tuples.len() > MAX_RUN_TUPLES {
             let start = batch.tuples.len() - MAX_RUN_TUPLES;
-            run.position = file.get_position(batch.offsets[start]);
+            run.position = file.get_position(batch.start_offset) + start as u64;
             run.tuples = batch.tuples.split_off(start);
             run.groups = batch.values.split_off(start.min(batch.values.len()));
             (self.emit)(&run)?;
         }
         // Each event has at least one byte, so `position + i` stays below the next run's position.
-        run.position = file.get_position(batch.offsets[0]);
+        run.position = file.get_position(batch.start_offset);
         run.tuples = std::mem::take(&mut batch.tuples);
         run.groups = std::mem::take(&mut batch.values);
         let flow = (self.emit)(&run);
@@ -142,25 +141,14 @@ impl Sink for NewestSink<'_> {
 
 pub struct AggregateSink<'a> {
     spec: &'a AggregateSpec,
-    projection: Projection,
+    projection: Projection<'a>,
     /// One for each thread that is not in `accept` now.
     idle_aggregates: Mutex<Vec<Aggregate>>,
 }
 
 impl<'a> AggregateSink<'a> {
     pub fn new(spec: &'a AggregateSpec) -> AggregateSink<'a> {
-        AggregateSink { spec, projection: Self::create_projection(spec), idle_aggregates: Mutex::default() }
-    }
-
-    pub fn get_projection(&self) -> Projection {
-        Self::create_projection(self.spec)
-    }
-
-    /// The field of `spec.value`, if any, and then the key.
-    fn create_projection(spec: &AggregateSpec) -> Projection {
-        let key_names = if let GroupBy::Fields(names) = &spec.by { names.as_slice() } else { &[] };
-        let targets = spec.value.iter().chain(key_names).map(|name| Target::from_name(name)).collect();
-        Projection { targets, has_field_names: spec.by == GroupBy::FieldName }
+        AggregateSink { spec, projection: Projection::of_aggregate(spec), idle_aggregates: Mutex::default() }
     }
 
     pub fn into_aggregate(self) -> Aggregate {
@@ -179,17 +167,24 @@ impl Sink for AggregateSink<'_> {
             let mut values = batch.values[index * width..][..width].iter().map(Option::as_deref);
             let text = self.spec.value.as_ref().and_then(|_| values.next()?);
             let value = text.and_then(Number::parse).map(Number::to_f64);
-            if self.projection.has_field_names {
+            let count = batch.weights.get(index).copied().unwrap_or(1);
+            if self.projection.has_field_names() {
                 for name in values.flatten().flat_map(|names| names.split(|&byte| byte == NAME_SEPARATOR)) {
-                    aggregate.add(self.spec, tuple.time, &[Some(name)], 1, value);
+                    aggregate.add(self.spec, tuple.time, &[Some(name)], count, value);
                 }
             } else {
                 key.clear();
                 key.extend(values);
-                aggregate.add(self.spec, tuple.time, &key, 1, value);
+                aggregate.add(self.spec, tuple.time, &key, count, value);
             }
         }
         self.idle_aggregates.lock().push(aggregate);
         ControlFlow::Continue(())
+    }
+
+    fn get_demand(&self, window: Window) -> Demand {
+        let is_one_bucket =
+            self.spec.get_bucket(window.since) == self.spec.get_bucket(window.until.saturating_sub(1));
+        if is_one_bucket { Demand::Groups } else { Demand::Matches }
     }
 }

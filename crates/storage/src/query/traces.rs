@@ -5,7 +5,7 @@ use super::lines::create_line;
 use super::scan::{ScanTask, get_task_bytes};
 use super::select::{Projection, Selection};
 use crate::content::{LocatedEvent, Locator};
-use crate::index::block::{Block, BlockBuffers, Columns};
+use crate::index::block::{Block, BlockReader, Column};
 use crate::index::codec::Result;
 use crate::index::directory::get_key;
 use crate::index::segment::{Segment, ShapeTable};
@@ -131,21 +131,29 @@ impl<'a> TraceSearch<'a> {
 
     fn read_blocks(&self, group: &BlockGroup<'_>) -> ControlFlow<()> {
         let (file, shapes) = (group.file, &group.table.dictionary.shapes);
-        let (mut buffers, mut output) = (BlockBuffers::default(), Output::default());
+        let (mut block_reader, mut output) = (BlockReader::default(), Output::default());
         let mut reader = file.content.open_reader(&self.snapshot.work);
         for block in &group.blocks {
             self.snapshot.tick()?;
-            let columns = Columns { fingerprints: true, numbers: false };
-            if let Err(error) =
-                self.snapshot.read_block((group.segment, shapes), (file, block), columns, &mut buffers)
-            {
+            if let Err(error) = self.snapshot.read_block(
+                (group.segment, shapes),
+                (file, block),
+                &[Column::Traces],
+                &mut block_reader,
+            ) {
                 group.segment.mark_damaged(&error);
                 self.scan(&ScanTask::of_block(file, block))?;
                 continue;
             }
-            let rows = &buffers.rows;
-            let row_indexes =
-                (0..rows.shapes.len()).filter(|&row| self.fingerprints.contains(&rows.fingerprints[row]));
+            let rows = &block_reader.rows;
+            let is_expected: Vec<bool> =
+                rows.fingerprints.iter().map(|fingerprint| self.fingerprints.contains(fingerprint)).collect();
+            let row_indexes = rows
+                .traces
+                .iter()
+                .enumerate()
+                .filter(|(_, index)| is_expected[**index as usize])
+                .map(|(row, _)| row);
             let locators = row_indexes.map(|row| rows.get_locator(row, block, shapes));
             let locators: Vec<Locator> = locators
                 .filter(|locator| locator.offset >= file.visible_start && self.window.contains(locator.time))

@@ -1,6 +1,7 @@
 //! The first pass of a build: turns each event into a row and a list of value IDs.
 
-use super::tokens::Tokens;
+use super::short_key::{ShortCache, ShortKey};
+use super::tokens::{Token, Tokens};
 use crate::content::LocatedEvent;
 use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::{Attributes, FieldKey, Kind, PLACEHOLDER};
@@ -9,6 +10,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use insitu_formats::{Event, Micros, Role, TimeSource, fingerprint_trace_id};
 use std::hash::BuildHasher;
+use wide::u8x16;
 
 /// Fields with further names share the anonymous field.
 const MAX_FIELD_COUNT: usize = 1000;
@@ -33,9 +35,6 @@ pub struct Field {
     value_ids: HashTable<u32>,
     text_id: u32,
     number_id: u32,
-    /// Guesses that save hash lookups.
-    last_value_id: u32,
-    next_field: usize,
     /// The last value of an opaque field that was summarized.
     last_text: Vec<u8>,
     /// One more than the last row that had the field.
@@ -64,6 +63,14 @@ pub struct Row {
     pub values_end: u32,
 }
 
+/// What adding a short value did, so that its repeats need no parse.
+#[derive(Clone, Copy, Default)]
+struct Effect {
+    value_id: u32,
+    number: Option<Decimal>,
+    token: Option<Token>,
+}
+
 pub struct Collector {
     fingerprint_seed: u64,
     pub fields: Vec<Field>,
@@ -76,6 +83,8 @@ pub struct Collector {
     pub numbers: Vec<Decimal>,
     pub tokens: Tokens,
     masked_text: Vec<u8>,
+    field_cache: ShortCache<usize, 512>,
+    effect_cache: ShortCache<Effect, 2048>,
 }
 
 fn hash_text(text: &[u8], tag: u8) -> u64 {
@@ -109,6 +118,8 @@ impl Collector {
             numbers: Vec::new(),
             tokens: Tokens::default(),
             masked_text: Vec::new(),
+            field_cache: ShortCache::default(),
+            effect_cache: ShortCache::default(),
         };
         let targets = FieldKey::ANONYMOUS | FieldKey::ANY_VALUE;
         collector
@@ -140,7 +151,6 @@ impl Collector {
         let is_same = |left: &[u8], right: &[u8]| std::ptr::eq(left, right);
         let (mut message, mut service) = (Some(event.message).filter(|text| !text.is_empty()), event.service);
         let (raw, mut is_borrowed, mut has_time_field) = (event.raw.as_ptr_range(), true, false);
-        let mut field_index = ANONYMOUS_FIELD;
         for field in event.fields {
             let mut targets = FieldKey::NAMED | if field.is_derived { 0 } else { FieldKey::ANY_VALUE };
             if message.take_if(|message| is_same(message, field.value)).is_some() {
@@ -153,13 +163,13 @@ impl Collector {
             has_time_field |= field.role == Role::Time;
             let is_opaque =
                 matches!(field.role, Role::Time | Role::TraceId | Role::SpanId | Role::ParentSpanId);
-            field_index = self.find_field(field_index, field.name, targets, is_opaque);
+            let field_index = self.find_field(field.name, targets, is_opaque);
             self.add_value(field_index, field.value, event);
         }
         for (value, targets) in [(message, FieldKey::MESSAGE), (service, FieldKey::SERVICE)] {
             if let Some(value) = value {
                 is_borrowed &= raw.contains(&value.as_ptr());
-                field_index = self.find_field(field_index, b"", targets, false);
+                let field_index = self.find_field(b"", targets, false);
                 self.add_value(field_index, value, event);
             }
         }
@@ -174,8 +184,10 @@ impl Collector {
                 Attributes::IS_VERBATIM,
                 event.parts.len() == 1 && (is_borrowed || has_only_simple_escapes(event.raw)),
             ),
+            (Attributes::IS_BORROWED, event.parts.len() == 1 && is_borrowed),
+            (Attributes::IS_CONTIGUOUS, event.parts.len() == 1),
         ];
-        let flags = flags.iter().fold(0, |flags, &(flag, is_set)| flags | (flag * u8::from(is_set)));
+        let flags = flags.iter().fold(0, |flags, &(flag, is_set)| flags | (flag * u16::from(is_set)));
         self.rows.push(Row {
             offset: located.locator.offset,
             time: event.time,
@@ -185,28 +197,32 @@ impl Collector {
         });
     }
 
-    #[inline]
-    fn find_field(&mut self, previous_index: usize, name: &[u8], targets: u8, is_opaque: bool) -> usize {
+    #[inline(always)]
+    fn find_field(&mut self, name: &[u8], targets: u8, is_opaque: bool) -> usize {
+        let key = ShortKey::new(name, u32::from(targets) << 1 | u32::from(is_opaque));
+        match key.and_then(|key| self.field_cache.get(key)) {
+            Some(index) if self.fields[index].row_mark as usize <= self.rows.len() => index,
+            _ => self.look_up_field(name, targets, is_opaque, key),
+        }
+    }
+
+    fn look_up_field(&mut self, name: &[u8], targets: u8, is_opaque: bool, key: Option<ShortKey>) -> usize {
         let is_match = |field: &Field| {
             field.key.targets == targets && field.is_opaque == is_opaque && *field.key.name == *name
         };
-        let mut index = self.fields[previous_index].next_field;
-        if !is_match(&self.fields[index]) {
-            let hash = hash_text(name, targets);
-            index = match self.field_indexes.find(hash, |&index| is_match(&self.fields[index])) {
-                Some(&index) => index,
-                None if self.is_full(targets) => return ANONYMOUS_FIELD,
-                None => {
-                    let index =
-                        self.create_field(FieldKey { name: name.into(), targets, occurrence: 0 }, is_opaque);
-                    let get_hash = |&index: &usize| {
-                        hash_text(&self.fields[index].key.name, self.fields[index].key.targets)
-                    };
-                    *self.field_indexes.insert_unique(hash, index, get_hash).get()
-                }
-            };
-            self.fields[previous_index].next_field = index;
-        }
+        let hash = hash_text(name, targets);
+        let mut index = match self.field_indexes.find(hash, |&index| is_match(&self.fields[index])) {
+            Some(&index) => index,
+            None if self.is_full(targets) => return ANONYMOUS_FIELD,
+            None => {
+                let index =
+                    self.create_field(FieldKey { name: name.into(), targets, occurrence: 0 }, is_opaque);
+                let get_hash =
+                    |&index: &usize| hash_text(&self.fields[index].key.name, self.fields[index].key.targets);
+                *self.field_indexes.insert_unique(hash, index, get_hash).get()
+            }
+        };
+        key.inspect(|&key| self.field_cache.insert(key, index));
         while self.fields[index].row_mark as usize > self.rows.len()
             && self.fields[index].key.occurrence < MAX_OCCURRENCE
         {
@@ -243,8 +259,6 @@ impl Collector {
             value_ids: HashTable::new(),
             text_id,
             number_id,
-            last_value_id: text_id,
-            next_field: ANONYMOUS_FIELD,
             last_text: Vec::new(),
             row_mark: 0,
             repeat: None,
@@ -277,22 +291,44 @@ impl Collector {
     fn find_value(&self, field: usize, kind: Kind, text: &[u8]) -> Option<u32> {
         let is_match =
             |&id: &u32| self.values[id as usize].kind == kind && *self.values[id as usize].text == *text;
-        let Field { last_value_id, value_ids, .. } = &self.fields[field];
-        if is_match(last_value_id) {
-            return Some(*last_value_id);
-        }
-        value_ids.find(hash_text(text, kind as u8), is_match).copied()
+        self.fields[field].value_ids.find(hash_text(text, kind as u8), is_match).copied()
     }
 
-    #[inline]
+    #[inline(always)]
     fn add_value(&mut self, index: usize, text: &[u8], event: &Event<'_>) {
         let field = &mut self.fields[index];
         let is_repeated =
             std::mem::replace(&mut field.row_mark, self.rows.len() as u32 + 1) as usize > self.rows.len();
         let id = if field.is_opaque {
             self.add_opaque_text(index, text, event)
-        } else if field.key.occurrence == MAX_OCCURRENCE || text.len() > MAX_TEMPLATE_BYTES {
-            self.add_text(index, self.fields[index].text_id, text, event)
+        } else {
+            let key = ShortKey::new(text, index as u32);
+            match key.and_then(|key| self.effect_cache.get(key)) {
+                Some(Effect { value_id, number, token }) => {
+                    self.numbers.extend(number);
+                    token.inspect(|&token| self.tokens.add(token));
+                    value_id
+                }
+                None => self.add_uncached_value(index, text, event, key),
+            }
+        };
+        if !is_repeated {
+            self.values[id as usize].count += 1;
+            self.value_ids.push(id);
+        }
+    }
+
+    fn add_uncached_value(
+        &mut self,
+        index: usize,
+        text: &[u8],
+        event: &Event<'_>,
+        key: Option<ShortKey>,
+    ) -> u32 {
+        let (field, number_count, token_count) =
+            (&self.fields[index], self.numbers.len(), self.tokens.added_count);
+        let value_id = if field.key.occurrence == MAX_OCCURRENCE || text.len() > MAX_TEMPLATE_BYTES {
+            self.add_text(index, field.text_id, text, event)
         } else if field.has_overflowed
             && let Some(number) = Decimal::parse(text)
         {
@@ -301,11 +337,16 @@ impl Collector {
             self.find_value(index, Kind::Exact, text)
                 .unwrap_or_else(|| self.add_unknown_value(index, text, event))
         };
-        if !is_repeated {
-            self.fields[index].last_value_id = id;
-            self.values[id as usize].count += 1;
-            self.value_ids.push(id);
+        // What becomes of a word as long as an ID depends on the event.
+        if let Some(key) = key
+            && self.tokens.added_count <= token_count + 1
+            && (text.len() < 16 || self.values[value_id as usize].kind == Kind::Exact)
+        {
+            let token = self.tokens.last_added.filter(|_| self.tokens.added_count > token_count);
+            self.effect_cache
+                .insert(key, Effect { value_id, number: self.numbers.get(number_count).copied(), token });
         }
+        value_id
     }
 
     fn add_number(&mut self, index: usize, number: Decimal, text: &[u8], event: &Event<'_>) -> u32 {
@@ -327,17 +368,12 @@ impl Collector {
     fn add_opaque_text(&mut self, index: usize, text: &[u8], event: &Event<'_>) -> u32 {
         let field = &mut self.fields[index];
         let variables = &mut self.values[field.text_id as usize].variables;
-        let is_hex_digit = |byte: &u8| (byte.wrapping_sub(b'0') < 10) | (byte.wrapping_sub(b'a') < 6);
-        let is_alike =
-            |(&left, &right): (&u8, &u8)| (left == right) | (left.is_ascii_digit() & right.is_ascii_digit());
-        if is_hex_id(text, HEX_DIGITS) && text.iter().fold(true, |all, byte| all & is_hex_digit(byte)) {
-            let words =
-                if event.trace_id == Some(text) { &mut variables.indexed } else { &mut variables.unindexed };
+        if is_lower_hex_id(text) {
+            let is_trace_id = event.trace_id.is_some_and(|id| std::ptr::eq(id, text) || id == text);
+            let words = if is_trace_id { &mut variables.indexed } else { &mut variables.unindexed };
             words.insert(text, HEX_DIGITS);
             words.insert(text, HEX_DIGITS & !DIGITS);
-        } else if text.len() != field.last_text.len()
-            || !text.iter().zip(&field.last_text).fold(true, |all, pair| all & is_alike(pair))
-        {
+        } else if !differs_only_in_digits(text, &field.last_text) {
             // The summary also holds for every later value that differs only in its digits.
             let widen = |alphabet| if alphabet & DIGITS == 0 { alphabet } else { alphabet | DIGITS };
             visit_words(text, |range, alphabet| variables.unindexed.insert(&text[range], widen(alphabet)));
@@ -404,6 +440,46 @@ fn add_variable(
     } else if let Some(token) = Tokens::classify(variables, field, word, alphabet) {
         tokens.add(token);
     }
+}
+
+#[inline]
+fn is_lower_hex_id(text: &[u8]) -> bool {
+    let is_hex = |chunk: &[u8; 16]| {
+        let bytes = u8x16::from_array(*chunk);
+        (is_in_range(bytes, b'0', b'9') | is_in_range(bytes, b'a', b'f')).to_bitmask() == 0xffff
+    };
+    matches!(text.len(), 16 | 32) && text.as_chunks().0.iter().all(is_hex)
+}
+
+#[inline]
+fn is_in_range(bytes: u8x16, first: u8, last: u8) -> u8x16 {
+    let distances = bytes - u8x16::splat(first);
+    distances.min(u8x16::splat(last - first)).simd_eq(distances)
+}
+
+#[inline]
+fn differs_only_in_digits(left: &[u8], right: &[u8]) -> bool {
+    let is_alike = |left: &[u8; 16], right: &[u8; 16]| {
+        let (left, right) = (u8x16::from_array(*left), u8x16::from_array(*right));
+        (left.simd_eq(right) | is_in_range(left, b'0', b'9') & is_in_range(right, b'0', b'9')).to_bitmask()
+            == 0xffff
+    };
+    left.len() == right.len()
+        && match (left.last_chunk(), right.last_chunk()) {
+            (Some(left_end), Some(right_end)) => {
+                is_alike(left_end, right_end)
+                    && left
+                        .as_chunks()
+                        .0
+                        .iter()
+                        .zip(right.as_chunks().0)
+                        .all(|(left, right)| is_alike(left, right))
+            }
+            _ => left
+                .iter()
+                .zip(right)
+                .all(|(left, right)| left == right || left.is_ascii_digit() && right.is_ascii_digit()),
+        }
 }
 
 /// Whether `raw` is one line in which no escape or colour code can hide a letter or digit.

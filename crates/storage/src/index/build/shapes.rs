@@ -1,5 +1,6 @@
 //! Groups rows into shapes, and reduces the detail of fields until the shapes are few enough.
 
+use super::budget::Budget;
 use super::collect::{ANONYMOUS_FIELD, Collector};
 use super::generalize::{Detail, FieldPlan};
 use crate::index::dictionary::{Attributes, Kind};
@@ -11,11 +12,6 @@ use std::hash::BuildHasher;
 
 /// The most templates of a field other than the message.
 const MAX_FIELD_TEMPLATES: usize = 256;
-/// The shares of the log's size that one field's templates, and all numeric columns, may take.
-const TEMPLATE_BYTES_DIVISOR: u64 = 200;
-const COLUMN_BYTES_DIVISOR: u64 = 200;
-/// Added to each size budget, so that a small log is indexed in full detail.
-pub const BASE_BUDGET_BYTES: u64 = 16 << 10;
 
 pub struct Shapes {
     pub plans: Vec<FieldPlan>,
@@ -27,15 +23,14 @@ pub struct Shapes {
 }
 
 impl Shapes {
-    pub fn assign(collector: &Collector, log_bytes: u64) -> Shapes {
+    pub fn assign(collector: &Collector, budget: &Budget) -> Shapes {
         let row_count = collector.rows.len();
         let mut plans = FieldPlan::create_all(collector);
-        limit_columns(&mut plans, log_bytes / COLUMN_BYTES_DIVISOR + BASE_BUDGET_BYTES);
-        let max_bytes = (log_bytes / TEMPLATE_BYTES_DIVISOR + BASE_BUDGET_BYTES) as usize;
+        limit_columns(&mut plans, budget.column_bytes);
         for plan in &mut plans {
             let max_count = MAX_FIELD_TEMPLATES + if plan.is_message { row_count / 32 } else { 0 };
             plan.apply(collector, plan.detail);
-            while plan.template_count > max_count || plan.template_bytes > max_bytes {
+            while plan.template_count > max_count || plan.template_bytes as u64 > budget.template_bytes {
                 plan.apply(collector, plan.detail.reduce());
             }
         }

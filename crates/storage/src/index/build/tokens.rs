@@ -37,6 +37,8 @@ impl Token {
 pub struct Tokens {
     /// The block that added tokens belong to.
     pub block: usize,
+    pub added_count: usize,
+    pub last_added: Option<Token>,
     tokens: Vec<Token>,
     /// A direct-mapped cache that removes most repeats before they take memory.
     recent: Box<[Token; RECENT_COUNT]>,
@@ -44,7 +46,13 @@ pub struct Tokens {
 
 impl Default for Tokens {
     fn default() -> Tokens {
-        Tokens { block: 0, tokens: Vec::new(), recent: Box::new([Token(u64::MAX); RECENT_COUNT]) }
+        Tokens {
+            block: 0,
+            added_count: 0,
+            last_added: None,
+            tokens: Vec::new(),
+            recent: Box::new([Token(u64::MAX); RECENT_COUNT]),
+        }
     }
 }
 
@@ -70,6 +78,7 @@ impl Tokens {
 
     #[inline]
     pub fn add(&mut self, token: Token) {
+        (self.added_count, self.last_added) = (self.added_count + 1, Some(token));
         let token = Token(token.0 | (self.block as u64) << CLASS_BITS);
         if std::mem::replace(&mut self.recent[token.get_key() as usize % RECENT_COUNT], token) != token {
             self.tokens.push(token);

@@ -1,0 +1,49 @@
+//! How large the optional parts of a segment may be.
+//!
+//! Starts, shapes, times and traces are always stored. Templates, numeric columns and the word directory share
+//! what those leave of the target size, and have a minimum for logs whose short lines leave nothing.
+
+use super::collect::Row;
+
+/// The target size of a segment, in ten-thousandths of its log's size. It leaves room for gzip checkpoints.
+const TARGET_SHARE: u64 = 370;
+const TEMPLATE_SHARE: u64 = 50;
+/// Estimates of what is always stored, in bits.
+const ROW_BITS: u64 = 28;
+const TRACE_BITS: u64 = 88;
+const MIN_OPTIONAL_ROW_BITS: u64 = 24;
+/// Added to each part, so that a small log is indexed in full detail.
+const BASE_BYTES: u64 = 16 << 10;
+/// The number of recent fingerprints that the estimate of distinct traces remembers.
+const RECENT_COUNT: usize = 1 << 10;
+
+pub struct Budget {
+    /// For the templates of each field.
+    pub template_bytes: u64,
+    pub column_bytes: u64,
+    total_bytes: u64,
+}
+
+impl Budget {
+    pub fn new(log_bytes: u64, rows: &[Row]) -> Budget {
+        let mut recent = [0; RECENT_COUNT];
+        let is_new = |row: &&Row| {
+            std::mem::replace(&mut recent[row.fingerprint as usize % RECENT_COUNT], row.fingerprint)
+                != row.fingerprint
+        };
+        let (row_count, trace_count) = (rows.len() as u64, rows.iter().filter(is_new).count() as u64);
+        let required_bytes = (row_count * ROW_BITS + trace_count * TRACE_BITS) / 8;
+        let total_bytes =
+            (log_bytes * TARGET_SHARE / 10_000).max(required_bytes + row_count * MIN_OPTIONAL_ROW_BITS / 8);
+        Budget {
+            template_bytes: log_bytes * TEMPLATE_SHARE / 10_000 + BASE_BYTES,
+            column_bytes: (total_bytes - required_bytes) / 2 + BASE_BYTES,
+            total_bytes,
+        }
+    }
+
+    /// What is left for the word directory after `used_bytes`. A third of the optional bytes is always left.
+    pub fn get_word_bytes(&self, used_bytes: u64) -> u64 {
+        (self.total_bytes.saturating_sub(used_bytes) + BASE_BYTES).max(self.column_bytes * 2 / 3)
+    }
+}

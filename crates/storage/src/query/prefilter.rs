@@ -1,0 +1,119 @@
+//! Searches raw log bytes for what a predicate requires, so that most events need no parse.
+
+use insitu_query::filter::Alternatives;
+use regex::bytes::{Regex, RegexBuilder};
+use regex_syntax::hir::{Hir, HirKind, Repetition};
+use std::ops::Range;
+
+/// The number of positions that one step of a literal search tests.
+const LANE_COUNT: usize = 64;
+/// Setting it makes an ASCII letter lower case.
+const CASE_BIT: u8 = 0x20;
+
+pub enum Prefilter {
+    /// Lower case and not empty, and matches in any ASCII letter case.
+    Literal(Vec<u8>),
+    Regex(Regex),
+}
+
+impl Prefilter {
+    /// Matches where one of `literals` occurs.
+    pub fn from_literals(literals: &Alternatives) -> Option<Prefilter> {
+        if let [literal] = literals.as_slice() {
+            return (!literal.is_empty()).then(|| Prefilter::Literal(literal.clone()));
+        }
+        let escape =
+            |literal: &Vec<u8>| literal.iter().map(|byte| format!("\\x{byte:02x}")).collect::<String>();
+        let pattern = literals.iter().map(escape).collect::<Vec<_>>().join("|");
+        RegexBuilder::new(&pattern).unicode(false).case_insensitive(true).build().ok().map(Prefilter::Regex)
+    }
+
+    /// Matches in any bytes that contain a value in which `regex` matches.
+    pub fn from_regex(regex: &Regex) -> Option<Prefilter> {
+        let hir = regex_syntax::ParserBuilder::new().utf8(false).build().parse(regex.as_str()).ok()?;
+        if hir.properties().minimum_len() == Some(0) {
+            return None;
+        }
+        if hir.properties().look_set().is_empty() {
+            return Some(Prefilter::Regex(regex.clone()));
+        }
+        Regex::new(&remove_assertions(hir).to_string()).ok().map(Prefilter::Regex)
+    }
+
+    /// The match with the leftmost start at or after `start`.
+    #[inline]
+    pub fn find(&self, bytes: &[u8], start: usize) -> Option<Range<usize>> {
+        match self {
+            Prefilter::Literal(literal) => find_literal(&bytes[start..], literal)
+                .map(|index| start + index..start + index + literal.len()),
+            Prefilter::Regex(regex) => regex.find_at(bytes, start).map(|found| found.range()),
+        }
+    }
+}
+
+/// Anchors and word boundaries refer to the ends of a value, which raw bytes do not show. The regex parser's
+/// nesting limit bounds the recursion.
+fn remove_assertions(hir: Hir) -> Hir {
+    match hir.into_kind() {
+        HirKind::Empty | HirKind::Look(_) => Hir::empty(),
+        HirKind::Literal(literal) => Hir::literal(literal.0),
+        HirKind::Class(class) => Hir::class(class),
+        HirKind::Capture(capture) => remove_assertions(*capture.sub),
+        HirKind::Repetition(repetition) => {
+            Hir::repetition(Repetition { sub: remove_assertions(*repetition.sub).into(), ..repetition })
+        }
+        HirKind::Concat(items) => Hir::concat(items.into_iter().map(remove_assertions).collect()),
+        HirKind::Alternation(items) => Hir::alternation(items.into_iter().map(remove_assertions).collect()),
+    }
+}
+
+/// Tests three bytes of `literal` at many positions at once. Two bytes, as `memmem` uses, pass too often
+/// in logs full of hex digits, and the regex engine's search without letter case is several times slower.
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw", "x86_64+avx2"))]
+fn find_literal(bytes: &[u8], literal: &[u8]) -> Option<usize> {
+    let position_count = (bytes.len() + 1).checked_sub(literal.len())?;
+    let is_match = |&index: &usize| bytes[index..][..literal.len()].eq_ignore_ascii_case(literal);
+    let offsets = [0, literal.len() / 2, literal.len() - 1];
+    let [first, middle, last] =
+        offsets.map(|offset| bytes[offset..][..position_count].as_chunks::<LANE_COUNT>().0);
+    let expected = offsets.map(|offset| literal[offset] | CASE_BIT);
+    for (step, ((first, middle), last)) in first.iter().zip(middle).zip(last).enumerate() {
+        let mut candidates = [0u8; LANE_COUNT];
+        for lane in 0..LANE_COUNT {
+            let difference = (first[lane] | CASE_BIT) ^ expected[0]
+                | (middle[lane] | CASE_BIT) ^ expected[1]
+                | (last[lane] | CASE_BIT) ^ expected[2];
+            candidates[lane] = u8::from(difference == 0);
+        }
+        if candidates.iter().fold(0, |any, candidate| any | candidate) != 0 {
+            let found =
+                memchr::memchr_iter(1, &candidates).map(|lane| step * LANE_COUNT + lane).find(is_match);
+            if found.is_some() {
+                return found;
+            }
+        }
+    }
+    (first.len() * LANE_COUNT..position_count).find(is_match)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_a_literal_at_every_position_in_any_case() {
+        for position in 0..200 {
+            let mut bytes = b"t-9 ".repeat(51);
+            bytes[position..position + 4].copy_from_slice(b"xT-8");
+            assert_eq!(find_literal(&bytes, b"xt-8"), Some(position));
+            assert_eq!(find_literal(&bytes[..position + 3], b"xt-8"), None);
+        }
+    }
+
+    #[test]
+    fn a_regex_prefilter_ignores_assertions() {
+        let create = |pattern| Prefilter::from_regex(&Regex::new(pattern).unwrap());
+        assert_eq!(create(r"^t-(8|9)\d\b$").unwrap().find(b"{xt-81x}", 0), Some(2..6));
+        assert!(create(r"^(ab)*$").is_none());
+    }
+}

@@ -1,0 +1,235 @@
+//! Reads from the log the rows of a block that the index cannot decide or project.
+//!
+//! A row is *quiet* if it cannot match unless a prefilter matches in its bytes. Quiet rows cost nothing
+//! each: their bytes are searched in bulk, and only the hits are mapped back to rows.
+
+use super::blocks::{BlockView, RowMatch, select_rows};
+use super::decide::PredicateMask;
+use super::output::Output;
+use super::select::Value;
+use crate::content::{Locator, Reader, group_frames, parse_located_events};
+use crate::index::block::Column;
+use crate::index::codec::{IndexError, Result};
+use insitu_formats::{EventReader, ReadState};
+use insitu_logfiles::ReadError;
+use std::ops::Range;
+
+/// With a quiet row per this many bytes, reading the whole block is cheaper than listing the rows.
+const DENSE_ROW_BYTES: u32 = 4 << 10;
+/// Stays in the L2 cache between the kernel's copy and the search.
+const SEARCH_BYTES: u32 = 128 << 10;
+/// A regex whose match spans this many more bytes than its row would take quadratic time to restart in each row.
+const MAX_MATCH_OVERRUN: usize = 4 << 10;
+
+/// A row to read. Its steps are those that it may still match.
+#[derive(Clone, Copy)]
+struct Pending {
+    candidate: RowMatch,
+    misses: PredicateMask,
+}
+
+#[derive(Default)]
+pub struct Verifier {
+    /// In file order.
+    pending: Vec<Pending>,
+    /// The predicates that are unknown for a pending row.
+    open_predicates: PredicateMask,
+    quiet_rows: Vec<RowMatch>,
+    /// Each row in which a prefilter matches, with that predicate's bit.
+    hits: Vec<(u32, PredicateMask)>,
+    log: Option<(Reader, EventReader)>,
+    buffer: Vec<u8>,
+    /// The rows that matched when they were parsed, in file order, and their projected values.
+    pub parsed_matches: Vec<RowMatch>,
+    pub parsed_values: Vec<Value>,
+}
+
+enum Failure {
+    Index(IndexError),
+    Log(ReadError),
+}
+
+impl Verifier {
+    pub fn clear(&mut self) {
+        self.pending.clear();
+        self.open_predicates = 0;
+        self.parsed_matches.clear();
+        self.parsed_values.clear();
+    }
+
+    pub fn add_row(&mut self, candidate: RowMatch, misses: PredicateMask, open_predicates: PredicateMask) {
+        self.pending.push(Pending { candidate, misses });
+        self.open_predicates |= open_predicates;
+    }
+
+    /// Decides the pending and the quiet rows. Those that match without a parse are added to `matches`.
+    pub fn verify_rows(
+        &mut self,
+        view: &mut BlockView<'_>,
+        matches: &mut Vec<RowMatch>,
+        output: &mut Output<'_>,
+    ) -> Result<()> {
+        if self.pending.is_empty() && view.task.quiet_count == 0 {
+            return Ok(());
+        }
+        view.load_columns(&[Column::Starts])?;
+        self.pending.sort_by_key(|pending| pending.candidate.row);
+        let match_count = matches.len();
+        for rows in self.list_reads(view) {
+            match self.verify_range(view, rows, matches, output) {
+                Ok(()) => {}
+                Err(Failure::Index(error)) => return Err(error),
+                Err(Failure::Log(error)) => {
+                    view.snapshot.findings.lock().add_error(view.task.file, view.task.window, &error);
+                    break;
+                }
+            }
+        }
+        if match_count > 0 && matches.len() > match_count {
+            matches.sort_by_key(|found| found.row);
+        }
+        Ok(())
+    }
+
+    /// The ranges of rows to read, one read each.
+    fn list_reads(&mut self, view: &BlockView<'_>) -> Vec<Range<usize>> {
+        let (rows, block, task) = (view.get_rows(), view.block, view.task);
+        let mut reads = Vec::new();
+        if block.has_shared_frames {
+            reads.push(0..rows.starts.len());
+        } else if task.quiet_count.saturating_mul(DENSE_ROW_BYTES) >= block.length {
+            let mut start = 0;
+            while let Some(&offset) = rows.starts.get(start) {
+                let count = rows.starts[start..].partition_point(|&next| next - offset < SEARCH_BYTES);
+                reads.push(start..start + count);
+                start += count;
+            }
+        } else {
+            let quiet_shapes = if task.quiet_count > 0 { rows.shapes.as_slice() } else { &[] };
+            select_rows(quiet_shapes, &mut self.quiet_rows, |shape| view.table.get_quiet_steps(shape));
+            let all_rows =
+                self.quiet_rows.iter().chain(self.pending.iter().map(|pending| &pending.candidate));
+            let mut all_rows: Vec<usize> = all_rows.map(|candidate| candidate.row as usize).collect();
+            all_rows.sort();
+            let mut rest = all_rows.as_slice();
+            while !rest.is_empty() {
+                let (count, _) = group_frames(rest.iter().map(|&row| rows.get_frames(row, block)));
+                reads.push(rest[0]..rest[count - 1] + 1);
+                rest = &rest[count..];
+            }
+        }
+        reads
+    }
+
+    fn verify_range(
+        &mut self,
+        view: &mut BlockView<'_>,
+        range: Range<usize>,
+        matches: &mut Vec<RowMatch>,
+        output: &mut Output<'_>,
+    ) -> std::result::Result<(), Failure> {
+        let (file, block, decider) = (view.task.file, view.block, &view.plan.decider);
+        let open_log = || {
+            (file.content.open_reader(&view.snapshot.work), file.content.create_parser(ReadState::default()))
+        };
+        let (reader, parser) = self.log.get_or_insert_with(open_log);
+        let span = view.get_rows().get_frames(range.start, block).start
+            ..view.get_rows().get_frames(range.end - 1, block).end;
+        let bytes = reader.read_range(span.clone(), &mut self.buffer).map_err(Failure::Log)?;
+        let searched = find_hits(
+            view,
+            range.clone(),
+            bytes,
+            self.open_predicates | view.task.quiet_predicates,
+            &mut self.hits,
+        );
+
+        let [first, last] = [range.start, range.end]
+            .map(|row| self.pending.partition_point(|pending| (pending.candidate.row as usize) < row));
+        let mut candidates = self.pending[first..last].to_vec();
+        let get_quiet_steps = |view: &BlockView<'_>, row: u32| {
+            view.table.get_quiet_steps(view.get_rows().shapes[row as usize] as usize)
+        };
+        if self.hits.iter().any(|&(row, _)| get_quiet_steps(view, row) != 0) {
+            view.load_columns(&view.list_output_columns()).map_err(Failure::Index)?;
+            for &(row, _) in &self.hits {
+                let steps = get_quiet_steps(view, row) & view.get_steps_in_window(row as usize);
+                candidates.extend(
+                    (steps != 0).then_some(Pending { candidate: RowMatch { row, steps }, misses: 0 }),
+                );
+            }
+            candidates.sort_by_key(|pending| pending.candidate.row);
+        }
+
+        let (mut locators, mut parsed_rows) = (Vec::<Locator>::new(), Vec::new());
+        let mut hits = self.hits.iter().peekable();
+        for Pending { candidate: RowMatch { row, steps }, misses } in candidates {
+            while hits.next_if(|hit| hit.0 < row).is_some() {}
+            let new_misses = searched & !hits.next_if(|hit| hit.0 == row).map_or(0, |hit| hit.1);
+            if new_misses != 0 {
+                let verdict = view.decide_row(row as usize, misses | new_misses);
+                if verdict.get_possible() & steps == 0 {
+                    continue;
+                }
+                if verdict.unknown & steps == 0 && output.is_projected(view.get_rows().shapes[row as usize]) {
+                    matches.push(RowMatch { row, steps: verdict.matched & steps });
+                    continue;
+                }
+            }
+            locators.push(view.get_rows().get_locator(row as usize, block, decider.get_shapes()));
+            parsed_rows.push(row);
+        }
+        let (selection, source) = (decider.predicates.selection, file.get_fields());
+        let result = parse_located_events(parser, bytes, span.start, &locators, |index, located| {
+            let steps = selection.match_event(&located, source);
+            if steps != 0 {
+                self.parsed_matches.push(RowMatch { row: parsed_rows[index], steps });
+                selection.projection.add_values(located.event, source, &mut self.parsed_values);
+            }
+        });
+        result.map_err(Failure::Log)
+    }
+}
+
+/// Replaces `hits` with the rows of `range` in which a prefilter of `predicates` matches, in order. `bytes` are
+/// the frames of those rows. Returns the predicates whose hits are complete.
+fn find_hits(
+    view: &BlockView<'_>,
+    range: Range<usize>,
+    bytes: &[u8],
+    predicates: PredicateMask,
+    hits: &mut Vec<(u32, PredicateMask)>,
+) -> PredicateMask {
+    let starts = &view.get_rows().starts[range.clone()];
+    let searched = view.plan.decider.find_searchable(predicates);
+    hits.clear();
+    for index in (0..PredicateMask::BITS as usize).filter(|index| searched >> index & 1 == 1) {
+        let Some((prefilter, _)) = view.plan.decider.get_prefilter(index) else { continue };
+        let get_position =
+            |row: usize| starts.get(row).map_or(bytes.len(), |start| (start - starts[0]) as usize);
+        let mut row = 0;
+        while row < starts.len()
+            && let Some(found) = prefilter.find(bytes, get_position(row))
+        {
+            let is_vague = view.block.has_shared_frames;
+            if !is_vague {
+                row += starts[row..].partition_point(|start| (start - starts[0]) as usize <= found.start) - 1;
+            }
+            let end = if is_vague || found.end > get_position(row + 1) + MAX_MATCH_OVERRUN {
+                starts.len()
+            } else {
+                row + 1
+            };
+            hits.extend((row..end).map(|row| ((range.start + row) as u32, 1 << index)));
+            row = end;
+        }
+    }
+    if !searched.is_power_of_two() {
+        hits.sort_by_key(|hit| hit.0);
+        hits.dedup_by(|next, kept| {
+            kept.1 |= if next.0 == kept.0 { next.1 } else { 0 };
+            next.0 == kept.0
+        });
+    }
+    searched
+}
