@@ -27,7 +27,7 @@ pub(crate) async fn join_partition(
     task: &JoinTask,
     control: &CallControl,
 ) -> Result<Reply, GapReason> {
-    let _reservation = session.agent.memory.reserve(get_join_memory(task.expected_bytes))?;
+    let _reservation = session.reserve_memory(get_join_memory(task.expected_bytes)).await?;
     let is_direct =
         session.get_request().options.plan.direct_shuffle.unwrap_or(session.grid.is_fully_connected());
     let pull = Call {

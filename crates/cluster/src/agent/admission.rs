@@ -1,6 +1,6 @@
 //! Bounds the scans and the memory of all queries on one node.
 
-use crate::config::Metrics;
+use crate::config::{Limits, Metrics};
 use insitu_query::Micros;
 use insitu_query::coverage::GapReason;
 use parking_lot::Mutex;
@@ -17,85 +17,120 @@ pub(crate) struct Rank {
     pub query_id: u64,
 }
 
-/// A semaphore whose waiters are ordered by rank.
-pub(crate) struct ScanQueue {
+/// Memory is split by use, so that no cycle of waits can form across nodes: an owner waits for `working_memory`
+/// and then for its senders, and a sender that gets no `pass_memory` in time does without.
+pub(crate) struct Budgets {
+    /// One unit for each query in its first round.
+    pub scans: Arc<Budget>,
+    /// For the input of joins, and for timelines.
+    pub working_memory: Arc<Budget>,
+    /// For encoded partitions that their owners have yet to pull.
+    pub pass_memory: Arc<Budget>,
+    /// For small selections of tuples, which can be read again instead.
+    pub cache_memory: Arc<Budget>,
+}
+
+/// A weighted semaphore whose waiters are served in the order of their rank.
+pub(crate) struct Budget {
+    capacity: u64,
     max_waiting_count: usize,
-    state: Mutex<QueueState>,
+    /// Present if the units are bytes.
+    metrics: Option<Arc<Metrics>>,
+    state: Mutex<BudgetState>,
 }
 
-struct QueueState {
-    free_count: usize,
-    waiting: BTreeMap<Rank, oneshot::Sender<ScanPermit>>,
+#[derive(Default)]
+struct BudgetState {
+    reserved: u64,
+    /// The second part of the key tells the waiters of one query apart.
+    waiting: BTreeMap<(Rank, u64), (u64, oneshot::Sender<Reservation>)>,
+    waiter_count: u64,
 }
 
-pub(crate) struct ScanPermit(Option<Arc<ScanQueue>>);
+/// A part of a budget, until it is dropped.
+pub(crate) struct Reservation {
+    amount: u64,
+    budget: Arc<Budget>,
+}
 
-impl ScanQueue {
-    pub fn new(max_running_count: usize, max_waiting_count: usize) -> Arc<ScanQueue> {
-        let state = QueueState { free_count: max_running_count.max(1), waiting: BTreeMap::new() };
-        Arc::new(ScanQueue { max_waiting_count, state: Mutex::new(state) })
+impl Budgets {
+    pub fn new(limits: &Limits, metrics: &Arc<Metrics>) -> Budgets {
+        let create_memory_budget =
+            |tenths| Budget::new(limits.query_memory_bytes / 10 * tenths, usize::MAX, Some(metrics.clone()));
+        Budgets {
+            scans: Budget::new(
+                limits.max_running_scans.max(1) as u64,
+                limits.max_queries.saturating_mul(4),
+                None,
+            ),
+            working_memory: create_memory_budget(6),
+            pass_memory: create_memory_budget(3),
+            cache_memory: create_memory_budget(1),
+        }
+    }
+}
+
+impl Budget {
+    fn new(capacity: u64, max_waiting_count: usize, metrics: Option<Arc<Metrics>>) -> Arc<Budget> {
+        Arc::new(Budget { capacity, max_waiting_count, metrics, state: Mutex::default() })
     }
 
-    /// Fails if `rank` is, or becomes, the highest in a full queue.
-    pub async fn acquire(self: &Arc<Self>, rank: Rank) -> Result<ScanPermit, GapReason> {
+    pub fn try_reserve(self: &Arc<Self>, amount: u64) -> Option<Reservation> {
+        self.take(&mut self.state.lock(), amount)
+    }
+
+    /// Fails if `amount` exceeds the capacity, or if `rank` is or becomes the highest in a full queue.
+    ///
+    /// A small amount need not queue behind a large one, so a trace lookup does not wait for a broad join.
+    pub async fn reserve(self: &Arc<Self>, rank: Rank, amount: u64) -> Result<Reservation, GapReason> {
+        if amount > self.capacity {
+            return Err(GapReason::Budget);
+        }
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.state.lock();
-            if state.free_count > 0 {
-                state.free_count -= 1;
-                return Ok(ScanPermit(Some(self.clone())));
+            if let Some(reservation) = self.take(&mut state, amount) {
+                return Ok(reservation);
             }
-            state.waiting.retain(|_, sender| !sender.is_closed());
-            state.waiting.insert(rank, sender);
+            state.waiter_count += 1;
+            let key = (rank, state.waiter_count);
+            state.waiting.retain(|_, (_, sender)| !sender.is_closed());
+            state.waiting.insert(key, (amount, sender));
             if state.waiting.len() > self.max_waiting_count {
                 state.waiting.pop_last();
             }
         }
         receiver.await.map_err(|_| GapReason::Overloaded)
     }
-}
 
-impl Drop for ScanPermit {
-    fn drop(&mut self) {
-        let Some(queue) = self.0.take() else { return };
-        let mut state = queue.state.lock();
-        while let Some((_, sender)) = state.waiting.pop_first() {
-            match sender.send(ScanPermit(Some(queue.clone()))) {
-                Ok(()) => return,
-                Err(mut unused) => unused.0 = None,
-            }
-        }
-        state.free_count += 1;
-    }
-}
-
-#[derive(Clone)]
-pub(crate) struct MemoryBudget {
-    pub max_bytes: u64,
-    pub metrics: Arc<Metrics>,
-}
-
-/// A part of the budget, until it is dropped.
-pub(crate) struct Reservation {
-    byte_count: u64,
-    metrics: Arc<Metrics>,
-}
-
-impl MemoryBudget {
-    /// Never waits, since the queries that hold memory may in turn wait for this one on another node.
-    pub fn reserve(&self, byte_count: u64) -> Result<Reservation, GapReason> {
-        let add = |reserved: u64| reserved.checked_add(byte_count).filter(|&total| total <= self.max_bytes);
-        self.metrics
-            .reserved_memory_bytes
-            .try_update(Relaxed, Relaxed, add)
-            .map_err(|_| GapReason::Budget)?;
-        Ok(Reservation { byte_count, metrics: self.metrics.clone() })
+    fn take(self: &Arc<Self>, state: &mut BudgetState, amount: u64) -> Option<Reservation> {
+        state.reserved = state.reserved.checked_add(amount).filter(|&total| total <= self.capacity)?;
+        self.metrics.iter().for_each(|metrics| _ = metrics.reserved_memory_bytes.fetch_add(amount, Relaxed));
+        Some(Reservation { amount, budget: self.clone() })
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.metrics.reserved_memory_bytes.fetch_sub(self.byte_count, Relaxed);
+        let budget = &self.budget;
+        budget
+            .metrics
+            .iter()
+            .for_each(|metrics| _ = metrics.reserved_memory_bytes.fetch_sub(self.amount, Relaxed));
+        let mut state = budget.state.lock();
+        state.reserved -= self.amount;
+        state.waiting.retain(|_, (_, sender)| !sender.is_closed());
+        let mut granted = Vec::new();
+        while let Some((_, &(amount, _))) = state.waiting.first_key_value()
+            && let Some(reservation) = budget.take(&mut state, amount)
+        {
+            granted.extend(state.waiting.pop_first().map(|(_, (_, sender))| (sender, reservation)));
+        }
+        // A reservation that its waiter no longer takes is dropped in turn, which needs the lock.
+        drop(state);
+        for (sender, reservation) in granted {
+            sender.send(reservation).ok();
+        }
     }
 }
 
@@ -104,12 +139,16 @@ mod tests {
     use super::*;
     use futures::FutureExt;
 
+    fn get_rank(user_share: u32, started: Micros) -> Rank {
+        Rank { user_share, started, query_id: 0 }
+    }
+
     #[test]
     fn full_queue_sheds_the_highest_rank_and_runs_the_lowest() {
-        let queue = ScanQueue::new(1, 2);
-        let acquire = |user_share, started| queue.acquire(Rank { user_share, started, query_id: 0 }).boxed();
-        let running = acquire(0, 0).now_or_never().unwrap().unwrap();
-        let mut waiters = [acquire(5, 1), acquire(0, 3), acquire(0, 2)];
+        let budget = Budget::new(1, 2, None);
+        let running = budget.try_reserve(1).unwrap();
+        let mut waiters = [(5, 1), (0, 3), (0, 2)]
+            .map(|(share, started)| budget.reserve(get_rank(share, started), 1).boxed());
         for waiter in &mut waiters {
             assert!(waiter.now_or_never().is_none());
         }
@@ -122,11 +161,14 @@ mod tests {
     }
 
     #[test]
-    fn dropped_reservation_frees_its_bytes() {
-        let budget = MemoryBudget { max_bytes: 10, metrics: Arc::default() };
-        let reservation = budget.reserve(6).unwrap();
-        assert!(budget.reserve(5).is_err());
+    fn amount_waits_until_it_fits_unless_it_never_can() {
+        let budget = Budget::new(10, 8, None);
+        let reservation = budget.try_reserve(6).unwrap();
+        assert!(matches!(budget.reserve(get_rank(0, 0), 11).now_or_never(), Some(Err(GapReason::Budget))));
+        let mut waiter = budget.reserve(get_rank(0, 0), 10).boxed();
+        assert!((&mut waiter).now_or_never().is_none());
+        assert!(matches!(budget.reserve(get_rank(0, 1), 4).now_or_never(), Some(Ok(_))));
         drop(reservation);
-        assert!(budget.reserve(10).is_ok());
+        assert!(matches!(waiter.now_or_never(), Some(Ok(_))));
     }
 }

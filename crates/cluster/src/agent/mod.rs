@@ -15,7 +15,7 @@ use crate::leaf::StoreCalls;
 use crate::protocol::{Hello, NodeIndex, ToCaller, ToClient, Wire, WireError};
 use crate::runtime::{Runtime, SystemRuntime};
 use crate::timing::{run_until, run_with};
-use admission::{MemoryBudget, ScanQueue};
+use admission::Budgets;
 use clock_history::ClockHistory;
 use futures::future::join;
 use insitu_join::ClockOffset;
@@ -43,8 +43,7 @@ pub(crate) struct Agent {
     network: Arc<dyn Network>,
     pub sessions: Sessions,
     pub peers: Peers,
-    pub scan_queue: Arc<ScanQueue>,
-    pub memory: MemoryBudget,
+    pub budgets: Budgets,
     pub store_calls: Arc<StoreCalls>,
     clock_history: Mutex<ClockHistory>,
     shutdown: CancellationToken,
@@ -75,8 +74,7 @@ pub async fn run_agent_on(
     let agent = Arc::new(Agent {
         sessions: Sessions::new(limits.clone(), metrics.clone()),
         peers: Peers::new(metrics.clone()),
-        scan_queue: ScanQueue::new(limits.max_running_scans, 2 * limits.max_queries),
-        memory: MemoryBudget { max_bytes: limits.query_memory_bytes, metrics: metrics.clone() },
+        budgets: Budgets::new(limits, metrics),
         store_calls: Arc::default(),
         clock_history: Mutex::new(
             config.state_directory.as_deref().map(ClockHistory::load).unwrap_or_default(),

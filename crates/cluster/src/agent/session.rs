@@ -1,6 +1,6 @@
 //! One node's state for one query, which all of the node's roles in that query share.
 
-use super::admission::Rank;
+use super::admission::{Rank, Reservation};
 use super::sessions::Attachment;
 use super::{Agent, find_node};
 use crate::grid::Grid;
@@ -134,6 +134,10 @@ impl Session {
     pub fn get_rank(&self) -> Rank {
         let parameters = self.start.parameters;
         Rank { user_share: parameters.user_share, started: parameters.started, query_id: self.query.id }
+    }
+
+    pub async fn reserve_memory(&self, byte_count: u64) -> Result<Reservation, GapReason> {
+        self.agent.budgets.working_memory.reserve(self.get_rank(), byte_count).await
     }
 
     pub fn confirm_contact(&self) {

@@ -133,7 +133,7 @@ impl Drop for Attachment {
     fn drop(&mut self) {
         let sessions = &self.session.agent.sessions;
         if let Some(entry) = sessions.table.lock().entries.get_mut(&self.session.query.id) {
-            entry.attachment_count -= 1;
+            entry.attachment_count = entry.attachment_count.saturating_sub(1);
             if entry.attachment_count == 0 {
                 sessions.load_decreased.notify_one();
             }

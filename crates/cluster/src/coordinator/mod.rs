@@ -10,6 +10,7 @@ mod traces;
 
 pub(crate) use connection::serve_client;
 
+use crate::agent::admission::Reservation;
 use crate::agent::session::Session;
 use crate::agent::{Agent, find_node};
 use crate::fanout::{CallControl, Tree};
@@ -185,6 +186,16 @@ impl<'a> Coordinator<'a> {
                 sleep(LATE_CALL_TIMEOUT).await;
             }
             stop.cancel();
+        }
+    }
+
+    fn reserve_memory(
+        &self,
+        byte_count: u64,
+    ) -> impl Future<Output = Result<Reservation, GapReason>> + use<'a> {
+        let (session, stopper) = (self.session, self.stop_when_due(&CallControl::default()));
+        async move {
+            run_until(session.reserve_memory(byte_count), stopper).await.unwrap_or(Err(GapReason::Deadline))
         }
     }
 

@@ -133,8 +133,9 @@ impl Coordinator<'_> {
     }
 
     async fn emit_sized_page(&mut self, page: &[Winner], byte_count: u64, subject: &Subject) {
-        let Ok(_reservation) = self.session.agent.memory.reserve(byte_count) else {
-            return self.truncate(self.describe_cut(GapReason::Budget));
+        let _reservation = match self.reserve_memory(byte_count).await {
+            Ok(reservation) => reservation,
+            Err(reason) => return self.truncate(self.describe_cut(reason)),
         };
         let mode = FetchMode::Lines { max_bytes: u64::MAX, max_branch_bytes: u64::MAX };
         let output = self.fetch_traces(page, mode).await;
@@ -147,9 +148,9 @@ impl Coordinator<'_> {
         if fraction >= 1.0 {
             return self.emit_sized_page(&[winner], size.byte_count, subject).await;
         }
-        let Ok(_reservation) = self.session.agent.memory.reserve((size.byte_count as f64 * fraction) as u64)
-        else {
-            return self.truncate(self.describe_cut(GapReason::Budget));
+        let _reservation = match self.reserve_memory((size.byte_count as f64 * fraction) as u64).await {
+            Ok(reservation) => reservation,
+            Err(reason) => return self.truncate(self.describe_cut(reason)),
         };
         let (mut events, mut found) = (Vec::new(), None);
         if let Subject::Pattern(matcher) = subject {

@@ -277,7 +277,7 @@ impl Coordinator<'_> {
         selections: &mut Selections,
         task: &JoinTask,
     ) -> Result<JoinResult, GapReason> {
-        let _reservation = self.session.agent.memory.reserve(get_join_memory(task.expected_bytes))?;
+        let _reservation = self.reserve_memory(get_join_memory(task.expected_bytes)).await?;
         let senders = selections.list_nodes(|tuples| !tuples.is_inline);
         let mut batches =
             self.gather(Round::Join, Task::ReadTuples { steps: StepMask::MAX }, senders).await.batches;

@@ -10,7 +10,7 @@ pub(crate) use traces::get_trace_event;
 pub(crate) use tuples::ENCODED_TUPLE_BYTES;
 
 use crate::agent::Agent;
-use crate::agent::admission::MemoryBudget;
+use crate::agent::admission::Budget;
 use crate::agent::session::Session;
 use crate::config::Metrics;
 use crate::protocol::{Call, NodeIndex, Output, Reply, Task};
@@ -35,7 +35,7 @@ pub(crate) struct Leaf {
     pub work: Arc<Work>,
     clock_offset: Option<ClockOffset>,
     store: Arc<dyn LogStore>,
-    memory: MemoryBudget,
+    cache_memory: Arc<Budget>,
     metrics: Arc<Metrics>,
     snapshot: OnceLock<Arc<dyn Snapshot>>,
     first_report: OnceLock<SnapshotReport>,
@@ -44,7 +44,7 @@ pub(crate) struct Leaf {
     /// The last scan's call number and result, so that a hedged call does not scan again.
     last_scan: tokio::sync::Mutex<Option<(u32, Result<Reply, GapReason>)>>,
     selection: Mutex<Option<Arc<tuples::Selection>>>,
-    partitions: tokio::sync::Mutex<Option<tuples::EncodedPass>>,
+    partitions: tokio::sync::Mutex<tuples::EncodedPass>,
 }
 
 pub(crate) async fn run_task(session: &Session, call: Call) -> Result<Reply, GapReason> {
@@ -70,8 +70,11 @@ async fn run_scan(session: &Session, call: Call) -> Result<Reply, GapReason> {
         Some((last_number, _)) if *last_number > number => return Err(GapReason::Failed),
         _ => {}
     }
-    let _permit =
-        if number == 0 { Some(session.agent.scan_queue.acquire(session.get_rank()).await?) } else { None };
+    let _permit = if number == 0 {
+        Some(session.agent.budgets.scans.reserve(session.get_rank(), 1).await?)
+    } else {
+        None
+    };
     let result = call_store(session, move || leaf.run_store_task(call)).await;
     *last_scan = Some((number, result.clone()));
     result
@@ -144,7 +147,7 @@ impl Leaf {
             name: agent.config.node.clone(),
             work: Arc::default(),
             store: agent.store.clone(),
-            memory: agent.memory.clone(),
+            cache_memory: agent.budgets.cache_memory.clone(),
             metrics: agent.config.metrics.clone(),
             snapshot: OnceLock::new(),
             first_report: OnceLock::new(),

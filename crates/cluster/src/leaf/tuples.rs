@@ -17,10 +17,14 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::timeout;
 
-pub(crate) const ENCODED_TUPLE_BYTES: u64 = 12;
+pub(crate) const ENCODED_TUPLE_BYTES: u64 = 11;
 /// A selection up to this size stays in memory, so that a rare step is scanned only once.
 const MAX_HELD_TUPLES: u64 = 1 << 17;
+/// How long a pull waits for the memory to encode its whole pass, before each pull scans for itself.
+const PASS_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
 const BATCH_BYTES: usize = 128 << 10;
 
 /// The tuples that a node contributes to the join.
@@ -34,6 +38,7 @@ pub(super) struct Selection {
 }
 
 /// The encoded partitions of one pass that their owners have not pulled yet.
+#[derive(Default)]
 pub(super) struct EncodedPass {
     call_number: u32,
     partitions: BTreeMap<u32, Vec<Batch>>,
@@ -115,7 +120,7 @@ impl Leaf {
                 *count += run.tuples.iter().filter(|tuple| tuple.steps >> step & 1 == 1).count() as u64;
             }
             tally.tuple_count += run.tuples.len() as u64;
-            let reservation = self.memory.reserve(size_of_val(&run.tuples[..]) as u64).ok();
+            let reservation = self.cache_memory.try_reserve(size_of_val(&run.tuples[..]) as u64);
             match (reservation.filter(|_| tally.tuple_count <= MAX_HELD_TUPLES), &mut tally.held_runs) {
                 (Some(reservation), Some(runs)) => runs.push((run, reservation)),
                 (_, held_runs) => *held_runs = None,
@@ -203,42 +208,43 @@ impl Leaf {
 pub(super) async fn read_partition(
     session: &Session,
     call_number: u32,
-    Partition { index, count, count_per_pass }: Partition,
+    partition: Partition,
 ) -> Result<Reply, GapReason> {
-    let leaf = session.leaf.clone();
+    let (leaf, Partition { index, count, count_per_pass }) = (session.leaf.clone(), partition);
+    let selection = leaf.get_selection()?;
     let mut pass = session.leaf.partitions.lock().await;
-    let is_new_pass = pass.as_ref().is_none_or(|pass| pass.call_number < call_number);
-    let mut reply = Reply::default();
-    if is_new_pass {
-        *pass = None;
+    if let Some(batches) = pass.take_batches(call_number, index) {
+        return Ok(Reply { output: Output { batches, ..Output::default() }, ..Reply::default() });
     }
-    let mut batches =
-        pass.as_mut().filter(|pass| pass.call_number == call_number).and_then(|pass| pass.take(index));
-    if batches.is_none() {
-        let first_index = index - index.checked_rem(count_per_pass).ok_or(GapReason::Failed)?;
-        let range = if is_new_pass { first_index..first_index + count_per_pass } else { index..index + 1 };
-        let selection = leaf.get_selection()?;
+    let mut reservation = None;
+    if pass.call_number < call_number {
+        *pass = EncodedPass { call_number, ..EncodedPass::default() };
         let byte_count =
-            selection.tuple_count * ENCODED_TUPLE_BYTES * range.len() as u64 / u64::from(count.max(1));
-        let reservation = Some(leaf.memory.reserve(byte_count)?);
-        let encode = move || {
-            let partitions = leaf.encode_tuples(&selection, count, range, StepMask::MAX);
-            let window = get_searched_window(&leaf.request, &leaf.statement);
-            Ok((leaf.build_reply(Output::default(), window, false)?, partitions))
-        };
-        let partitions;
-        (reply, partitions) = call_store(session, encode).await?;
-        let mut encoded = EncodedPass { call_number, partitions, reservation };
-        batches = encoded.take(index);
-        pass.get_or_insert(encoded);
+            selection.tuple_count * ENCODED_TUPLE_BYTES / u64::from(count.max(1)) * u64::from(count_per_pass);
+        let reserve = session.agent.budgets.pass_memory.reserve(session.get_rank(), byte_count);
+        reservation = timeout(PASS_MEMORY_TIMEOUT, reserve).await.ok().and_then(Result::ok);
     }
-    reply.output.batches = batches.unwrap_or_default();
+    let first_index = index - index.checked_rem(count_per_pass).ok_or(GapReason::Failed)?;
+    let range =
+        if reservation.is_some() { first_index..first_index + count_per_pass } else { index..index + 1 };
+    let encode = move || {
+        let mut partitions = leaf.encode_tuples(&selection, count, range, StepMask::MAX);
+        let output = Output { batches: partitions.remove(&index).unwrap_or_default(), ..Output::default() };
+        Ok((
+            leaf.build_reply(output, get_searched_window(&leaf.request, &leaf.statement), false)?,
+            partitions,
+        ))
+    };
+    let (reply, partitions) = call_store(session, encode).await?;
+    if !partitions.is_empty() {
+        *pass = EncodedPass { call_number, partitions, reservation };
+    }
     Ok(reply)
 }
 
 impl EncodedPass {
-    fn take(&mut self, index: u32) -> Option<Vec<Batch>> {
-        let batches = self.partitions.remove(&index);
+    fn take_batches(&mut self, call_number: u32, index: u32) -> Option<Vec<Batch>> {
+        let batches = (self.call_number == call_number).then(|| self.partitions.remove(&index))?;
         self.reservation.take_if(|_| self.partitions.is_empty());
         batches
     }

@@ -85,6 +85,20 @@ fn memory_budget_truncates_with_a_flag() {
 }
 
 #[test]
+fn concurrent_joins_wait_for_memory_instead_of_failing() {
+    simulate(async {
+        let fleet =
+            &start_with_limits(4, 1_000, Limits { query_memory_bytes: 100_000, ..Limits::default() }).await;
+        let mut request = build_traces_request(FLAGSHIP);
+        request.options.plan.owner_count = Some(4);
+        for answer in join_all((0..12).map(|index| fleet.run_query(index % 4, &request))).await {
+            assert_eq!(answer.summary.status, Status::Complete);
+            check_answer(fleet, &request, &answer);
+        }
+    });
+}
+
+#[test]
 fn deadline_and_interrupt_return_what_is_covered() {
     for (mut request, is_interrupted) in
         [(build_traces_request(FLAGSHIP), false), (build_search_request("ok", None), true)]
