@@ -9,6 +9,8 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering;
 
+/// Checksums and compression would keep a fuzzer's edits from reaching the decoders.
+const IS_FUZZING: bool = cfg!(fuzzing);
 const CHECKSUM_BYTES: usize = 4;
 /// Sections this close together are fetched by one read.
 const MAX_SKIPPED_BYTES: u32 = 8 << 10;
@@ -48,7 +50,7 @@ impl<W: Write> SectionWriter<W> {
 
     pub fn write_value(&mut self, value: &impl Serialize) -> Result<Section> {
         let bytes = postcard::to_vec(value).map_err(std::io::Error::other)?;
-        self.write_section(&zstd::bulk::compress(&bytes, 1)?)
+        self.write_section(&if IS_FUZZING { bytes } else { zstd::bulk::compress(&bytes, 1)? })
     }
 }
 
@@ -101,7 +103,10 @@ impl SectionReader {
                 ..section.end.wrapping_sub(first.start) as usize;
             let bytes = span.get(range).ok_or(IndexError::Corrupt("section range"))?;
             let (payload, checksum) = bytes.split_at(bytes.len().saturating_sub(CHECKSUM_BYTES));
-            ensure(bytes.is_empty() || checksum == compute_checksum(section.start, payload), "checksum")?;
+            ensure(
+                IS_FUZZING || bytes.is_empty() || checksum == compute_checksum(section.start, payload),
+                "checksum",
+            )?;
             Ok(payload)
         };
         sections.iter().map(check_section).collect()
@@ -112,7 +117,8 @@ impl SectionReader {
         let mut bytes = Vec::new();
         self.read_sections(&[section], work, &mut Vec::new(), |_, payload| {
             let size = zstd::zstd_safe::get_frame_content_size(payload).ok().flatten().unwrap_or(0);
-            bytes = zstd::bulk::decompress(payload, MAX_DECOMPRESSED_BYTES.min(size as usize))?;
+            let capacity = MAX_DECOMPRESSED_BYTES.min(size as usize);
+            bytes = if IS_FUZZING { payload.to_vec() } else { zstd::bulk::decompress(payload, capacity)? };
             Ok(())
         })?;
         Ok((postcard::from_bytes(&bytes).map_err(|_| IndexError::Corrupt("metadata"))?, bytes.len()))
