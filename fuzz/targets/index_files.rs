@@ -33,7 +33,12 @@ fn open(directory: &tempfile::TempDir, min_free_bytes: u64) -> Arc<dyn LogStore>
         labels: Default::default(),
         sources: vec![source],
         fingerprint_seed: 1,
-        index: Some(IndexConfig { directory, max_bytes: 1 << 30, min_free_bytes, backfill_bytes_per_second: None }),
+        index: Some(IndexConfig {
+            directory,
+            max_bytes: 1 << 30,
+            min_free_bytes,
+            backfill_bytes_per_second: None,
+        }),
         scan_thread_count: 1,
     };
     open_store(config).unwrap()
