@@ -1,6 +1,5 @@
 //! Reads the events of a file's content: frames it, parses each frame and gives each event its time.
 
-use crate::escape::ESCAPE;
 use crate::fields::record::Record;
 use crate::format::Syntax;
 use crate::framing::continuation::Classifier;
@@ -100,7 +99,7 @@ impl EventReader {
         }
         self.arena.reset();
         let mut record = Record::new(&self.arena, &mut self.classifier.names);
-        parse::add_fields(&mut record, syntax, decode_text(raw, frame.has_control, &self.arena));
+        parse::add_fields(&mut record, syntax, decode_text(raw, frame.has_colour, &self.arena));
         let location = Location { frame, index_in_frame: 0, parts: std::slice::from_ref(&part), raw };
         emit(&mut record, location, &mut self.clock, visit);
     }
@@ -176,7 +175,7 @@ fn join_output<'a>(pieces: &[Piece<'a>], arena: &'a Bump) -> &'a [u8] {
             text.into_bump_slice()
         }
     };
-    decode_text(text, pieces.iter().any(|piece| piece.line.has_control) && text.contains(&ESCAPE), arena)
+    decode_text(text, pieces.iter().any(|piece| piece.line.has_colour), arena)
 }
 
 /// The byte ranges of `pieces`, with adjacent lines merged.

@@ -88,9 +88,8 @@ impl Classifier {
     pub fn continues_lines(&mut self, state: &mut Option<MultilineState>, head: &Line, line: &Line) -> bool {
         let mut trial = self.start_trial();
         let arena = trial.arena;
-        let state =
-            state.get_or_insert_with(|| trial.begin(decode_text(head.bytes, head.has_control, arena)));
-        trial.continues(state, decode_text(line.bytes, line.has_control, arena))
+        let state = state.get_or_insert_with(|| trial.begin(decode_text(head.bytes, head.has_colour, arena)));
+        trial.continues(state, decode_text(line.bytes, line.has_colour, arena))
     }
 
     /// Whether the container output `line` continues the event that starts with `head`.

@@ -22,8 +22,8 @@ pub struct Line<'a> {
     /// Without the newline.
     pub bytes: &'a [u8],
     pub ending: Ending,
-    /// Whether the line has an escape or NUL byte.
-    pub has_control: bool,
+    /// Whether the line has the escape byte that starts a colour code.
+    pub has_colour: bool,
 }
 
 impl<'a> Line<'a> {
@@ -32,26 +32,26 @@ impl<'a> Line<'a> {
     pub fn find(bytes: &'a [u8], start: usize, is_end: bool) -> Option<Line<'a>> {
         let rest = &bytes[start..];
         let window = &rest[..rest.len().min(MAX_FRAME_BYTES)];
-        let mut has_control = false;
+        let mut has_colour = false;
         for index in memchr::memchr3_iter(b'\n', ESCAPE, 0, window) {
             let ending = match window[index] {
                 b'\n' => Ending::Newline,
                 0 if window[index..].starts_with(&HOLE) => Ending::Cut,
-                _ => {
-                    has_control = true;
+                byte => {
+                    has_colour |= byte == ESCAPE;
                     continue;
                 }
             };
-            return Some(Line { start, bytes: &window[..index], ending, has_control });
+            return Some(Line { start, bytes: &window[..index], ending, has_colour });
         }
         if rest.len() > MAX_FRAME_BYTES {
-            return Some(Line { start, bytes: cut_between_words(window), ending: Ending::Cut, has_control });
+            return Some(Line { start, bytes: cut_between_words(window), ending: Ending::Cut, has_colour });
         }
         (is_end && !rest.is_empty()).then_some(Line {
             start,
             bytes: rest,
             ending: Ending::EndOfInput,
-            has_control,
+            has_colour,
         })
     }
 
@@ -92,29 +92,8 @@ pub fn remove_carriage_returns<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
     bumpalo::collections::Vec::from_iter_in(kept.map(|(_, &byte)| byte), arena).into_bump_slice()
 }
 
-/// The text of one or more lines: trimmed, in UTF-8 and without colour codes.
+/// The text of one or more lines, trimmed and without colour codes.
 #[inline(always)]
-pub fn decode_text<'a>(bytes: &'a [u8], has_control: bool, arena: &'a Bump) -> &'a [u8] {
-    if has_control { decode_control_bytes(bytes, arena) } else { trim_line(bytes) }
-}
-
-fn decode_control_bytes<'a>(bytes: &'a [u8], arena: &'a Bump) -> &'a [u8] {
-    let text = match bytes {
-        [0xfe, 0xff, rest @ ..] => decode_utf16(rest, u16::from_be_bytes, arena),
-        // Splitting UTF-16 at a newline byte leaves half a code unit, a NUL, before each later line.
-        [0xff, 0xfe, rest @ ..] | [0, rest @ ..] => decode_utf16(rest, u16::from_le_bytes, arena),
-        [_, 0, _, 0, ..] | [_, 0] => decode_utf16(bytes, u16::from_le_bytes, arena),
-        _ => bytes,
-    };
-    trim_line(strip_colour(text, arena))
-}
-
-fn decode_utf16<'a>(bytes: &'a [u8], decode_unit: fn([u8; 2]) -> u16, arena: &'a Bump) -> &'a [u8] {
-    // Text with a stray NUL is not UTF-16, in which logs are mostly ASCII.
-    if bytes.iter().filter(|&&byte| byte == 0).count() * 8 < bytes.len() {
-        return bytes;
-    }
-    let units = bytes.as_chunks().0.iter().map(|&pair| decode_unit(pair));
-    let characters = char::decode_utf16(units).map(|unit| unit.unwrap_or(char::REPLACEMENT_CHARACTER));
-    bumpalo::collections::String::from_iter_in(characters, arena).into_bump_str().as_bytes()
+pub fn decode_text<'a>(bytes: &'a [u8], has_colour: bool, arena: &'a Bump) -> &'a [u8] {
+    trim_line(if has_colour { strip_colour(bytes, arena) } else { bytes })
 }

@@ -175,16 +175,6 @@ fn bom_crlf_and_invalid_utf8_stay_in_raw_but_do_not_disturb_parsing() {
 }
 
 #[test]
-fn utf16_gives_the_same_fields() {
-    let text =
-        "\u{feff}2024-03-05 10:00:00 ERROR café\r\n\tat a.B\r\n\r\n{\"level\":\"warn\",\"msg\":\"b\"}\r\n";
-    for encode in [u16::to_le_bytes, u16::to_be_bytes] {
-        let events = read(text.encode_utf16().flat_map(encode).collect::<Vec<u8>>());
-        assert!(events.iter().map(|event| &event.fields).eq(read(text).iter().map(|event| &event.fields)));
-    }
-}
-
-#[test]
 fn holes_and_blank_lines_belong_to_no_event() {
     let hole = "\0".repeat(4096);
     let events = read(format!("{hole}first\n\n \r\nsecond\n{hole}torn li{hole}third\n{hole}"));

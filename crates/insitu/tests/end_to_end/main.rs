@@ -5,6 +5,7 @@ mod errors;
 mod exports;
 mod index_faults;
 mod logrotate;
+mod notices;
 mod operations;
 mod output;
 mod promises;

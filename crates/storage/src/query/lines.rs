@@ -73,6 +73,7 @@ impl NodeSnapshot {
         for (file_index, locators) in locators {
             let (file, locators) = (&self.files[file_index], Vec::from_iter(locators.into_values()));
             self.read_events(file, &mut file.content.open_reader(&self.work), &locators, |located| {
+                self.add_event_notices(file, located.event);
                 lines.insert((file_index, located.locator.offset), create_line(file, &located));
             });
         }

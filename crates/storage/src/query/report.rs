@@ -2,6 +2,7 @@
 
 use super::NodeSnapshot;
 use crate::layout::LogFile;
+use insitu_formats::Event;
 use insitu_logfiles::{Problem, ReadError};
 use insitu_query::Micros;
 use insitu_query::coverage::{Gap, GapReason};
@@ -17,6 +18,7 @@ const MAX_TIMESTAMP_LEAD: Micros = 14 * 3_600 * SECOND;
 pub struct Findings {
     gaps: Vec<Gap>,
     untimed_paths: BTreeSet<String>,
+    notices: BTreeSet<String>,
 }
 
 impl Findings {
@@ -63,6 +65,17 @@ impl Findings {
 }
 
 impl NodeSnapshot {
+    /// Adds a notice if a returned event is incomplete, or if its date is a guess.
+    pub(super) fn add_event_notices(&self, file: &LogFile, event: &Event<'_>) {
+        let notices = [
+            (event.is_cut(), "a line over the size limit is split into several events"),
+            (event.is_date_ambiguous, "the order of day and month is inferred; set `date_order`"),
+        ];
+        for (_, text) in notices.into_iter().filter(|(applies, _)| *applies) {
+            self.findings.lock().notices.insert(format!("in {}, {text}", file.get_stream_path()));
+        }
+    }
+
     pub(super) fn create_report(&self, window: Window) -> SnapshotReport {
         let (mut gaps, untimed_paths) = {
             let findings = self.findings.lock();
@@ -99,6 +112,7 @@ impl NodeSnapshot {
             };
             format!("events without a timestamp in {path}{others} take the file's modification time")
         });
-        SnapshotReport { snapshot_time: self.time, gaps, notices: notice.into_iter().collect() }
+        let notices = notice.into_iter().chain(self.findings.lock().notices.clone()).collect();
+        SnapshotReport { snapshot_time: self.time, gaps, notices }
     }
 }
