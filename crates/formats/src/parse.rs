@@ -29,6 +29,7 @@ pub fn add_fields<'a>(record: &mut Record<'a>, syntax: &'a Syntax, text: &'a [u8
         Syntax::Regex(_) | Syntax::Auto => add_logfmt(record, line).is_some(),
     };
     if is_structured {
+        join_date_and_time(record);
         record.extend_message(continuation);
         labels::add_message_ids(record);
     } else {
@@ -64,6 +65,7 @@ fn add_json<'a>(record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
         ),
     }
     apply_logger_conventions(record);
+    join_date_and_time(record);
     labels::add_message_ids(record);
     Some(())
 }
@@ -89,6 +91,21 @@ fn apply_logger_conventions(record: &mut Record<'_>) {
             }
         }
         _ => {}
+    }
+}
+
+/// Combines `date=2024-03-05 time=10:00:00` if no single field has the timestamp.
+#[inline]
+fn join_date_and_time(record: &mut Record<'_>) {
+    let find_value = |name: &[u8]| {
+        record.fields.iter().find(|field| field.name.eq_ignore_ascii_case(name)).map(|field| field.value)
+    };
+    if record.get_priority(Role::Time) < priority::USUAL
+        && let Some(date) = find_value(b"date")
+        && let Some(time) = find_value(b"time")
+    {
+        let joined = record.arena.alloc_slice_copy(&[date, b" ", time].concat());
+        record.add(b"", joined, true, Meaning::new(Role::Time, priority::USUAL));
     }
 }
 

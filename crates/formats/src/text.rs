@@ -91,10 +91,16 @@ fn add_header<'a>(record: &mut Record<'a>, line: &'a [u8], header: &Header<'a>, 
         columns_start = range.end;
     }
     record.add_column(trim_punctuation(&line[columns_start..header.message_start]));
+    if let Some(level) = header.priority_level {
+        record.add_level(b"", level, priority::CARRIER);
+    }
     if let Some((level, name)) = header.level {
-        record.add_level(name, level, priority::HEADER);
-    } else if let Some(level) = header.priority_level {
-        record.add_level(b"", level, priority::LAST_RESORT);
+        // A word of the message counts only if nothing else states the level.
+        record.add_level(
+            name,
+            level,
+            if header.is_level_leading { priority::HEADER } else { priority::FALLBACK },
+        );
     }
     if let Some(service) = header.service.or(header.ids.and_then(|ids| ids.service)) {
         record.add(b"", service, true, Meaning::new(Role::Service, header_priority));

@@ -97,7 +97,9 @@ impl<'a> Record<'a> {
     /// caller must keep the remaining text searchable with [`Record::add_column`].
     #[inline(always)]
     pub fn add(&mut self, name: &'a [u8], value: &'a [u8], is_derived: bool, meaning: Meaning) {
-        let is_chosen = meaning.role != Role::Other && self.choose(value, meaning);
+        // In free text, a pair such as `expire_time=…` is what the line is about, and not its own time.
+        let is_mention = is_derived && meaning.role == Role::Time && meaning.priority < priority::ALTERNATIVE;
+        let is_chosen = meaning.role != Role::Other && !is_mention && self.choose(value, meaning);
         if is_chosen || !self.is_full() {
             self.fields.push(Field {
                 name,

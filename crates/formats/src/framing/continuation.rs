@@ -154,6 +154,10 @@ impl Trial<'_> {
             b"[" => HeadKind::Closed,
             text if text.starts_with(b"{\"") || logfmt::find_first_key(text).is_some() => HeadKind::Other,
             _ => match Header::parse(head) {
+                // A banner's date says nothing about the timestamps of the lines below it.
+                Header { time: Some(_), .. } if matches!(head[0], b'#' | b'=' | b'-' | b'*') => {
+                    HeadKind::Timestamped { is_time_leading: false }
+                }
                 Header { time: Some(_), is_time_leading, .. } => HeadKind::Timestamped { is_time_leading },
                 _ => HeadKind::Other,
             },
@@ -161,7 +165,7 @@ impl Trial<'_> {
         MultilineState {
             head: head[..head.len().min(KEPT_HEAD_BYTES)].to_vec(),
             kind,
-            is_in_trace: stack_trace::is_trace_start(head),
+            is_in_trace: stack_trace::is_trace_start(head) || head.starts_with(b"panic: "),
             traceback: PrefixedTraceback::open(head, head),
         }
     }

@@ -98,7 +98,12 @@ impl<'a> Column<'a> {
             }
             _ => false,
         };
-        let is_first_word = is_first && rest.is_empty() && !is_common_word(name);
+        let is_first_word = is_first
+            && rest.is_empty()
+            && is_any_of(
+                name,
+                &["trace", "debug", "info", "warn", "warning", "err", "error", "crit", "fatal"],
+            );
         let is_whole_column = self.is_bracketed || rest.len() <= 2 || rest.ends_with(b"]") && rest[0] != b'[';
         let end = if is_whole_column { self.end } else { self.start + name.len() };
         (is_marked || is_first_word).then_some(LevelColumn { level, name, end, is_marked })
@@ -145,7 +150,10 @@ impl<'a> Column<'a> {
 
 /// Level names that are more often ordinary words.
 fn is_common_word(name: &[u8]) -> bool {
-    let words = ["log", "http", "note", "fail", "config", "success", "fine", "silly", "verbose"];
+    is_any_of(name, &["log", "http", "note", "fail", "config", "success", "fine", "silly", "verbose"])
+}
+
+fn is_any_of(name: &[u8], words: &[&str]) -> bool {
     words.iter().any(|word| name.eq_ignore_ascii_case(word.as_bytes()))
 }
 

@@ -1,7 +1,7 @@
 //! Finds the timestamp, level and start of the message of a text line, by form and not by layout.
 
 use crate::Level;
-use crate::scan::{find_any, is_blank, is_word_byte, skip_while};
+use crate::scan::{find_any, is_blank, is_word_byte, parse_decimal, skip_while};
 use crate::text::column::{Column, IdColumn, skip_separators};
 use crate::text::syslog::{self, SyslogHeader};
 use crate::time::timestamp::{Date, Timestamp, Zone};
@@ -17,7 +17,7 @@ const SPRING_THREAD_WIDTH: usize = 15;
 #[derive(Default)]
 pub struct Header<'a> {
     pub time: Option<(Timestamp, Range<usize>)>,
-    /// The line has a timestamp in calendar form, and no word precedes it.
+    /// The line has a timestamp other than whole epoch seconds, and no word precedes it.
     pub is_time_leading: bool,
     /// The level and its name, which is empty if that is not a word of the line.
     pub level: Option<(Level, &'a [u8])>,
@@ -74,6 +74,7 @@ impl<'a> Header<'a> {
         // The range includes the letter, because it is part of the word `I0507`.
         self.time = Some((timestamp, 0..1 + length));
         (self.level, self.is_time_leading) = (Some((level, &line[..0])), true);
+        self.is_level_leading = true;
         let bracket = find_any(line, length, [b']']);
         let end = if bracket < line.len() { bracket + 1 } else { 1 + length };
         self.message_start = skip_while(line, end, is_blank);
@@ -92,16 +93,17 @@ impl<'a> Header<'a> {
             if let Some((timestamp, length)) = parse_timestamp_column(&line[start..], column_index) {
                 // An access log has up to three words before its timestamp. Otherwise, one word may be a
                 // host name, but more words, or one after the level, are a sentence that mentions a time.
-                self.is_time_leading =
-                    word_count == 0 || (first_byte == b'[' && timestamp.zone != Zone::Absent);
+                self.is_time_leading = word_count == 0
+                    || (first_byte == b'[' && (timestamp.zone != Zone::Absent || line[0] == b'['));
                 if self.is_time_leading
                     || (word_count == 1 && level.is_none() && timestamp.date != Date::Absent)
                 {
                     (self.time, self.level, self.ids) =
                         (Some((timestamp, start..start + length)), level, ids);
+                    self.is_level_leading = level.is_some();
                 }
-                // Any large number looks like a time since the epoch, so it is weak evidence that an event starts.
-                self.is_time_leading &= column_index > 0 || Timestamp::parse_epoch(&line[start..]).is_none();
+                // A large whole number only looks like a time since the epoch, so it is weak evidence that an event starts.
+                self.is_time_leading &= length != 10 || parse_decimal(&line[start..start + length]).is_none();
                 return;
             }
             let column = Column::parse(line, index);
@@ -180,6 +182,7 @@ impl<'a> Header<'a> {
             && let Some(level) = Level::from_letter(*letter)
         {
             (self.level, self.message_start) = (Some((level, column.text)), column.end);
+            self.is_level_leading = true;
             return true;
         }
         let Some(found) = column.find_level(is_first) else { return false };

@@ -66,9 +66,16 @@ fn a_timestamped_line_is_continued_until_a_line_starts_an_event() {
 }
 
 #[test]
+fn a_dated_banner_does_not_take_the_lines_below_it() {
+    check_events(&["#open 2024-03-05-10-00-00\n#fields ts", "1709632800 a", "1709632801.5 b"]);
+    check_events(&["=== 2024-03-05 10:00:00 ===", "web Mar  5 10:00:00 a", "web Mar  5 10:00:01 b"]);
+}
+
+#[test]
 fn lines_without_timestamps_are_separate_events() {
     check_events(&["starting", "listening on port 80\n  with TLS", r#"{"a":1}"#, "stopping", "a=1", "a=1"]);
     assert_eq!(read(wrap_in_cri("2024-03-05 10:00:00 INFO a\nplain output\n")).len(), 2);
+    assert_eq!(read(wrap_in_cri(&format!("started\npanic: nil map\n\n{}\n", STACK_TRACES[3]))).len(), 2);
 }
 
 #[test]
