@@ -44,6 +44,9 @@ under load. The price is that a reader must find its content again by listing, a
   lost without a gap. The six seeds of the normal run had passed.
 - **Preallocated files** grow without changing their size or their last bytes. Found by review. Their length is now where the
   padding starts.
+- **A redaction that keeps the length** changes no sample. A new mtime without growth now invalidates the file's marks. But an append
+  sets the mtime before the size, so a busy file looked edited: 10 of 16 runs of the concurrent test failed, on ext4 and tmpfs. Waiting for the inode
+  lock through `SEEK_DATA` and looking again made it 0 of 40. A false alarm, as `touch` gives, costs a new index and no answer.
 - **Compressing an indexed file** made the next query inflate all of it to verify the index: 2.7 s for one full-size hour, on every node at
   the same minute. An archive with the plain file's first 64 KiB and its exact length in the trailer now inherits the marks, and
   the indexer verifies it in the background.

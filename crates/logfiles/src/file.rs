@@ -134,6 +134,11 @@ impl LogFile {
         Ok(buffer.iter().rposition(|&byte| byte != 0).map(|index| start + index as u64 + 1))
     }
 
+    /// Returns after a write that is in progress. `SEEK_DATA` takes the inode lock that the write holds.
+    pub fn wait_for_write(&self) {
+        self.skip_hole(0, 0);
+    }
+
     /// The end of the hole at `offset`, or `offset` if the file system knows of none.
     pub fn skip_hole(&self, offset: u64, size: u64) -> u64 {
         match rustix::fs::seek(&self.file, SeekFrom::Data(offset)) {

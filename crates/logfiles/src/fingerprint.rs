@@ -47,7 +47,14 @@ impl Fingerprint {
     /// Reads as little as `previous`, a fingerprint of the same inode, allows. [`ReadError::Gone`] means that
     /// the file was truncated meanwhile.
     pub fn read(file: &Arc<LogFile>, previous: Option<&Fingerprint>) -> Result<Fingerprint, ReadError> {
-        let stamp = file.get_stamp()?;
+        let mut stamp = file.get_stamp()?;
+        if previous
+            .is_some_and(|known| known.stamp.size == stamp.size && known.stamp.modified != stamp.modified)
+        {
+            // An append sets the modification time before the size, and must not pass for an overwrite.
+            file.wait_for_write();
+            stamp = file.get_stamp()?;
+        }
         if !stamp.is_regular_file {
             return Err(ReadError::Gone);
         }
@@ -119,6 +126,12 @@ impl Fingerprint {
             }
         }
         Ok(true)
+    }
+
+    /// Whether this file, which has the name and the samples of `earlier`, may differ from it elsewhere.
+    pub fn may_be_edit_of(&self, earlier: &Fingerprint) -> bool {
+        let is_written_in_full = self.compression.is_none() && self.get_used_size() == self.stamp.size;
+        is_written_in_full && self.stamp.modified != earlier.stamp.modified
     }
 
     /// Whether both describe one file, which has at most grown between them.

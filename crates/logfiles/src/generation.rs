@@ -26,6 +26,8 @@ pub struct Generation {
     pub is_compressed: bool,
     /// The offset after a leading hole of NUL bytes, usually 0.
     pub start: u64,
+    /// Changes when the file is rewritten, which invalidates all its marks. Usually 0.
+    pub(crate) revision: u64,
     pub(crate) real_path: PathBuf,
     pub(crate) fingerprint: Arc<Fingerprint>,
     pub(crate) cache: Arc<Cache>,
@@ -45,7 +47,7 @@ impl Generation {
 
     /// Like [`Generation::has_mark`], and calls `report_progress` often if that takes a pass over an archive.
     pub fn has_mark_with_progress(self: &Arc<Self>, mark: &ContentMark, report_progress: &dyn Fn()) -> bool {
-        self.fingerprint.look_up_mark(mark).unwrap_or_else(|| {
+        self.fingerprint.look_up_mark(&mark.toggle_revision(self.revision)).unwrap_or_else(|| {
             // With checkpoints, the file's other marks cost a short read each instead of a pass each.
             let is_readable = self.run_checkpoint_pass(report_progress).is_ok();
             let mut reader = self.open_reader();

@@ -7,23 +7,23 @@ use crate::fingerprint::{Fingerprint, find_timed_line_end};
 use crate::generation::Generation;
 use crate::stream::Observation;
 use foldhash::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
+use std::ffi::OsString;
 use std::path::Path;
 use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub id: u64,
+    pub revision: u64,
+    /// Where the content was in the last listing.
+    pub real_path: OsString,
     pub fingerprint: Arc<Fingerprint>,
     /// Reused while the file is unchanged.
+    #[serde(skip)]
     pub generation: Option<Arc<Generation>>,
-}
-
-impl Identity {
-    pub fn new(id: u64, fingerprint: &Arc<Fingerprint>) -> Identity {
-        Identity { id, fingerprint: fingerprint.clone(), generation: None }
-    }
 }
 
 /// Updates `identities`, which are by inode, to the observed files.
@@ -51,26 +51,39 @@ pub(crate) fn assign_ids(
         .sort_by_key(|orphan| (Reverse(orphan.fingerprint.get_end_mark().map(|end| end.offset)), orphan.id));
     let stream_hash = xxh3_64(files.real_path.as_os_str().as_encoded_bytes());
     for (member_index, fingerprint) in unknown {
-        let id = take_orphan_id(&mut orphans, &files.members[*member_index].real_path, fingerprint, cache);
-        let id = id.unwrap_or_else(|| derive_id(stream_hash, &fingerprint.head, &mut used_ids));
-        identities.insert(fingerprint.stamp.inode, Identity::new(id, fingerprint));
+        let path = &files.members[*member_index].real_path;
+        let (id, revision) = match take_orphan(&mut orphans, path, fingerprint, cache) {
+            Some(orphan) if orphan.real_path == *path && fingerprint.may_be_edit_of(&orphan.fingerprint) => {
+                (orphan.id, fingerprint.stamp.changed as u64)
+            }
+            Some(orphan) => (orphan.id, orphan.revision),
+            None => (derive_id(stream_hash, &fingerprint.head, &mut used_ids), 0),
+        };
+        let identity = Identity {
+            id,
+            revision,
+            real_path: path.into(),
+            fingerprint: fingerprint.clone(),
+            generation: None,
+        };
+        identities.insert(fingerprint.stamp.inode, identity);
     }
 }
 
 /// Removes the orphan whose content the file at `path` holds.
-fn take_orphan_id(
+fn take_orphan(
     orphans: &mut Vec<Identity>,
     path: &Path,
     fingerprint: &Arc<Fingerprint>,
     cache: &Arc<Cache>,
-) -> Option<u64> {
+) -> Option<Identity> {
     let is_source = |index: &usize| has_taken_over(path, fingerprint, &orphans[*index].fingerprint, cache);
     let sources: Vec<usize> = (0..orphans.len()).filter(is_source).collect();
     // Verifying has left the mark of each orphan that the file holds in full, which beats a short copy.
     let is_held_in_full = |index: &&usize| fingerprint.is_known_to_hold(&orphans[**index].fingerprint);
     let orphan = orphans.remove(*sources.iter().find(is_held_in_full).or(sources.first())?);
     fingerprint.inherit_from(&orphan.fingerprint);
-    Some(orphan.id)
+    Some(orphan)
 }
 
 /// Whether the file at `path` holds the content of `orphan`. Where the proof would cost a pass over an archive,

@@ -30,6 +30,11 @@ impl ContentMark {
         Ok(is_complete.then(|| ContentMark::new(offset, buffer)))
     }
 
+    /// Converts between the mark that an index holds for this revision and the plain one, in either direction.
+    pub(crate) fn toggle_revision(&self, revision: u64) -> ContentMark {
+        ContentMark { offset: self.offset, hash: self.hash ^ revision }
+    }
+
     pub(crate) fn get_hash(&self) -> u64 {
         self.hash
     }

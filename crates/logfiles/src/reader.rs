@@ -42,11 +42,13 @@ impl ContentReader {
 
     /// Marks the content before `offset`. Cheap just after a read that passed `offset`.
     pub fn create_mark(&mut self, offset: u64) -> Result<ContentMark, ReadError> {
-        self.call_cursor(|cursor| cursor.read_mark(offset))?.ok_or(ReadError::Gone)
+        let mark = self.call_cursor(|cursor| cursor.read_mark(offset))?.ok_or(ReadError::Gone)?;
+        Ok(mark.toggle_revision(self.listed.revision))
     }
 
     /// Like [`Generation::has_mark`], but ascending marks of a compressed file continue one decoder.
     pub fn has_mark(&mut self, mark: &ContentMark) -> bool {
+        let mark = &mark.toggle_revision(self.listed.revision);
         let known = self.listed.fingerprint.look_up_mark(mark);
         known.unwrap_or_else(|| self.call_cursor(|cursor| cursor.has_mark(mark)) == Ok(true))
     }

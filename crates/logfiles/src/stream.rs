@@ -61,26 +61,21 @@ pub(crate) struct StreamState {
     identities: HashMap<u64, Identity>,
 }
 
-/// Each fingerprint, with its ID if it was listed.
-type StoredStream = Vec<(Arc<Fingerprint>, Option<u64>)>;
+/// The identities, and the fingerprints that none of them holds.
+type StoredStream = (HashMap<u64, Identity>, HashMap<u64, Arc<Fingerprint>>);
 
 impl From<StreamState> for StoredStream {
     fn from(StreamState { mut fingerprints, identities }: StreamState) -> StoredStream {
         fingerprints.retain(|inode, _| !identities.contains_key(inode));
-        let listed = identities.into_values().map(|identity| (identity.fingerprint, Some(identity.id)));
-        listed.chain(fingerprints.into_values().map(|fingerprint| (fingerprint, None))).collect()
+        (identities, fingerprints)
     }
 }
 
 impl From<StoredStream> for StreamState {
-    fn from(stored: StoredStream) -> StreamState {
-        let mut state = StreamState::default();
-        for (fingerprint, id) in stored {
-            let inode = fingerprint.stamp.inode;
-            state.identities.extend(id.map(|id| (inode, Identity::new(id, &fingerprint))));
-            state.fingerprints.insert(inode, fingerprint);
-        }
-        state
+    fn from((identities, mut fingerprints): StoredStream) -> StreamState {
+        fingerprints
+            .extend(identities.iter().map(|(inode, identity)| (*inode, identity.fingerprint.clone())));
+        StreamState { fingerprints, identities }
     }
 }
 
@@ -185,8 +180,9 @@ impl StreamState {
             let member = &files.members[*member_index];
             let identity = self.identities.get_mut(&fingerprint.stamp.inode)?;
             if !identity.generation.as_ref().is_some_and(|known| is_unchanged(known, member, fingerprint)) {
-                identity.generation = Some(create_generation(identity.id, member, fingerprint, catalog));
-                identity.fingerprint = fingerprint.clone();
+                (identity.fingerprint, identity.real_path) =
+                    (fingerprint.clone(), member.real_path.clone().into());
+                identity.generation = Some(create_generation(identity, member, catalog));
             }
             identity.generation.clone()
         };
@@ -216,14 +212,11 @@ fn is_unchanged(generation: &Generation, member: &Member, fingerprint: &Arc<Fing
         && generation.length == fingerprint.get_length()
 }
 
-fn create_generation(
-    id: u64,
-    member: &Member,
-    fingerprint: &Arc<Fingerprint>,
-    catalog: &Arc<SharedCatalog>,
-) -> Arc<Generation> {
+fn create_generation(identity: &Identity, member: &Member, catalog: &Arc<SharedCatalog>) -> Arc<Generation> {
+    let Identity { id, revision, fingerprint, .. } = identity;
     Arc::new(Generation {
-        id,
+        id: *id,
+        revision: *revision,
         path: member.path.clone(),
         modified: fingerprint.stamp.get_modified_micros(),
         length: fingerprint.get_length(),

@@ -97,6 +97,26 @@ fn run_rotations(rotations: &[Rotation]) {
 }
 
 #[test]
+fn append_in_progress_is_not_taken_for_an_edit() {
+    let logs = LogDirectory::new();
+    let batch = generate_lines(0..30);
+    logs.write("a.log", &batch);
+    let catalog = logs.open_catalog();
+    let mark = list_generations(&catalog)[0].open_reader().create_mark(100).unwrap();
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for _ in 0..3000 {
+                logs.append("a.log", &batch);
+                thread::sleep(Duration::from_micros(100));
+            }
+        });
+        while !writer.is_finished() {
+            assert!(list_generations(&catalog)[0].has_mark(&mark));
+        }
+    });
+}
+
+#[test]
 fn rename_loses_and_repeats_nothing() {
     run_rotations(&[Rotation::Rename, Rotation::RenameCopy]);
 }

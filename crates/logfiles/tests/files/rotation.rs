@@ -115,6 +115,29 @@ fn overwrite_with_equal_size_and_mtime_is_noticed() {
 }
 
 #[test]
+fn edit_between_the_samples_invalidates_the_marks_and_keeps_the_id() {
+    for keeps_inode in [true, false] {
+        let logs = LogDirectory::new();
+        let content = generate_lines(0..3000);
+        logs.write("a.log", &content);
+        wait_for_settled_stamps();
+        let listed = list_generations(&logs.open_catalog()).remove(0);
+        let mark = listed.open_reader().create_mark(content.len() as u64).unwrap();
+        let redacted = content.replace("line=1500 ", "line=XXXX ");
+        logs.write(if keeps_inode { "a.log" } else { ".edited" }, &redacted);
+        if !keeps_inode {
+            logs.rename(".edited", "a.log");
+        }
+        let edited = list_generations(&logs.open_catalog()).remove(0);
+        assert!(edited.id == listed.id && !edited.has_mark(&mark) && !edited.open_reader().has_mark(&mark));
+        let new_mark = edited.open_reader().create_mark(mark.offset).unwrap();
+        logs.compress("a.log", "a.log.1.gz");
+        let compressed = list_generations(&logs.open_catalog()).remove(0);
+        assert!(compressed.has_mark(&new_mark) && !compressed.has_mark(&mark));
+    }
+}
+
+#[test]
 fn leading_hole_is_skipped_and_is_no_identity() {
     let logs = LogDirectory::new();
     for (name, hole_length, numbers) in
