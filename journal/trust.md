@@ -41,3 +41,11 @@ agent brings the inventory with it, and peers accept a node that they do not kno
 Binding port 0, closing the socket and telling the agent the number is a race. `local` instead keeps the socket bound and passes it as the
 agent's stdin. It picks ports below the ephemeral range, because an outgoing connection of another agent could otherwise take the port of
 an agent that is down, and its restart would fail.
+
+## Rehearsal on real machines
+
+Seven one-core VMs without systemd, the .deb, and agents running as the user `insitu`, before the index existed. Two clients alternated the
+flagship and a line search while a sixth node was added, all credentials were renewed, a user was revoked, each agent was restarted and
+a node was retired. Of 452 answers, 446 equalled the reference evaluator over exactly the nodes that they called complete, in count and in returned
+lines. The other 6 lost a node between rounds and named it as partial; for those only the exit code and an upper bound on the count were checked. No query
+failed. The new node's inventory reached all peers 0.3 s after its agent started.

@@ -15,7 +15,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::Duration;
 use tokio::io::{BufReader, BufWriter};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsStream;
@@ -27,6 +27,13 @@ const SMALL_REPLY_BYTES: usize = 100;
 const BULK_REPLY_BYTES: usize = 1 << 30;
 const MESSAGE_BYTES: usize = 256 << 10;
 static MESSAGE: [u8; MESSAGE_BYTES] = [2; MESSAGE_BYTES];
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+fn get_cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
+}
 
 /// A request holds the length of its reply.
 fn build_request(reply_bytes: usize) -> Bytes {
@@ -41,14 +48,14 @@ fn list_reply_messages(request: &[u8]) -> impl Iterator<Item = Bytes> + use<> {
 
 /// `exchange` opens a channel, sends the request and returns the length of the reply.
 async fn measure(name: &str, mut exchange: impl AsyncFnMut(Bytes) -> usize) {
-    let start = Instant::now();
+    let start = get_cpu_time();
     for _ in 0..EXCHANGE_COUNT {
         assert_eq!(exchange(build_request(SMALL_REPLY_BYTES)).await, SMALL_REPLY_BYTES);
     }
-    let exchange_micros = start.elapsed().as_secs_f64() * 1e6 / EXCHANGE_COUNT as f64;
-    let start = Instant::now();
+    let exchange_micros = (get_cpu_time() - start).as_secs_f64() * 1e6 / EXCHANGE_COUNT as f64;
+    let start = get_cpu_time();
     assert_eq!(exchange(build_request(BULK_REPLY_BYTES)).await, BULK_REPLY_BYTES);
-    let gigabytes_per_second = BULK_REPLY_BYTES as f64 / 1e9 / start.elapsed().as_secs_f64();
+    let gigabytes_per_second = BULK_REPLY_BYTES as f64 / 1e9 / (get_cpu_time() - start).as_secs_f64();
     println!("{name:7} {exchange_micros:5.1} µs per exchange, {gigabytes_per_second:.2} GB/s in bulk");
 }
 
@@ -75,9 +82,9 @@ async fn measure_insitu() {
     let counters = peer.get_counters();
     let count_bytes =
         || counters.sent_bytes.load(Ordering::Relaxed) + counters.received_bytes.load(Ordering::Relaxed);
-    let start = Instant::now();
+    let start = get_cpu_time();
     exchange(build_request(SMALL_REPLY_BYTES)).await;
-    let (first_duration, first_bytes) = (start.elapsed(), count_bytes());
+    let (first_duration, first_bytes) = (get_cpu_time() - start, count_bytes());
     exchange(build_request(SMALL_REPLY_BYTES)).await;
     let overhead = count_bytes() - first_bytes - (REQUEST.len() + SMALL_REPLY_BYTES) as u64;
     println!(

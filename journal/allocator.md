@@ -1,0 +1,30 @@
+# The allocator
+
+**Problem.** An agent may use 64 MB when idle and 256 MB under load. With glibc's allocator, agents still held about 180 MB
+15 s after a broad join, although the query had freed it all.
+
+**Method.** `insitu local` on 8 nodes with one full-size hour each and a fresh index. Then five runs each of the flagship, a broad join
+(`{service:gateway} then {service:checkout}`) and a search for 20,000 lines, and 15 s without queries. One run per row, on a shared
+32-core VM at a load average of 50 to 150, where wall times were too noisy to compare and CPU times vary by about 10%. Memory is
+RSS in MB, of which 16 are the binary's pages.
+
+| Allocator | Peak, worst agent | After 15 s, median | CPU for indexing | CPU per broad join |
+| --- | --- | --- | --- | --- |
+| glibc | 250 | 183 | 58 s | 5.4 s |
+| glibc, 2 arenas, `mmap` from 256 KiB | 104 | 35 | 60 s | 6.0 s |
+| mimalloc | 329 | 252 | 63 s | 5.0 s |
+| jemalloc with its defaults, on an existing index | 246 | 173 | | 5.2 s |
+| jemalloc, background thread, 5 s decay | 269 | 42 | 56 s | 4.9 s |
+| The same, 2 s decay, 4 arenas (two runs) | 186, 160 | 38, 37 | 55 s, 55 s | 4.9 s, 5.1 s |
+| The same, 1 s decay, 16 arenas | 198 | 39 | 60 s | 5.9 s |
+| The same, 1 s decay, 32 arenas (chosen) | 180 | 40 | 52 s | 5.3 s |
+
+Changing the allocator alone fixed nothing: by default none of the three gave memory back while the process was idle. jemalloc's
+background thread does.
+
+Tuned glibc has the lowest peak, but was the slowest in the join, and with two arenas the network threads would share a lock with
+threads of low priority, which a busy host may leave unscheduled while they hold it. For the same reason 32 arenas replaced the 4 that I
+chose first. That risk is reasoned, not measured.
+
+The cost: `insitu --version` takes 4.6 to 5.0 ms of CPU instead of 3.5 to 4.1 (the jemalloc build had no LTO), an agent with almost no logs
+has about 1.6 MB more anonymous memory, and the build needs `make`.
