@@ -13,6 +13,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 /// Fits the L2 cache, so that the parser reads what the kernel has just copied.
 pub const READ_BYTES: usize = 256 << 10;
+const CACHE_LINE_BYTES: usize = 64;
 /// How long a file must be idle before its unterminated last line counts as an event.
 const SETTLE_TIME: Micros = SECOND;
 
@@ -185,7 +186,10 @@ impl Reader {
         buffer: &'b mut Vec<u8>,
     ) -> Result<&'b [u8], ReadError> {
         let length = (range.end - range.start) as usize;
-        buffer.resize(buffer.len().max(length), 0);
+        buffer.resize(buffer.len().max(length + CACHE_LINE_BYTES), 0);
+        // The kernel copies fastest between equally aligned addresses.
+        let padding = (range.start as usize).wrapping_sub(buffer.as_ptr().addr()) % CACHE_LINE_BYTES;
+        let buffer = &mut buffer[padding..];
         let mut own_length = length;
         if let Some(continuation) = &self.content.continuation
             && range.end > continuation.offset

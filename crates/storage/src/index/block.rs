@@ -142,15 +142,16 @@ impl Rows {
         }
     }
 
-    pub fn compute_first_numbers(&mut self, shapes: &[Shape]) -> usize {
-        let mut count = 0usize;
-        self.first_numbers.clear();
-        self.first_numbers.extend(self.shapes.iter().map(|&shape| {
+    /// Gives the rows that lack one their entry of `first_numbers`, after the numbers so far, and returns the
+    /// count of their numbers.
+    pub fn extend_first_numbers(&mut self, shapes: &[Shape]) -> usize {
+        let mut count = self.numbers.len();
+        self.first_numbers.extend(self.shapes[self.first_numbers.len()..].iter().map(|&shape| {
             let first = count;
             count += shapes[shape as usize].number_templates.len();
             first as u32
         }));
-        count
+        count - self.numbers.len()
     }
 }
 
@@ -180,8 +181,9 @@ impl BlockReader {
         let columns: Vec<Column> = Column::ALL.into_iter().filter(is_needed).collect();
         let sections: Vec<Section> = columns.iter().map(|&column| block.get_section(column)).collect();
         let mut bytes = std::mem::take(&mut self.bytes);
-        let payloads = reader.read_span(&sections, work, &mut bytes)?;
-        let mut payloads: Vec<(Column, &[u8])> = columns.into_iter().zip(payloads).collect();
+        let ranges = reader.read_payloads(&sections, work, &mut bytes)?;
+        let mut payloads: Vec<(Column, &[u8])> =
+            columns.into_iter().zip(ranges.into_iter().map(|range| &bytes[range])).collect();
         // The other columns depend on the shapes.
         payloads.sort_by_key(|(column, _)| *column != Column::Shapes);
         let row_count = block.row_count as usize;
@@ -219,7 +221,7 @@ impl BlockReader {
             self.cursors.resize(template, (0, 0));
             self.cursors.push((start as u32, values.len() as u32));
         }
-        ensure(rows.compute_first_numbers(shapes) == values.len(), "number count")?;
+        ensure(rows.extend_first_numbers(shapes) == values.len(), "number count")?;
         for template in rows.shapes.iter().flat_map(|&shape| &shapes[shape as usize].number_templates) {
             let cursor = self.cursors.get_mut(*template as usize).filter(|(next, end)| next < end);
             let (next, _) = cursor.ok_or(IndexError::Corrupt("number column"))?;

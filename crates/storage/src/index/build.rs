@@ -14,7 +14,7 @@ use super::dictionary::{Dictionary, DictionaryBuilder, Kind, Template};
 use super::directory::{Directory, Entry, get_key};
 use super::section::SectionWriter;
 use super::segment::{Extent, SegmentWriter};
-use crate::content::{Cursor, EventStream, Stage, TimeRange};
+use crate::content::{EventStream, Stage, TimeRange};
 use crate::survey::{Chunk, Head};
 use budget::Budget;
 use collect::Collector;
@@ -27,6 +27,8 @@ use shapes::Shapes;
 const BLOCK_BYTES: u64 = 900 << 10;
 /// A build ends early when it has collected this much.
 const MAX_MEMORY_BYTES: usize = 14 << 20;
+
+type ReadResult<T> = std::result::Result<T, ReadError>;
 
 /// Where [`SegmentBuilder::add_stream`] stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,66 +77,78 @@ impl SegmentBuilder {
 
     /// Adds the events of `stream`, and returns false if the builder filled up before `stop`. After an
     /// error, the builder has the blocks before it.
-    pub fn add_stream(
-        &mut self,
-        stream: &mut EventStream,
-        head: Head,
-        stop: Stop,
-    ) -> std::result::Result<bool, ReadError> {
-        let mut log_bytes = self.get_log_bytes();
+    pub fn add_stream(&mut self, stream: &mut EventStream, head: Head, stop: Stop) -> ReadResult<bool> {
         let last_stage = if stop == Stop::AtBoundary { Stage::Finished } else { Stage::LastFrame };
-        let first_extent = self.extents.len();
-        while stream.get_stage() < last_stage {
-            if self.is_full(log_bytes) {
-                return Ok(false);
-            }
-            let Some(extent) = self.add_block(stream, head, last_stage)? else { continue };
-            log_bytes += extent.chunk.get_length();
-            match self.extents[first_extent..].last_mut() {
-                Some(last) => last.append(extent),
-                None => self.extents.push(extent),
-            }
+        self.add_extent(stream, head, last_stage, false)?;
+        if stream.get_stage() < last_stage {
+            return Ok(false);
         }
-        if stop == Stop::AfterLastFrame
-            && let Some(mut extent) = self.add_block(stream, head, Stage::Finished)?
-        {
-            extent.chunk.is_last_frame = true;
-            self.extents.push(extent);
+        if stop == Stop::AfterLastFrame {
+            self.add_extent(stream, head, Stage::Finished, true)?;
         }
         Ok(true)
     }
 
-    /// Reads one block, and returns its extent unless that is empty.
-    fn add_block(
+    /// Reads blocks until `last_stage`, or until the builder is full.
+    fn add_extent(
         &mut self,
         stream: &mut EventStream,
         head: Head,
         last_stage: Stage,
-    ) -> std::result::Result<Option<Extent>, ReadError> {
-        let mut block = Block { start: stream.get_cursor(), ..Block::default() };
-        let (first_block, checkpoint) = (self.blocks.len() as u32, self.collector.rows.len());
-        self.collector.tokens.block = self.blocks.len();
-        let mut read_block = || {
-            while stream.get_stage() < last_stage && stream.get_offset() - block.start.offset < BLOCK_BYTES {
-                stream.advance(|located| {
-                    block.times.add_event(located.event);
-                    block.has_shared_frames |= located.locator.offset != located.locator.frames.start
-                        || located.event.index_in_frame > 0;
-                    block.row_count += 1;
-                    self.collector.add_event(&located);
-                })?;
+        is_last_frame: bool,
+    ) -> ReadResult<()> {
+        let (start, first_block, log_bytes) = (stream.get_cursor(), self.blocks.len(), self.get_log_bytes());
+        let (mut end, mut result) = (start.clone(), Ok(()));
+        while stream.get_stage() < last_stage
+            && (is_last_frame || !self.is_full(log_bytes + end.offset - start.offset))
+        {
+            result = self.add_block(stream, last_stage);
+            if result.is_err() {
+                break;
             }
-            block.length = (stream.get_offset() - block.start.offset) as u32;
-            let blocks = first_block..first_block + u32::from(block.row_count > 0);
-            (block.length > 0)
-                .then(|| create_extent(stream, head, block.start.clone(), block.times, blocks))
-                .transpose()
-        };
-        let extent = read_block().inspect_err(|_| self.collector.discard_rows(checkpoint))?;
-        if block.row_count > 0 {
-            self.blocks.push(block);
+            end = stream.get_cursor();
         }
-        Ok(extent)
+        if end.offset == start.offset {
+            return result;
+        }
+        let mark = stream.reader.create_mark(end.offset).inspect_err(|_| self.discard_blocks(first_block))?;
+        let times = self.blocks[first_block..]
+            .iter()
+            .fold(TimeRange::default(), |times, block| times.merge(block.times));
+        let content = &stream.reader.content;
+        self.extents.push(Extent {
+            generation: content.generation.id,
+            format_digest: content.source.format.get_digest(),
+            chunk: Chunk { start, end, times, is_last_frame, mark },
+            blocks: first_block as u32..self.blocks.len() as u32,
+            head,
+        });
+        result
+    }
+
+    /// Adds no block for bytes without events.
+    fn add_block(&mut self, stream: &mut EventStream, last_stage: Stage) -> ReadResult<()> {
+        let mut block = Block { start: stream.get_cursor(), ..Block::default() };
+        self.collector.tokens.block = self.blocks.len();
+        while stream.get_stage() < last_stage && stream.get_offset() - block.start.offset < BLOCK_BYTES {
+            let result = stream.advance(|located| {
+                block.times.add_event(located.event);
+                block.has_shared_frames |= located.locator.offset != located.locator.frames.start
+                    || located.event.index_in_frame > 0;
+                block.row_count += 1;
+                self.collector.add_event(&located);
+            });
+            result.inspect_err(|_| self.discard_blocks(self.blocks.len()))?;
+        }
+        block.length = (stream.get_offset() - block.start.offset) as u32;
+        self.blocks.extend(Some(block).filter(|block| block.row_count > 0));
+        Ok(())
+    }
+
+    /// Keeps the first `block_count` blocks and their rows.
+    fn discard_blocks(&mut self, block_count: usize) {
+        self.blocks.truncate(block_count);
+        self.collector.discard_rows(self.blocks.iter().map(|block| block.row_count as usize).sum());
     }
 
     /// The bytes of the segment's file.
@@ -183,7 +197,7 @@ impl SegmentBuilder {
             rows.shapes.extend(shape_ids.by_ref().take(collected.len()));
             rows.starts.extend(collected.iter().map(|row| (row.offset - block.start.offset) as u32));
             rows.times.extend(collected.iter().map(|row| row.time));
-            let number_count = rows.compute_first_numbers(&writer.dictionary.shapes);
+            let number_count = rows.extend_first_numbers(&writer.dictionary.shapes);
             rows.numbers.extend_from_slice(&numbers[..number_count]);
             numbers = &numbers[number_count..];
             trace_indexes.clear();
@@ -279,26 +293,6 @@ impl SegmentBuilder {
             DictionaryIds { templates, shapes: ids.into_iter().map(|id| final_ids[id as usize]).collect() },
         )
     }
-}
-
-fn create_extent(
-    stream: &mut EventStream,
-    head: Head,
-    start: Cursor,
-    times: TimeRange,
-    blocks: std::ops::Range<u32>,
-) -> std::result::Result<Extent, ReadError> {
-    let end = stream.get_cursor();
-    let mark = stream.reader.create_mark(end.offset)?;
-    let content = &stream.reader.content;
-    let chunk = Chunk { start, end, times, is_last_frame: false, mark };
-    Ok(Extent {
-        generation: content.generation.id,
-        format_digest: content.source.format.get_digest(),
-        chunk,
-        blocks,
-        head,
-    })
 }
 
 fn write_directory(

@@ -53,6 +53,22 @@ pub fn write_column(output: &mut Vec<u8>, values: &[i64]) {
     rest.iter().for_each(|&value| write_signed(output, value));
 }
 
+/// A short column: the number of bytes per value, and then the values.
+pub fn write_fixed_column(output: &mut Vec<u8>, values: impl Iterator<Item = u64> + Clone) {
+    let width = 8 - values.clone().fold(0, |union, value| union | value).leading_zeros() as usize / 8;
+    output.push(width as u8);
+    values.for_each(|value| output.extend_from_slice(&value.to_le_bytes()[..width]));
+}
+
+/// The first 8 bytes in little-endian order, with zeros for those that are missing.
+#[inline]
+fn load_word(bytes: &[u8]) -> u64 {
+    match bytes.first_chunk() {
+        Some(word) => u64::from_le_bytes(*word),
+        None => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+    }
+}
+
 /// Reads what the `write_` functions wrote.
 pub struct Decoder<'a>(pub &'a [u8]);
 
@@ -62,25 +78,24 @@ impl<'a> Decoder<'a> {
         self.0.split_off(..length).ok_or(IndexError::Corrupt("length"))
     }
 
+    /// Appends `convert` applied to each of `count` values to `output`.
     #[inline]
-    pub fn read_u64(&mut self) -> Result<u64> {
-        let (bytes, rest) = self.0.split_first_chunk().ok_or(IndexError::Corrupt("length"))?;
-        self.0 = rest;
-        Ok(u64::from_le_bytes(*bytes))
+    pub fn read_fixed_column<T>(
+        &mut self,
+        count: usize,
+        output: &mut Vec<T>,
+        convert: impl Fn(u64) -> T,
+    ) -> Result<()> {
+        let width = usize::from(self.read_bytes(1)?[0]);
+        ensure(width <= 8, "column width")?;
+        let (bytes, mask) = (self.0, !u64::MAX.unbounded_shl(8 * width as u32));
+        self.read_bytes(count.saturating_mul(width))?;
+        output.extend((0..count).map(|index| convert(load_word(&bytes[index * width..]) & mask)));
+        Ok(())
     }
 
     #[inline]
     pub fn read_varint(&mut self) -> Result<u64> {
-        // Without a branch on the length, which is unpredictable.
-        if let Some(word) = self.0.first_chunk().map(|bytes| u64::from_le_bytes(*bytes))
-            && let ends @ 1.. = !word & 0x8080_8080_8080_8080
-        {
-            self.0 = &self.0[ends.trailing_zeros() as usize / 8 + 1..];
-            let groups = word & (ends ^ (ends - 1)) & 0x7f7f_7f7f_7f7f_7f7f;
-            let pairs = groups & 0x007f_007f_007f_007f | (groups & 0x7f00_7f00_7f00_7f00) >> 1;
-            let halves = pairs & 0x0000_3fff_0000_3fff | (pairs & 0x3fff_0000_3fff_0000) >> 2;
-            return Ok(halves & 0x0fff_ffff | (halves >> 32) << 28);
-        }
         let mut value = 0;
         for (index, &byte) in self.0.iter().take(10).enumerate() {
             value |= u64::from(byte & 0x7f) << (7 * index);
@@ -190,12 +205,7 @@ impl<'a> BitReader<'a> {
     /// At least 57 valid bits.
     #[inline]
     fn peek(&self) -> u64 {
-        let rest = self.bytes.get(self.position / 8..).unwrap_or_default();
-        let word = match rest.first_chunk() {
-            Some(bytes) => u64::from_le_bytes(*bytes),
-            None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
-        };
-        word >> (self.position % 8)
+        load_word(self.bytes.get(self.position / 8..).unwrap_or_default()) >> (self.position % 8)
     }
 
     #[inline]

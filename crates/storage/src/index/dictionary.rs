@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 /// Stands for one variable word in a [`Kind::Masked`] template, whose constant words have no digit.
 pub const PLACEHOLDER: u8 = b'0';
 
-/// The rows of a shape are stored with its postings if its message has at most this share of all rows.
+/// The rows of a shape are stored in a list if its message has at most this share of all rows.
 const RARE_MESSAGE_DIVISOR: u64 = 16;
 /// At most this share of all rows is stored twice.
 const STORED_ROWS_DIVISOR: u64 = 20;
@@ -92,8 +92,8 @@ pub struct Shape {
     pub row_count: u64,
     /// The length column stores the difference from this.
     pub min_length: u32,
-    /// The shape's postings hold its rows, so a query for it needs no block.
-    pub is_stored: bool,
+    /// The list that holds the shape's rows, with those of the other shapes of its message.
+    pub stored_list: Option<u32>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -103,6 +103,7 @@ pub struct Dictionary {
     pub variables: Vec<Variables>,
     /// The most frequent first, which keeps the shape column narrow.
     pub shapes: Vec<Shape>,
+    pub stored_list_count: u32,
 }
 
 impl Dictionary {
@@ -110,6 +111,7 @@ impl Dictionary {
         let mut template_ids =
             self.shapes.iter().flat_map(|shape| shape.templates.iter().chain(&shape.number_templates));
         let is_valid = self.variables.len() == self.templates.len()
+            && self.shapes.iter().all(|shape| shape.stored_list < Some(self.stored_list_count))
             && template_ids.all(|&id| (id as usize) < self.templates.len());
         ensure(is_valid, "dictionary")
     }
@@ -134,7 +136,10 @@ impl Dictionary {
         for (_, (row_count, shape_indexes)) in groups {
             if row_count <= remaining_count.min(total_count / RARE_MESSAGE_DIVISOR) {
                 remaining_count -= row_count;
-                shape_indexes.into_iter().for_each(|index| self.shapes[index].is_stored = true);
+                shape_indexes
+                    .into_iter()
+                    .for_each(|index| self.shapes[index].stored_list = Some(self.stored_list_count));
+                self.stored_list_count += 1;
             }
         }
     }
@@ -182,7 +187,7 @@ impl DictionaryBuilder {
                 number_templates,
                 row_count: 0,
                 min_length,
-                is_stored: false,
+                stored_list: None,
             });
             shapes.len() as u32 - 1
         });

@@ -155,7 +155,7 @@ impl Directory {
         let sections: Vec<Section> =
             groups.iter().map(|keys| self.get_page_section(keys[0] >> self.page_shift)).collect();
         let mut entries = Vec::new();
-        reader.read_sections(&sections, work, &mut Vec::new(), |index, bytes| {
+        reader.read_sections(&sections, work, |index, bytes| {
             let (keys, mut next) = (groups[index], 0);
             self.decode_page(keys[0] >> self.page_shift, bytes, keys[keys.len() - 1], |key, block| {
                 while keys[next] < key {
@@ -179,7 +179,7 @@ impl Directory {
     ) -> Result<()> {
         let pages = keys.start >> self.page_shift..=(keys.end - 1) >> self.page_shift;
         let sections: Vec<Section> = pages.clone().map(|page| self.get_page_section(page)).collect();
-        reader.read_sections(&sections, &Work::default(), &mut Vec::new(), |index, bytes| {
+        reader.read_sections(&sections, &Work::default(), |index, bytes| {
             self.decode_page(pages.start() + index as u32, bytes, keys.end - 1, |key, block| {
                 if key >= keys.start {
                     visit(key, block);

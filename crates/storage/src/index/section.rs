@@ -6,6 +6,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::Write;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering;
 
@@ -65,49 +66,62 @@ impl SectionReader {
         &self,
         sections: &[Section],
         work: &Work,
-        buffer: &mut Vec<u8>,
         mut visit: impl FnMut(usize, &[u8]) -> Result<()>,
     ) -> Result<()> {
-        let mut index = 0;
-        while let Some(first) = sections.get(index) {
-            let is_near = |pair: &&[Section]| {
-                pair[1].start.checked_sub(pair[0].end).is_some_and(|gap| gap <= MAX_SKIPPED_BYTES)
-                    && pair[1].end.saturating_sub(first.start) <= MAX_READ_BYTES
-            };
-            let group = &sections[index..][..1 + sections[index..].windows(2).take_while(is_near).count()];
-            for payload in self.read_span(group, work, buffer)? {
-                visit(index, payload)?;
+        let (mut buffer, mut index) = (Vec::new(), 0);
+        for group in group_sections(sections) {
+            for range in self.read_span(group, work, &mut buffer, 0)? {
+                visit(index, &buffer[range])?;
                 index += 1;
             }
         }
         Ok(())
     }
 
-    /// The payloads of `sections`, which ascend, from one read.
-    pub fn read_span<'a>(
+    /// Reads all of `sections`, which ascend, into `buffer`, and returns the ranges of their payloads.
+    pub fn read_payloads(
         &self,
         sections: &[Section],
         work: &Work,
-        buffer: &'a mut Vec<u8>,
-    ) -> Result<Vec<&'a [u8]>> {
-        let (Some(first), Some(last)) = (sections.first(), sections.last()) else { return Ok(Vec::new()) };
-        ensure(first.start <= last.end && u64::from(last.end) <= self.length, "section range")?;
-        let length = (last.end - first.start) as usize;
-        buffer.resize(buffer.len().max(length), 0);
-        self.file.read_exact_at(&mut buffer[..length], first.start.into())?;
-        work.index_bytes_read.fetch_add(length as u64, Ordering::Relaxed);
+        buffer: &mut Vec<u8>,
+    ) -> Result<Vec<Range<usize>>> {
+        let mut ranges: Vec<Range<usize>> = Vec::new();
+        for group in group_sections(sections) {
+            ranges.extend(self.read_span(group, work, buffer, ranges.last().map_or(0, |range| range.end))?);
+        }
+        Ok(ranges)
+    }
+
+    /// Reads `sections` with one call to `position` in `buffer`, which only grows, so that it is zeroed only once.
+    fn read_span(
+        &self,
+        sections: &[Section],
+        work: &Work,
+        buffer: &mut Vec<u8>,
+        position: usize,
+    ) -> Result<Vec<Range<usize>>> {
+        let (start, end) = (sections[0].start, sections[sections.len() - 1].end);
+        ensure(
+            u64::from(end) <= self.length && sections.iter().all(|section| section.start <= section.end),
+            "section range",
+        )?;
+        let locate = |offset: u32| position + (offset - start) as usize;
+        if buffer.is_empty() {
+            // Fresh pages are zero already.
+            *buffer = vec![0; locate(end)];
+        }
+        buffer.resize(buffer.len().max(locate(end)), 0);
+        self.file.read_exact_at(&mut buffer[position..locate(end)], start.into())?;
+        work.index_bytes_read.fetch_add((end - start).into(), Ordering::Relaxed);
         work.progress.fetch_add(1, Ordering::Relaxed);
-        let span = &buffer[..length];
         let check_section = |section: &Section| {
-            let range = section.start.wrapping_sub(first.start) as usize
-                ..section.end.wrapping_sub(first.start) as usize;
-            let bytes = span.get(range).ok_or(IndexError::Corrupt("section range"))?;
+            let bytes = &buffer[locate(section.start)..locate(section.end)];
             let (payload, checksum) = bytes.split_at(bytes.len().saturating_sub(CHECKSUM_BYTES));
             ensure(
                 IS_FUZZING || bytes.is_empty() || checksum == compute_checksum(section.start, payload),
                 "checksum",
             )?;
-            Ok(payload)
+            Ok(locate(section.start)..locate(section.start) + payload.len())
         };
         sections.iter().map(check_section).collect()
     }
@@ -115,7 +129,7 @@ impl SectionReader {
     /// Also returns the size of the serialized value.
     pub fn read_value<T: DeserializeOwned>(&self, section: Section, work: &Work) -> Result<(T, usize)> {
         let mut bytes = Vec::new();
-        self.read_sections(&[section], work, &mut Vec::new(), |_, payload| {
+        self.read_sections(&[section], work, |_, payload| {
             let size = zstd::zstd_safe::get_frame_content_size(payload).ok().flatten().unwrap_or(0);
             let capacity = MAX_DECOMPRESSED_BYTES.min(size as usize);
             bytes = if IS_FUZZING { payload.to_vec() } else { zstd::bulk::decompress(payload, capacity)? };
@@ -123,4 +137,16 @@ impl SectionReader {
         })?;
         Ok((postcard::from_bytes(&bytes).map_err(|_| IndexError::Corrupt("metadata"))?, bytes.len()))
     }
+}
+
+/// Splits `sections` into the runs that one read each should fetch.
+fn group_sections(mut sections: &[Section]) -> impl Iterator<Item = &[Section]> {
+    std::iter::from_fn(move || {
+        let start = sections.first()?.start;
+        let is_near = |pair: &&[Section]| {
+            pair[1].start.checked_sub(pair[0].end).is_some_and(|gap| gap <= MAX_SKIPPED_BYTES)
+                && pair[1].end.saturating_sub(start) <= MAX_READ_BYTES
+        };
+        sections.split_off(..1 + sections.windows(2).take_while(is_near).count())
+    })
 }

@@ -1,7 +1,7 @@
 //! A segment: one immutable index file, which covers ranges of any number of generations.
 //!
 //! ```text
-//! blocks | trace directory | word directory | postings | shape table | block table | header | footer
+//! blocks | trace directory | word directory | postings | stored lists | shape table | block table | header | footer
 //! ```
 
 use super::block::{Block, BlockWriter, Rows};
@@ -21,7 +21,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Ends every segment. Its last byte is the format's version, and a file of another version counts as absent.
-const MAGIC: [u8; 8] = *b"insitu\0\x02";
+const MAGIC: [u8; 8] = *b"insitu\0\x03";
 /// The position of the header, and then [`MAGIC`].
 const FOOTER_BYTES: usize = 4 + MAGIC.len();
 
@@ -61,8 +61,8 @@ pub struct Header {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ShapeTable {
     pub dictionary: Dictionary,
-    /// By shape.
-    pub postings: Vec<Section>,
+    /// The postings of each shape, and then the stored lists.
+    pub lists: Vec<Section>,
 }
 
 pub struct Segment {
@@ -108,7 +108,10 @@ impl Segment {
     pub fn read_shape_table(&self, work: &Work) -> Result<(ShapeTable, usize)> {
         let (table, size): (ShapeTable, _) = self.reader.read_value(self.header.shape_table, work)?;
         table.dictionary.validate()?;
-        ensure(table.postings.len() == table.dictionary.shapes.len(), "shape table")?;
+        ensure(
+            table.lists.len() == table.dictionary.shapes.len() + table.dictionary.stored_list_count as usize,
+            "shape table",
+        )?;
         let size = 2 * size + 160 * (table.dictionary.shapes.len() + table.dictionary.templates.len());
         Ok((table, size))
     }
@@ -147,7 +150,7 @@ impl<W: Write> SegmentWriter<W> {
     pub fn new(output: W, dictionary: Dictionary) -> SegmentWriter<W> {
         SegmentWriter {
             sections: SectionWriter { output, position: 0 },
-            postings: PostingsWriter::new(dictionary.shapes.len()),
+            postings: PostingsWriter::new(&dictionary),
             dictionary,
             blocks: Vec::new(),
             block_writer: BlockWriter::default(),
@@ -178,7 +181,7 @@ impl<W: Write> SegmentWriter<W> {
         traces: Directory,
         words: Directory,
     ) -> Result<W> {
-        let postings = self
+        let lists = self
             .postings
             .into_lists()
             .map(|list| self.sections.write_section(&list))
@@ -193,7 +196,7 @@ impl<W: Write> SegmentWriter<W> {
             traces,
             words,
             dictionary_size: (text_size + list_size) as u64,
-            shape_table: self.sections.write_value(&ShapeTable { dictionary: self.dictionary, postings })?,
+            shape_table: self.sections.write_value(&ShapeTable { dictionary: self.dictionary, lists })?,
             block_table: self.sections.write_value(&self.blocks)?,
         };
         let start = self.sections.write_value(&header)?.start;

@@ -10,7 +10,7 @@ use super::verify::Verifier;
 use crate::index::block::{Block, BlockReader, Column, Rows};
 use crate::index::codec::Result;
 use crate::index::decimal::Decimal;
-use crate::index::postings::StoredRows;
+use crate::index::postings::decode_stored_rows;
 use insitu_query::pattern::StepMask;
 use std::ops::ControlFlow;
 
@@ -42,7 +42,6 @@ pub struct BlockView<'a> {
     pub block: &'a Block,
     pub table: &'a VerdictTable,
     reader: BlockReader,
-    stored_rows: StoredRows,
     memo: Vec<Option<(MemoKey, Verdict)>>,
 }
 
@@ -61,7 +60,6 @@ impl NodeSnapshot {
             block: &plan.blocks[first.block],
             table: &plan.tables[first.table],
             reader: BlockReader::default(),
-            stored_rows: StoredRows::default(),
             memo: Vec::new(),
         };
         let (mut output, mut verifier, mut matches) =
@@ -121,7 +119,7 @@ impl BlockView<'_> {
     /// Stored rows come with all columns.
     pub fn load_columns(&mut self, columns: &[Column]) -> Result<()> {
         let (plan, shapes) = (self.plan, self.plan.decider.get_shapes());
-        if self.task.needs_columns {
+        if self.task.stored.is_empty() {
             self.reader.load_columns(
                 &plan.segment.reader,
                 &self.snapshot.work,
@@ -130,9 +128,7 @@ impl BlockView<'_> {
                 columns,
             )?;
         } else if self.reader.rows.shapes.is_empty() {
-            let postings = plan.postings[self.task.postings.clone()].iter();
-            let postings = postings.map(|posting| (posting.shape, plan.get_row_bytes(posting)));
-            self.stored_rows.decode(postings, self.block, shapes, &mut self.reader.rows)?;
+            decode_stored_rows(plan.list_stored_rows(self.task), self.block, shapes, &mut self.reader.rows)?;
         }
         self.reader.rows.set_modified_time(self.block, shapes, self.task.file.content.generation.modified);
         Ok(())

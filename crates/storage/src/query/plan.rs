@@ -8,7 +8,7 @@ use super::select::{Demand, Sink};
 use crate::index::block::Block;
 use crate::index::codec::Result;
 use crate::index::directory::Directory;
-use crate::index::postings::{Posting, read_postings};
+use crate::index::postings::{read_postings, read_stored_list};
 use crate::index::segment::Segment;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, THREAD_COST};
@@ -17,12 +17,13 @@ use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_query::store::Work;
 use insitu_query::time::Window;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 /// Past this many verdicts, further blocks share the verdicts that hold for any block.
 const MAX_VERDICT_COUNT: usize = 1 << 16;
-const STORED_ROW_COST: Cost = 25;
+const STORED_ROW_COST: Cost = 12;
 const COLUMN_ROW_COST: Cost = 5;
 const UNKNOWN_ROW_COST: Cost = 100;
 /// Reading and inflating from the previous checkpoint.
@@ -73,11 +74,13 @@ pub struct BlockTask<'a> {
     pub quiet_count: u32,
     /// The predicates that are unknown for a quiet row.
     pub quiet_predicates: PredicateMask,
-    /// Some row that may match is not stored in postings.
-    pub needs_columns: bool,
+    /// Some row that may match is in no stored list.
+    needs_columns: bool,
     pub needs_numbers: bool,
     /// In [`SegmentPlan::postings`].
     pub postings: Range<usize>,
+    /// In [`SegmentPlan::stored`]. If it is empty, rows come from the block's columns.
+    pub stored: Range<usize>,
 }
 
 impl BlockTask<'_> {
@@ -118,8 +121,6 @@ pub struct TaskPosting {
     task: u32,
     pub shape: u32,
     pub row_count: u32,
-    /// In [`SegmentPlan::row_bytes`].
-    bytes: Range<u32>,
 }
 
 pub struct SegmentPlan<'a> {
@@ -131,9 +132,11 @@ pub struct SegmentPlan<'a> {
     pub tasks: Vec<BlockTask<'a>>,
     /// By task and step.
     pub counts: Vec<u64>,
-    /// By task. Only those that a task may need in place of its block's columns.
+    /// By task, and only for an aggregate.
     pub postings: Vec<TaskPosting>,
-    row_bytes: Vec<u8>,
+    /// The index of each task that has stored rows, with their position in `stored_bytes`.
+    stored: Vec<(u32, usize)>,
+    stored_bytes: Vec<u8>,
     /// The oldest match is before this time.
     first_match_bound: Micros,
     /// Newest first.
@@ -161,7 +164,8 @@ impl<'a> SegmentPlan<'a> {
             tasks: Vec::new(),
             counts: Vec::new(),
             postings: Vec::new(),
-            row_bytes: Vec::new(),
+            stored: Vec::new(),
+            stored_bytes: Vec::new(),
             first_match_bound: Micros::MAX,
             groups: Vec::new(),
         };
@@ -200,7 +204,12 @@ impl<'a> SegmentPlan<'a> {
         if plan.tasks.is_empty() {
             return Ok(None);
         }
-        plan.add_postings(work, sink)?;
+        let mut task_indexes = vec![u32::MAX; plan.blocks.len()];
+        for (index, task) in plan.tasks.iter().enumerate() {
+            task_indexes[task.block] = index as u32;
+        }
+        let list_ids = plan.add_postings(&task_indexes, work)?;
+        plan.add_stored_rows(&list_ids, &task_indexes, work, sink)?;
         plan.group_tasks(sink);
         Ok(Some(plan))
     }
@@ -277,71 +286,100 @@ impl<'a> SegmentPlan<'a> {
                 needs_columns: false,
                 needs_numbers: false,
                 postings: 0..0,
+                stored: 0..0,
             });
         }
     }
 
-    /// Reads the postings of the shapes that may match, and adds them to the tasks.
-    fn add_postings(&mut self, work: &Work, sink: &dyn Sink) -> Result<()> {
-        let table = self.decider.table.clone();
-        let (shapes, step_count) = (&table.dictionary.shapes, self.decider.predicates.selection.steps.len());
-        let mut task_indexes = vec![u32::MAX; self.blocks.len()];
-        for (index, task) in self.tasks.iter().enumerate() {
-            task_indexes[task.block] = index as u32;
-        }
+    /// Reads the postings of the shapes that may match, and adds them to the tasks, whose indexes by block are
+    /// `task_indexes`. Returns the stored lists of the shapes that do occur.
+    fn add_postings(&mut self, task_indexes: &[u32], work: &Work) -> Result<BTreeSet<u32>> {
+        let (table, selection) = (self.decider.table.clone(), self.decider.predicates.selection);
+        let (shapes, step_count) = (&table.dictionary.shapes, selection.steps.len());
         let used_tables = self.tables.iter().filter(|table| !table.visited_steps.is_empty());
         let may_match = |&id: &usize| used_tables.clone().any(|table| table.verdicts[id].get_possible() != 0);
         let shape_ids: Vec<usize> = (0..shapes.len()).filter(may_match).collect();
-        let sections: Vec<_> = shape_ids.iter().map(|&id| table.postings[id]).collect();
-        let is_decided = used_tables.flat_map(|table| &table.verdicts).all(|verdict| verdict.unknown == 0);
-        let only_counts = is_decided && sink.get_demand(Window::ALL) == Demand::Counts;
-        let is_aggregate = self.decider.predicates.selection.projection.aggregate.is_some();
+        let sections: Vec<_> = shape_ids.iter().map(|&id| table.lists[id]).collect();
+        let mut list_ids = BTreeSet::new();
         self.counts = vec![0; self.tasks.len() * step_count];
-        self.segment.reader.read_sections(&sections, work, &mut Vec::new(), |index, bytes| {
-            let (shape_id, shape) = (shape_ids[index], &shapes[shape_ids[index]]);
-            read_postings(bytes, shape, self.blocks.len(), |Posting { block, row_count, row_bytes }| {
-                let task_index = task_indexes[block];
-                let Some(task) = self.tasks.get_mut(task_index as usize) else { return };
-                let Some(steps) = task.add_rows(&self.tables[task.table], shape_id, row_count) else {
-                    return;
-                };
-                task.needs_columns |= !shape.is_stored;
-                for (step, count) in
-                    self.counts[task_index as usize * step_count..][..step_count].iter_mut().enumerate()
-                {
+        self.segment.reader.read_sections(&sections, work, |index, bytes| {
+            let (shape, mut occurs) = (shape_ids[index], false);
+            read_postings(bytes, self.blocks.len(), |block, row_count| {
+                let Some(task) = self.tasks.get_mut(task_indexes[block] as usize) else { return };
+                let Some(steps) = task.add_rows(&self.tables[task.table], shape, row_count) else { return };
+                occurs = true;
+                task.needs_columns |= shapes[shape].stored_list.is_none();
+                let counts = &mut self.counts[task_indexes[block] as usize * step_count..][..step_count];
+                for (step, count) in counts.iter_mut().enumerate() {
                     *count += u64::from(row_count) * u64::from(steps >> step & 1);
                 }
-                if is_aggregate
-                    || !(task.needs_columns || only_counts && task.is_counted(&self.blocks[block]))
-                {
-                    let start = self.row_bytes.len() as u32;
-                    self.row_bytes.extend_from_slice(if task.needs_columns { &[] } else { row_bytes });
-                    let bytes = start..self.row_bytes.len() as u32;
+                if selection.projection.aggregate.is_some() {
                     self.postings.push(TaskPosting {
-                        task: task_index,
-                        shape: shape_id as u32,
+                        task: task_indexes[block],
+                        shape: shape as u32,
                         row_count,
-                        bytes,
                     });
                 }
-            })
+            })?;
+            list_ids.extend(shapes[shape].stored_list.filter(|_| occurs));
+            Ok(())
         })?;
-        // The stable sort merges the runs that the shapes have left.
-        self.postings.sort_by_key(|posting| posting.task);
-        let mut start = 0;
-        for postings in self.postings.chunk_by(|left, right| left.task == right.task) {
-            let task = &mut self.tasks[postings[0].task as usize];
-            task.postings = start..start + postings.len();
-            start += postings.len();
+        for (index, range) in group_by_task(&mut self.postings, |posting| posting.task) {
+            let task = &mut self.tasks[index];
+            task.postings = range;
             if task.is_counted(&self.blocks[task.block]) {
                 self.first_match_bound = self.first_match_bound.min(task.window.until);
             }
         }
+        Ok(list_ids)
+    }
+
+    /// Reads the stored lists `list_ids`, if that is less than the columns of the blocks that could use them.
+    fn add_stored_rows(
+        &mut self,
+        list_ids: &BTreeSet<u32>,
+        task_indexes: &[u32],
+        work: &Work,
+        sink: &dyn Sink,
+    ) -> Result<()> {
+        let table = &self.decider.table;
+        let sections: Vec<_> =
+            list_ids.iter().map(|&id| table.lists[table.dictionary.shapes.len() + id as usize]).collect();
+        let users = self.tasks.iter().filter(|task| !task.needs_columns && self.needs_rows(task, sink));
+        let column_bytes: u64 =
+            users.flat_map(|task| self.blocks[task.block].column_sizes).map(u64::from).sum();
+        if column_bytes
+            <= sections.iter().map(|section| u64::from(section.end.saturating_sub(section.start))).sum()
+        {
+            return Ok(());
+        }
+        let ranges = self.segment.reader.read_payloads(&sections, work, &mut self.stored_bytes)?;
+        for range in ranges {
+            read_stored_list(&self.stored_bytes[range.clone()], self.blocks.len(), |block, position| {
+                let is_used =
+                    self.tasks.get(task_indexes[block] as usize).is_some_and(|task| !task.needs_columns);
+                self.stored.extend(is_used.then_some((task_indexes[block], range.start + position)));
+            })?;
+        }
+        for (index, range) in group_by_task(&mut self.stored, |entry| entry.0) {
+            self.tasks[index].stored = range;
+        }
         Ok(())
     }
 
-    pub fn get_row_bytes(&self, posting: &TaskPosting) -> &[u8] {
-        &self.row_bytes[posting.bytes.start as usize..posting.bytes.end as usize]
+    /// The bytes from the start of each entry of stored rows of `task`.
+    pub fn list_stored_rows(&self, task: &BlockTask<'_>) -> impl Iterator<Item = &[u8]> {
+        self.stored[task.stored.clone()].iter().map(|&(_, position)| &self.stored_bytes[position..])
+    }
+
+    /// Whether `sink`, as it is now, needs more than the postings of `task`.
+    fn needs_rows(&self, task: &BlockTask<'_>, sink: &dyn Sink) -> bool {
+        task.row_count > 0
+            && match sink.get_demand(task.window) {
+                Demand::Nothing => false,
+                Demand::Counts => !task.is_counted(&self.blocks[task.block]),
+                Demand::Groups | Demand::Matches => true,
+            }
     }
 
     /// Whether an aggregate can take the postings of `task`. It needs the rows of the oldest match's block.
@@ -351,14 +389,10 @@ impl<'a> SegmentPlan<'a> {
 
     fn estimate_cost(&self, task: &BlockTask<'_>, sink: &dyn Sink) -> Cost {
         let block = &self.blocks[task.block];
-        let is_free = match sink.get_demand(task.window) {
-            Demand::Nothing | Demand::Counts => task.is_counted(block),
-            Demand::Groups | Demand::Matches => false,
-        };
-        if task.row_count == 0 || is_free {
+        if !self.needs_rows(task, sink) {
             return 0;
         }
-        let row_cost = match task.needs_columns {
+        let row_cost = match task.stored.is_empty() {
             true => Cost::from(block.row_count) * COLUMN_ROW_COST,
             false => Cost::from(task.row_count) * STORED_ROW_COST,
         };
@@ -396,6 +430,18 @@ impl<'a> SegmentPlan<'a> {
         groups.sort_by_key(|group| std::cmp::Reverse(self.tasks[group.tasks.end - 1].window.until));
         self.groups = groups;
     }
+}
+
+/// Sorts `entries` by task, and returns each task's index with its range of them.
+fn group_by_task<T>(entries: &mut [T], get_task: impl Fn(&T) -> u32) -> Vec<(usize, Range<usize>)> {
+    // The stable sort merges the ascending runs that the lists have left.
+    entries.sort_by_key(&get_task);
+    let mut end = 0;
+    let groups = entries.chunk_by(|left, right| get_task(left) == get_task(right)).map(|group| {
+        end += group.len();
+        (get_task(&group[0]) as usize, end - group.len()..end)
+    });
+    groups.collect()
 }
 
 /// For each block that a probe finds, those probes in ascending order.

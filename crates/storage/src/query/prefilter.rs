@@ -78,14 +78,13 @@ fn find_literal(bytes: &[u8], literal: &[u8]) -> Option<usize> {
         offsets.map(|offset| bytes[offset..][..position_count].as_chunks::<LANE_COUNT>().0);
     let expected = offsets.map(|offset| literal[offset] | CASE_BIT);
     for (step, ((first, middle), last)) in first.iter().zip(middle).zip(last).enumerate() {
-        let mut candidates = [0u8; LANE_COUNT];
-        for lane in 0..LANE_COUNT {
-            let difference = (first[lane] | CASE_BIT) ^ expected[0]
-                | (middle[lane] | CASE_BIT) ^ expected[1]
-                | (last[lane] | CASE_BIT) ^ expected[2];
-            candidates[lane] = u8::from(difference == 0);
-        }
-        if candidates.iter().fold(0, |any, candidate| any | candidate) != 0 {
+        let is_candidate = |lane: usize| {
+            ((first[lane] | CASE_BIT) == expected[0])
+                & ((middle[lane] | CASE_BIT) == expected[1])
+                & ((last[lane] | CASE_BIT) == expected[2])
+        };
+        if (0..LANE_COUNT).fold(false, |any, lane| any | is_candidate(lane)) {
+            let candidates: [u8; LANE_COUNT] = std::array::from_fn(|lane| is_candidate(lane).into());
             let found =
                 memchr::memchr_iter(1, &candidates).map(|lane| step * LANE_COUNT + lane).find(is_match);
             if found.is_some() {
