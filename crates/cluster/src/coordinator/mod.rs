@@ -5,6 +5,7 @@ mod ledger;
 mod lines;
 mod planner;
 mod simple_operations;
+mod timeline_builder;
 mod timelines;
 mod traces;
 
@@ -31,6 +32,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 /// After the deadline or an interrupt, each remaining call gets this long to return what is covered so far.
 const LATE_CALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Results leave in messages of about this size, so that the client decodes one while the next is encoded.
+const LINES_PER_MESSAGE: usize = 500;
 
 /// Dropping it ends the query on every node.
 struct Coordinator<'a> {
@@ -242,8 +246,12 @@ impl<'a> Coordinator<'a> {
         }
         let is_context = |record: &&Record| matches!(record, Record::Line(line) if line.is_context);
         self.findings.returned_count += records.iter().filter(|record| !is_context(record)).count() as u64;
-        if !records.is_empty() {
-            self.output.send(ToClient::Records(records)).await.ok();
+        let mut records = records.into_iter();
+        while records.len() > 0 {
+            self.output
+                .send(ToClient::Records(records.by_ref().take(LINES_PER_MESSAGE).collect()))
+                .await
+                .ok();
         }
     }
 

@@ -17,6 +17,11 @@ const MAX_OWNER_TUPLES: u64 = 1_500_000;
 const MAX_SENDER_TUPLES: u64 = 3_000_000;
 /// The coordinator builds the filter, so it must receive the source steps' tuples.
 const MAX_SOURCE_TUPLES: u64 = 250_000;
+/// Fewer tuples cross a network in less time than an extra call for the source's takes.
+const MIN_TUPLES_FOR_SOURCE_CALL: u64 = 40_000;
+/// A Bloom filter is four times faster to build and probe than a sorted set, and a quarter larger. It is used
+/// while the IDs times the nodes that get them stay below this, where the extra bytes are at most 60 KB.
+const MAX_BLOOM_IDS_SENT: u64 = 200_000;
 const FILTER_BYTES_PER_ID: f64 = 1.2;
 /// A filter must be this much smaller than a node's other tuples, which pays if at most half of them pass.
 const MIN_SAVING_FACTOR: f64 = 2.0;
@@ -57,11 +62,24 @@ pub(super) fn is_filter_worthwhile(
     match overrides.semi_join {
         Some(kind) => kind != SemiJoin::Off && other_tuple_count > 0,
         None => {
-            (source.is_inline || total_tuple_count > MAX_COORDINATOR_TUPLES)
+            (source.is_inline || total_tuple_count > MIN_TUPLES_FOR_SOURCE_CALL)
                 && source.tuple_count <= MAX_SOURCE_TUPLES.min(total_tuple_count / 4)
                 && (other_tuple_count * ENCODED_TUPLE_BYTES) as f64 >= MIN_SAVING_FACTOR * filter_bytes
         }
     }
+}
+
+pub(super) fn choose_filter_kind(
+    overrides: &PlanOverrides,
+    source: &Source,
+    target_count: usize,
+) -> SemiJoin {
+    let is_cheap_to_send = source.tuple_count.saturating_mul(target_count as u64) <= MAX_BLOOM_IDS_SENT;
+    get_forced_filter(overrides).unwrap_or(if is_cheap_to_send {
+        SemiJoin::Bloom
+    } else {
+        SemiJoin::SortedSet
+    })
 }
 
 /// `None` makes the coordinator the only owner.
@@ -120,7 +138,7 @@ mod tests {
         };
         assert!(is_worthwhile(5_000_000, 2_000, 5_000));
         assert!(!is_worthwhile(5_000_000, 2_000, 100));
-        assert!(!is_worthwhile(120_000, 2_000, 5_000));
+        assert!(!is_worthwhile(30_000, 2_000, 5_000));
         assert!(!is_worthwhile(10_000_000, 5_000_000, 5_000));
     }
 }

@@ -1,18 +1,16 @@
-//! The fetch round: collects the winners' events from every node within a byte budget, and builds timelines.
+//! The fetch round: collects the winners' events from every node within a byte budget.
 
-use super::Coordinator;
-use crate::agent::session::Session;
-use crate::leaf::get_trace_event;
+use super::timeline_builder::{Chunk, SampledMatch, Subject, TimelineBuilder, split_page};
+use super::{Coordinator, LINES_PER_MESSAGE};
 use crate::owner::Matcher;
-use crate::protocol::{Cursor, FetchMode, NodeIndex, Output, Task, TraceSize};
+use crate::protocol::{Cursor, FetchMode, Output, Task, TraceSize};
 use crate::runtime::{JobKind, run_blocking};
-use insitu_join::{Match, TraceEvent, Verdict, Winner, find_match};
+use futures::{StreamExt, stream};
+use insitu_join::{Verdict, Winner, find_match};
 use insitu_query::coverage::{GapReason, Round};
-use insitu_query::record::{Certainty, Line, Record, Trace};
-use insitu_query::timeline::stitch_timeline;
+use insitu_query::record::{Record, Trace};
 use insitu_query::{Micros, fingerprint_trace_id, normalize_trace_id};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -25,23 +23,9 @@ const PAGE_BYTES: u64 = 24 << 20;
 const MAX_TRACE_BYTES: u64 = 80 << 20;
 /// More traces with one match time are ordered by fingerprint instead of ID.
 const MAX_TIED_TRACES: usize = 20_000;
-
-/// What selects a trace's lines.
-#[derive(Clone)]
-enum Subject {
-    Pattern(Arc<Matcher>),
-    /// A normalized trace ID.
-    Id(Vec<u8>),
-}
-
-/// Turns one page's lines into timelines. It needs no I/O, so it can run on a blocking thread.
-struct TimelineBuilder {
-    session: Arc<Session>,
-    subject: Subject,
-    is_covered: bool,
-    /// For a trace that was too large to fetch whole: its step events and their match.
-    sampled_match: Option<(Vec<TraceEvent>, Option<Match>)>,
-}
+/// Fewer lines are stitched in less time than a switch of threads takes.
+const MIN_OFFLOADED_LINES: usize = 200;
+const MAX_CONCURRENT_CHUNKS: usize = 3;
 
 impl Coordinator<'_> {
     pub(super) async fn look_up_trace(&mut self, trace_id: &str) {
@@ -186,139 +170,48 @@ impl Coordinator<'_> {
         }
     }
 
+    /// Builds chunks of `page` on several threads, and emits each while the next ones are built.
     async fn build_and_emit(
         &mut self,
         page: &[Winner],
         output: Output,
         subject: &Subject,
-        sampled_match: Option<(Vec<TraceEvent>, Option<Match>)>,
+        sampled_match: Option<SampledMatch>,
     ) {
-        let (session, is_covered) = (self.session.clone(), self.ledger.is_complete());
-        let builder = TimelineBuilder { session, subject: subject.clone(), is_covered, sampled_match };
-        let (page, started) = (page.to_vec(), Instant::now());
-        let build = move || builder.build_page(&page, output.trace_lines);
-        let Ok(mut traces) = run_blocking(&*self.session.agent.runtime, JobKind::Compute, build).await else {
-            return self.truncate(self.describe_cut(GapReason::Failed));
+        let (session, mut started) = (self.session, Instant::now());
+        let builder = &Arc::new(TimelineBuilder::new(
+            session,
+            subject.clone(),
+            self.ledger.is_complete(),
+            sampled_match,
+        ));
+        let build_chunk = async |chunk: Chunk| {
+            if chunk.line_count < MIN_OFFLOADED_LINES {
+                return Ok(builder.build_chunk(chunk));
+            }
+            let builder = builder.clone();
+            run_blocking(&*session.agent.runtime, JobKind::Compute, move || builder.build_chunk(chunk)).await
         };
-        self.ledger.add_elapsed(Round::Fetch, started.elapsed());
-        if let Subject::Id(_) = subject {
-            self.set_total(traces.len() as u64);
+        let chunks = split_page(page, output.trace_lines, LINES_PER_MESSAGE);
+        let mut results =
+            stream::iter(chunks).map(|chunk| build_chunk(chunk)).buffered(MAX_CONCURRENT_CHUNKS);
+        while let Some(result) = results.next().await {
+            self.ledger.add_elapsed(Round::Fetch, started.elapsed());
+            let Ok(traces) = result else { return self.truncate(self.describe_cut(GapReason::Failed)) };
+            if let Subject::Id(_) = subject {
+                self.set_total(traces.len() as u64);
+            }
+            self.emit_traces(traces).await;
+            started = Instant::now();
         }
+    }
+
+    async fn emit_traces(&mut self, mut traces: Vec<Trace>) {
         traces.retain(|trace| self.is_after_cursor(trace.match_time, &trace.trace_id));
         traces.truncate(self.get_remaining_count() as usize);
-        if let Some(trace) = traces.iter().find(|trace| trace.is_truncated) {
-            self.truncate(format!(
-                "the timeline of {} is cut to {} events",
-                trace.trace_id,
-                trace.events.len()
-            ));
+        if let Some(Trace { trace_id, events, .. }) = traces.iter().find(|trace| trace.is_truncated) {
+            self.truncate(format!("the timeline of {trace_id} is cut to {} events", events.len()));
         }
         self.emit(traces.into_iter().map(Record::Trace).collect()).await;
     }
-}
-
-impl TimelineBuilder {
-    /// In the order of the result.
-    fn build_page(&self, page: &[Winner], lines: Vec<([u8; 8], Line)>) -> Vec<Trace> {
-        let mut by_fingerprint: HashMap<u64, Vec<Line>> = HashMap::new();
-        for (fingerprint, line) in lines {
-            by_fingerprint.entry(u64::from_le_bytes(fingerprint)).or_default().push(line);
-        }
-        let nodes = self.session.get_nodes().iter().map(|node| node.name.as_str()).zip(0..).collect();
-        let mut traces = Vec::new();
-        for winner in page {
-            let lines = by_fingerprint.remove(&winner.fingerprint).unwrap_or_default();
-            self.build_traces(winner, lines, &nodes, &mut traces);
-        }
-        traces.sort_by(|left, right| {
-            (right.match_time, &right.trace_id).cmp(&(left.match_time, &left.trace_id))
-        });
-        traces
-    }
-
-    /// Appends one trace, unless different IDs share the winner's fingerprint.
-    fn build_traces(
-        &self,
-        winner: &Winner,
-        lines: Vec<Line>,
-        nodes: &HashMap<&str, NodeIndex>,
-        traces: &mut Vec<Trace>,
-    ) {
-        let mut by_id = group_by_trace_id(lines);
-        let (matcher, pattern) = match (&self.subject, self.session.leaf.statement.get_pattern()) {
-            (Subject::Pattern(matcher), Some(pattern)) => (matcher, pattern),
-            (Subject::Id(key), _) => {
-                return traces.extend(by_id.remove(key).map(|lines| {
-                    let match_time = lines.iter().map(|line| line.key.time).max().unwrap_or_default();
-                    self.build_trace(&Winner { match_time, ..*winner }, lines, None)
-                }));
-            }
-            _ => return,
-        };
-        if by_id.is_empty() {
-            return traces.push(self.build_trace(winner, Vec::new(), None));
-        }
-        let has_collision = by_id.len() > 1;
-        for mut lines in by_id.into_values() {
-            let get_event =
-                |line: &Line| get_trace_event(nodes.get(line.key.node.as_str()).map_or(0, |&it| it), line);
-            let events: Vec<TraceEvent> = lines.iter().map(get_event).collect();
-            let found = match &self.sampled_match {
-                None => find_match(matcher.get_context(pattern), &events),
-                Some((all_events, found)) => found.clone().map(|found| {
-                    let find_index =
-                        |&index: &usize| events.iter().position(|event| *event == all_events[index]);
-                    Match { events: found.events.iter().filter_map(find_index).collect(), ..found }
-                }),
-            };
-            let winner = match &found {
-                Some(found) if has_collision => {
-                    Winner { match_time: found.match_time, verdict: found.verdict, ..*winner }
-                }
-                None if has_collision => continue,
-                _ => *winner,
-            };
-            found.iter().flat_map(|found| &found.events).for_each(|&index| lines[index].is_matched = true);
-            traces.push(self.build_trace(&winner, lines, found.and_then(|found| found.reason)));
-        }
-    }
-
-    fn build_trace(&self, winner: &Winner, mut lines: Vec<Line>, reason: Option<String>) -> Trace {
-        let mut size = TraceSize::default();
-        lines.iter().for_each(|line| size.add_line(line));
-        let trace_id =
-            if lines.is_empty() { format!("unknown-{:016x}", winner.fingerprint) } else { size.trace_id };
-        let max_events = self.session.get_request().options.max_timeline_events as usize;
-        let is_truncated = self.sampled_match.is_some() || lines.len() > max_events;
-        if lines.len() > max_events {
-            lines.sort_by(|left, right| (right.is_matched, &left.key).cmp(&(left.is_matched, &right.key)));
-            lines.truncate(max_events.max(lines.partition_point(|line| line.is_matched)));
-        }
-        for line in lines.iter_mut().filter(|line| line.trace_id.as_ref() != Some(&trace_id)) {
-            line.trace_id = Some(trace_id.clone());
-        }
-        let certainty = winner.verdict.get_certainty(self.is_covered);
-        let reason = (certainty == Certainty::Possible).then(|| {
-            reason.unwrap_or_else(|| "the events that decide the match could not all be fetched".into())
-        });
-        let (events, spans) = stitch_timeline(lines);
-        Trace { trace_id, certainty, reason, match_time: winner.match_time, is_truncated, spans, events }
-    }
-}
-
-/// By normalized ID.
-fn group_by_trace_id(lines: Vec<Line>) -> BTreeMap<Vec<u8>, Vec<Line>> {
-    let normalize = |line: &Line| {
-        line.trace_id.as_ref().and_then(|id| normalize_trace_id(id.as_bytes())).unwrap_or_default()
-    };
-    if let Some(first) = lines.first()
-        && lines.iter().all(|line| line.trace_id == first.trace_id)
-    {
-        return BTreeMap::from([(normalize(first), lines)]);
-    }
-    let mut groups: BTreeMap<Vec<u8>, Vec<Line>> = BTreeMap::new();
-    for line in lines {
-        groups.entry(normalize(&line)).or_default().push(line);
-    }
-    groups
 }

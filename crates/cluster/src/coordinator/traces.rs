@@ -1,6 +1,8 @@
 //! The count and join rounds of a pattern query.
 
-use super::planner::{Shuffle, Source, get_max_inline_tuples, is_filter_worthwhile, plan_shuffle};
+use super::planner::{
+    Shuffle, Source, choose_filter_kind, get_max_inline_tuples, is_filter_worthwhile, plan_shuffle,
+};
 use super::{Coordinator, run_call};
 use crate::agent::session::Session;
 use crate::fanout::{CallControl, Link, Links, race_attempts};
@@ -159,26 +161,18 @@ impl Coordinator<'_> {
         source_count: u64,
     ) {
         let (overrides, total) = (&self.request.options.plan, selections.count_tuples());
-        let count_sources = |tuples: &NodeTuples| -> u64 {
-            (0..StepMask::BITS)
-                .zip(&tuples.step_counts)
-                .filter(|(step, _)| source_steps >> step & 1 == 1)
-                .map(|it| it.1)
-                .sum()
-        };
-        let sources = selections.list_nodes(|tuples| !tuples.is_inline && count_sources(tuples) > 0);
+        let sources = selections.list_nodes(|it| !it.is_inline && count_step_tuples(it, source_steps) > 0);
         let source = Source { tuple_count: source_count, is_inline: sources.is_empty() };
         let targets = selections.list_nodes(|tuples| {
-            let other_count = tuples.tuple_count.saturating_sub(count_sources(tuples));
+            let other_count = count_step_tuples(tuples, !source_steps).min(tuples.tuple_count);
             !tuples.is_inline && is_filter_worthwhile(overrides, total, &source, other_count)
         });
         if targets.is_empty() {
             return;
         }
-        let mut batches =
-            self.gather(Round::Join, Task::ReadTuples { steps: source_steps }, sources).await.batches;
+        let mut batches = self.read_source_tuples(selections, source_steps, sources).await;
         batches.extend(selections.batches.iter().cloned());
-        let is_bloom = overrides.semi_join == Some(SemiJoin::Bloom);
+        let is_bloom = choose_filter_kind(overrides, &source, targets.len()) == SemiJoin::Bloom;
         let encode_ids = if is_bloom { IdFilter::encode_bloom } else { IdFilter::encode_sorted_set };
         let build =
             move || read_fingerprints(&borrow_batches(&batches), source_steps).map(|ids| encode_ids(&ids));
@@ -200,6 +194,25 @@ impl Coordinator<'_> {
             "; semi-join: a {kind} of {byte_count} bytes to {node_count} nodes leaves {remaining_count}"
         )
         .ok();
+    }
+
+    /// The nodes that have no other tuples become inline. Returns the batches of the rest.
+    async fn read_source_tuples(
+        &mut self,
+        selections: &mut Selections,
+        source_steps: StepMask,
+        sources: Vec<NodeIndex>,
+    ) -> Vec<Batch> {
+        let mut batches =
+            self.gather(Round::Join, Task::ReadTuples { steps: source_steps }, sources).await.batches;
+        let is_whole = |batch: &mut Batch| {
+            selections.by_node.get_mut(&batch.node).is_some_and(|tuples| {
+                tuples.is_inline = count_step_tuples(tuples, !source_steps) == 0;
+                tuples.is_inline
+            })
+        };
+        selections.batches.extend(batches.extract_if(.., is_whole));
+        batches
     }
 
     /// The fields that all partitions and pages share.
@@ -331,6 +344,14 @@ impl Coordinator<'_> {
         }
         results
     }
+}
+
+fn count_step_tuples(tuples: &NodeTuples, steps: StepMask) -> u64 {
+    (0..StepMask::BITS)
+        .zip(&tuples.step_counts)
+        .filter(|(step, _)| steps >> step & 1 == 1)
+        .map(|entry| entry.1)
+        .sum()
 }
 
 /// Owners are spaced evenly over `live_nodes`, and so over the grid's layers, from a start that varies by query.
