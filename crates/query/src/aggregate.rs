@@ -10,8 +10,10 @@ pub use rows::Row;
 pub use sketch::{PERCENTILE_ERROR, ValueSummary};
 
 use crate::Micros;
+use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 use sketch::Sketch;
+use std::hash::BuildHasher;
 
 /// The limit on one aggregate's memory. It holds about 100,000 short groups without percentiles.
 pub const MAX_AGGREGATE_BYTES: usize = 8 << 20;
@@ -145,29 +147,35 @@ impl Aggregate {
         self.size_bytes = self.size_bytes.saturating_add(cell.get_sketch_size() - previous_size);
     }
 
-    /// Evicts down to half the limit, so that the sort's cost is spread over many additions.
+    #[inline]
     fn enforce_size_limit(&mut self) {
-        if self.size_bytes <= MAX_AGGREGATE_BYTES {
-            return;
+        while self.size_bytes > MAX_AGGREGATE_BYTES {
+            self.evict_smaller_half();
         }
-        let mut cells: Vec<_> = self.cells.drain().collect();
-        cells.sort_unstable_by(|left, right| {
-            right.1.count.cmp(&left.1.count).then_with(|| left.0.cmp(&right.0))
-        });
-        self.size_bytes = 0;
-        for (key, cell) in cells {
-            if self.size_bytes >= MAX_AGGREGATE_BYTES / 2 {
-                self.count_error = self.count_error.saturating_add(cell.count);
-                break;
-            }
-            self.size_bytes += CELL_OVERHEAD_BYTES + key.len() + cell.get_sketch_size();
-            self.cells.insert(key, cell);
-        }
+    }
+
+    /// Takes linear time, which is spread over the additions that fill the aggregate again.
+    #[cold]
+    fn evict_smaller_half(&mut self) {
+        let get_rank = |key: &[u8], cell: &Cell| (cell.count, FixedState::default().hash_one(key));
+        let mut ranks: Vec<_> = self.cells.iter().map(|(key, cell)| get_rank(key, cell)).collect();
+        let middle = ranks.len() / 2;
+        let median = if ranks.is_empty() { (0, 0) } else { *ranks.select_nth_unstable(middle).1 };
+        self.cells.retain(|key, cell| get_rank(key, cell) > median);
+        self.count_error = self.count_error.saturating_add(median.0);
+        let sizes =
+            self.cells.iter().map(|(key, cell)| CELL_OVERHEAD_BYTES + key.len() + cell.get_sketch_size());
+        self.size_bytes = sizes.sum();
     }
 
     /// The number of events or traces, also of those that did not fit in a group.
     pub fn get_total(&self) -> u64 {
         self.total
+    }
+
+    /// An estimate of the memory that the aggregate holds.
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
     }
 
     /// The earliest `time` that was added.

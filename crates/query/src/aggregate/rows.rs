@@ -4,9 +4,8 @@ use super::{ABSENT_LENGTH, Aggregate, AggregateSpec, Cell, GroupBy, ValueSummary
 use crate::Micros;
 use crate::coverage::Coverage;
 use crate::time::Window;
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 /// The limit on rows that exist only to mark an empty bucket as partial.
 const MAX_EMPTY_ROWS: usize = 20_000;
@@ -23,15 +22,21 @@ pub struct Row {
     pub is_partial: bool,
 }
 
-fn decode_group(mut bytes: &[u8]) -> Vec<Option<String>> {
-    let mut group = Vec::new();
-    while let Some((length, rest)) = bytes.split_first_chunk() {
+/// The cells of one group, each with the start of its bucket.
+struct Group<'a> {
+    key: &'a [u8],
+    total: u128,
+    cells: Vec<(Micros, &'a Cell)>,
+}
+
+fn split_values(mut key: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
+    std::iter::from_fn(move || {
+        let (length, rest) = key.split_first_chunk()?;
         let length = Some(u16::from_le_bytes(*length)).filter(|length| *length != ABSENT_LENGTH);
-        let (value, rest) = rest.split_at(usize::from(length.unwrap_or(0)).min(rest.len()));
-        group.push(length.map(|_| String::from_utf8_lossy(value).into_owned()));
-        bytes = rest;
-    }
-    group
+        let (value, rest) = rest.split_at_checked(length.unwrap_or(0).into())?;
+        key = rest;
+        Some(length.map(|_| value))
+    })
 }
 
 /// The first `limit` buckets, newest first, that one of the ascending `gaps` overlaps within `window`.
@@ -47,31 +52,47 @@ fn list_gap_buckets(spec: &AggregateSpec, gaps: &[Window], window: Window, limit
 }
 
 impl Aggregate {
-    /// The result rows: the largest group first, and each group's buckets oldest first. Those whose time a
-    /// gap of `coverage` overlaps are marked partial. An empty bucket has a row only if it is partial.
-    pub fn into_rows(self, spec: &AggregateSpec, coverage: &Coverage) -> Vec<Row> {
-        let mut groups: BTreeMap<&[u8], Vec<(Micros, &Cell)>> = BTreeMap::new();
+    fn list_top_groups(&self, spec: &AggregateSpec) -> Vec<Group<'_>> {
+        let mut cells: HashMap<&[u8], Vec<(Micros, &Cell)>> = HashMap::default();
         for (key, cell) in &self.cells {
             if let Some((bucket, group)) = key.split_first_chunk() {
-                groups.entry(group).or_default().push((Micros::from_le_bytes(*bucket), cell));
+                cells
+                    .entry(group)
+                    .or_insert_with(|| Vec::with_capacity(1))
+                    .push((Micros::from_le_bytes(*bucket), cell));
             }
         }
         if spec.by == GroupBy::Nothing {
-            groups.entry(&[]).or_default();
+            cells.entry(&[]).or_default();
         }
-        let mut groups: Vec<_> = groups.into_iter().map(|(key, cells)| (decode_group(key), cells)).collect();
-        groups.sort_by_cached_key(|(group, cells)| {
-            (Reverse(cells.iter().map(|(_, cell)| u128::from(cell.count)).sum::<u128>()), group.clone())
+        let groups = cells.into_iter().map(|(key, cells)| Group {
+            key,
+            total: cells.iter().map(|(_, cell)| u128::from(cell.count)).sum(),
+            cells,
         });
-        groups.truncate(spec.top.map_or(usize::MAX, |top| top as usize));
+        let mut groups: Vec<Group<'_>> = groups.collect();
+        let compare_groups = |left: &Group<'_>, right: &Group<'_>| {
+            right.total.cmp(&left.total).then_with(|| split_values(left.key).cmp(split_values(right.key)))
+        };
+        if let Some(top) = spec.top.map(|top| top as usize).filter(|top| *top < groups.len()) {
+            groups.select_nth_unstable_by(top, compare_groups);
+            groups.truncate(top);
+        }
+        groups.sort_unstable_by(compare_groups);
+        groups
+    }
 
+    /// The result rows: the largest group first, and each group's buckets oldest first. Those whose time a
+    /// gap of `coverage` overlaps are marked partial. An empty bucket has a row only if it is partial.
+    pub fn into_rows(self, spec: &AggregateSpec, coverage: &Coverage) -> Vec<Row> {
+        let groups = self.list_top_groups(spec);
         let gaps = coverage.get_uncovered_windows();
         let window =
             Window { since: coverage.window.since, until: coverage.get_end().unwrap_or(Micros::MIN) };
         let gap_buckets = list_gap_buckets(spec, &gaps, window, MAX_EMPTY_ROWS / groups.len().max(1));
         let empty_cell = Cell::default();
         let mut rows = Vec::new();
-        for (group, mut cells) in groups {
+        for Group { key, mut cells, .. } in groups {
             cells.extend(gap_buckets.iter().map(|bucket| (*bucket, &empty_cell)));
             if cells.is_empty() && spec.step.is_none() {
                 cells.push((0, &empty_cell));
@@ -83,7 +104,9 @@ impl Aggregate {
                     spec.step.map(|step| Window { since: bucket, until: bucket.saturating_add(step) });
                 Row {
                     time: range.map(|range| range.since),
-                    group: group.clone(),
+                    group: split_values(key)
+                        .map(|value| Some(String::from_utf8_lossy(value?).into_owned()))
+                        .collect(),
                     count: cell.count,
                     value: cell.sketch.as_ref().map(|sketch| sketch.summarize()),
                     is_partial: gaps.iter().any(|gap| gap.overlaps(range.unwrap_or(Window::ALL))),

@@ -14,6 +14,8 @@ use std::collections::BinaryHeap;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
+const MAX_THREAD_AGGREGATE_BYTES: usize = 512 << 10;
+
 /// Counts the matches of each step.
 pub struct CountSink(Vec<AtomicU64>);
 
@@ -144,15 +146,22 @@ pub struct AggregateSink<'a> {
     projection: Projection<'a>,
     /// One for each thread that is not in `accept` now.
     idle_aggregates: Mutex<Vec<Aggregate>>,
+    /// Takes a thread's aggregate once that is large, which bounds their memory and the time of the last merge.
+    total: Mutex<Aggregate>,
 }
 
 impl<'a> AggregateSink<'a> {
     pub fn new(spec: &'a AggregateSpec) -> AggregateSink<'a> {
-        AggregateSink { spec, projection: Projection::of_aggregate(spec), idle_aggregates: Mutex::default() }
+        AggregateSink {
+            spec,
+            projection: Projection::of_aggregate(spec),
+            idle_aggregates: Mutex::default(),
+            total: Mutex::default(),
+        }
     }
 
     pub fn into_aggregate(self) -> Aggregate {
-        let mut total = Aggregate::default();
+        let mut total = self.total.into_inner();
         self.idle_aggregates.into_inner().into_iter().for_each(|aggregate| total.merge(aggregate));
         total
     }
@@ -178,7 +187,11 @@ impl Sink for AggregateSink<'_> {
                 aggregate.add(self.spec, tuple.time, &key, count, value);
             }
         }
-        self.idle_aggregates.lock().push(aggregate);
+        if aggregate.get_size_bytes() > MAX_THREAD_AGGREGATE_BYTES {
+            self.total.lock().merge(aggregate);
+        } else {
+            self.idle_aggregates.lock().push(aggregate);
+        }
         ControlFlow::Continue(())
     }
 
