@@ -20,23 +20,31 @@ pub struct EventText {
 }
 
 impl EventText {
-    /// Removes labelled trace and span IDs from the message, since a timeline shows them once.
-    pub fn without_ids(mut self, line: &Line) -> EventText {
+    /// Removes the trace and span IDs from the message, since a timeline shows them once.
+    pub fn remove_ids(&mut self, line: &Line) {
         for id in [&line.trace_id, &line.span_id, &line.parent_span_id].into_iter().flatten() {
             let Some((before, after)) = self.message.split_once(id.as_str()) else { continue };
-            let Some(labelled) = before.strip_suffix(": ").or(before.strip_suffix(['=', ':'])) else {
-                continue;
-            };
-            let start = labelled
-                .trim_end_matches(|character: char| character.is_alphanumeric() || "_.-".contains(character));
-            let is_whole_token = (start.is_empty() || start.ends_with(' '))
-                && after.chars().next().is_none_or(char::is_whitespace);
-            if is_whole_token && labelled.to_ascii_lowercase().ends_with("id") {
-                self.message = [start, after.trim_start_matches(' ')].concat().trim_end().to_owned();
+            if let Some((before, after)) = strip_label(before, after).or(strip_brackets(before, after)) {
+                self.message = [before, after.trim_start_matches(' ')].concat().trim_end().to_owned();
             }
         }
-        self
     }
+}
+
+/// The text around `TraceID: ID` or `trace_id=ID`, given the text around the ID.
+fn strip_label<'a>(before: &'a str, after: &'a str) -> Option<(&'a str, &'a str)> {
+    let labelled = before.strip_suffix(": ").or(before.strip_suffix(['=', ':']))?;
+    let start =
+        labelled.trim_end_matches(|character: char| character.is_alphanumeric() || "_.-".contains(character));
+    let is_whole_token =
+        (start.is_empty() || start.ends_with(' ')) && after.chars().next().is_none_or(char::is_whitespace);
+    (is_whole_token && labelled.to_ascii_lowercase().ends_with("id")).then_some((start, after))
+}
+
+/// The text around a request context such as `[ID user project]`, given the text around the ID.
+fn strip_brackets<'a>(before: &'a str, after: &'a str) -> Option<(&'a str, &'a str)> {
+    let (context, after) = after.split_once(']')?;
+    before.strip_suffix('[').filter(|_| !context.contains(['\n', '['])).map(|before| (before, after))
 }
 
 /// Parses events again on the client, since a result holds only their bytes.
@@ -104,5 +112,21 @@ fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
         header: columns.collect::<Vec<_>>().join(" "),
         message: format_message(event.message),
         fields,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_labels_and_brackets_around_an_id_are_stripped() {
+        assert_eq!(strip_label("a TraceID: ", " b"), Some(("a ", " b")));
+        assert_eq!(
+            strip_label("", "\nb").or(strip_label("GET /a?id=", " b")).or(strip_label("order=", "")),
+            None
+        );
+        assert_eq!(strip_brackets("nova [", " user -] b"), Some(("nova ", " b")));
+        assert_eq!(strip_brackets("nova [", "\nb]"), None);
     }
 }

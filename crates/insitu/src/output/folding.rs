@@ -38,7 +38,7 @@ pub fn extract_template(message: &str) -> Vec<&str> {
 }
 
 /// Folds runs of repeats. If that leaves over [`MAX_ROWS`], it folds all repeats into their first occurrence.
-/// Then it omits rows down to `max_rows`, keeping warnings, the spans of pinned events, and shallow spans.
+/// Then it omits rows down to `max_rows`, keeping high levels, the spans of pinned events, and shallow spans.
 pub fn fold_events(events: &[Candidate<'_>], max_rows: usize) -> Vec<Entry> {
     let mut kinds = HashMap::default();
     let first_indexes: Vec<usize> = (events.iter().enumerate())
@@ -67,8 +67,8 @@ fn omit_least_important(events: &[Candidate<'_>], groups: Vec<Vec<usize>>, max_r
     let mut ranking: Vec<usize> = (0..groups.len()).collect();
     ranking.sort_by_key(|group| {
         let event = &events[groups[*group][0]];
-        let severity = event.level.filter(|level| *level >= Level::Warn);
-        (Reverse((event.is_pinned, severity, event.is_in_pinned_span)), event.depth)
+
+        (Reverse((event.is_pinned, event.level.unwrap_or(Level::Info), event.is_in_pinned_span)), event.depth)
     });
     // Each run of omitted groups takes a row too, so showing a group adds 0, 1 or 2 rows.
     let mut is_shown = vec![false; groups.len()];

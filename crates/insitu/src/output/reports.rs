@@ -60,7 +60,7 @@ pub fn format_nodes(terminal: &Terminal, nodes: &[NodeReport]) -> String {
             format_time(health.store.newest_time),
             health
                 .clock_offset
-                .map_or("-".to_owned(), |offset| format!("{:+.1} ms", offset as f64 / MILLISECOND as f64)),
+                .map_or("-".to_owned(), |offset| format!("{:+.1} ms", (offset / 100) as f64 / 10.0)),
         ]);
     }
     table.format(terminal) + &notices

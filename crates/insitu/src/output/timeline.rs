@@ -22,7 +22,7 @@ const FIXED_WIDTH: usize = 2 + 9 + 1 + BAR_WIDTH + 2 + 6;
 /// The width of a message in a pipe or a file, and its least width in a terminal.
 const MESSAGE_WIDTHS: (usize, usize) = (240, 40);
 /// The number of continuation lines that the first error and matched events show.
-const MAX_CONTINUATION_LINES: usize = 4;
+const MAX_CONTINUATION_LINES: usize = 5;
 
 struct Event<'a> {
     line: &'a Line,
@@ -64,11 +64,18 @@ pub fn write_timeline(
     let spans: HashMap<_, _> = trace.spans.iter().map(|span| (SpanKey::from_span(span), span)).collect();
     let errors = trace.events.iter().filter(|line| line.level >= Some(Level::Error));
     let first_error = errors.map(|line| &line.key).min();
+    let mut parse_text = |line| {
+        let mut text = parser.parse_line(line);
+        if max_rows.is_some() {
+            text.remove_ids(line);
+        }
+        text
+    };
     let events: Vec<Event<'_>> = (trace.events.iter())
         .map(|line| Event {
             line,
             span: spans.get(&SpanKey::from_line(line)).copied(),
-            text: parser.parse_line(line).without_ids(line),
+            text: parse_text(line),
             is_first_error: Some(&line.key) == first_error,
         })
         .collect();
@@ -202,8 +209,8 @@ impl Waterfall<'_> {
         // The events that matter most are worth a wrapped line.
         let width = self.get_message_width().max(if event.is_pinned() { MESSAGE_WIDTHS.0 } else { 0 });
         let width = width.saturating_sub(repeats.chars().count());
-        let mut lines = event.text.message.lines().map(|line| escape_lines(line.as_bytes()));
-        let (message, fields) = (lines.next().unwrap_or_default(), escape_text(&event.text.fields));
+        let message = escape_lines(event.text.message.lines().next().unwrap_or_default().as_bytes());
+        let fields = escape_text(&event.text.fields);
         let message = truncate_text(&message, width);
         let fields = truncate_text(&fields, width.saturating_sub(message.chars().count() + 1));
         writeln!(
@@ -221,19 +228,26 @@ impl Waterfall<'_> {
             terminal.paint(DIM, fields),
             source_width = self.source_width,
         )?;
-        let shown_count =
-            if self.is_full { usize::MAX } else { MAX_CONTINUATION_LINES * usize::from(event.is_pinned()) };
-        for line in lines.by_ref().take(shown_count) {
-            writeln!(output, "{:FIXED_WIDTH$}{}", "", truncate_text(&line, width))?;
+        self.write_continuation(output, event, width)
+    }
+
+    /// Shows the start and the end of a pinned event's stack trace, since languages differ on where the cause is.
+    fn write_continuation(&self, output: &mut impl Write, event: &Event<'_>, width: usize) -> io::Result<()> {
+        let lines: Vec<&str> = event.text.message.lines().skip(1).collect();
+        let (head_count, tail_count) = match event.is_pinned() {
+            _ if self.is_full => (lines.len(), 0),
+            true if lines.len() <= MAX_CONTINUATION_LINES => (lines.len(), 0),
+            true => (MAX_CONTINUATION_LINES - 2, 1),
+            false => (0, 0),
+        };
+        let omitted_count = lines.len() - head_count - tail_count;
+        let omission =
+            (omitted_count > 0).then(|| format!("… {}", format_quantity(omitted_count, "more line")));
+        let (head, tail) = (&lines[..head_count], &lines[lines.len() - tail_count..]);
+        for line in head.iter().chain(&omission.as_deref()).chain(tail) {
+            let line = escape_lines(line.as_bytes());
+            writeln!(output, "{:FIXED_WIDTH$}{}", "", self.terminal.paint(DIM, truncate_text(&line, width)))?;
         }
-        match lines.count() {
-            0 => Ok(()),
-            count => writeln!(
-                output,
-                "{:FIXED_WIDTH$}{}",
-                "",
-                terminal.paint(DIM, format!("… {}", format_quantity(count, "more line")))
-            ),
-        }
+        Ok(())
     }
 }
