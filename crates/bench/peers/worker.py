@@ -2,7 +2,8 @@
 
 Usage: worker.py clickhouse|duckdb DATABASE_DIRECTORY THREAD_COUNT LOG_GLOB
 
-After loading, the worker prints one JSON line. It then answers each JSON line on stdin, such as
+It loads the logs unless the directory holds a finished load, and prints one JSON line with the load's time.
+It then answers each JSON line on stdin, such as
 {"name": "trace", "argument": "5e41..."}, with the time, the count and the returned lines.
 
 The queries favour the peers. They know each step's level and whole message, have no time predicate,
@@ -15,6 +16,7 @@ import sys
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import chdb.session
@@ -38,6 +40,9 @@ class Engine(ABC):
     """Both pattern queries are two statements: the count with the newest IDs, then a fetch by ID."""
 
     name: str
+
+    @abstractmethod
+    def load_logs(self, log_glob: str) -> None: ...
 
     @abstractmethod
     def find_flagship(self) -> tuple[int, list[str]]: ...
@@ -84,7 +89,7 @@ class ClickHouse(Engine):
     name = "ClickHouse"
     SELECT_ROWS = "SELECT host, toUnixTimestamp64Micro(ts), * FROM logs"
 
-    def __init__(self, directory: str, thread_count: int, log_glob: str) -> None:
+    def __init__(self, directory: str, thread_count: int) -> None:
         self.session = chdb.session.Session(directory)
         # The condition cache would remember which granules matched in the previous repetition.
         # On cached files, pread is faster than the default method, which hands reads to a thread pool.
@@ -93,6 +98,9 @@ class ClickHouse(Engine):
             " use_query_condition_cache = 0, use_query_condition_cache_for_top_k = 0,"
             " exact_rows_before_limit = 1, local_filesystem_read_method = 'pread', optimize_use_projections = 0"
         )
+
+    def load_logs(self, log_glob: str) -> None:
+        self.execute("DROP TABLE IF EXISTS logs SYNC")
         self.execute("""
             CREATE TABLE logs (
                 ts DateTime64(6, 'UTC') CODEC(Delta, ZSTD(1)), trace_id UInt128, span_id UInt64, parent_span_id UInt64,
@@ -173,15 +181,17 @@ class DuckDb(Engine):
     name = "DuckDB"
     SELECT_ROWS = "SELECT host, epoch_us(ts), * EXCLUDE (host, ts) FROM logs"
 
-    def __init__(self, directory: str, thread_count: int, log_glob: str) -> None:
+    def __init__(self, directory: str, thread_count: int) -> None:
         self.connection = duckdb.connect(f"{directory}/logs.duckdb", config={"threads": thread_count})
         self.execute("SET enable_progress_bar = false")
+
+    def load_logs(self, log_glob: str) -> None:
         attributes = ["method", "route", "tenant", "user", "duration_ms", "item_count", "depot", "weight_kg", "sku"]
         attributes += ["version", "amount_cents", "currency", "provider", "attempt", "pause_ms", "heap_mb", "shard"]
         text_columns = ["trace_id", "span_id", "parent_span_id", "level", "service", "host", "msg", *attributes]
         columns = {"ts": "TIMESTAMP", "status": "SMALLINT", **dict.fromkeys(text_columns, "VARCHAR")}
         self.execute(f"""
-            CREATE TABLE logs AS SELECT ts, trace_id::UUID AS trace_id, ('0x' || span_id)::UBIGINT AS span_id,
+            CREATE OR REPLACE TABLE logs AS SELECT ts, trace_id::UUID AS trace_id, ('0x' || span_id)::UBIGINT AS span_id,
                 ('0x' || parent_span_id)::UBIGINT AS parent_span_id, level, service, host, msg, status,
                 concat_ws(' ', {", ".join(f"source.{name}" for name in attributes)}) AS attributes
             FROM read_json('{log_glob}', format = 'newline_delimited', columns = {columns}) source""")
@@ -233,11 +243,15 @@ class DuckDb(Engine):
 
 def main() -> None:
     engine_name, directory, thread_count, log_glob = sys.argv[1:]
-    engine_classes: dict[str, Callable[[str, int, str], Engine]] = {"clickhouse": ClickHouse, "duckdb": DuckDb}
-    start, cpu_start = time.perf_counter(), time.process_time()
-    engine = engine_classes[engine_name](directory, int(thread_count), log_glob)
-    load = {"seconds": time.perf_counter() - start, "cpu_seconds": time.process_time() - cpu_start}
-    print(json.dumps(load), flush=True)
+    engine_classes: dict[str, Callable[[str, int], Engine]] = {"clickhouse": ClickHouse, "duckdb": DuckDb}
+    engine = engine_classes[engine_name](directory, int(thread_count))
+    load_record = Path(directory, "load.json")
+    if not load_record.exists():
+        start, cpu_start = time.perf_counter(), time.process_time()
+        engine.load_logs(log_glob)
+        load_time = {"seconds": time.perf_counter() - start, "cpu_seconds": time.process_time() - cpu_start}
+        load_record.write_text(json.dumps(load_time))
+    print(load_record.read_text(), flush=True)
     for line in sys.stdin:
         request = json.loads(line)
         print(json.dumps(engine.time_query(request["name"], request["argument"])), flush=True)

@@ -22,7 +22,7 @@ pub struct TestbedArguments {
     binary: PathBuf,
     /// Keep the cluster's indexes here, and reuse those of an earlier run
     #[arg(long, value_name = "DIR", requires = "logs")]
-    state: Option<PathBuf>,
+    pub state: Option<PathBuf>,
     /// Run every measured process on the same N cores
     #[arg(long, value_name = "N", default_value_t = FULL_SIZE_CORE_COUNT)]
     pub cores: usize,

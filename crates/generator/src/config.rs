@@ -50,7 +50,7 @@ pub enum Variant {
     LongLines,
     /// One endless trace with about 500,000 events per full-size hour
     HotTrace,
-    /// Payment logs ten times as much for 6 minutes of each hour
+    /// Payment logs ten times as much in the last 6 minutes of each hour
     Burst,
 }
 

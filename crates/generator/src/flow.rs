@@ -39,10 +39,21 @@ pub struct Line {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Schedule {
-    Steady { per_second: f64 },
-    Since { per_second: f64, start_second: i64 },
-    Hourly { per_second: f64, active_seconds: i64 },
-    Once { second: i64 },
+    Steady {
+        per_second: f64,
+    },
+    Since {
+        per_second: f64,
+        start_second: i64,
+    },
+    /// Active at the end of each hour.
+    Hourly {
+        per_second: f64,
+        active_seconds: i64,
+    },
+    Once {
+        second: i64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

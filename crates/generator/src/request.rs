@@ -68,7 +68,9 @@ impl Batch {
         let request_count = match schedule {
             Schedule::Steady { per_second } => vary(per_second),
             Schedule::Since { per_second, start_second } if second >= start_second => vary(per_second),
-            Schedule::Hourly { per_second, active_seconds } if second.rem_euclid(3_600) < active_seconds => {
+            Schedule::Hourly { per_second, active_seconds }
+                if (-1 - second).rem_euclid(3_600) < active_seconds =>
+            {
                 vary(per_second)
             }
             Schedule::Once { second: scheduled } => u32::from(second == scheduled),

@@ -70,12 +70,12 @@ fn cursors_and_model_agree() {
             node_count,
             gigabytes_per_day,
             failure_scale: 50.0,
-            incident_start: Some(START - 55 * SECOND),
+            incident_start: Some(START - 59 * SECOND),
             variants: vec![Variant::HotTrace, Variant::Burst],
             ..FleetConfig::default()
         };
         let fleet = Fleet::new(config).unwrap();
-        let window = START + 123_456..START + 10 * SECOND;
+        let window = START - 4_123_456..START + 6 * SECOND;
         let mut expected = vec![Vec::new(); fleet.streams.len()];
         let mut renderer = Renderer::new(&fleet);
         for event in list_model_events(&fleet, window.clone()) {

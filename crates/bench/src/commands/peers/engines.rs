@@ -55,7 +55,7 @@ impl SqlEngine {
     pub fn load(
         python: &Path,
         name: &str,
-        scratch_directory: &Path,
+        parent_directory: &Path,
         thread_count: usize,
         log_directory: &Path,
     ) -> Result<SqlEngine> {
@@ -64,8 +64,8 @@ impl SqlEngine {
             seconds: f64,
             cpu_seconds: f64,
         }
-        let database_directory = scratch_directory.join(name);
-        std::fs::create_dir(&database_directory)?;
+        let database_directory = parent_directory.join(name);
+        std::fs::create_dir_all(&database_directory)?;
         let mut command = Command::new(python);
         command.args(["-c", WORKER_SOURCE, name]).arg(database_directory).arg(thread_count.to_string());
         command.arg(std::path::absolute(log_directory)?.join("*/*.log*"));

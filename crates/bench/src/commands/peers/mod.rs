@@ -26,6 +26,9 @@ pub struct Arguments {
     /// The number of timed runs of each query and peer, after one warm-up
     #[arg(long, value_name = "N", default_value_t = 9)]
     repeats: usize,
+    /// Keep the SQL engines' databases here, and reuse those of an earlier run on the same logs
+    #[arg(long, value_name = "DIR", requires = "logs")]
+    databases: Option<PathBuf>,
     /// Use this ripgrep instead of building one
     #[arg(long, value_name = "FILE")]
     ripgrep: Option<PathBuf>,
@@ -107,23 +110,24 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     options.fleet.variants = vec![Variant::JsonOnly];
     options.fleet.clock_skew_ms = CLOCK_SKEW_MS;
     options.history = Some(options.choose_history()?);
-    let has_gzip = !arguments.no_gzip && options.logs.is_none();
     let dataset = options.prepare_dataset(&Layout::default())?;
     ensure!(
         dataset.model.fleet.config.variants == [Variant::JsonOnly],
         "the peers load only --variant json-only"
     );
-    let compressed_dataset = has_gzip.then(|| options.prepare_dataset(&Layout::compressed())).transpose()?;
+    options.logs = None;
+    let compressed_dataset =
+        (!arguments.no_gzip).then(|| options.prepare_dataset(&Layout::compressed())).transpose()?;
 
     let thread_count = system::restrict_cores(arguments.testbed.cores)?;
     let mut peers = Peers { sql_engines: Vec::new(), ripgrep, thread_count };
     if let Some(python) = &python {
         for name in ["clickhouse", "duckdb"] {
-            let scratch_directory = dataset.scratch_directory.path();
+            let parent_directory = arguments.databases.as_deref().unwrap_or(dataset.scratch_directory.path());
             peers.sql_engines.push(SqlEngine::load(
                 python,
                 name,
-                scratch_directory,
+                parent_directory,
                 thread_count,
                 &dataset.log_directory,
             )?);
@@ -136,6 +140,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     if let Some(dataset) = &compressed_dataset {
         println!("gzip files:");
         peers.sql_engines.clear();
+        arguments.testbed.state = None;
         peers.compare(&arguments, dataset, &list_scan_cases(dataset))?;
     }
     println!("all answers agree");
