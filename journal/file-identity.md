@@ -51,6 +51,12 @@ under load. The price is that a reader must find its content again by listing, a
   the same minute. An archive with the plain file's first 64 KiB and its exact length in the trailer now inherits the marks, and
   the indexer verifies it in the background.
 
+## Soak
+
+Ten logrotate modes side by side for 10 minutes, about 550 rotations and 1.3 million lines each (a tenth of the lines for `copy`), with the index on:
+33,388 queries, none with a lost or repeated line. `copytruncate` itself destroyed 0.4% of the lines on this overloaded machine,
+and 12 queries that had listed such lines reported them as `gone`.
+
 ## Listing cost
 
 200 files, 169 of them gzip; p50 of 1,000 listings, in two alternating runs on a busy machine.

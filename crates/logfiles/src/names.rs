@@ -24,7 +24,8 @@ static SUFFIX_RULES: LazyLock<[Regex; 5]> = LazyLock::new(|| {
         format!(r"^(.+{LOG_EXTENSION})[-_]?\d+()$"),
         r"^(.+)\.\d+()$".to_owned(),
         // A digit before the number makes it part of a version or an address, as in `10.0.0.1.log`.
-        format!(r"^(.*\D)\.\d+({LOG_EXTENSION})$"),
+        // A longer number is a port or a process ID.
+        format!(r"^(.*\D)\.\d{{1,3}}({LOG_EXTENSION})$"),
     ]
     .map(|pattern| compile(&pattern))
 });
@@ -137,9 +138,16 @@ mod tests {
 
     #[test]
     fn instance_numbers_are_kept() {
-        for name in
-            ["app-1.log", "app_2.log", "10.0.0.1.log", "0.log", "web-8080.log", "20270107.log", "web-1"]
-        {
+        for name in [
+            "app-1.log",
+            "app_2.log",
+            "10.0.0.1.log",
+            "0.log",
+            "web-8080.log",
+            "web.8080.log",
+            "20270107.log",
+            "web-1",
+        ] {
             assert_eq!(get_stream_name(name), name);
         }
     }
