@@ -3,8 +3,8 @@
 Usage: worker.py clickhouse|duckdb DATABASE_DIRECTORY THREAD_COUNT LOG_GLOB
 
 It loads the logs unless the directory holds a finished load, and prints one JSON line with the load's time.
-It then answers each JSON line on stdin, such as
-{"name": "trace", "argument": "5e41..."}, with the time, the count and the returned lines.
+It then answers each JSON line on stdin, such as {"name": "trace by ID", "argument": "5e41..."}, with the
+time, the count and the returned lines.
 
 The queries favour the peers. They know each step's level and whole message, have no time predicate,
 and return parsed columns instead of source lines. Fields that no query filters on share one column,
@@ -191,7 +191,8 @@ class DuckDb(Engine):
         text_columns = ["trace_id", "span_id", "parent_span_id", "level", "service", "host", "msg", *attributes]
         columns = {"ts": "TIMESTAMP", "status": "SMALLINT", **dict.fromkeys(text_columns, "VARCHAR")}
         self.execute(f"""
-            CREATE OR REPLACE TABLE logs AS SELECT ts, trace_id::UUID AS trace_id, ('0x' || span_id)::UBIGINT AS span_id,
+            CREATE OR REPLACE TABLE logs AS
+            SELECT ts, trace_id::UUID AS trace_id, ('0x' || span_id)::UBIGINT AS span_id,
                 ('0x' || parent_span_id)::UBIGINT AS parent_span_id, level, service, host, msg, status,
                 concat_ws(' ', {", ".join(f"source.{name}" for name in attributes)}) AS attributes
             FROM read_json('{log_glob}', format = 'newline_delimited', columns = {columns}) source""")
