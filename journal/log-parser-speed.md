@@ -7,7 +7,7 @@ the scanner is hand-written, and a property test compares it with `serde_json`.
 ## Method
 
 The machine had no hardware counters and a load of 15 to 200 on 32 cores. Times were bimodal, 1.6 to 2x apart, probably by whether
-the other hardware thread of the core was busy. Twice a single run showed a gain or a loss that a repeat did not. So each step was
+the other hardware thread of the core was busy. Single runs showed gains and losses that repeats did not. So each step was
 judged by instructions per event under callgrind, which repeat to about 1%. At the end the saved binaries were timed alternately,
 25 times each on 3,000 lines. The times below are the best median, with the worst in brackets.
 
@@ -45,7 +45,7 @@ and 3, and account for most of the access logs' loss there (7,984 instructions b
   disassembly was mostly spills, bounds checks and reloads of vector constants around calls. Only the separate small loop helped.
 - One successor per key missed about once a line, because a service alternates between a few kinds of line.
 - Framing first parsed each text line's header to find out whether it starts an event, and parsing then did so again. Comparing
-  the first 10 bytes with the previous line's was the larger part of halving syslog's cost.
+  the first 10 bytes with the previous line's avoids that in step 1, which halved syslog's cost.
 - The first name cache was direct-mapped, and a miss allocated. A hash map that interns names replaced it when predictions
   needed stable IDs.
 

@@ -20,7 +20,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let context = MatchContext {
         pattern: &PATTERN,
         window: Window { since: i64::MIN, until: i64::MAX },
-        settled_until: 0, has_gaps: false,
+        settled_until: 0,
+        has_gaps: false,
         clocks: &Clocks { skew: 500_000, offsets: Vec::new() },
     };
     let request =

@@ -102,7 +102,7 @@ impl<'a> Header<'a> {
                         (Some((timestamp, start..start + length)), level, ids);
                     self.is_level_leading = level.is_some();
                 }
-                // A large whole number only looks like a time since the epoch, so it is weak evidence that an event starts.
+                // Whole epoch seconds may be any large number, so they are weak evidence that an event starts.
                 self.is_time_leading &= length != 10 || parse_decimal(&line[start..start + length]).is_none();
                 return;
             }
@@ -125,15 +125,12 @@ impl<'a> Header<'a> {
     /// Searches the columns after the timestamp, up to the first words of the message.
     #[inline]
     fn scan_columns(&mut self, line: &'a [u8]) {
-        let mut index = self.message_start;
+        // A colon may join the level to the timestamp.
+        let mut index = self.message_start + usize::from(line[self.message_start..].starts_with(b":"));
         let mut word_count = 0;
         let mut previous = None;
         for column_index in 0..MAX_COLUMN_COUNT {
-            // A colon may join the level to the timestamp.
-            index = skip_separators(
-                line,
-                index + usize::from(column_index == 0 && line[index..].starts_with(b":")),
-            );
+            index = skip_separators(line, index);
             if matches!(line[index..], [] | [b'"', ..] | [b'{', b'"', ..]) {
                 return;
             }
