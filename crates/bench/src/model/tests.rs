@@ -141,3 +141,20 @@ fn model_rejects_each_kind_of_wrong_answer() {
     (silent_gap.status, silent_gap.uncovered_nodes) = (Status::Complete, Vec::new());
     assert!(fixture.model.check(&query, &silent_gap).is_err());
 }
+
+#[test]
+fn partial_node_may_contribute_any_of_its_events() {
+    let fixture = Fixture::new(8, vec![Variant::JsonOnly]);
+    let query = fixture.draw_query(QueryClass::Flagship, 1);
+    let mut without_node = fixture.observe_reference(&query, &["payment-1"]);
+    let mut with_node = fixture.observe_reference(&query, &[]);
+    (with_node.status, with_node.uncovered_nodes) = (Status::Partial, without_node.uncovered_nodes.clone());
+    assert!(fixture.model.check(&query, &with_node).is_err(), "a missing node cannot contribute");
+
+    for observation in [&mut with_node, &mut without_node] {
+        observation.uncovered_nodes[0].status = NodeStatus::Partial;
+        fixture.model.check(&query, observation).unwrap();
+    }
+    without_node.count -= 1;
+    assert!(fixture.model.check(&query, &without_node).is_err());
+}

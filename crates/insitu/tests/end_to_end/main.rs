@@ -3,6 +3,7 @@
 mod check;
 mod errors;
 mod exports;
+mod generate;
 mod index_faults;
 mod logrotate;
 mod notices;
