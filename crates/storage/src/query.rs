@@ -13,6 +13,7 @@ mod scan;
 mod select;
 mod sinks;
 mod traces;
+mod verdicts;
 mod verify;
 
 use crate::layout::{Layout, LogFile, SegmentUse};

@@ -239,7 +239,7 @@ impl SegmentBuilder {
                 let Some(mapping) = mappings[id] else { continue };
                 let number =
                     if values[id].kind == Kind::Number { collected_numbers.next() } else { mapping.number };
-                numbers.extend(number.filter(|_| mapping.kind == Kind::Number));
+                numbers.extend(number.filter(|_| mapping.kind.has_column()));
                 if std::mem::replace(&mut last_blocks[id], index) != index {
                     mapping.tokens.iter().for_each(|&token| tokens.add(token));
                 }
@@ -256,16 +256,22 @@ impl SegmentBuilder {
     ) -> (Dictionary, DictionaryIds) {
         let mut builder = DictionaryBuilder::default();
         let mut template_ids = HashMap::default();
-        let add_value = |(mapping, &provisional_id): (&Option<&Mapping>, &u32)| {
-            let Mapping { field, kind, text, variables, .. } = (*mapping)?;
-            let id = *template_ids.entry(provisional_id).or_insert_with(|| {
-                let field = self.collector.fields[*field].key.clone();
-                builder.add_template(&Template { field, kind: *kind, text: text.as_slice().into() })
-            });
-            builder.add_variables(id, *variables);
-            Some(id)
-        };
-        let templates = mappings.iter().zip(&shapes.template_ids).map(add_value).collect();
+        let add_value =
+            |((mapping, &provisional_id), value): ((&Option<&Mapping>, &u32), &collect::Value)| {
+                let Mapping { field, kind, text, variables, .. } = (*mapping)?;
+                let id = *template_ids.entry(provisional_id).or_insert_with(|| {
+                    let field = self.collector.fields[*field].key.clone();
+                    builder.add_template(&Template { field, kind: *kind, text: text.as_slice().into() })
+                });
+                builder.add_variables(id, *variables);
+                if *kind == Kind::Choice {
+                    // The values come in the order in which their mappings numbered them.
+                    builder.add_choice(id, &value.text);
+                }
+                Some(id)
+            };
+        let templates =
+            mappings.iter().zip(&shapes.template_ids).zip(&self.collector.values).map(add_value).collect();
         let mut statistics = vec![(0, u32::MAX); shapes.shapes.len()];
         let mut rows = self.collector.rows.iter().zip(&shapes.shape_ids).rev();
         for block in self.blocks.iter().rev() {

@@ -112,6 +112,15 @@ impl<'a> Decoder<'a> {
         self.read_varint().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
     }
 
+    pub fn skip_column(&mut self, count: usize) -> Result<()> {
+        for _ in 0..count / GROUP_LENGTH {
+            self.read_signed()?;
+            let width = usize::from(self.read_bytes(1)?[0]);
+            self.read_bytes(width * GROUP_LENGTH / 8)?;
+        }
+        (0..count % GROUP_LENGTH).try_for_each(|_| self.read_signed().map(drop))
+    }
+
     /// Appends `convert` applied to each of `count` values to `output`.
     #[inline]
     pub fn read_column<T>(

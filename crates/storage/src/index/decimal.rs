@@ -14,6 +14,16 @@ impl Decimal {
     /// Equal to no parsed number.
     pub const NONE: Decimal = Decimal(u64::MAX);
 
+    pub fn from_integer(integer: u64) -> Decimal {
+        Decimal(integer << FORMAT_BITS)
+    }
+
+    /// The digits without the sign and the decimal point.
+    #[inline]
+    pub fn get_mantissa(self) -> u64 {
+        self.0 >> FORMAT_BITS
+    }
+
     /// `None` unless [`Decimal::format`] gives `text` back.
     #[inline]
     pub fn parse(text: &[u8]) -> Option<Decimal> {

@@ -1,6 +1,7 @@
 //! Templates and shapes: what many events have in common, so that a filter is evaluated once for all of them.
 
 use super::codec::{Result, ensure};
+use super::decimal::{Decimal, DecimalText};
 use super::words::Variables;
 use foldhash::HashMap;
 use insitu_formats::{Level, Resolution};
@@ -41,8 +42,16 @@ pub enum Kind {
     Masked,
     /// The value is in a numeric column.
     Number,
+    /// The value is one of the template's choices, and a numeric column has its index.
+    Choice,
     /// Any number of values, of which only the words are known.
     Text,
+}
+
+impl Kind {
+    pub fn has_column(self) -> bool {
+        matches!(self, Kind::Number | Kind::Choice)
+    }
 }
 
 /// A set of values of one field.
@@ -87,7 +96,7 @@ pub struct Shape {
     pub attributes: Attributes,
     /// In the order of the event's fields.
     pub templates: Vec<u32>,
-    /// Those of `templates` that are of [`Kind::Number`]. A row has one number for each.
+    /// Those of `templates` that have a column. A row has one number for each.
     pub number_templates: Vec<u32>,
     pub row_count: u64,
     /// The length column stores the difference from this.
@@ -101,6 +110,8 @@ pub struct Dictionary {
     pub templates: Vec<Template>,
     /// One per template.
     pub variables: Vec<Variables>,
+    /// One list per template, which is empty unless that is of [`Kind::Choice`].
+    pub choices: Vec<Vec<Box<[u8]>>>,
     /// The most frequent first, which keeps the shape column narrow.
     pub shapes: Vec<Shape>,
     pub stored_list_count: u32,
@@ -111,9 +122,30 @@ impl Dictionary {
         let mut template_ids =
             self.shapes.iter().flat_map(|shape| shape.templates.iter().chain(&shape.number_templates));
         let is_valid = self.variables.len() == self.templates.len()
+            && self.choices.len() == self.templates.len()
             && self.shapes.iter().all(|shape| shape.stored_list < Some(self.stored_list_count))
             && template_ids.all(|&id| (id as usize) < self.templates.len());
         ensure(is_valid, "dictionary")
+    }
+
+    /// The value of a row that has `number` in the column of `template`.
+    #[inline]
+    pub fn get_text<'a>(&'a self, template: u32, number: Decimal, buffer: &'a mut DecimalText) -> &'a [u8] {
+        match self.templates[template as usize].kind {
+            Kind::Choice => {
+                self.choices[template as usize].get(number.get_mantissa() as usize).map_or(&[], |text| text)
+            }
+            _ => number.format(buffer),
+        }
+    }
+
+    /// Roughly the size of its serialized form.
+    pub fn estimate_size(&self) -> usize {
+        let text_size: usize = self.templates.iter().map(|template| 32 + template.text.len()).sum();
+        let choice_size: usize = self.choices.iter().flatten().map(|text| 4 + text.len()).sum();
+        text_size
+            + choice_size
+            + self.shapes.iter().map(|shape| 16 + 2 * shape.templates.len()).sum::<usize>()
     }
 
     /// Chooses the rarest messages, warnings and errors first. Counting by message keeps a frequent message
@@ -150,6 +182,7 @@ impl Dictionary {
 pub struct DictionaryBuilder {
     dictionary: Dictionary,
     template_ids: HashMap<Template, u32>,
+    choice_indexes: HashMap<(u32, Box<[u8]>), Decimal>,
     shape_ids: HashMap<(Attributes, Vec<u32>), u32>,
 }
 
@@ -160,12 +193,22 @@ impl DictionaryBuilder {
             self.template_ids.insert(template.clone(), dictionary.templates.len() as u32);
             dictionary.templates.push(template.clone());
             dictionary.variables.push(Variables::default());
+            dictionary.choices.push(Vec::new());
             dictionary.templates.len() as u32 - 1
         })
     }
 
     pub fn add_variables(&mut self, template_id: u32, variables: Variables) {
         self.dictionary.variables[template_id as usize].extend(variables);
+    }
+
+    /// Returns the number that stands for `text` in the template's column.
+    pub fn add_choice(&mut self, template_id: u32, text: &[u8]) -> Decimal {
+        let choices = &mut self.dictionary.choices[template_id as usize];
+        *self.choice_indexes.entry((template_id, text.into())).or_insert_with(|| {
+            choices.push(text.into());
+            Decimal::from_integer(choices.len() as u64 - 1)
+        })
     }
 
     /// Returns a provisional ID.
@@ -178,7 +221,7 @@ impl DictionaryBuilder {
     ) -> u32 {
         let Dictionary { shapes, templates: all_templates, .. } = &mut self.dictionary;
         let id = *self.shape_ids.entry((attributes, templates)).or_insert_with_key(|(_, templates)| {
-            let is_number = |id: &u32| all_templates[*id as usize].kind == Kind::Number;
+            let is_number = |id: &u32| all_templates[*id as usize].kind.has_column();
             let number_templates = templates.iter().copied().filter(is_number).collect();
             let templates = templates.clone();
             shapes.push(Shape {

@@ -1,8 +1,9 @@
 //! Merges segments without reading the logs, and drops the extents that are no longer in use.
 
 use super::ExtentRef;
-use super::block::{BlockReader, Column};
+use super::block::{BlockReader, Column, Rows};
 use super::codec::{IndexError, Result};
+use super::decimal::Decimal;
 use super::dictionary::{Dictionary, DictionaryBuilder};
 use super::directory::{Directory, Entry};
 use super::segment::{Extent, Header, Segment, SegmentWriter};
@@ -19,6 +20,26 @@ struct Input<'a> {
     /// The output's ID of each shape, and of each block that is kept.
     shape_ids: Vec<u32>,
     block_ids: Vec<Option<u32>>,
+    /// By template: the output's number for each choice.
+    choice_numbers: Vec<Vec<Decimal>>,
+}
+
+impl Input<'_> {
+    /// Gives `rows` the output's shape IDs and choices.
+    fn renumber_rows(&self, rows: &mut Rows) {
+        if self.choice_numbers.iter().any(|numbers| !numbers.is_empty()) {
+            let templates = rows
+                .shapes
+                .iter()
+                .flat_map(|&shape| &self.dictionary.shapes[shape as usize].number_templates);
+            for (&template, number) in templates.zip(&mut rows.numbers) {
+                *number = *self.choice_numbers[template as usize]
+                    .get(number.get_mantissa() as usize)
+                    .unwrap_or(number);
+            }
+        }
+        rows.shapes.iter_mut().for_each(|shape| *shape = self.shape_ids[*shape as usize]);
+    }
 }
 
 /// Marks `segment` as damaged if `result` is an error.
@@ -58,7 +79,7 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], output: W) -> Result<W> {
                     &Column::ALL,
                 ),
             )?;
-            reader.rows.shapes.iter_mut().for_each(|shape| *shape = input.shape_ids[*shape as usize]);
+            input.renumber_rows(&mut reader.rows);
             input.block_ids[index as usize] = Some(writer.get_block_count() as u32);
             writer.add_block(block, &reader.rows)?;
         }
@@ -82,12 +103,16 @@ fn merge_dictionaries<'a>(uses: &[&'a SegmentUse], work: &Work) -> Result<(Dicti
         for (&id, &variables) in template_ids.iter().zip(&dictionary.variables) {
             builder.add_variables(id, variables);
         }
+        let choices = template_ids.iter().zip(&dictionary.choices);
+        let choice_numbers = choices
+            .map(|(&id, texts)| texts.iter().map(|text| builder.add_choice(id, text)).collect())
+            .collect();
         let shape_ids = dictionary.shapes.iter().map(|shape| {
             let templates = shape.templates.iter().map(|&id| template_ids[id as usize]).collect();
             builder.add_shape(shape.attributes, templates, shape.row_count, shape.min_length)
         });
         let (shape_ids, block_ids) = (shape_ids.collect(), vec![None; segment.get_block_count()]);
-        inputs.push(Input { segment, dictionary, shape_ids, block_ids });
+        inputs.push(Input { segment, dictionary, shape_ids, block_ids, choice_numbers });
     }
     let (dictionary, final_ids) = builder.finish();
     for input in &mut inputs {

@@ -21,7 +21,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Ends every segment. Its last byte is the format's version, and a file of another version counts as absent.
-const MAGIC: [u8; 8] = *b"insitu\0\x03";
+const MAGIC: [u8; 8] = *b"insitu\0\x04";
 /// The position of the header, and then [`MAGIC`].
 const FOOTER_BYTES: usize = 4 + MAGIC.len();
 
@@ -112,7 +112,10 @@ impl Segment {
             table.lists.len() == table.dictionary.shapes.len() + table.dictionary.stored_list_count as usize,
             "shape table",
         )?;
-        let size = 2 * size + 160 * (table.dictionary.shapes.len() + table.dictionary.templates.len());
+        let choice_count: usize = table.dictionary.choices.iter().map(Vec::len).sum();
+        let size = 2 * size
+            + 24 * choice_count
+            + 160 * (table.dictionary.shapes.len() + table.dictionary.templates.len());
         Ok((table, size))
     }
 
@@ -186,16 +189,12 @@ impl<W: Write> SegmentWriter<W> {
             .into_lists()
             .map(|list| self.sections.write_section(&list))
             .collect::<Result<_>>()?;
-        let text_size: usize =
-            self.dictionary.templates.iter().map(|template| 32 + template.text.len()).sum();
-        let list_size: usize =
-            self.dictionary.shapes.iter().map(|shape| 16 + 2 * shape.templates.len()).sum();
         let header = Header {
             fingerprint_seed,
             extents,
             traces,
             words,
-            dictionary_size: (text_size + list_size) as u64,
+            dictionary_size: self.dictionary.estimate_size() as u64,
             shape_table: self.sections.write_value(&ShapeTable { dictionary: self.dictionary, lists })?,
             block_table: self.sections.write_value(&self.blocks)?,
         };

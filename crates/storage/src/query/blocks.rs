@@ -3,9 +3,10 @@
 use super::NodeSnapshot;
 use super::decide::{PredicateMask, RowFacts, Verdict};
 use super::output::Output;
-use super::plan::{BlockTask, SegmentPlan, TaskGroup, VerdictTable};
+use super::plan::{BlockTask, SegmentPlan, TaskGroup};
 use super::scan::ScanTask;
 use super::select::{Demand, Sink};
+use super::verdicts::VerdictTable;
 use super::verify::Verifier;
 use crate::index::block::{Block, BlockReader, Column, Rows};
 use crate::index::codec::Result;
@@ -120,6 +121,9 @@ impl BlockView<'_> {
     pub fn load_columns(&mut self, columns: &[Column]) -> Result<()> {
         let (plan, shapes) = (self.plan, self.plan.decider.get_shapes());
         if self.task.stored.is_empty() {
+            if columns.contains(&Column::Numbers) {
+                self.reader.needed_templates.get_or_insert_with(|| plan.decider.list_number_templates());
+            }
             self.reader.load_columns(
                 &plan.segment.reader,
                 &self.snapshot.work,
@@ -210,11 +214,21 @@ impl BlockView<'_> {
             infos.filter_map(|(index, info)| Some((index, info.fingerprint?))).collect();
         matches.retain_mut(|RowMatch { row, steps }| {
             let rows = self.get_rows();
-            let mut verdict = self.table.verdicts[rows.shapes[*row as usize] as usize];
+            let shape = rows.shapes[*row as usize] as usize;
+            let mut verdict = self.table.verdicts[shape];
+            if verdict.unknown & *steps == 0 {
+                *steps &= verdict.matched;
+                return *steps != 0;
+            }
+            let known = self.table.find_number_verdict(&self.plan.decider, rows, *row as usize);
+            if let Some(matched) = known {
+                *steps &= matched;
+                return *steps != 0;
+            }
             let misses = fingerprints.iter().fold(0, |misses, &(index, fingerprint)| {
                 misses | PredicateMask::from(rows.get_fingerprint(*row as usize) != fingerprint) << index
             });
-            if verdict.unknown & *steps != 0 && (misses != 0 || verdict.open_numbers != 0) {
+            if misses != 0 || verdict.open_numbers != 0 {
                 verdict = self.decide_row(*row as usize, misses);
             }
             if verdict.unknown & *steps != 0 {

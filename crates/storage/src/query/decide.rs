@@ -4,7 +4,7 @@ use super::predicates::{Outcome, Predicates, is_target};
 use super::prefilter::Prefilter;
 use super::select::{Value, join_field_names};
 use crate::index::decimal::{Decimal, DecimalText};
-use crate::index::dictionary::{Attributes, FieldKey, Kind, Shape};
+use crate::index::dictionary::{Attributes, FieldKey, Kind, Shape, Template};
 use crate::index::segment::ShapeTable;
 use insitu_query::filter::{SourceFields, Target, Test};
 use insitu_query::pattern::StepMask;
@@ -41,6 +41,8 @@ pub struct Verdict {
     /// of `open_numbers` stands for all further numbers.
     pub open_predicates: PredicateMask,
     pub open_numbers: u32,
+    /// An unknown step depends on a value that is in no column.
+    pub needs_log: bool,
 }
 
 impl Verdict {
@@ -123,8 +125,7 @@ impl<'a> Decider<'a> {
             3 => return Outcome::True,
             code => return Outcome::Unknown((code - 4) as u16),
         }
-        let outcome = self.predicates.infos[predicate]
-            .decide_template(&dictionary.templates[template], &dictionary.variables[template]);
+        let outcome = self.predicates.infos[predicate].decide_template(dictionary, template);
         let code = match outcome {
             Outcome::Unrelated => 1,
             Outcome::False => 2,
@@ -133,6 +134,25 @@ impl<'a> Decider<'a> {
         };
         cell.inspect(|cell| cell.store(code, Ordering::Relaxed));
         outcome
+    }
+
+    /// The templates whose columns a verdict or a projection may need.
+    pub fn list_number_templates(&self) -> Vec<u32> {
+        let targets = &self.predicates.selection.projection.targets;
+        let is_needed = |(id, template): &(usize, &Template)| {
+            let is_open = |predicate| matches!(self.get_outcome(predicate, *id), Outcome::Unknown(_));
+            template.kind.has_column()
+                && (targets.iter().any(|target| is_target(target, &template.field))
+                    || (0..self.predicates.infos.len()).any(is_open))
+        };
+        self.table
+            .dictionary
+            .templates
+            .iter()
+            .enumerate()
+            .filter(is_needed)
+            .map(|(id, _)| id as u32)
+            .collect()
     }
 
     pub fn decide_shape(&self, shape: &Shape, block: &BlockFacts, row: RowFacts<'_>) -> Verdict {
@@ -145,7 +165,7 @@ impl<'a> Decider<'a> {
             let mut open = verdict;
             let result = filter.evaluate(&mut |predicate| {
                 let index = self.predicates.get_index(predicate);
-                let result = self.decide_predicate(index, shape, block, row, &mut open.open_numbers);
+                let result = self.decide_predicate(index, shape, block, row, &mut open);
                 if result.is_none() {
                     open.open_predicates |= PredicateMask::unbounded_shl(1, index as u32);
                 }
@@ -165,7 +185,7 @@ impl<'a> Decider<'a> {
         shape: &Shape,
         block: &BlockFacts,
         row: RowFacts<'_>,
-        open_numbers: &mut u32,
+        open: &mut Verdict,
     ) -> Option<bool> {
         let info = &self.predicates.infos[index];
         let (target, test, attributes) = (&info.predicate.target, &info.predicate.test, shape.attributes);
@@ -185,7 +205,10 @@ impl<'a> Decider<'a> {
                 (_, Test::Present) => Some(true),
                 (Target::Level, _) => attributes.level.map(|level| test.matches(level.as_str().as_bytes())),
                 (_, Test::SameTraceId(_)) if !is_found(1) => Some(false),
-                _ => None,
+                _ => {
+                    open.needs_log = true;
+                    None
+                }
             };
         }
         let (mut result, mut has_own_value, mut may_have_own_value) = (Some(false), false, false);
@@ -199,13 +222,18 @@ impl<'a> Decider<'a> {
                     match (shape.number_templates.iter().position(|&number_id| number_id == id), row.numbers)
                     {
                         (Some(position), Some(numbers))
-                            if test.matches(numbers[position].format(&mut DecimalText::default())) =>
+                            if test.matches(self.table.dictionary.get_text(
+                                id,
+                                numbers[position],
+                                &mut DecimalText::default(),
+                            )) =>
                         {
                             return Some(true);
                         }
                         (Some(_), Some(_)) => {}
                         (position, _) => {
-                            *open_numbers |= position.map_or(0, |position| 1 << position.min(31));
+                            open.open_numbers |= position.map_or(0, |position| 1 << position.min(31));
+                            open.needs_log |= position.is_none();
                             result = None;
                         }
                     }

@@ -212,11 +212,17 @@ impl<'a> Output<'a> {
     }
 
     fn push_values(&mut self, shape: u32, get_number: impl Fn(usize) -> Decimal) {
+        let dictionary = &self.plan.decider.table.dictionary;
         let projected = self.projections[shape as usize].iter().flatten().flat_map(|shape| &shape.values);
         self.batch.values.extend(projected.map(|projected| match projected {
             Projected::Constant(value) => value.clone(),
             Projected::Number(index) => {
-                Some(Arc::from(get_number(*index).format(&mut DecimalText::default())))
+                let template = dictionary.shapes[shape as usize].number_templates[*index];
+                Some(Arc::from(dictionary.get_text(
+                    template,
+                    get_number(*index),
+                    &mut DecimalText::default(),
+                )))
             }
         }));
     }

@@ -1,18 +1,17 @@
 //! Decides, for one segment, which blocks a selection must visit and what it must read of each.
 
 use super::NodeSnapshot;
-use super::decide::{BlockFacts, Decider, PredicateMask, RowFacts, Verdict};
-use super::predicates::{Predicates, Probe};
+use super::decide::{Decider, PredicateMask};
+use super::predicates::Predicates;
 use super::scan::get_task_bytes;
 use super::select::{Demand, Sink};
+use super::verdicts::{VerdictTable, VerdictTables, run_probes};
 use crate::index::block::Block;
 use crate::index::codec::Result;
-use crate::index::directory::Directory;
 use crate::index::postings::{read_postings, read_stored_list};
 use crate::index::segment::Segment;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, THREAD_COST};
-use foldhash::HashMap;
 use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_query::store::Work;
@@ -21,41 +20,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// Past this many verdicts, further blocks share the verdicts that hold for any block.
-const MAX_VERDICT_COUNT: usize = 1 << 16;
 const STORED_ROW_COST: Cost = 12;
 const COLUMN_ROW_COST: Cost = 5;
 const UNKNOWN_ROW_COST: Cost = 100;
 /// Reading and inflating from the previous checkpoint.
 const COMPRESSED_BLOCK_COST: Cost = 1_000_000;
 const MAX_GROUPS_PER_SEGMENT: Cost = 256;
-
-/// The verdicts of all shapes for the blocks with the same facts.
-pub struct VerdictTable {
-    pub facts: BlockFacts,
-    pub verdicts: Vec<Verdict>,
-    has_candidate: bool,
-    /// By shape: the steps that it may match, or 0 if its rows are quiet. Empty until a task uses the table.
-    pub visited_steps: Vec<StepMask>,
-}
-
-impl VerdictTable {
-    /// The steps that a quiet row of `shape` may match if a prefilter matches in it, or 0 if it is not quiet.
-    #[inline]
-    pub fn get_quiet_steps(&self, shape: usize) -> StepMask {
-        self.verdicts[shape].get_possible() & !self.visited_steps[shape]
-    }
-
-    fn find_quiet_shapes(&mut self, decider: &Decider<'_>) {
-        let get_visited_steps = |(shape, verdict): (_, &Verdict)| {
-            let row = RowFacts { numbers: None, misses: decider.find_searchable(verdict.open_predicates) };
-            let is_quiet =
-                row.misses != 0 && decider.decide_shape(shape, &self.facts, row).get_possible() == 0;
-            if is_quiet { 0 } else { verdict.get_possible() }
-        };
-        self.visited_steps = decider.get_shapes().iter().zip(&self.verdicts).map(get_visited_steps).collect();
-    }
-}
 
 /// A block that may have matches.
 #[derive(Clone)]
@@ -127,8 +97,7 @@ pub struct SegmentPlan<'a> {
     pub segment: &'a Segment,
     pub decider: Decider<'a>,
     pub blocks: Arc<Vec<Block>>,
-    pub tables: Vec<VerdictTable>,
-    table_indexes: HashMap<BlockFacts, usize>,
+    pub tables: VerdictTables,
     pub tasks: Vec<BlockTask<'a>>,
     /// By task and step.
     pub counts: Vec<u64>,
@@ -159,8 +128,7 @@ impl<'a> SegmentPlan<'a> {
             segment: &used.segment,
             decider: Decider::new(predicates, index.load_shape_table(&used.segment, work)?),
             blocks: Arc::default(),
-            tables: Vec::new(),
-            table_indexes: HashMap::default(),
+            tables: VerdictTables::default(),
             tasks: Vec::new(),
             counts: Vec::new(),
             postings: Vec::new(),
@@ -177,7 +145,7 @@ impl<'a> SegmentPlan<'a> {
                 if times.uses_modified {
                     snapshot.findings.lock().add_untimed_file(file);
                 }
-                let table = plan.find_file_table(file);
+                let table = plan.tables.find_file_table(&plan.decider, file.get_fields());
                 candidates
                     .extend(plan.tables[table].has_candidate.then(|| (file, table, extent.blocks.clone())));
             }
@@ -187,12 +155,14 @@ impl<'a> SegmentPlan<'a> {
         let found =
             if has_unknown { Some(run_probes(&used.segment, &predicates.probes, work)?) } else { None };
         for (file, file_table, blocks) in candidates {
-            let default_table =
-                found.as_ref().map_or(file_table, |_| plan.find_block_table(file_table, Vec::new()));
+            let default_table = found
+                .as_ref()
+                .map_or(file_table, |_| plan.tables.find_block_table(&plan.decider, file_table, Vec::new()));
             for block in blocks.map(|block| block as usize) {
                 let probes = found.as_ref().and_then(|found| found.get(&block));
-                let table =
-                    probes.map_or(default_table, |probes| plan.find_block_table(file_table, probes.clone()));
+                let table = probes.map_or(default_table, |probes| {
+                    plan.tables.find_block_table(&plan.decider, file_table, probes.clone())
+                });
                 if plan.tables[table].has_candidate {
                     if plan.blocks.is_empty() {
                         plan.blocks = index.load_block_table(&used.segment, work)?;
@@ -214,51 +184,6 @@ impl<'a> SegmentPlan<'a> {
         Ok(Some(plan))
     }
 
-    /// The verdicts that hold for every block of `file`.
-    fn find_file_table(&mut self, file: &LogFile) -> usize {
-        let source_results = self.decider.predicates.infos.iter().map(|info| {
-            info.predicate
-                .target
-                .get_source_value(file.get_fields())
-                .is_some_and(|value| info.predicate.test.matches(value))
-        });
-        let facts = BlockFacts { source_results: source_results.collect(), found_probes: None };
-        self.table_indexes.get(&facts).copied().unwrap_or_else(|| {
-            let shapes = self.decider.get_shapes().iter();
-            let verdicts =
-                shapes.map(|shape| self.decider.decide_shape(shape, &facts, RowFacts::default())).collect();
-            self.add_table(facts, verdicts)
-        })
-    }
-
-    /// Refines `file_table` for the blocks that exactly `found_probes` found.
-    fn find_block_table(&mut self, file_table: usize, found_probes: Vec<usize>) -> usize {
-        let general = &self.tables[file_table];
-        let facts = BlockFacts {
-            source_results: general.facts.source_results.clone(),
-            found_probes: Some(found_probes),
-        };
-        match self.table_indexes.get(&facts) {
-            Some(&index) => index,
-            None if self.tables.len() > 2 + MAX_VERDICT_COUNT / general.verdicts.len().max(1) => file_table,
-            None => {
-                let refine = |(shape, verdict): (_, &Verdict)| match verdict.unknown {
-                    0 => *verdict,
-                    _ => self.decider.decide_shape(shape, &facts, RowFacts::default()),
-                };
-                let verdicts = self.decider.get_shapes().iter().zip(&general.verdicts).map(refine).collect();
-                self.add_table(facts, verdicts)
-            }
-        }
-    }
-
-    fn add_table(&mut self, facts: BlockFacts, verdicts: Vec<Verdict>) -> usize {
-        let has_candidate = verdicts.iter().any(|verdict| verdict.get_possible() != 0);
-        self.table_indexes.insert(facts.clone(), self.tables.len());
-        self.tables.push(VerdictTable { facts, verdicts, has_candidate, visited_steps: Vec::new() });
-        self.tables.len() - 1
-    }
-
     fn add_task(&mut self, file: &'a LogFile, block: usize, table: usize) {
         let window = self.blocks[block].times.to_window(file.content.generation.modified);
         let (mut overlapping_steps, mut containing_steps) = (0, 0);
@@ -269,9 +194,7 @@ impl<'a> SegmentPlan<'a> {
                     << step;
         }
         if overlapping_steps != 0 {
-            if self.tables[table].visited_steps.is_empty() {
-                self.tables[table].find_quiet_shapes(&self.decider);
-            }
+            self.tables.mark_used(&self.decider, table);
             self.tasks.push(BlockTask {
                 file,
                 block,
@@ -442,25 +365,4 @@ fn group_by_task<T>(entries: &mut [T], get_task: impl Fn(&T) -> u32) -> Vec<(usi
         (get_task(&group[0]) as usize, end - group.len()..end)
     });
     groups.collect()
-}
-
-/// For each block that a probe finds, those probes in ascending order.
-fn run_probes(segment: &Segment, probes: &[Probe], work: &Work) -> Result<HashMap<usize, Vec<usize>>> {
-    let mut found: HashMap<usize, Vec<usize>> = HashMap::default();
-    let mut look_up = |directory: &Directory, get_key: fn(&Probe) -> Option<u32>| -> Result<()> {
-        let mut keyed: Vec<(u32, usize)> =
-            probes.iter().enumerate().filter_map(|(index, probe)| Some((get_key(probe)?, index))).collect();
-        keyed.sort_unstable();
-        let keys: Vec<u32> = keyed.iter().map(|&(key, _)| key).collect();
-        for entry in directory.find_entries(&segment.reader, &keys, work)? {
-            let matching = keyed[keys.partition_point(|&key| key < entry.get_key())..].iter();
-            let indexes = matching.take_while(|(key, _)| *key == entry.get_key()).map(|&(_, index)| index);
-            found.entry(entry.get_block() as usize).or_default().extend(indexes);
-        }
-        Ok(())
-    };
-    look_up(&segment.header.words, |probe| probe.word_key)?;
-    look_up(&segment.header.traces, |probe| probe.trace_key)?;
-    found.values_mut().for_each(|indexes| indexes.sort_unstable());
-    Ok(found)
 }

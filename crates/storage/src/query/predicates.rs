@@ -2,9 +2,9 @@
 
 use super::prefilter::Prefilter;
 use super::select::Selection;
-use crate::index::dictionary::{FieldKey, Kind, PLACEHOLDER, Template};
+use crate::index::dictionary::{Dictionary, FieldKey, Kind, PLACEHOLDER};
 use crate::index::directory::get_key;
-use crate::index::words::{Alphabet, DIGITS, Variables, get_alphabet, get_word_key, is_hex_id, visit_words};
+use crate::index::words::{Alphabet, DIGITS, get_alphabet, get_word_key, is_hex_id, visit_words};
 use foldhash::HashMap;
 use insitu_formats::fingerprint_trace_id;
 use insitu_query::filter::{
@@ -145,7 +145,8 @@ impl<'a> PredicateInfo<'a> {
         self.regex_prefilter.get_or_init(|| Prefilter::from_regex(regex)).as_ref()
     }
 
-    pub fn decide_template(&self, template: &Template, variables: &Variables) -> Outcome {
+    pub fn decide_template(&self, dictionary: &Dictionary, id: usize) -> Outcome {
+        let (template, variables) = (&dictionary.templates[id], &dictionary.variables[id]);
         let Predicate { target, test } = self.predicate;
         if !is_target(target, &template.field) {
             return Outcome::Unrelated;
@@ -155,6 +156,15 @@ impl<'a> PredicateInfo<'a> {
         match (test, template.kind) {
             (Test::Present, _) if !is_anonymous => return Outcome::True,
             (_, Kind::Exact) => return to_outcome(test.matches(&template.text)),
+            (_, Kind::Choice) => {
+                let mut results = dictionary.choices[id].iter().map(|text| test.matches(text));
+                let first = results.next().unwrap_or(false);
+                return if results.all(|result| result == first) {
+                    to_outcome(first)
+                } else {
+                    Outcome::Unknown(0)
+                };
+            }
             (Test::Compare(_), Kind::Masked)
                 if !template.text.iter().all(|byte| b"0+-.eE".contains(byte)) =>
             {

@@ -37,7 +37,7 @@ pub struct Projection<'a> {
 pub const NAME_SEPARATOR: u8 = 0xff;
 
 /// The number of segments whose postings are in memory at a time.
-const SEGMENTS_PER_WAVE: usize = 16;
+const SEGMENTS_PER_WAVE: usize = 8;
 const PLAN_COST_PER_BLOCK: Cost = 100;
 const PLAN_COST_PER_SEGMENT: Cost = 15_000;
 

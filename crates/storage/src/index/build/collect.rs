@@ -18,7 +18,12 @@ pub const ANONYMOUS_FIELD: usize = 0;
 /// Later fields of an event with the same name share one text field.
 const MAX_OCCURRENCE: u8 = 8;
 /// A field with more distinct values that contain digits gets masked templates.
-const MAX_EXACT_VALUES: u32 = 64;
+pub const MAX_EXACT_VALUES: u32 = 64;
+/// The same for a named field of short values that repeat, which can have a column of choices.
+const MAX_CHOICES: u32 = 6_000;
+const MAX_CHOICE_BYTES: usize = 128;
+/// If this many values of a field include no more than a few repeats, they are unique IDs.
+const UNIQUE_SAMPLE_COUNT: u32 = 512;
 /// A longer value has no template.
 const MAX_TEMPLATE_BYTES: usize = 16 << 10;
 
@@ -28,6 +33,7 @@ pub struct Field {
     is_opaque: bool,
     /// The number of [`Kind::Exact`] values that contain digits.
     pub exact_count: u32,
+    pub row_count: u32,
     /// Some value with digits did not become a [`Kind::Exact`] value.
     pub has_overflowed: bool,
     /// The union of the bits of the field's numbers.
@@ -41,6 +47,23 @@ pub struct Field {
     row_mark: u32,
     /// The field for the next occurrence of the name within an event.
     repeat: Option<usize>,
+}
+
+impl Field {
+    /// Whether filters can name the field, and a column of choices would serve them.
+    pub fn allows_choices(&self) -> bool {
+        !self.key.name.is_empty() && self.key.targets & FieldKey::MESSAGE == 0
+    }
+
+    fn accepts_choice(&self, text: &[u8]) -> bool {
+        let is_unique = self.exact_count >= UNIQUE_SAMPLE_COUNT
+            && self.row_count - self.exact_count < self.exact_count / 64;
+        self.allows_choices()
+            && !is_unique
+            && self.exact_count < MAX_CHOICES
+            && text.len() <= MAX_CHOICE_BYTES
+            && Decimal::parse(text).is_none()
+    }
 }
 
 /// A provisional template.
@@ -254,6 +277,7 @@ impl Collector {
             key,
             is_opaque,
             exact_count: 0,
+            row_count: 0,
             has_overflowed: false,
             number_bits: 0,
             value_ids: HashTable::new(),
@@ -299,6 +323,7 @@ impl Collector {
         let field = &mut self.fields[index];
         let is_repeated =
             std::mem::replace(&mut field.row_mark, self.rows.len() as u32 + 1) as usize > self.rows.len();
+        field.row_count += u32::from(!is_repeated);
         let id = if field.is_opaque {
             self.add_opaque_text(index, text, event)
         } else {
@@ -386,7 +411,7 @@ impl Collector {
         let field = &mut self.fields[index];
         if !field.has_overflowed {
             let has_digit = get_alphabet(text) & DIGITS != 0;
-            if !has_digit || field.exact_count < MAX_EXACT_VALUES {
+            if !has_digit || field.exact_count < MAX_EXACT_VALUES || field.accepts_choice(text) {
                 field.exact_count += u32::from(has_digit);
                 return self.insert_value(index, Kind::Exact, text.into());
             }

@@ -1,6 +1,6 @@
 //! Chooses each field's templates once all values are known, so that any log has a bounded dictionary.
 
-use super::collect::{ANONYMOUS_FIELD, Collector, Value, mask_words};
+use super::collect::{ANONYMOUS_FIELD, Collector, MAX_EXACT_VALUES, Value, mask_words};
 use super::tokens::{Token, Tokens};
 use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::{FieldKey, Kind};
@@ -11,6 +11,8 @@ use foldhash::{HashMap, HashSet};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Detail {
     Exact,
+    /// One template lists all values, and a column says which a row has.
+    Choice,
     /// Words with digits are variables.
     Masked,
     /// So are words in fewer rows than this, and a template with fewer rows gives way to plain words.
@@ -23,7 +25,8 @@ pub enum Detail {
 impl Detail {
     pub fn reduce(self) -> Detail {
         match self {
-            Detail::Exact => Detail::Masked,
+            Detail::Exact => Detail::Choice,
+            Detail::Choice => Detail::Masked,
             Detail::Masked => Detail::Frequent(3),
             Detail::Frequent(min_count @ ..200) => Detail::Frequent(min_count * 5),
             Detail::Frequent(_) => Detail::Words,
@@ -34,6 +37,8 @@ impl Detail {
 
 /// A numeric field with more values is cheaper as a column than as part of the shape.
 const MAX_EXACT_NUMBERS: u32 = 12;
+/// The most templates of a field other than the message.
+pub const MAX_FIELD_TEMPLATES: usize = 256;
 /// Values that repeat less often than this on average are probably not a fixed set.
 const MIN_EXACT_REPEATS: u32 = 4;
 
@@ -45,7 +50,7 @@ pub struct Mapping {
     pub variables: Variables,
     /// The words that the collector left in the value's text, and that the template leaves out.
     pub tokens: Vec<Token>,
-    /// Set if an exact value moves to the numeric column.
+    /// Set if an exact value moves to a column.
     pub number: Option<Decimal>,
 }
 
@@ -61,6 +66,8 @@ pub struct FieldPlan {
     pub is_message: bool,
     /// The field can become anonymous.
     pub is_ordinary: bool,
+    /// The field's values are all known, repeat, and are not mostly numbers.
+    has_choices: bool,
     /// The estimated size of the field's numeric column, or 0 if it has none.
     pub column_bytes: u64,
 }
@@ -85,12 +92,21 @@ impl FieldPlan {
             number_count += if value.kind == Kind::Number || number.is_some() { value.count } else { 0 };
             number_bits |= number.map_or(0, |number| number.0 >> FORMAT_BITS);
         }
+        let has_choices = field.allows_choices()
+            && !field.has_overflowed
+            && number_count <= row_count / 2
+            && value_ids.len() < (row_count - row_count / 8) as usize
+            && value_ids.iter().all(|&id| collector.values[id as usize].kind == Kind::Exact);
+        let (column_count, max_number) =
+            if has_choices { (row_count, value_ids.len() as u64) } else { (number_count, number_bits) };
         let is_fixed_set = !field.has_overflowed
+            && field.exact_count <= MAX_EXACT_VALUES
+            && (!has_choices || value_ids.len() <= MAX_FIELD_TEMPLATES)
             && (field.exact_count == 1 || field.exact_count * MIN_EXACT_REPEATS <= row_count)
             && (number_count < row_count || field.exact_count <= MAX_EXACT_NUMBERS);
         FieldPlan {
             index,
-            detail: if is_fixed_set { Detail::Exact } else { Detail::Masked },
+            detail: if is_fixed_set { Detail::Exact } else { Detail::Choice },
             value_ids,
             mappings: Vec::new(),
             row_count,
@@ -98,14 +114,30 @@ impl FieldPlan {
             template_bytes: 0,
             is_message: field.key.targets & FieldKey::MESSAGE != 0,
             is_ordinary: field.key.targets & (FieldKey::MESSAGE | FieldKey::SERVICE) == 0,
-            column_bytes: (u64::from(number_count) * u64::from((number_bits | 1).ilog2() + 1)).div_ceil(8),
+            has_choices,
+            column_bytes: (u64::from(column_count) * u64::from((max_number | 1).ilog2() + 1)).div_ceil(8),
         }
     }
 
     /// Maps the field's values with `detail`.
     pub fn apply(&mut self, collector: &Collector, detail: Detail) {
+        let detail = if detail == Detail::Choice && !(self.has_choices && self.column_bytes > 0) {
+            detail.reduce()
+        } else {
+            detail
+        };
         self.detail = detail;
         let values: Vec<&Value> = self.value_ids.iter().map(|&id| &collector.values[id as usize]).collect();
+        if detail == Detail::Choice {
+            let create_choice = |index| Mapping {
+                number: Some(Decimal::from_integer(index)),
+                ..self.create_mapping(Kind::Choice, Vec::new())
+            };
+            self.mappings = (0..values.len() as u64).map(create_choice).collect();
+            (self.template_count, self.template_bytes) =
+                (1, values.iter().map(|value| value.text.len()).sum());
+            return;
+        }
         let min_count = if let Detail::Frequent(min_count) = detail { min_count } else { 0 };
         let mut word_counts: HashMap<&[u8], u32> = HashMap::default();
         for value in values.iter().filter(|_| min_count > 0) {
@@ -163,7 +195,7 @@ impl FieldPlan {
         }
         let mut mapping =
             Mapping { variables: value.variables, ..self.create_mapping(Kind::Text, Vec::new()) };
-        let has_column = self.column_bytes > 0 && detail < Detail::Words;
+        let has_column = self.column_bytes > 0 && !self.has_choices && detail < Detail::Words;
         mapping.number = parse_exact_number(value).filter(|_| has_column);
         let mut has_variable = false;
         mask_words(&value.text, &mut mapping.text, |word, alphabet| {

@@ -2,16 +2,13 @@
 
 use super::budget::Budget;
 use super::collect::{ANONYMOUS_FIELD, Collector};
-use super::generalize::{Detail, FieldPlan};
+use super::generalize::{Detail, FieldPlan, MAX_FIELD_TEMPLATES};
 use crate::index::dictionary::{Attributes, Kind};
 use foldhash::HashMap;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
-
-/// The most templates of a field other than the message.
-const MAX_FIELD_TEMPLATES: usize = 256;
 
 pub struct Shapes {
     pub plans: Vec<FieldPlan>,

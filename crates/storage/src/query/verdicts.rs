@@ -1,0 +1,185 @@
+//! The verdicts of a segment's shapes, computed once for all blocks with the same facts.
+
+use super::decide::{BlockFacts, Decider, RowFacts, Verdict};
+use super::predicates::Probe;
+use crate::index::block::Rows;
+use crate::index::codec::Result;
+use crate::index::decimal::Decimal;
+use crate::index::directory::Directory;
+use crate::index::segment::Segment;
+use foldhash::HashMap;
+use insitu_query::filter::SourceFields;
+use insitu_query::pattern::StepMask;
+use insitu_query::store::Work;
+use std::ops::Deref;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+/// Past this many verdicts, further blocks share the verdicts that hold for any block.
+const MAX_VERDICT_COUNT: usize = 1 << 16;
+/// The most frequent shapes of the first tables remember their verdicts for small integers and for choices.
+const NUMBER_TABLE_COUNT: usize = 4;
+const NUMBER_SHAPE_COUNT: usize = 32;
+const NUMBER_COUNT: usize = 1 << 12;
+/// The flags of a remembered verdict, above its steps.
+const IS_COMPUTED: u32 = 1 << 16;
+const IS_DECIDED: u32 = 1 << 17;
+
+pub struct VerdictTable {
+    pub facts: BlockFacts,
+    pub verdicts: Vec<Verdict>,
+    pub has_candidate: bool,
+    /// By shape: the steps that it may match, or 0 if its rows are quiet. Empty until a task uses the table.
+    pub visited_steps: Vec<StepMask>,
+    /// By shape and number.
+    number_verdicts: Vec<OnceLock<Box<[AtomicU32]>>>,
+}
+
+impl VerdictTable {
+    /// The steps that a quiet row of `shape` may match if a prefilter matches in it, or 0 if it is not quiet.
+    #[inline]
+    pub fn get_quiet_steps(&self, shape: usize) -> StepMask {
+        self.verdicts[shape].get_possible() & !self.visited_steps[shape]
+    }
+
+    /// The steps that `row` matches, if one small number decides them all.
+    #[inline]
+    pub fn find_number_verdict(&self, decider: &Decider<'_>, rows: &Rows, row: usize) -> Option<StepMask> {
+        let shape = rows.shapes[row] as usize;
+        let open_numbers = Some(self.verdicts[shape].open_numbers)
+            .filter(|bits| bits.is_power_of_two() && bits.leading_zeros() > 0)?;
+        let number =
+            rows.numbers[*rows.first_numbers.get(row)? as usize + open_numbers.trailing_zeros() as usize];
+        let cells = self
+            .number_verdicts
+            .get(shape)?
+            .get_or_init(|| (0..NUMBER_COUNT).map(|_| AtomicU32::new(0)).collect());
+        let cell = cells
+            .get(number.get_mantissa() as usize)
+            .filter(|_| number == Decimal::from_integer(number.get_mantissa()))?;
+        let mut code = cell.load(Ordering::Relaxed);
+        if code == 0 {
+            let shape = &decider.get_shapes()[shape];
+            let verdict = decider.decide_shape(
+                shape,
+                &self.facts,
+                RowFacts { numbers: Some(rows.get_numbers(row, shape)), misses: 0 },
+            );
+            code =
+                IS_COMPUTED | if verdict.unknown == 0 { IS_DECIDED | u32::from(verdict.matched) } else { 0 };
+            cell.store(code, Ordering::Relaxed);
+        }
+        (code & IS_DECIDED != 0).then_some(code as StepMask)
+    }
+}
+
+#[derive(Default)]
+pub struct VerdictTables {
+    tables: Vec<VerdictTable>,
+    indexes: HashMap<BlockFacts, usize>,
+}
+
+impl Deref for VerdictTables {
+    type Target = [VerdictTable];
+
+    fn deref(&self) -> &[VerdictTable] {
+        &self.tables
+    }
+}
+
+impl VerdictTables {
+    /// The index of the table that holds for every block of the file with `source`.
+    pub fn find_file_table(&mut self, decider: &Decider<'_>, source: &SourceFields) -> usize {
+        let predicates = decider.predicates.infos.iter().map(|info| info.predicate);
+        let source_results = predicates.map(|predicate| {
+            predicate.target.get_source_value(source).is_some_and(|value| predicate.test.matches(value))
+        });
+        let facts = BlockFacts { source_results: source_results.collect(), found_probes: None };
+        self.indexes.get(&facts).copied().unwrap_or_else(|| {
+            let verdicts = decider
+                .get_shapes()
+                .iter()
+                .map(|shape| decider.decide_shape(shape, &facts, RowFacts::default()))
+                .collect();
+            self.add_table(facts, verdicts)
+        })
+    }
+
+    /// Refines `file_table` for the blocks that exactly `found_probes` found.
+    pub fn find_block_table(
+        &mut self,
+        decider: &Decider<'_>,
+        file_table: usize,
+        found_probes: Vec<usize>,
+    ) -> usize {
+        let general = &self.tables[file_table];
+        let facts = BlockFacts {
+            source_results: general.facts.source_results.clone(),
+            found_probes: Some(found_probes),
+        };
+        match self.indexes.get(&facts) {
+            Some(&index) => index,
+            None if self.tables.len() > 4 + MAX_VERDICT_COUNT / general.verdicts.len().max(1) => file_table,
+            None => {
+                let refine = |(shape, verdict): (_, &Verdict)| match verdict.unknown {
+                    0 => *verdict,
+                    _ => decider.decide_shape(shape, &facts, RowFacts::default()),
+                };
+                let verdicts = decider.get_shapes().iter().zip(&general.verdicts).map(refine).collect();
+                self.add_table(facts, verdicts)
+            }
+        }
+    }
+
+    fn add_table(&mut self, facts: BlockFacts, verdicts: Vec<Verdict>) -> usize {
+        let has_candidate = verdicts.iter().any(|verdict| verdict.get_possible() != 0);
+        let shape_count = if self.tables.len() < NUMBER_TABLE_COUNT { NUMBER_SHAPE_COUNT } else { 0 };
+        let number_verdicts = (0..shape_count).map(|_| OnceLock::new()).collect();
+        self.indexes.insert(facts.clone(), self.tables.len());
+        self.tables.push(VerdictTable {
+            facts,
+            verdicts,
+            has_candidate,
+            visited_steps: Vec::new(),
+            number_verdicts,
+        });
+        self.tables.len() - 1
+    }
+
+    /// Finds the quiet shapes of the table, which may compile prefilters, so it waits for a task.
+    pub fn mark_used(&mut self, decider: &Decider<'_>, index: usize) {
+        let table = &mut self.tables[index];
+        let get_visited_steps = |(shape, verdict): (_, &Verdict)| {
+            // Numbers are cheaper than log bytes, so they decide first.
+            let misses = if verdict.needs_log { decider.find_searchable(verdict.open_predicates) } else { 0 };
+            let row = RowFacts { numbers: None, misses };
+            let is_quiet = misses != 0 && decider.decide_shape(shape, &table.facts, row).get_possible() == 0;
+            if is_quiet { 0 } else { verdict.get_possible() }
+        };
+        if table.visited_steps.is_empty() {
+            table.visited_steps =
+                decider.get_shapes().iter().zip(&table.verdicts).map(get_visited_steps).collect();
+        }
+    }
+}
+
+/// For each block that a probe finds, those probes in ascending order.
+pub fn run_probes(segment: &Segment, probes: &[Probe], work: &Work) -> Result<HashMap<usize, Vec<usize>>> {
+    let mut found: HashMap<usize, Vec<usize>> = HashMap::default();
+    let mut look_up = |directory: &Directory, get_key: fn(&Probe) -> Option<u32>| -> Result<()> {
+        let mut keyed: Vec<(u32, usize)> =
+            probes.iter().enumerate().filter_map(|(index, probe)| Some((get_key(probe)?, index))).collect();
+        keyed.sort_unstable();
+        let keys: Vec<u32> = keyed.iter().map(|&(key, _)| key).collect();
+        for entry in directory.find_entries(&segment.reader, &keys, work)? {
+            let matching = keyed[keys.partition_point(|&key| key < entry.get_key())..].iter();
+            let indexes = matching.take_while(|(key, _)| *key == entry.get_key()).map(|&(_, index)| index);
+            found.entry(entry.get_block() as usize).or_default().extend(indexes);
+        }
+        Ok(())
+    };
+    look_up(&segment.header.words, |probe| probe.word_key)?;
+    look_up(&segment.header.traces, |probe| probe.trace_key)?;
+    found.values_mut().for_each(|indexes| indexes.sort_unstable());
+    Ok(found)
+}
