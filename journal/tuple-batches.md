@@ -27,3 +27,16 @@ Past 16 MB of batches the owner makes one pass per hash range, so its memory is 
 I expected the hash table to be the cost. It is not: with glibc's defaults, page faults on freshly mapped buckets were about 40% of
 the join (83 to 101 ns per tuple, against 50 with `MALLOC_TRIM_THRESHOLD_` and `MALLOC_MMAP_THRESHOLD_` raised). A third of what remains in
 `join_batches` is the cache miss on the store into a bucket.
+
+## Slices
+
+To avoid those page faults, a sender with over 16,000 tuples per partition splits each partition into 16 slices by hash. The owner then joins
+one slice at a time in about 1.4 MB that it reuses, instead of 22 MB. Old and new alternately, three times, in ns per tuple at a load of about 100:
+
+| Pattern | Join before | Join after | Encoding before | Encoding after |
+| --- | --- | --- | --- | --- |
+| Two steps with `within` | 60, 80, 77 | 44, 42, 62 | 14, 16, 16 | 16, 15, 19 |
+| Three steps | 52, 52, 44 | 33, 30, 42 | 12, 15, 15 | 19, 17, 23 |
+| One step | 64, 60, 46 | 47, 40, 57 | 16, 15, 14 | 12, 10, 16 |
+
+It costs 0.3 bytes per tuple, since the time deltas are 16 times larger. Kept: about a third less time at the owner in most runs, and far less memory.

@@ -44,12 +44,15 @@ fn measure_join(pattern_text: &str, trace_count: usize, random: &mut StdRng) {
     }
     let tuple_count = trace_count * pattern.steps.len();
     let (encode_time, batches) = measure(tuple_count, || {
-        let mut writer = BatchWriter::new(8, 0);
+        let mut writer = BatchWriter::new(8, 0, tuple_count as u64);
         let mut batches = Vec::new();
         for (node, run) in &runs {
             writer.push_run(run, |_| true);
             batches.extend(
-                writer.take_batches(0).into_iter().map(|(partition, bytes)| (partition, *node, bytes)),
+                writer
+                    .take_batches(if run.tuples.len() < MAX_RUN_TUPLES { 0 } else { 128 << 10 })
+                    .into_iter()
+                    .map(|(partition, bytes)| (partition, *node, bytes)),
             );
         }
         batches

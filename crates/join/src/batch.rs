@@ -1,6 +1,6 @@
 //! The wire format of tuples: about 10 to 12 bytes each.
 //!
-//! A batch is a list of tuples and decodes without any other batch. Integers in brackets are LEB128, and
+//! A batch is one byte, its slice or [`ALL_SLICES`], and a list of tuples. It decodes without any other batch. Integers in brackets are LEB128, and
 //! the others are little-endian.
 //!
 //! ```text
@@ -23,14 +23,34 @@ const RECENT_TRACE_SLOTS: usize = 1 << 12;
 /// The head states its own length, so that neither side branches on it as LEB128 would.
 const HEAD_LENGTHS: [usize; 4] = [2, 3, 4, 8];
 
+/// A writer with many tuples splits each partition by hash into this many slices, with batches of their own.
+/// The owner can then join one slice at a time, in memory that stays in the CPU's cache.
+pub(crate) const SLICE_COUNT: usize = 16;
+const ALL_SLICES: u8 = u8::MAX;
+const MIN_SLICE_TUPLES: u64 = 1_000;
+
+/// Splits a partition evenly into `range_count` ranges, by the bits that [`get_partition`] does not use.
+pub(crate) fn get_hash_range(fingerprint: u64, range_count: usize) -> usize {
+    scale_hash(fingerprint << 32, range_count)
+}
+
+/// The one slice that all tuples of `batch` are in, if it states one.
+pub(crate) fn get_slice(batch: &[u8]) -> Option<usize> {
+    batch.first().map(|&slice| usize::from(slice)).filter(|&slice| slice < SLICE_COUNT)
+}
+
 /// The partition of a trace, from the high bits of its fingerprint.
 pub fn get_partition(fingerprint: u64, partition_count: usize) -> usize {
     scale_hash(fingerprint, partition_count)
 }
 
-/// Encodes one node's tuples into one open batch per partition.
+/// Encodes one node's tuples into open batches for each partition.
 pub struct BatchWriter {
+    /// By partition, and then by slice.
     batches: Vec<OpenBatch>,
+    partition_count: usize,
+    /// 1 or [`SLICE_COUNT`].
+    slice_count: usize,
     existence_steps: StepMask,
     run_count: u64,
 }
@@ -47,20 +67,27 @@ struct OpenBatch {
 
 impl BatchWriter {
     /// A tuple that has only `existence_steps` is left out if a later one of its run says the same. Pass
-    /// [`crate::get_existence_steps`] for that.
-    pub fn new(partition_count: usize, existence_steps: StepMask) -> BatchWriter {
-        BatchWriter { batches: vec![OpenBatch::default(); partition_count], existence_steps, run_count: 0 }
+    /// [`crate::get_existence_steps`] for that. `expected_tuple_count` is an estimate for the node.
+    pub fn new(partition_count: usize, existence_steps: StepMask, expected_tuple_count: u64) -> BatchWriter {
+        let is_large = expected_tuple_count >= MIN_SLICE_TUPLES * (partition_count * SLICE_COUNT) as u64;
+        let slice_count = if is_large { SLICE_COUNT } else { 1 };
+        let batches = vec![OpenBatch::default(); partition_count * slice_count];
+        BatchWriter { batches, partition_count, slice_count, existence_steps, run_count: 0 }
     }
 
     /// Appends the tuples of `run` that `is_included` accepts, and returns their number.
     pub fn push_run(&mut self, run: &TupleRun, is_included: impl Fn(&Tuple) -> bool) -> u64 {
         self.run_count += 1;
         let is_redundant = self.find_redundant_tuples(run);
-        let partition_count = self.batches.len();
         let mut tuple_count = 0;
         for (index, tuple) in run.tuples.iter().enumerate() {
             if is_redundant.get(index) != Some(&true) && is_included(tuple) {
-                let batch = &mut self.batches[get_partition(tuple.fingerprint, partition_count)];
+                let slice = get_hash_range(tuple.fingerprint, self.slice_count);
+                let batch = &mut self.batches
+                    [get_partition(tuple.fingerprint, self.partition_count) * self.slice_count + slice];
+                if batch.bytes.is_empty() {
+                    batch.bytes.push(if self.slice_count == 1 { ALL_SLICES } else { slice as u8 });
+                }
                 batch.push_tuple(run, self.run_count, index);
                 tuple_count += 1;
             }
@@ -73,7 +100,7 @@ impl BatchWriter {
         let batches = self.batches.iter_mut().enumerate();
         batches
             .filter(|(_, batch)| batch.bytes.len() >= min_bytes.max(1))
-            .map(|(partition, batch)| (partition, std::mem::take(batch).bytes))
+            .map(|(index, batch)| (index / self.slice_count, std::mem::take(batch).bytes))
             .collect()
     }
 
@@ -166,6 +193,7 @@ pub(crate) fn read_batch<'a>(
     mut bytes: &'a [u8],
     mut visit: impl FnMut(&Run<'a>, DecodedTuple),
 ) -> Result<(), DecodeError> {
+    bytes.split_off_first().ok_or(MALFORMED)?;
     let mut run = Run { stream: 0, position: 0, resolution: Resolution::default(), group: None };
     // The first tuple is rejected unless it starts a run.
     let mut index_in_run = MAX_RUN_TUPLES;

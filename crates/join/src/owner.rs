@@ -3,11 +3,11 @@
 //! Batches stay encoded until all have arrived. They are then decoded into buckets that fit the CPU cache,
 //! and each bucket is grouped with a small hash table.
 
-use crate::batch::{Run, read_batch};
+use crate::DecodeError;
+use crate::batch::{Run, SLICE_COUNT, get_hash_range, get_slice, read_batch};
 use crate::clocks::TraceEvent;
 use crate::evaluator::{Evaluator, MatchContext, Outcome, Verdict};
 use crate::steps::could_match;
-use crate::{DecodeError, scale_hash};
 use insitu_query::Micros;
 use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_query::pattern::StepMask;
@@ -20,6 +20,7 @@ use std::sync::atomic::Ordering::Relaxed;
 /// The encoded bytes that one pass decodes, which bounds its memory to about 40 MB. Larger inputs are read
 /// once per hash range.
 const PASS_BYTES: usize = 16 << 20;
+const MIN_SLICED_RATIO: usize = 4;
 const BUCKET_BYTES: usize = 64 << 10;
 const MIN_TUPLE_BYTES: usize = 10;
 
@@ -103,7 +104,12 @@ pub fn read_fingerprints(batches: &[(u32, &[u8])], steps: StepMask) -> Result<Ve
 /// Evaluates the pattern on `batches`, each with the index of its node. No tuple may occur twice.
 pub fn join_batches(request: &JoinRequest<'_>, batches: &[(u32, &[u8])]) -> Result<JoinResult, DecodeError> {
     let byte_count: usize = batches.iter().map(|(_, batch)| batch.len()).sum();
-    let pass_count = byte_count.div_ceil(PASS_BYTES);
+    let sliced_batches = batches.iter().filter(|(_, batch)| get_slice(batch).is_some());
+    let sliced_byte_count: usize = sliced_batches.map(|(_, batch)| batch.len()).sum();
+    // Every pass decodes the batches that have no slice, so passes by slice pay only if those are few.
+    let is_by_slice = sliced_byte_count > (byte_count - sliced_byte_count) * MIN_SLICED_RATIO;
+    let pass_count =
+        byte_count.div_ceil(PASS_BYTES).next_multiple_of(if is_by_slice { SLICE_COUNT } else { 1 });
     let bucket_count = byte_count.div_ceil(pass_count.max(1) * BUCKET_BYTES);
     let mut buckets: Vec<Vec<Record>> = Vec::new();
     buckets.resize_with(bucket_count, || Vec::with_capacity(byte_count.min(BUCKET_BYTES) / MIN_TUPLE_BYTES));
@@ -112,12 +118,12 @@ pub fn join_batches(request: &JoinRequest<'_>, batches: &[(u32, &[u8])]) -> Resu
     let mut collector = Collector::new(request);
     for pass in 0..pass_count {
         runs.clear();
-        for &(node, batch) in batches {
+        let is_in_pass = |slice| !is_by_slice || slice == pass * SLICE_COUNT / pass_count;
+        for &(node, batch) in batches.iter().filter(|(_, batch)| get_slice(batch).is_none_or(is_in_pass)) {
             let mut is_run_stored = false;
             read_batch(batch, |run, tuple| {
                 is_run_stored &= tuple.index_in_run > 0;
-                // The high half of the fingerprint chose the partition.
-                let index = scale_hash(tuple.fingerprint << 32, pass_count * bucket_count);
+                let index = get_hash_range(tuple.fingerprint, pass_count * bucket_count);
                 let Some(bucket) = buckets.get_mut(index.wrapping_sub(pass * bucket_count)) else { return };
                 if !std::mem::replace(&mut is_run_stored, true) {
                     runs.push((node, *run));

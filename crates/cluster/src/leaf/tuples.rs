@@ -190,8 +190,9 @@ impl Leaf {
         let idle_writers = Mutex::new(Vec::new());
         self.visit_runs(selection, &|run| {
             let writer = idle_writers.lock().pop();
-            let mut writer =
-                writer.unwrap_or_else(|| BatchWriter::new(partition_count as usize, existence_steps));
+            let mut writer = writer.unwrap_or_else(|| {
+                BatchWriter::new(partition_count as usize, existence_steps, selection.tuple_count)
+            });
             writer.push_run(run, |tuple| includes_all || is_included(tuple));
             take_batches(&mut writer, BATCH_BYTES);
             idle_writers.lock().push(writer);

@@ -37,8 +37,15 @@ fn check_join(
     let (pattern, clocks) = (parse_pattern(text).unwrap(), Clocks { skew: SKEW, offsets: Vec::new() });
     let context = create_context(&pattern, &clocks);
     let mut traces: BTreeMap<u64, Vec<TraceEvent>> = BTreeMap::new();
-    let mut writers: Vec<_> =
-        (0..3).map(|_| BatchWriter::new(partition_count, get_existence_steps(&pattern.root))).collect();
+    let mut writers: Vec<_> = (0..3)
+        .map(|_| {
+            BatchWriter::new(
+                partition_count,
+                get_existence_steps(&pattern.root),
+                if random.random_bool(0.8) { u64::MAX } else { 0 },
+            )
+        })
+        .collect();
     let mut partitions = vec![Vec::new(); partition_count];
     let mut take_batches = |node: u32, writer: &mut BatchWriter, min_bytes| {
         writer
@@ -116,7 +123,7 @@ fn id_filters_keep_every_key_and_reject_most_others() {
 #[test]
 fn damaged_encodings_are_rejected_or_decoded_without_a_panic() {
     let random = &mut StdRng::seed_from_u64(3);
-    let mut writer = BatchWriter::new(1, 0);
+    let mut writer = BatchWriter::new(1, 0, 0);
     generate_runs(random, 20, 2).iter().for_each(|(_, run)| _ = writer.push_run(run, |_| true));
     let batch = writer.take_batches(0).remove(0).1;
     let keys = read_fingerprints(&[(0, &batch)], 1).unwrap();
