@@ -37,28 +37,42 @@ pub fn extract_template(message: &str) -> Vec<&str> {
     words.filter(|word| !word.bytes().any(|byte| byte.is_ascii_digit())).collect()
 }
 
-/// Folds runs of repeats. If that leaves over [`MAX_ROWS`], it folds all repeats into their first occurrence.
-/// Then it omits rows down to `max_rows`, keeping high levels, the spans of pinned events, and shallow spans.
-pub fn fold_events(events: &[Candidate<'_>], max_rows: usize) -> Vec<Entry> {
-    let mut kinds = HashMap::default();
-    let first_indexes: Vec<usize> = (events.iter().enumerate())
-        .map(|(index, event)| match event.is_pinned {
-            true => index,
-            false => {
-                *kinds.entry((event.service, event.level, extract_template(event.message))).or_insert(index)
-            }
-        })
-        .collect();
-    let indexes: Vec<usize> = (0..events.len()).collect();
-    let runs = indexes.chunk_by(|left, right| first_indexes[*left] == first_indexes[*right]);
-    let split_short_run = |run: &'_ [usize]| -> Vec<Vec<usize>> {
-        run.chunks(if run.len() < MIN_RUN_LENGTH { 1 } else { run.len() }).map(<[usize]>::to_vec).collect()
+/// For each event, the index of the first that has the same level and template, and the same service if
+/// `by_service`. A pinned event repeats nothing.
+fn find_first_occurrences<'a>(events: &'a [Candidate<'_>], by_service: bool) -> Vec<usize> {
+    let mut first_indexes = HashMap::default();
+    let find_first = |(index, event): (usize, &'a Candidate<'_>)| {
+        let kind = (by_service.then_some(event.service), event.level, extract_template(event.message));
+        if event.is_pinned { index } else { *first_indexes.entry(kind).or_insert(index) }
     };
-    let mut groups: Vec<Vec<usize>> = runs.flat_map(split_short_run).collect();
+    events.iter().enumerate().map(find_first).collect()
+}
+
+fn group_runs(first_indexes: &[usize]) -> Vec<Vec<usize>> {
+    let indexes: Vec<usize> = (0..first_indexes.len()).collect();
+    let runs = indexes.chunk_by(|left, right| first_indexes[*left] == first_indexes[*right]);
+    let groups = runs.flat_map(|run| run.chunks(if run.len() < MIN_RUN_LENGTH { 1 } else { run.len() }));
+    groups.map(<[usize]>::to_vec).collect()
+}
+
+fn group_repeats(first_indexes: &[usize]) -> Vec<Vec<usize>> {
+    let mut groups = vec![Vec::new(); first_indexes.len()];
+    first_indexes.iter().enumerate().for_each(|(index, first)| groups[*first].push(index));
+    groups.retain(|group| !group.is_empty());
+    groups
+}
+
+/// Folds runs of repeats. While that leaves over [`MAX_ROWS`], it folds all of a service's repeats, and then those
+/// of all services. Last it omits rows down to `max_rows`, keeping high levels, the spans of pinned events, and
+/// shallow spans.
+pub fn fold_events(events: &[Candidate<'_>], max_rows: usize) -> Vec<Entry> {
+    let first_indexes = find_first_occurrences(events, true);
+    let mut groups = group_runs(&first_indexes);
     if groups.len() > MAX_ROWS {
-        groups = vec![Vec::new(); events.len()];
-        first_indexes.iter().enumerate().for_each(|(index, first)| groups[*first].push(index));
-        groups.retain(|group| !group.is_empty());
+        groups = group_repeats(&first_indexes);
+    }
+    if groups.len() > MAX_ROWS {
+        groups = group_repeats(&find_first_occurrences(events, false));
     }
     omit_least_important(events, groups, max_rows)
 }
@@ -119,10 +133,17 @@ mod tests {
     }
 
     #[test]
-    fn a_large_timeline_keeps_errors_and_accounts_for_every_event() {
+    fn a_fan_out_folds_across_services() {
         let services: Vec<String> = (0..300).map(|index| format!("service-{index}")).collect();
+        let events: Vec<_> = services.iter().map(|name| build_candidate(name, "hold placed")).collect();
+        assert_eq!(fold_events(&events, MAX_ROWS), [Entry::Shown((0..300).collect())]);
+    }
+
+    #[test]
+    fn a_large_timeline_keeps_errors_and_accounts_for_every_event() {
+        let services: Vec<String> = (0..300).map(|index| "s".repeat(index)).collect();
         let mut events: Vec<_> =
-            services.iter().cycle().take(3_000).map(|name| build_candidate(name, "ok")).collect();
+            services.iter().cycle().take(3_000).map(|name| build_candidate(name, name)).collect();
         events[2_500].level = Some(Level::Error);
         events[2_900].is_pinned = true;
         let entries = fold_events(&events, MAX_ROWS);

@@ -133,6 +133,21 @@ fn describe_events<'a>(lines: impl ExactSizeIterator<Item = &'a Line> + Clone) -
     format!("{events} from {services} on {}", format_quantity(count_nodes(lines), "node"))
 }
 
+/// `×40 in 3 services on 12 nodes `, without the counts that are 1.
+fn describe_repeats(lines: &[&Line]) -> String {
+    if lines.len() == 1 {
+        return String::new();
+    }
+    let service_count = lines.iter().map(|line| &line.service).collect::<HashSet<_>>().len();
+    let parts = [
+        ("×", lines.len(), ""),
+        ("in ", service_count, " services"),
+        ("on ", count_nodes(lines.iter().copied()), " nodes"),
+    ];
+    let parts = parts.into_iter().filter(|(_, count, _)| *count > 1);
+    parts.map(|(prefix, count, noun)| format!("{prefix}{}{noun} ", format_count(count as u64))).collect()
+}
+
 fn write_heading(
     output: &mut impl Write,
     terminal: &Terminal,
@@ -201,11 +216,7 @@ impl Waterfall<'_> {
     fn write_row(&self, output: &mut impl Write, group: &[usize]) -> io::Result<()> {
         let (terminal, event) = (self.terminal, &self.events[group[0]]);
         let repeats =
-            match (group.len() as u64, count_nodes(group.iter().map(|index| self.events[*index].line))) {
-                (1, _) => String::new(),
-                (count, 1) => format!("×{} ", format_count(count)),
-                (count, node_count) => format!("×{} on {node_count} nodes ", format_count(count)),
-            };
+            describe_repeats(&group.iter().map(|index| self.events[*index].line).collect::<Vec<_>>());
         // The events that matter most are worth a wrapped line.
         let width = self.get_message_width().max(if event.is_pinned() { MESSAGE_WIDTHS.0 } else { 0 });
         let width = width.saturating_sub(repeats.chars().count());
