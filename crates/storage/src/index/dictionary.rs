@@ -40,6 +40,8 @@ pub enum Kind {
     Exact,
     /// The value is the text with a word in place of each [`PLACEHOLDER`].
     Masked,
+    /// The value starts like a masked one, and goes on with a separator and variable words.
+    Prefix,
     /// The value is in a numeric column.
     Number,
     /// The value is one of the template's choices, and a numeric column has its index.

@@ -142,7 +142,8 @@ impl<'a> SegmentPlan<'a> {
         for (file_index, extent) in &used.extents {
             let (file, times) = (&snapshot.files[*file_index], extent.chunk.times);
             if times.to_window(file.content.generation.modified).overlaps(window) {
-                if times.uses_modified {
+                // Untimed lines at the start of a file usually continue the previous file's last event.
+                if times.uses_modified && file.visible_start == file.content.generation.start {
                     snapshot.findings.lock().add_untimed_file(file);
                 }
                 let table = plan.tables.find_file_table(&plan.decider, file.get_fields());

@@ -4,13 +4,14 @@ use super::prefilter::Prefilter;
 use super::select::Selection;
 use crate::index::dictionary::{Dictionary, FieldKey, Kind, PLACEHOLDER};
 use crate::index::directory::get_key;
-use crate::index::words::{Alphabet, DIGITS, get_alphabet, get_word_key, is_hex_id, visit_words};
+use crate::index::words::{Alphabet, DIGITS, get_alphabet, get_word_key, is_hex_id};
 use foldhash::HashMap;
 use insitu_formats::fingerprint_trace_id;
 use insitu_query::filter::{
     Alternatives, Filter, Predicate, RequiredWord, SourceFields, Target, Test, WordKind,
 };
 use insitu_query::words::{find_words, with_folded_case};
+use memchr::memmem::Finder;
 use std::sync::OnceLock;
 
 /// The most words of one predicate that are looked up in directories.
@@ -26,6 +27,7 @@ pub struct Probe {
 struct Word {
     required: RequiredWord,
     alphabet: Alphabet,
+    finder: Finder<'static>,
     /// The word's bit in [`Outcome::Unknown`], or 0 if no probe looks it up.
     probe_bit: u16,
 }
@@ -118,7 +120,7 @@ impl<'a> PredicateInfo<'a> {
                     });
                     probe_bit = 1 << probe_count;
                 }
-                Word { required, alphabet, probe_bit }
+                Word { finder: Finder::new(text).into_owned(), required, alphabet, probe_bit }
             };
             let alternatives =
                 alternatives.into_iter().map(|words| words.into_iter().map(&mut create_word).collect());
@@ -180,7 +182,7 @@ impl<'a> PredicateInfo<'a> {
                     let is_unindexed = variables.unindexed.could_match(&word.required, word.alphabet);
                     let is_variable =
                         is_unindexed || variables.indexed.could_match(&word.required, word.alphabet);
-                    let is_constant = has_constant_word(&template.text, &word.required);
+                    let is_constant = word.is_constant_in(&template.text);
                     may_use_variable |= is_variable;
                     probe_bits |= if is_constant || is_unindexed { 0 } else { word.probe_bit };
                     is_constant || is_variable
@@ -190,8 +192,12 @@ impl<'a> PredicateInfo<'a> {
                 return Outcome::False;
             }
         }
+        let is_sound = matches!(
+            (template.kind, test),
+            (Kind::Masked, Test::Phrase(_) | Test::Equals(_)) | (Kind::Prefix, Test::Phrase(_))
+        );
         // Text tests see a placeholder as a word that they do not name, like any variable that they cannot match.
-        if template.kind == Kind::Masked && matches!(test, Test::Phrase(_) | Test::Equals(_)) {
+        if is_sound {
             let names_placeholder = self
                 .conditions
                 .iter()
@@ -199,7 +205,7 @@ impl<'a> PredicateInfo<'a> {
                 .flatten()
                 .any(|word| word.required.text.contains(&PLACEHOLDER));
             let is_match = !names_placeholder && test.matches(&template.text);
-            if is_match || !may_use_variable {
+            if is_match || !may_use_variable && template.kind == Kind::Masked {
                 return to_outcome(is_match);
             }
         }
@@ -221,14 +227,14 @@ pub fn is_target(target: &Target, field: &FieldKey) -> bool {
     }
 }
 
-fn has_constant_word(masked_text: &[u8], required: &RequiredWord) -> bool {
-    with_folded_case(masked_text, |text| {
-        let mut is_found = false;
-        visit_words(text, |range, alphabet| {
-            is_found |= alphabet & DIGITS == 0 && required.matches(&text[range])
-        });
-        is_found
-    })
+impl Word {
+    fn is_constant_in(&self, masked_text: &[u8]) -> bool {
+        self.alphabet & DIGITS == 0
+            && with_folded_case(masked_text, |text| {
+                self.finder.find(text).is_some()
+                    && find_words(text).any(|range| self.required.matches(&text[range]))
+            })
+    }
 }
 
 /// The words of a lower-case substring of a value. Those at its ends may be longer in the value.

@@ -58,7 +58,8 @@ impl LogGenerator {
     fn create_message(&mut self, trace_id: &str) -> String {
         let mut template = StdRng::seed_from_u64(self.draw_skewed(self.variety));
         let mut message = String::from("request");
-        for _ in 0..template.random_range(1..7) {
+        let max_word_count = *[7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 40, 200].choose(&mut template).unwrap();
+        for _ in 0..template.random_range(1..max_word_count) {
             message += SEPARATORS.choose(&mut template).unwrap();
             message += &match template.random_range(0..16) {
                 0 => format!("o-{}", self.random.random_range(0..100_000_000)),

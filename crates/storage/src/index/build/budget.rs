@@ -7,7 +7,8 @@ use super::collect::Row;
 
 /// The target size of a segment, in ten-thousandths of its log's size. It leaves room for gzip checkpoints.
 const TARGET_SHARE: u64 = 370;
-const TEMPLATE_SHARE: u64 = 50;
+/// Templates are compressed, and merged segments have each only once.
+const TEMPLATE_SHARE: u64 = 300;
 /// Estimates of what is always stored, in bits.
 const ROW_BITS: u64 = 28;
 const TRACE_BITS: u64 = 88;

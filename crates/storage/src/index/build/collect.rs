@@ -24,8 +24,12 @@ const MAX_CHOICES: u32 = 6_000;
 const MAX_CHOICE_BYTES: usize = 128;
 /// If this many values of a field include no more than a few repeats, they are unique IDs.
 const UNIQUE_SAMPLE_COUNT: u32 = 512;
-/// A longer value has no template.
-const MAX_TEMPLATE_BYTES: usize = 16 << 10;
+/// The template of a longer value is a prefix.
+const MAX_TEMPLATE_BYTES: usize = 1 << 10;
+/// The same for values that hardly repeat.
+pub const SHORT_TEMPLATE_BYTES: usize = 96;
+/// After templates of this size, a field whose values hardly repeat gets short templates.
+const SAMPLE_BYTES: usize = 128 << 10;
 
 pub struct Field {
     pub key: FieldKey,
@@ -34,6 +38,7 @@ pub struct Field {
     /// The number of [`Kind::Exact`] values that contain digits.
     pub exact_count: u32,
     pub row_count: u32,
+    template_bytes: usize,
     /// Some value with digits did not become a [`Kind::Exact`] value.
     pub has_overflowed: bool,
     /// The union of the bits of the field's numbers.
@@ -53,6 +58,12 @@ impl Field {
     /// Whether filters can name the field, and a column of choices would serve them.
     pub fn allows_choices(&self) -> bool {
         !self.key.name.is_empty() && self.key.targets & FieldKey::MESSAGE == 0
+    }
+
+    fn get_max_template_bytes(&self) -> usize {
+        let is_varied =
+            self.template_bytes > SAMPLE_BYTES && self.value_ids.len() > self.row_count as usize / 2;
+        if is_varied { SHORT_TEMPLATE_BYTES } else { MAX_TEMPLATE_BYTES }
     }
 
     fn accepts_choice(&self, text: &[u8]) -> bool {
@@ -126,6 +137,12 @@ pub fn mask_words(text: &[u8], output: &mut Vec<u8>, mut is_variable: impl FnMut
         }
     });
     output.extend_from_slice(&text[copied_length..]);
+}
+
+/// Splits `text`, which is longer than `max_length`, before a separator.
+pub fn split_prefix(text: &[u8], max_length: usize) -> (&[u8], &[u8]) {
+    let is_separator = |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric();
+    text.split_at(text[..=max_length].iter().rposition(is_separator).unwrap_or(0))
 }
 
 impl Collector {
@@ -278,6 +295,7 @@ impl Collector {
             is_opaque,
             exact_count: 0,
             row_count: 0,
+            template_bytes: 0,
             has_overflowed: false,
             number_bits: 0,
             value_ids: HashTable::new(),
@@ -305,6 +323,7 @@ impl Collector {
 
     fn insert_value(&mut self, field: usize, kind: Kind, text: Box<[u8]>) -> u32 {
         let hash = hash_text(&text, kind as u8);
+        self.fields[field].template_bytes += text.len();
         let id = self.create_value(field, kind, text);
         let get_hash =
             |&id: &u32| hash_text(&self.values[id as usize].text, self.values[id as usize].kind as u8);
@@ -352,8 +371,17 @@ impl Collector {
     ) -> u32 {
         let (field, number_count, token_count) =
             (&self.fields[index], self.numbers.len(), self.tokens.added_count);
-        let value_id = if field.key.occurrence == MAX_OCCURRENCE || text.len() > MAX_TEMPLATE_BYTES {
+        let value_id = if field.key.occurrence == MAX_OCCURRENCE {
             self.add_text(index, field.text_id, text, event)
+        } else if text.len() > SHORT_TEMPLATE_BYTES && text.len() > field.get_max_template_bytes() {
+            let (prefix, rest) = split_prefix(text, field.get_max_template_bytes());
+            let variables = self.mask_digits(index, prefix, event).unwrap_or_default();
+            let id = self.find_value(index, Kind::Prefix, &self.masked_text);
+            let id = id.unwrap_or_else(|| {
+                self.insert_value(index, Kind::Prefix, self.masked_text.as_slice().into())
+            });
+            self.values[id as usize].variables.extend(variables);
+            self.add_text(index, id, rest, event)
         } else if field.has_overflowed
             && let Some(number) = Decimal::parse(text)
         {
@@ -407,6 +435,26 @@ impl Collector {
         field.text_id
     }
 
+    /// Sets `masked_text` to `text` with placeholders for its words with digits, and returns those, if any.
+    fn mask_digits(&mut self, index: usize, text: &[u8], event: &Event<'_>) -> Option<Variables> {
+        let mut variables = None;
+        self.masked_text.clear();
+        mask_words(text, &mut self.masked_text, |word, alphabet| {
+            if alphabet & DIGITS != 0 {
+                add_variable(
+                    &mut self.tokens,
+                    variables.get_or_insert_default(),
+                    index,
+                    word,
+                    alphabet,
+                    event,
+                );
+            }
+            alphabet & DIGITS != 0
+        });
+        variables
+    }
+
     fn add_unknown_value(&mut self, index: usize, text: &[u8], event: &Event<'_>) -> u32 {
         let field = &mut self.fields[index];
         if !field.has_overflowed {
@@ -420,18 +468,9 @@ impl Collector {
                 return self.add_number(index, number, text, event);
             }
         }
-        let (mut variables, mut has_variable) = (Variables::default(), false);
-        self.masked_text.clear();
-        mask_words(text, &mut self.masked_text, |word, alphabet| {
-            if alphabet & DIGITS != 0 {
-                has_variable = true;
-                add_variable(&mut self.tokens, &mut variables, index, word, alphabet, event);
-            }
-            alphabet & DIGITS != 0
-        });
-        if !has_variable {
+        let Some(variables) = self.mask_digits(index, text, event) else {
             return self.insert_value(index, Kind::Exact, text.into());
-        }
+        };
         let id = self.find_value(index, Kind::Masked, &self.masked_text).unwrap_or_else(|| {
             let id = self.insert_value(index, Kind::Masked, self.masked_text.as_slice().into());
             self.values[id as usize].only_text = Some(text.into());
@@ -509,9 +548,6 @@ fn differs_only_in_digits(left: &[u8], right: &[u8]) -> bool {
 
 /// Whether `raw` is one line in which no escape or colour code can hide a letter or digit.
 fn has_only_simple_escapes(raw: &[u8]) -> bool {
-    // UTF-16 text has NUL bytes between its letters.
-    memchr::memchr(0, raw).is_none()
-        && memchr::memchr3_iter(b'\\', 0x1b, b'\n', raw).all(|index| {
-            raw[index] == b'\\' && raw.get(index + 1).is_some_and(|next| b"\"\\/ntr".contains(next))
-        })
+    memchr::memchr3_iter(b'\\', 0x1b, b'\n', raw)
+        .all(|index| raw[index] == b'\\' && raw.get(index + 1).is_some_and(|next| b"\"\\/ntr".contains(next)))
 }

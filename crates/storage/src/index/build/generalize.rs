@@ -1,6 +1,8 @@
 //! Chooses each field's templates once all values are known, so that any log has a bounded dictionary.
 
-use super::collect::{ANONYMOUS_FIELD, Collector, MAX_EXACT_VALUES, Value, mask_words};
+use super::collect::{
+    ANONYMOUS_FIELD, Collector, MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, mask_words, split_prefix,
+};
 use super::tokens::{Token, Tokens};
 use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::{FieldKey, Kind};
@@ -147,26 +149,28 @@ impl FieldPlan {
         }
         let is_rare =
             |word: &[u8]| min_count > 0 && word_counts.get(word).is_none_or(|&count| count < min_count);
+        let map_value =
+            |value: &Value, detail, max_length| self.map_value(value, detail, max_length, &is_rare);
         let mut mappings: Vec<Mapping> =
-            values.iter().map(|value| self.map_value(value, detail, &is_rare)).collect();
-
-        // For each template, its rows and the one text that they all have, if any.
-        let mut groups: HashMap<(Kind, &[u8]), (u32, Option<&[u8]>)> = HashMap::default();
-        for (value, mapping) in values.iter().zip(&mappings) {
-            let text =
-                if value.kind == Kind::Exact { Some(&*value.text) } else { value.only_text.as_deref() };
-            let group = groups.entry((mapping.kind, &mapping.text)).or_insert((0, text));
-            *group = (group.0 + value.count, text.filter(|_| group.1 == text));
+            values.iter().map(|value| map_value(value, detail, usize::MAX)).collect();
+        if min_count > 0 {
+            // A long template must have more rows to pay for its bytes, and else tries its start alone.
+            for (index, (row_count, _)) in summarize_templates(&values, &mappings).into_iter().enumerate() {
+                if (row_count as usize)
+                    < min_count as usize * mappings[index].text.len().div_ceil(2 * SHORT_TEMPLATE_BYTES)
+                {
+                    mappings[index] = map_value(values[index], detail, SHORT_TEMPLATE_BYTES);
+                }
+            }
         }
-        let groups: Vec<_> =
-            mappings.iter().map(|mapping| groups[&(mapping.kind, mapping.text.as_slice())]).collect();
-        for ((value, mapping), (row_count, only_text)) in values.iter().zip(&mut mappings).zip(groups) {
-            match (mapping.kind, only_text) {
-                (Kind::Exact | Kind::Masked, _) if row_count < min_count => {
-                    *mapping = self.map_value(value, Detail::Words, &is_rare)
+        for (index, (row_count, only_text)) in summarize_templates(&values, &mappings).into_iter().enumerate()
+        {
+            match (mappings[index].kind, only_text) {
+                (Kind::Exact | Kind::Masked | Kind::Prefix, _) if row_count < min_count => {
+                    mappings[index] = map_value(values[index], Detail::Words, usize::MAX);
                 }
                 (Kind::Masked, Some(text)) if row_count > 1 => {
-                    *mapping = self.create_mapping(Kind::Exact, text.to_vec())
+                    mappings[index] = self.create_mapping(Kind::Exact, text.to_vec())
                 }
                 _ => {}
             }
@@ -189,7 +193,13 @@ impl FieldPlan {
         }
     }
 
-    fn map_value(&self, value: &Value, detail: Detail, is_rare: &impl Fn(&[u8]) -> bool) -> Mapping {
+    fn map_value(
+        &self,
+        value: &Value,
+        detail: Detail,
+        max_length: usize,
+        is_rare: &impl Fn(&[u8]) -> bool,
+    ) -> Mapping {
         if detail == Detail::Exact && value.kind == Kind::Exact {
             return self.create_mapping(Kind::Exact, value.text.to_vec());
         }
@@ -197,22 +207,34 @@ impl FieldPlan {
             Mapping { variables: value.variables, ..self.create_mapping(Kind::Text, Vec::new()) };
         let has_column = self.column_bytes > 0 && !self.has_choices && detail < Detail::Words;
         mapping.number = parse_exact_number(value).filter(|_| has_column);
-        let mut has_variable = false;
-        mask_words(&value.text, &mut mapping.text, |word, alphabet| {
-            let has_digit = alphabet & DIGITS != 0;
-            let is_variable = has_digit || detail >= Detail::Words || is_rare(word);
-            // In a masked value, a word with a digit is a placeholder.
-            if is_variable && !(has_digit && value.kind == Kind::Masked) {
+        let (text, rest) = match value.text.len() > max_length {
+            true => split_prefix(&value.text, max_length),
+            false => (&*value.text, &[][..]),
+        };
+        let mut add_variable = |word: &[u8], alphabet| {
+            // In a masked text, a word with a digit is a placeholder.
+            if value.kind == Kind::Exact || alphabet & DIGITS == 0 {
                 mapping.tokens.extend(Tokens::classify(&mut mapping.variables, self.index, word, alphabet));
             }
-            has_variable |= is_variable;
+        };
+        let mut has_variable = false;
+        mask_words(text, &mut mapping.text, |word, alphabet| {
+            let is_variable = alphabet & DIGITS != 0 || detail >= Detail::Words || is_rare(word);
+            if is_variable {
+                has_variable = true;
+                add_variable(word, alphabet);
+            }
             is_variable
         });
+        visit_words(rest, |range, alphabet| add_variable(&rest[range], alphabet));
         mapping.kind = match value.kind {
             Kind::Number if has_column => Kind::Number,
             Kind::Exact if mapping.number.is_some() => Kind::Number,
-            Kind::Exact | Kind::Masked if detail < Detail::Words && has_variable => Kind::Masked,
-            Kind::Exact if detail < Detail::Words => Kind::Exact,
+            Kind::Exact | Kind::Masked | Kind::Prefix if detail >= Detail::Words => Kind::Text,
+            Kind::Prefix => Kind::Prefix,
+            Kind::Exact | Kind::Masked if !rest.is_empty() => Kind::Prefix,
+            Kind::Exact | Kind::Masked if has_variable => Kind::Masked,
+            Kind::Exact => Kind::Exact,
             _ => Kind::Text,
         };
         if matches!(mapping.kind, Kind::Number | Kind::Text) {
@@ -223,6 +245,17 @@ impl FieldPlan {
         }
         mapping
     }
+}
+
+/// For each of `values`, the rows of its template, and the one text that they all have, if any.
+fn summarize_templates<'a>(values: &[&'a Value], mappings: &[Mapping]) -> Vec<(u32, Option<&'a [u8]>)> {
+    let mut groups: HashMap<(Kind, &[u8]), (u32, Option<&[u8]>)> = HashMap::default();
+    for (value, mapping) in values.iter().zip(mappings) {
+        let text = if value.kind == Kind::Exact { Some(&*value.text) } else { value.only_text.as_deref() };
+        let group = groups.entry((mapping.kind, &mapping.text)).or_insert((0, text));
+        *group = (group.0 + value.count, text.filter(|_| group.1 == text));
+    }
+    mappings.iter().map(|mapping| groups[&(mapping.kind, mapping.text.as_slice())]).collect()
 }
 
 fn parse_exact_number(value: &Value) -> Option<Decimal> {

@@ -25,7 +25,7 @@ impl Shapes {
         let mut plans = FieldPlan::create_all(collector);
         limit_columns(&mut plans, budget.column_bytes);
         for plan in &mut plans {
-            let max_count = MAX_FIELD_TEMPLATES + if plan.is_message { row_count / 32 } else { 0 };
+            let max_count = MAX_FIELD_TEMPLATES + if plan.is_message { row_count / 16 } else { 0 };
             plan.apply(collector, plan.detail);
             while plan.template_count > max_count || plan.template_bytes as u64 > budget.template_bytes {
                 plan.apply(collector, plan.detail.reduce());
@@ -36,7 +36,7 @@ impl Shapes {
         loop {
             let message_count: usize =
                 shapes.plans.iter().filter(|plan| plan.is_message).map(|plan| plan.template_count).sum();
-            let max_count = 512 + (4 * message_count).min(row_count / 16);
+            let max_count = 512 + (4 * message_count).min(row_count / 12);
             shapes.number_templates(collector);
             if shapes.group_rows(collector, max_count) {
                 return shapes;
