@@ -32,8 +32,6 @@ const LISTING_TIME_DIVISOR: u32 = 400;
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// How long a segment must match no file before it is deleted, without and with files that cannot be listed.
 const UNUSED_TIMEOUTS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(600)];
-/// Above 0, and not the maximum, so that a node that queries saturate still indexes its live files.
-const NICE_INCREMENT: i32 = 10;
 
 /// What the indexer tells `get_status`.
 #[derive(Default)]
@@ -74,8 +72,7 @@ impl IndexerHandle {
         let disk = Disk::open(shared.clone(), config)?;
         let thread_control = control.clone();
         let thread = std::thread::Builder::new().name("indexer".to_owned()).spawn(move || {
-            lower_priority();
-            // The pool's threads inherit the priority.
+            // These threads keep the caller's priority: queries share their locks (journal/priority.md).
             let Ok(pool) = Pool::new("indexer", thread_count).or_else(|_| Pool::new("indexer", 1)) else {
                 return;
             };
@@ -124,15 +121,6 @@ impl Drop for IndexerHandle {
         self.control.work.is_cancelled.store(true, Ordering::Relaxed);
         self.wake();
         let _ = self.thread.take().map(JoinHandle::join);
-    }
-}
-
-/// On Linux the priority is per thread, and the I/O priority follows it unless it was set explicitly.
-fn lower_priority() {
-    if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(NICE_INCREMENT)
-    {
-        tracing::warn!(%error, "cannot lower the indexer's priority");
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! Linux gives each thread its own nice value, which new threads inherit and from which the I/O priority follows.
 //! The network threads keep the process's value, so that an agent on a busy host still reports progress promptly
-//! and is not taken for stalled. All other threads get a higher one.
+//! and is not taken for stalled. All threads that read logs get one higher value. The indexer must not go lower
+//! still: queries wait for its locks, and journal/priority.md shows healthy nodes named as stalled when it did.
 
 use rustix::process::{getpriority_process, setpriority_process};
 use std::io;

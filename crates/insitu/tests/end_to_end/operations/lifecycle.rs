@@ -148,7 +148,7 @@ fn agent_reports_health_and_metrics_and_lowers_all_but_its_network_threads() {
         let (name, fields) = stat.rsplit_once(") ").unwrap();
         let nice: i32 = fields.split(' ').nth(16).unwrap().parse().unwrap();
         let is_prompt = ["(network", "(log", "(jemalloc"].iter().any(|prefix| name.contains(prefix));
-        assert!(if is_prompt { nice == base_nice } else { nice >= (base_nice + 10).min(19) }, "{stat}");
+        assert!(if is_prompt { nice == base_nice } else { nice == (base_nice + 10).min(19) }, "{stat}");
     }
     for line in fs::read_to_string(installation.get_path("a/stderr")).unwrap().lines() {
         assert!(serde_json::from_str::<serde_json::Value>(line).unwrap()["message"].is_string(), "{line}");
