@@ -4,7 +4,7 @@
 
 use crate::support::{BINARY, read_variable, share_machine};
 use anyhow::Result;
-use insitu_testkit::answer::{NodeStatus, Status};
+use insitu_testkit::answer::{Certainty, NodeStatus, Status, Trace};
 use insitu_testkit::checker::{
     Evidence, LoadOptions, Probe, Promise, Record, Report, Request, Schedule, WriterOptions, read_records,
     run_load, run_writer,
@@ -148,6 +148,9 @@ const TRACE_FAULTS: &[Fault] = &[
     }),
     ("a dropped event", Promise::Completeness, |answer| drop(answer.traces[1].events.pop())),
     ("a repeated trace", Promise::Authenticity, |answer| answer.traces[1] = answer.traces[0].clone()),
+    ("a placeholder although no node was lost", Promise::Authenticity, |answer| {
+        answer.traces.push(Trace { trace_id: "unknown-0123456789abcdef".into(), ..Trace::default() });
+    }),
     ("swapped traces", Promise::Order, |answer| answer.traces.swap(0, 1)),
     ("a reversed timeline", Promise::Order, |answer| answer.traces[0].events.reverse()),
     ("timelines sorted by timestamp", Promise::Order, |answer| {
@@ -155,10 +158,7 @@ const TRACE_FAULTS: &[Fault] = &[
     }),
     ("children before parents", Promise::Order, |answer| answer.traces[0].spans.reverse()),
     ("near misses called certain", Promise::Certainty, |answer| {
-        answer
-            .traces
-            .iter_mut()
-            .for_each(|trace| trace.certainty = insitu_testkit::answer::Certainty::Certain);
+        answer.traces.iter_mut().for_each(|trace| trace.certainty = Certainty::Certain);
     }),
 ];
 

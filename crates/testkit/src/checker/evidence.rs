@@ -115,6 +115,11 @@ impl Case<'_> {
         self.was_on_disk_before(event) && self.claims[event.node as usize].covers(event.time)
     }
 
+    /// Whether the event rules out that its trace lay wholly on lost nodes.
+    pub fn is_covered(&self, event: &Event) -> bool {
+        self.is_required(event) || self.answer.summary.status == Status::Complete
+    }
+
     /// A count that claims to be exact includes the events of every node, whatever the coverage says.
     pub fn is_required_in_count(&self, event: &Event) -> bool {
         if self.answer.summary.count.exact { self.was_on_disk_before(event) } else { self.is_required(event) }

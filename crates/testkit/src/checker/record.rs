@@ -47,6 +47,13 @@ pub struct RecordedTrace {
     pub events: Vec<RecordedLine>,
 }
 
+impl RecordedTrace {
+    /// A match whose nodes were all lost after the join has neither events nor a real ID.
+    pub fn is_placeholder(&self) -> bool {
+        self.events.is_empty() && self.number.as_ref().is_err_and(|id| id.starts_with("unknown-"))
+    }
+}
+
 impl Record {
     pub fn new(
         schedule: &Schedule,

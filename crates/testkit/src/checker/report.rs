@@ -21,7 +21,10 @@ pub struct Report {
     pub uncovered_counts: BTreeMap<String, u64>,
     pub line_count: u64,
     pub trace_count: u64,
-    /// The returned flagship matches that hold in true time, in complete answers that may use measured offsets.
+    /// The returned matches whose nodes were all lost before the fetch.
+    pub placeholder_count: u64,
+    /// The returned flagship matches that hold in true time by more than the clock tolerance, in complete
+    /// answers that may use measured offsets.
     pub true_flagship_count: u64,
     pub certain_flagship_count: u64,
     skipped_tick_count: usize,
@@ -87,6 +90,7 @@ impl Report {
         }
         self.line_count += other.line_count;
         self.trace_count += other.trace_count;
+        self.placeholder_count += other.placeholder_count;
         self.true_flagship_count += other.true_flagship_count;
         self.certain_flagship_count += other.certain_flagship_count;
         self.latencies.extend(other.latencies);
@@ -111,6 +115,7 @@ impl fmt::Display for Report {
         writeln!(formatter, "violations: {}", self.violations.values().map(Vec::len).sum::<usize>())?;
         writeln!(formatter, "right answers: {:?}", self.status_counts)?;
         writeln!(formatter, "checked: {} lines, {} timelines", self.line_count, self.trace_count)?;
+        writeln!(formatter, "matches without an ID: {}", self.placeholder_count)?;
         writeln!(formatter, "nodes named: {:?}", self.uncovered_counts)?;
         writeln!(formatter, "ticks that writers skipped: {}", self.skipped_tick_count)?;
         writeln!(

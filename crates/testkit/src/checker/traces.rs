@@ -53,17 +53,16 @@ impl Matcher {
         events.iter().map(create_occurrence).filter(|occurrence| occurrence.steps != 0).collect()
     }
 
-    fn is_match(&self, occurrences: &[Occurrence], clock_skew: Micros) -> bool {
-        self.pattern
-            .root
-            .evaluate(occurrences, Assumptions { clock_skew, absence: Certainty::Certain })
-            .is_some()
+    fn evaluate(&self, occurrences: &[Occurrence], clock_skew: Micros) -> Option<Certainty> {
+        self.pattern.root.evaluate(occurrences, Assumptions { clock_skew, absence: Certainty::Certain })
     }
 
     /// The match time, if the trace is a result.
     fn find_match(&self, occurrences: &[Occurrence], clock_skew: Micros) -> Option<Micros> {
         let match_time = self.pattern.get_match_time(occurrences);
-        match_time.filter(|time| self.query.window.contains(time) && self.is_match(occurrences, clock_skew))
+        match_time.filter(|time| {
+            self.query.window.contains(time) && self.evaluate(occurrences, clock_skew).is_some()
+        })
     }
 }
 
@@ -89,7 +88,9 @@ impl Case<'_> {
         let mut returned = HashSet::new();
         // No later result can have a match time above this.
         let mut max_match_time = Micros::MAX;
-        for trace in &self.answer.traces {
+        let (placeholders, traces): (Vec<_>, Vec<_>) =
+            self.answer.traces.iter().partition(|trace| trace.is_placeholder());
+        for trace in traces {
             let number = *trace.number.as_ref().unwrap_or(&u64::MAX);
             require!(trace.number.is_ok(), Authenticity, "never written: trace {:?}", trace.number);
             require!(returned.insert(number), Authenticity, "trace {number} is returned twice");
@@ -108,15 +109,27 @@ impl Case<'_> {
         }
 
         let cutoff = if self.is_cut_off() { max_match_time } else { Micros::MIN };
-        let (mut required_count, mut allowed_count) = (0, 0);
+        let (mut required_count, mut allowed_count, mut lost_count) = (0, 0, 0);
         for number in schedule.get_traces_near(&request.window) {
             let events = schedule.get_trace(number);
             let is_due = self.find_required_match(&matcher, &events, Case::is_required) > Some(cutoff);
             require!(!is_due || returned.contains(&number), Completeness, "lacks trace {number}: {events:?}");
             required_count +=
                 self.find_required_match(&matcher, &events, Case::is_required_in_count).iter().count();
-            allowed_count += self.find_allowed_match(&matcher, &events).iter().count();
+            if self.find_allowed_match(&matcher, &events).is_some() {
+                allowed_count += 1;
+                lost_count += usize::from(
+                    !returned.contains(&number) && !events.iter().any(|event| self.is_covered(event)),
+                );
+            }
         }
+        let placeholder_count = placeholders.len();
+        require!(
+            placeholder_count <= lost_count,
+            Authenticity,
+            "{placeholder_count} traces without an ID, but {lost_count} matches lie wholly on lost nodes"
+        );
+        report.placeholder_count += placeholder_count as u64;
         self.check_count(required_count, allowed_count)
     }
 
@@ -167,12 +180,12 @@ impl Case<'_> {
             |event| event.true_time,
         );
         let is_certain = trace.certainty == Certainty::Certain;
-        let may_be_true = matcher.is_match(&in_true_time, self.evidence.clock_tolerance);
-        require!(!is_certain || may_be_true, Certainty, "certain, but no match in true time: {events:?}");
+        let truth = matcher.evaluate(&in_true_time, self.evidence.clock_tolerance);
+        require!(!is_certain || truth.is_some(), Certainty, "certain, but no match in true time: {events:?}");
 
         let request = &self.record.request;
         let is_measured = request.probe == Probe::FLAGSHIP && request.clock_skew.is_none();
-        if is_measured && self.answer.summary.status == Status::Complete && matcher.is_match(&in_true_time, 0)
+        if is_measured && self.answer.summary.status == Status::Complete && truth == Some(Certainty::Certain)
         {
             report.true_flagship_count += 1;
             report.certain_flagship_count += u64::from(is_certain);
