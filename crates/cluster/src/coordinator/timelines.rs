@@ -194,7 +194,7 @@ impl Coordinator<'_> {
         };
         let chunks = split_page(page, output.trace_lines, LINES_PER_MESSAGE);
         let mut results =
-            stream::iter(chunks).map(|chunk| build_chunk(chunk)).buffered(MAX_CONCURRENT_CHUNKS);
+            stream::iter(chunks).map(build_chunk).buffered(MAX_CONCURRENT_CHUNKS);
         while let Some(result) = results.next().await {
             self.ledger.add_elapsed(Round::Fetch, started.elapsed());
             let Ok(traces) = result else { return self.truncate(self.describe_cut(GapReason::Failed)) };
