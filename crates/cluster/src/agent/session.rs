@@ -6,7 +6,7 @@ use super::{Agent, find_node};
 use crate::grid::Grid;
 use crate::leaf::Leaf;
 use crate::protocol::{NodeIndex, Query, Start, decode};
-use crate::runtime::to_duration;
+use crate::runtime::{JobKind, to_duration};
 use crate::statement::Statement;
 use crate::timing::{MAX_HEDGE_DELAY, Timing};
 use insitu_query::coverage::GapReason;
@@ -163,5 +163,10 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.leaf.work.is_cancelled.store(true, Relaxed);
         self.agent.sessions.remove(self.query.id, false);
+        // Closing the snapshot's files can block like any other access to the disk.
+        let leaf = self.leaf.clone();
+        self.agent
+            .runtime
+            .spawn_blocking(JobKind::Store(leaf.work.clone()), Box::new(move || leaf.close_snapshot()));
     }
 }

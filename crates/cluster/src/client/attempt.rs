@@ -13,8 +13,9 @@ use tokio_util::sync::CancellationToken;
 
 pub(super) struct Attempt {
     pub coordinator_index: usize,
-    /// `Ok(None)` is a part of a message.
+    /// `Ok(None)` is a part of a message or, as the first item, the connection. The query is sent only after that.
     pub messages: BoxStream<'static, Result<Option<ToClient>, WireError>>,
+    pub is_connected: bool,
     pub silence: Duration,
     pub lost: Vec<Loss>,
     /// The records that no cursor can resume after, which are held back until the summary.
@@ -23,6 +24,8 @@ pub(super) struct Attempt {
 
 struct Connection {
     wire: Wire,
+    /// `None` once it has been sent.
+    hello: Option<Hello>,
     poll_ticker: Ticker,
     silence: Duration,
     interrupt: CancellationToken,
@@ -38,11 +41,11 @@ impl Attempt {
     ) -> Attempt {
         let connect = async move {
             let (name, address) = &client.coordinators[coordinator_index];
-            let mut wire = Wire::new(client.network.open(name, address).await?);
-            wire.writer.send(&hello).await?;
+            let wire = Wire::new(client.network.open(name, address).await?);
             let poll_ticker = Ticker::new(MAX_HEDGE_DELAY / POLLS_PER_HEDGE_DELAY);
             Ok::<_, WireError>(Connection {
                 wire,
+                hello: Some(hello),
                 poll_ticker,
                 silence: Duration::ZERO,
                 interrupt,
@@ -50,15 +53,16 @@ impl Attempt {
             })
         };
         let messages = stream::once(connect).flat_map(|connection| match connection {
-            Ok(connection) => {
-                stream::unfold(connection, async |mut it| Some((it.receive().await, it))).boxed()
-            }
+            Ok(connection) => stream::iter([Ok(None)])
+                .chain(stream::unfold(connection, async |mut it| Some((it.receive().await, it))))
+                .boxed(),
             Err(error) => stream::iter([Err(error)]).boxed(),
         });
         let messages = messages.boxed();
         Attempt {
             coordinator_index,
             messages,
+            is_connected: false,
             silence: Duration::ZERO,
             lost: Vec::new(),
             held_records: Vec::new(),
@@ -68,6 +72,9 @@ impl Attempt {
 
 impl Connection {
     async fn receive(&mut self) -> Result<Option<ToClient>, WireError> {
+        if let Some(hello) = self.hello.take() {
+            self.wire.writer.send(&hello).await?;
+        }
         loop {
             let request = tokio::select! {
                 biased;

@@ -1,6 +1,6 @@
 //! Runs a query on one coordinator after another until one of them completes it.
 //!
-//! A silent coordinator is hedged, and the first to speak again continues. Each new one resumes strictly after
+//! A silent coordinator is hedged, and the first to send a record continues. Each new one resumes strictly after
 //! the last record that the user has.
 
 use super::attempt::Attempt;
@@ -27,11 +27,15 @@ use tokio_util::sync::CancellationToken;
 /// How long a signed request may start sessions, which allows for wrong clocks.
 const REQUEST_LIFETIME: Micros = 600 * SECOND;
 const MAX_CONCURRENT_ATTEMPTS: usize = 16;
+/// Another connection costs only a handshake, so a coordinator that does not complete one is hedged early.
+const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// The client gives up once every coordinator that it may try has been silent for this long.
 const MAX_SILENCE: Duration = Duration::from_secs(10);
 /// A later attempt gets the rest of the timeout, but at least this.
 const MIN_RETRY_TIMEOUT: Micros = SECOND;
-const TICKS_PER_HEDGE_DELAY: u32 = 8;
+const HEDGE_DELAY_DIVISOR: u32 = 4;
+const MAX_LATE_HEDGE_DELAY: Duration = Duration::from_secs(1);
+const TICKS_PER_HEDGE_DELAY: u32 = 20;
 
 type BatchSender = mpsc::Sender<Result<Vec<Record>, ClientError>>;
 
@@ -54,8 +58,12 @@ pub(super) struct Failover {
 
 impl Failover {
     pub fn new(client: Arc<ClientState>, request: Request, interrupt: CancellationToken) -> Failover {
+        // Neighbours in the inventory tend to fail together, so all but the first are tried in random order.
         let mut candidates: VecDeque<usize> = (0..client.coordinators.len()).collect();
-        candidates.rotate_left(client.preferred_coordinator.load(Relaxed));
+        let preferred_index = client.preferred_coordinator.load(Relaxed);
+        candidates
+            .make_contiguous()
+            .sort_by_cached_key(|&index| (index != preferred_index, client.runtime.get_random()));
         Failover {
             started: (Instant::now(), client.runtime.get_time()),
             client,
@@ -89,6 +97,10 @@ impl Failover {
                 Ok(Some(ToClient::Error(cause))) => {
                     return Err(ClientError(self.describe_error(index, &cause)));
                 }
+                Ok(None) if !self.attempts[index].is_connected => {
+                    self.accept_connection(index);
+                    continue;
+                }
                 Ok(message) => self.accept_message(index, message),
                 Err(cause) => {
                     self.remove_failed_attempt(index, &cause.to_string());
@@ -105,10 +117,15 @@ impl Failover {
     /// Starts another attempt if all running ones are silent.
     fn hedge(&mut self) -> Result<(), ClientError> {
         let silence = self.attempts.iter().map(|attempt| attempt.silence).min().unwrap_or(Duration::MAX);
-        let hedge_delay = if self.attempts.len() > 1 { MAX_HEDGE_DELAY / 2 } else { MAX_HEDGE_DELAY };
+        let min_delay = if self.attempts.len() > 1 { MAX_HEDGE_DELAY / 2 } else { MAX_HEDGE_DELAY };
+        // A hedge repeats all work so far, so a query that has run for long waits longer.
+        let hedge_delay =
+            (self.started.0.elapsed() / HEDGE_DELAY_DIVISOR).clamp(min_delay, MAX_LATE_HEDGE_DELAY);
         let options = &self.request.options;
         let max_silence = MAX_SILENCE.min(to_duration(options.timeout) + 2 * MAX_HEDGE_DELAY);
-        if silence >= hedge_delay
+        let is_overdue =
+            |it: &Attempt| it.silence >= if it.is_connected { hedge_delay } else { CONNECT_HEDGE_DELAY };
+        if self.attempts.iter().all(is_overdue)
             && self.attempts.len() < MAX_CONCURRENT_ATTEMPTS
             && let Some(coordinator_index) = self.candidates.pop_front()
         {
@@ -144,7 +161,12 @@ impl Failover {
             |it: &Attempt| (client.coordinators[it.coordinator_index].0.clone(), to_micros(it.silence));
         Hello::Query {
             signed_query: client.signer.sign_request(&encode(&query), expiry).into(),
-            silent_coordinators: self.attempts.iter().map(get_silence).collect(),
+            silent_coordinators: self
+                .attempts
+                .iter()
+                .filter(|attempt| attempt.is_connected)
+                .map(get_silence)
+                .collect(),
         }
     }
 
@@ -161,16 +183,28 @@ impl Failover {
         }
     }
 
-    /// Makes the attempt at `index` the only one, and returns the records for the user.
+    /// Only the first of several connections gets the query.
+    fn accept_connection(&mut self, index: usize) {
+        (self.attempts[index].is_connected, self.attempts[index].silence) = (true, Duration::ZERO);
+        let unconnected = self.attempts.extract_if(.., |attempt| !attempt.is_connected);
+        self.candidates.extend(unconnected.map(|attempt| attempt.coordinator_index));
+    }
+
+    /// Returns the records for the user.
+    ///
+    /// The attempts after the one at `index` end, since it has a head start on them. Those before it may still
+    /// recover, until it sends a record.
     fn accept_message(&mut self, index: usize, message: Option<ToClient>) -> Vec<Record> {
-        self.attempts.swap(0, index);
-        self.candidates.extend(self.attempts.drain(1..).map(|attempt| attempt.coordinator_index));
-        let attempt = &mut self.attempts[0];
+        self.candidates.extend(self.attempts.drain(index + 1..).map(|attempt| attempt.coordinator_index));
+        let attempt = &mut self.attempts[index];
         attempt.silence = Duration::ZERO;
         self.client.preferred_coordinator.store(attempt.coordinator_index, Relaxed);
         match message {
             Some(ToClient::Progress(progress)) => return vec![Record::Progress(progress)],
-            Some(ToClient::Records(records)) => return self.accept_records(records),
+            Some(ToClient::Records(records)) => {
+                self.candidates.extend(self.attempts.drain(..index).map(|attempt| attempt.coordinator_index));
+                return self.accept_records(records);
+            }
             Some(ToClient::Lost(lost)) => attempt.lost = lost,
             _ => {}
         }

@@ -1,6 +1,6 @@
 //! The coordinator's side of a client's channel: admission, heartbeats, records, and cancellation.
 
-use super::{Activity, Coordinator, build_refusal};
+use super::{Activity, Coordinator, LINES_PER_MESSAGE, build_refusal};
 use crate::agent::Agent;
 use crate::agent::session::{Refusal, Session, VerifiedQuery};
 use crate::agent::sessions::Attachment;
@@ -165,6 +165,15 @@ async fn write_messages(
                 activity.get_progress().map_or(ToClient::Heartbeat, ToClient::Progress)
             }
         };
-        timeout(write_timeout, writer.send(&message)).await.ok()?.ok()?;
+        for part in split_message(message) {
+            timeout(write_timeout, writer.send(&part)).await.ok()?.ok()?;
+        }
     }
+}
+
+fn split_message(message: ToClient) -> Vec<ToClient> {
+    let ToClient::Records(records) = message else { return vec![message] };
+    let mut records = records.into_iter();
+    let part_count = records.len().div_ceil(LINES_PER_MESSAGE);
+    (0..part_count).map(|_| ToClient::Records(records.by_ref().take(LINES_PER_MESSAGE).collect())).collect()
 }

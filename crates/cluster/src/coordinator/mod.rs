@@ -64,6 +64,8 @@ struct Findings {
     /// Why the result is truncated.
     truncation: Option<String>,
     plan_description: String,
+    /// The returned matches of which no event could be fetched.
+    unknown_trace_count: usize,
 }
 
 /// The call that is running, for progress records.
@@ -246,12 +248,8 @@ impl<'a> Coordinator<'a> {
         }
         let is_context = |record: &&Record| matches!(record, Record::Line(line) if line.is_context);
         self.findings.returned_count += records.iter().filter(|record| !is_context(record)).count() as u64;
-        let mut records = records.into_iter();
-        while records.len() > 0 {
-            self.output
-                .send(ToClient::Records(records.by_ref().take(LINES_PER_MESSAGE).collect()))
-                .await
-                .ok();
+        if !records.is_empty() {
+            self.output.send(ToClient::Records(records)).await.ok();
         }
     }
 
@@ -259,7 +257,10 @@ impl<'a> Coordinator<'a> {
         if let Some(reason) = self.ledger.find_cut() {
             self.truncate(self.describe_cut(reason));
         }
-        let findings = std::mem::take(&mut self.findings);
+        let mut findings = std::mem::take(&mut self.findings);
+        if let count @ 1.. = findings.unknown_trace_count {
+            findings.notices.push(format!("the nodes of {count} matches were lost, so those have no events and an ID that starts with \"unknown-\""));
+        }
         let status = match findings.truncation {
             Some(_) => Status::Truncated,
             None if self.ledger.is_complete() => Status::Complete,

@@ -2,6 +2,7 @@
 
 use super::Coordinator;
 use crate::protocol::{NodeIndex, Task};
+use crate::runtime::{JobKind, run_blocking};
 use insitu_query::Micros;
 use insitu_query::aggregate::{Aggregate, AggregateSpec};
 use insitu_query::coverage::Round;
@@ -25,8 +26,12 @@ impl Coordinator<'_> {
                 "too many groups: small ones are left out, and a count may be {count_error} too low"
             ));
         }
-        let rows = aggregate.into_rows(spec, &self.ledger.build_coverage());
-        self.emit(rows.into_iter().map(Record::Row).collect()).await;
+        let (spec, coverage) = (spec.clone(), self.ledger.build_coverage());
+        let build_rows = move || aggregate.into_rows(&spec, &coverage).into_iter().map(Record::Row).collect();
+        match run_blocking(&*self.session.agent.runtime, JobKind::Compute, build_rows).await {
+            Ok(rows) => self.emit(rows).await,
+            Err(reason) => self.truncate(self.describe_cut(reason)),
+        }
     }
 
     pub(super) async fn report_status(&mut self) {

@@ -193,8 +193,7 @@ impl Coordinator<'_> {
             run_blocking(&*session.agent.runtime, JobKind::Compute, move || builder.build_chunk(chunk)).await
         };
         let chunks = split_page(page, output.trace_lines, LINES_PER_MESSAGE);
-        let mut results =
-            stream::iter(chunks).map(build_chunk).buffered(MAX_CONCURRENT_CHUNKS);
+        let mut results = stream::iter(chunks).map(build_chunk).buffered(MAX_CONCURRENT_CHUNKS);
         while let Some(result) = results.next().await {
             self.ledger.add_elapsed(Round::Fetch, started.elapsed());
             let Ok(traces) = result else { return self.truncate(self.describe_cut(GapReason::Failed)) };
@@ -212,6 +211,7 @@ impl Coordinator<'_> {
         if let Some(Trace { trace_id, events, .. }) = traces.iter().find(|trace| trace.is_truncated) {
             self.truncate(format!("the timeline of {trace_id} is cut to {} events", events.len()));
         }
+        self.findings.unknown_trace_count += traces.iter().filter(|trace| trace.events.is_empty()).count();
         self.emit(traces.into_iter().map(Record::Trace).collect()).await;
     }
 }

@@ -37,7 +37,8 @@ pub(crate) struct Leaf {
     store: Arc<dyn LogStore>,
     cache_memory: Arc<Budget>,
     metrics: Arc<Metrics>,
-    snapshot: OnceLock<Arc<dyn Snapshot>>,
+    /// Only store calls lock it, since opening the snapshot may hang.
+    snapshot: Mutex<Option<Arc<dyn Snapshot>>>,
     first_report: OnceLock<SnapshotReport>,
     /// The log and index bytes that replies have reported so far.
     reported_bytes: Mutex<(u64, u64)>,
@@ -149,7 +150,7 @@ impl Leaf {
             store: agent.store.clone(),
             cache_memory: agent.budgets.cache_memory.clone(),
             metrics: agent.config.metrics.clone(),
-            snapshot: OnceLock::new(),
+            snapshot: Mutex::default(),
             first_report: OnceLock::new(),
             reported_bytes: Mutex::default(),
             last_scan: tokio::sync::Mutex::default(),
@@ -163,8 +164,14 @@ impl Leaf {
         if self.work.is_cancelled.load(Relaxed) { Err(GapReason::Deadline) } else { Ok(()) }
     }
 
-    fn get_snapshot(&self) -> &dyn Snapshot {
-        &**self.snapshot.get_or_init(|| self.store.open_snapshot(self.work.clone()))
+    fn get_snapshot(&self) -> Arc<dyn Snapshot> {
+        self.snapshot.lock().get_or_insert_with(|| self.store.open_snapshot(self.work.clone())).clone()
+    }
+
+    /// A store call that still runs closes the snapshot itself, when it drops the last reference to this leaf.
+    pub fn close_snapshot(&self) {
+        let snapshot = self.snapshot.try_lock().and_then(|mut snapshot| snapshot.take());
+        drop(snapshot);
     }
 
     /// Empty unless the query has a pattern.
@@ -215,8 +222,8 @@ impl Leaf {
 
     /// Adds to `output` what the store could not cover in `window`, and what it has read.
     fn build_reply(&self, output: Output, window: Window, is_first_round: bool) -> Result<Reply, GapReason> {
-        let mut report = self.get_snapshot().get_report(window);
         self.check_cancellation()?;
+        let mut report = self.get_snapshot().get_report(window);
         if is_first_round {
             self.first_report.get_or_init(|| report.clone());
         } else if let Some(first) = self.first_report.get() {

@@ -37,12 +37,10 @@ impl StoreCalls {
         Registration { calls: self.clone(), number }
     }
 
-    /// Changes while the call `number` or an earlier one advances. Scans share threads, so a call that waits
-    /// behind another is not stalled.
-    fn get_progress(&self, number: u64) -> (usize, u64) {
-        let calls = self.0.lock();
-        let counters = calls.range(..=number).map(|(_, call)| call.work.progress.load(Relaxed));
-        counters.fold((0, 0), |(count, sum), progress| (count + 1, progress.wrapping_add(sum)))
+    /// The work of the call `number` and of the earlier ones. Scans share threads, so a call that waits behind
+    /// one that advances is not stalled.
+    fn list_works(&self, number: u64) -> Vec<Arc<Work>> {
+        self.0.lock().range(..=number).map(|(_, call)| call.work.clone()).collect()
     }
 
     fn count_hung_calls(&self) -> usize {
@@ -86,10 +84,12 @@ async fn wait_for_hang(session: &Session, number: u64) {
     // While an earlier call still hangs, the disk is a known suspect.
     let get_timeout = || if calls.count_hung_calls() > 0 { SUSPECT_TIMEOUT } else { timing.stall_timeout };
     let mut ticker = Ticker::new(timing.tick_period.min(get_timeout() / 2));
-    let (mut last_progress, mut idle_time) = (calls.get_progress(number), Duration::ZERO);
+    let works = calls.list_works(number);
+    let get_progress = || works.iter().map(|work| work.progress.load(Relaxed)).sum::<u64>();
+    let (mut last_progress, mut idle_time) = (get_progress(), Duration::ZERO);
     while idle_time < get_timeout() {
         idle_time += ticker.tick().await;
-        let progress = calls.get_progress(number);
+        let progress = get_progress();
         if std::mem::replace(&mut last_progress, progress) != progress {
             idle_time = Duration::ZERO;
         }
