@@ -24,25 +24,34 @@ struct Run {
 }
 
 impl Run {
-    fn start(seed: u64, duration: Micros) -> Run {
+    /// `limits` is the content of each agent's `[limits]` table.
+    fn start(seed: u64, duration: Micros, limits: &str) -> Run {
         let directory = tempfile::tempdir().unwrap();
         let schedule = Schedule { seed, start: 0, duration, node_count: 9, traces_per_second: 200 };
         for node in 0..schedule.node_count {
             let logs = directory.path().join(Schedule::get_node_name(node));
             let offset = format_duration(schedule.get_clock_offset(node));
             fs::create_dir(&logs).unwrap();
-            fs::write(logs.join("insitu.toml"), format!("simulated_clock_offset = \"{offset}\"\n")).unwrap();
+            fs::write(
+                logs.join("insitu.toml"),
+                format!("simulated_clock_offset = \"{offset}\"\n[limits]\n{limits}"),
+            )
+            .unwrap();
         }
         let cluster = LocalCluster::start(BINARY, directory.path()).unwrap();
         Run { cluster, schedule: Schedule { start: get_now() + SECOND, ..schedule }, directory }
     }
 
     /// Runs the writers, the load and `inject_fault` until the schedule ends, and checks the records.
-    fn execute(&mut self, mut inject_fault: impl FnMut(&mut LocalCluster) -> Result<()>) -> Report {
+    fn execute(
+        &mut self,
+        user_count: u64,
+        mut inject_fault: impl FnMut(&mut LocalCluster) -> Result<()>,
+    ) -> Report {
         let (schedule, directory, client) =
             (&self.schedule, self.directory.path(), self.cluster.client.clone());
         let load =
-            LoadOptions { records: directory.join("records"), user_count: 3, interval: 100 * MILLISECOND };
+            LoadOptions { records: directory.join("records"), user_count, interval: 100 * MILLISECOND };
         thread::scope(|scope| {
             for node in 0..schedule.node_count {
                 let options = WriterOptions {
@@ -98,8 +107,8 @@ fn promises_hold_under_kills_pauses_and_rotation() {
     let _machine = share_machine();
     let seed = read_variable("INSITU_TEST_SEED").unwrap_or(1);
     let rng = &mut StdRng::seed_from_u64(seed);
-    let mut run = Run::start(seed, read_variable("INSITU_TEST_SECONDS").unwrap_or(20) * SECOND);
-    let report = run.execute(|cluster| inject_random_fault(cluster, rng));
+    let mut run = Run::start(seed, read_variable("INSITU_TEST_SECONDS").unwrap_or(20) * SECOND, "");
+    let report = run.execute(3, |cluster| inject_random_fault(cluster, rng));
     assert!(
         report.status_counts.contains_key(&Status::Complete)
             && report.status_counts.contains_key(&Status::Partial)
@@ -111,10 +120,20 @@ fn promises_hold_under_kills_pauses_and_rotation() {
 #[test]
 fn measured_offsets_make_true_matches_certain() {
     let _machine = share_machine();
-    let report = Run::start(2, 15 * SECOND).execute(|_| Ok(()));
+    let report = Run::start(2, 15 * SECOND, "").execute(3, |_| Ok(()));
     assert_eq!(report.status_counts.keys().collect::<Vec<_>>(), [&Status::Complete]);
     assert!(report.true_flagship_count > 0);
     assert!(report.certain_flagship_count * 100 >= report.true_flagship_count * 95);
+}
+
+#[test]
+fn overload_is_flagged_and_gives_no_wrong_answer() {
+    let _machine = share_machine();
+    let limits = "max_queries = 1\nmax_queued_queries = 1\nqueue_timeout = \"5ms\"\nmax_join_tuples = 500";
+    let report = Run::start(4, 12 * SECOND, limits).execute(12, |_| Ok(()));
+    for status in [Status::Complete, Status::Truncated, Status::Refused] {
+        assert!(report.status_counts.contains_key(&status), "no answer is {status:?}");
+    }
 }
 
 /// Breaks one promise in a right answer.
@@ -165,8 +184,8 @@ const TRACE_FAULTS: &[Fault] = &[
 #[test]
 fn checker_catches_planted_faults() {
     let _machine = share_machine();
-    let mut run = Run::start(3, 5 * SECOND);
-    run.execute(|_| Ok(()));
+    let mut run = Run::start(3, 5 * SECOND, "");
+    run.execute(3, |_| Ok(()));
     sleep_until(get_now() + SECOND / 10);
     let (schedule, evidence) = (&run.schedule, run.load_evidence());
     for (probe, faults) in [(Probe::EVERY_LINE, LINE_FAULTS), (Probe::FLAGSHIP, TRACE_FAULTS)] {
