@@ -10,7 +10,8 @@ use serde::de::DeserializeOwned;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -24,11 +25,27 @@ const TEMPORARY_EXTENSION: &str = "partial";
 pub(crate) struct Cache {
     directory: Option<PathBuf>,
     is_dirty: AtomicBool,
+    pub room: Room,
+}
+
+/// The number of bytes that may still be written.
+#[derive(Clone, Debug)]
+pub(crate) struct Room(Arc<AtomicU64>);
+
+impl Room {
+    pub fn set(&self, bytes: u64) {
+        self.0.store(bytes, SeqCst);
+    }
+
+    pub fn take(&self, bytes: usize) -> io::Result<()> {
+        let result = self.0.fetch_update(SeqCst, SeqCst, |room| room.checked_sub(bytes as u64));
+        result.map(drop).map_err(|_| io::ErrorKind::QuotaExceeded.into())
+    }
 }
 
 impl Cache {
     pub fn open(directory: Option<PathBuf>) -> Cache {
-        let cache = Cache { directory, is_dirty: false.into() };
+        let cache = Cache { directory, is_dirty: false.into(), room: Room(Arc::new(u64::MAX.into())) };
         cache.remove_files(TEMPORARY_EXTENSION, |_| true);
         cache
     }
@@ -58,7 +75,8 @@ impl Cache {
         let Some(path) = self.directory.as_ref().map(|directory| directory.join(STATE_FILE_NAME)) else {
             return;
         };
-        let result = create_temporary_file(&path).and_then(|mut file| {
+        let result = self.room.take(size_of::<u64>() + body.len()).and_then(|()| {
+ let mut file = create_temporary_file(&path)?;
             file.write_all(&xxh3_64_with_seed(body, STATE_VERSION).to_le_bytes())?;
             file.write_all(body)?;
             Ok(file.persist(&path)?)
@@ -73,19 +91,14 @@ impl Cache {
         let directory =
             self.directory.as_ref().filter(|_| fingerprint.compression == Some(Compression::Gzip))?;
         let key = fingerprint.get_archive_key();
-        Some(CheckpointFile { path: directory.join(format!("{key:016x}.{CHECKPOINT_EXTENSION}")), key })
+        Some(CheckpointFile { path: directory.join(format!("{key:016x}.{CHECKPOINT_EXTENSION}")), key, room: self.room.clone() })
     }
 
     /// Deletes all other checkpoint files, and returns the size of what the cache still holds.
     pub fn retain_checkpoints(&self, kept_paths: &HashSet<PathBuf>) -> u64 {
         self.remove_files(CHECKPOINT_EXTENSION, |path| !kept_paths.contains(path));
-        let state_path = self.directory.as_ref().map(|directory| directory.join(STATE_FILE_NAME));
-        kept_paths
-            .iter()
-            .chain(&state_path)
-            .filter_map(|path| fs::metadata(path).ok())
-            .map(|file| file.len())
-            .sum()
+        let entries = self.directory.iter().flat_map(fs::read_dir).flatten().flatten();
+        entries.filter_map(|entry| entry.metadata().ok()).map(|file| file.len()).sum()
     }
 
     fn remove_files(&self, extension: &str, is_obsolete: impl Fn(&Path) -> bool) {

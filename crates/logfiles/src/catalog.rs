@@ -65,6 +65,12 @@ impl Catalog {
         state.listing.clone()
     }
 
+    /// Lets the cache directory grow by at most `bytes` from now on. A gzip file whose checkpoints do not fit
+    /// stays without them. There is no limit before the first call.
+    pub fn set_cache_room(&self, bytes: u64) {
+        self.0.cache.room.set(bytes);
+    }
+
     /// Stores what was learned since the last call, which dropping the catalog does too. Deletes cache files
     /// of generations that neither `listing` nor the latest listing has, and returns the size of the others.
     pub fn prune_cache(&self, listing: &Listing) -> u64 {

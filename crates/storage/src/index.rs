@@ -81,18 +81,24 @@ impl SegmentSet {
     }
 }
 
-type CacheEntry = (Arc<dyn Any + Send + Sync>, usize);
+/// Decoded tables with their sizes, by segment ID and type.
+struct Cache {
+    entries: LruCache<(u64, TypeId), (Arc<dyn Any + Send + Sync>, usize)>,
+    size: usize,
+}
 
 /// No lock is held during a read.
 pub struct Index {
     segments: Mutex<Arc<SegmentSet>>,
-    /// The entries by segment ID and type, and the sum of their sizes.
-    cache: Mutex<(LruCache<(u64, TypeId), CacheEntry>, usize)>,
+    cache: Mutex<Cache>,
 }
 
 impl Default for Index {
     fn default() -> Index {
-        Index { segments: Mutex::default(), cache: Mutex::new((LruCache::unbounded(), 0)) }
+        Index {
+            segments: Mutex::default(),
+            cache: Mutex::new(Cache { entries: LruCache::unbounded(), size: 0 }),
+        }
     }
 }
 
@@ -104,11 +110,11 @@ impl Index {
     pub fn publish(&self, segments: Vec<Arc<Segment>>) {
         let set = Arc::new(SegmentSet::new(segments));
         let previous = std::mem::replace(&mut *self.segments.lock(), set.clone());
-        let (cache, size) = &mut *self.cache.lock();
+        let Cache { entries, size } = &mut *self.cache.lock();
         for removed in previous.segments.iter().filter(|old| set.segments.iter().all(|new| new.id != old.id))
         {
             for type_id in [TypeId::of::<ShapeTable>(), TypeId::of::<Vec<Block>>()] {
-                *size -= cache.pop(&(removed.id, type_id)).map_or(0, |entry| entry.1);
+                *size -= entries.pop(&(removed.id, type_id)).map_or(0, |entry| entry.1);
             }
         }
     }
@@ -127,17 +133,17 @@ impl Index {
         read: impl FnOnce() -> Result<(T, usize)>,
     ) -> Result<Arc<T>> {
         let key = (segment.id, TypeId::of::<T>());
-        let cached = self.cache.lock().0.get(&key).and_then(|entry| entry.0.clone().downcast().ok());
+        let cached = self.cache.lock().entries.get(&key).and_then(|entry| entry.0.clone().downcast().ok());
         if let Some(value) = cached {
             return Ok(value);
         }
         let (value, value_size) = read()?;
         let value = Arc::new(value);
-        let (cache, size) = &mut *self.cache.lock();
+        let Cache { entries, size } = &mut *self.cache.lock();
         *size += value_size;
-        *size -= cache.put(key, (value.clone(), value_size)).map_or(0, |entry| entry.1);
+        *size -= entries.put(key, (value.clone(), value_size)).map_or(0, |entry| entry.1);
         while *size > CACHE_BYTES
-            && let Some((_, entry)) = cache.pop_lru()
+            && let Some((_, entry)) = entries.pop_lru()
         {
             *size -= entry.1;
         }

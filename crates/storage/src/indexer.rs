@@ -159,11 +159,10 @@ impl Indexer {
     fn run_pass(&mut self) -> Duration {
         let started = Instant::now();
         let layout = Layout::create(&self.shared, &self.control.work);
-        self.disk.cache_bytes = self.shared.catalog.prune_cache(&layout.listing);
+        self.disk.update_cache(&layout.listing);
         let interval = (started.elapsed() * LISTING_TIME_DIVISOR).clamp(INTERVAL, MAX_INTERVAL);
         let uses = layout.group_by_segment();
         self.delete_unused_segments(&layout, &uses);
-        self.disk.enforce_budget();
         self.write_error.take_if(|(time, _)| time.elapsed() >= WRITE_RETRY_DELAY);
         self.jobs.update(&layout, &self.disk);
         let result = match &self.write_error {

@@ -1,20 +1,25 @@
 //! The long-lived state of one node.
 
 use crate::config::{OpenError, StoreConfig};
+use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
 use crate::index::Index;
 use crate::indexer::IndexerHandle;
-use crate::layout::{Layout, LogFile};
+use crate::layout::{Layout, LogFile, Part};
 use crate::pool::Pool;
 use crate::query::NodeSnapshot;
 use crate::source::Source;
 use crate::survey::Surveys;
 use insitu_logfiles::Catalog;
+use insitu_query::Micros;
 use insitu_query::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_query::time::Window;
 use std::sync::Arc;
 
 /// A query that finds more unindexed bytes wakes the indexer early.
 const MAX_QUIET_LAG_BYTES: u64 = 1 << 20;
+
+/// How much of an unindexed file's end the status reads for its newest time.
+const TAIL_BYTES: u64 = 16 << 10;
 
 /// What queries and the indexer share.
 pub struct Shared {
@@ -46,6 +51,8 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
         index: Index::default(),
         pool: Pool::new("scan", config.scan_thread_count)?,
     });
+    // The indexer grants room once it has measured the directory.
+    shared.catalog.set_cache_room(0);
     let indexer =
         config.index.map(|index| IndexerHandle::start(shared.clone(), index, config.scan_thread_count));
     Ok(Arc::new(Store { shared, indexer: indexer.transpose()? }))
@@ -72,7 +79,11 @@ impl LogStore for Store {
             file_count: layout.files.len() as u64,
             log_bytes: layout.files.iter().map(|file| file.content.generation.file_size).sum(),
             oldest_time: windows.iter().map(|window| window.since).min(),
-            newest_time: windows.iter().map(|window| window.until - 1).max(),
+            newest_time: windows
+                .iter()
+                .map(|window| window.until - 1)
+                .chain(layout.files.iter().filter_map(read_last_time))
+                .max(),
             notices: problems
                 .map(|problem| format!("{}: {}", problem.path.display(), problem.error))
                 .collect(),
@@ -84,4 +95,30 @@ impl LogStore for Store {
         }
         status
     }
+}
+
+/// The newest timestamp near the end of a plain file that the index does not cover up to its end.
+fn read_last_time(file: &LogFile) -> Option<Micros> {
+    let generation = &file.content.generation;
+    let Some(Part::Unindexed { start, end: None }) = file.parts.last().filter(|_| !generation.is_compressed)
+    else {
+        return None;
+    };
+    let offset = generation.length?.saturating_sub(TAIL_BYTES);
+    let (is_boundary, cursor) = (offset <= start.offset, Cursor { offset, ..Cursor::default() });
+    let mut stream = EventStream::new(
+        &file.content,
+        &Arc::default(),
+        if is_boundary { start.clone() } else { cursor },
+        None,
+    );
+    let mut times = TimeRange::default();
+    // The first frame after an arbitrary offset is a fragment.
+    let mut add_event = |located: LocatedEvent<'_, '_>| {
+        if is_boundary || located.locator.offset > offset {
+            times.add_event(located.event);
+        }
+    };
+    while stream.advance(&mut add_event).ok()? != Stage::Finished {}
+    (times.min <= times.max).then_some(times.max)
 }

@@ -122,7 +122,7 @@ impl<'a> Decoder<'a> {
     }
 
     /// Appends `convert` applied to each of `count` values to `output`.
-    #[inline]
+    #[inline(always)]
     pub fn read_column<T>(
         &mut self,
         count: usize,

@@ -7,6 +7,7 @@ use crate::index::segment::Segment;
 use crate::layout::SegmentUse;
 use crate::store::Shared;
 use insitu_formats::Micros;
+use insitu_logfiles::Listing;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -16,6 +17,9 @@ const SEGMENT_EXTENSION: &str = "segment";
 const TEMPORARY_EXTENSION: &str = "partial";
 /// This share of the budget is kept for merges, whose inputs and output exist at the same time.
 const MERGE_ROOM_DIVISOR: u64 = 8;
+/// The shares of the budget that gzip checkpoints may add between two passes, and may take in all.
+const CACHE_ROOM_DIVISOR: u64 = 16;
+const MAX_CACHE_DIVISOR: u64 = 4;
 /// A smaller segment is rebuilt faster than it is synced, and its checksums expose a write that was lost.
 const MIN_SYNCED_BYTES: u64 = 8 << 20;
 
@@ -33,6 +37,8 @@ pub struct Disk {
     next_id: u64,
     /// The size of the catalog's files, which count toward the budget.
     pub cache_bytes: u64,
+    /// What they may add before the next pass.
+    cache_room: u64,
 }
 
 fn get_newest_time(segment: &Segment) -> Micros {
@@ -69,11 +75,23 @@ impl Disk {
         });
         shared.index.publish(segments.into_iter().flatten().collect());
         let next_id = files.iter().map(|(id, _)| id + 1).max().unwrap_or(0);
-        Ok(Disk { shared, config, next_id, cache_bytes: 0 })
+        Ok(Disk { shared, config, next_id, cache_bytes: 0, cache_room: 0 })
     }
 
     fn get_used_bytes(&self) -> u64 {
-        self.shared.index.get_segments().get_size() + self.cache_bytes
+        self.shared.index.get_segments().get_size() + self.cache_bytes + self.cache_room
+    }
+
+    /// Deletes the catalog's files that `listing` does not need, and gives the catalog room for new ones.
+    pub fn update_cache(&mut self, listing: &Listing) {
+        let max_bytes = self.config.max_bytes;
+        self.cache_bytes = self.shared.catalog.prune_cache(listing);
+        let room = (max_bytes / CACHE_ROOM_DIVISOR)
+            .min((max_bytes / MAX_CACHE_DIVISOR).saturating_sub(self.cache_bytes));
+        let spare_bytes = self.measure_free_bytes().unwrap_or(0).saturating_sub(self.config.min_free_bytes);
+        self.cache_room = room.min(spare_bytes);
+        self.enforce_budget();
+        self.shared.catalog.set_cache_room(self.cache_room);
     }
 
     /// The bytes that new segments may take without evicting others.
@@ -107,16 +125,20 @@ impl Disk {
     }
 
     /// Needed when the budget was lowered or the catalog's files have grown.
-    pub fn enforce_budget(&mut self) {
+    fn enforce_budget(&mut self) {
         while self.get_used_bytes() > self.config.max_bytes && self.evict_segment(Micros::MAX) {}
+    }
+
+    fn measure_free_bytes(&self) -> io::Result<u64> {
+        // An operator may delete the directory to free its space.
+        fs::create_dir_all(&self.config.directory)?;
+        let statistics = rustix::fs::statvfs(&self.config.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
     }
 
     pub fn check_free_space(&self, size: u64) -> Result<(), WriteError> {
         let IndexConfig { directory, min_free_bytes, .. } = &self.config;
-        // An operator may delete the directory to free its space.
-        let statistics = fs::create_dir_all(directory).and_then(|()| Ok(rustix::fs::statvfs(directory)?));
-        let statistics = statistics.map_err(|error| self.wrap_error(error.into()))?;
-        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        let free_bytes = self.measure_free_bytes().map_err(|error| self.wrap_error(error.into()))?;
         match free_bytes.saturating_sub(size) >= *min_free_bytes {
             true => Ok(()),
             false => Err(WriteError::LowSpace {

@@ -5,7 +5,7 @@ use super::lines::create_line;
 use super::scan::{ScanTask, get_task_bytes};
 use super::select::{Projection, Selection};
 use crate::content::{LocatedEvent, Locator};
-use crate::index::block::{Block, BlockReader, Column};
+use crate::index::block::{Block, BlockReader, Column, Rows};
 use crate::index::codec::Result;
 use crate::index::directory::get_key;
 use crate::index::segment::{Segment, ShapeTable};
@@ -22,6 +22,8 @@ use std::sync::Arc;
 const SEGMENT_COST: Cost = 15_000;
 const KEY_COST: Cost = 1_000;
 const BLOCK_COST: Cost = 30_000;
+const CHUNK_ROWS: usize = 64;
+const FILTER_LENGTH: usize = 1 << 13;
 /// Lines are emitted when they have this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -30,6 +32,8 @@ pub type EmitLines<'a> = &'a (dyn Fn(Vec<(u64, Line)>) -> ControlFlow<()> + Sync
 struct TraceSearch<'a> {
     snapshot: &'a NodeSnapshot,
     fingerprints: HashSet<u64>,
+    /// By the low bits of a fingerprint. It rejects nearly all others faster than the set.
+    may_be_expected: Box<[bool; FILTER_LENGTH]>,
     window: Window,
     selection: Selection<'a>,
     emit: EmitLines<'a>,
@@ -57,7 +61,12 @@ impl NodeSnapshot {
     ) {
         let mut keys: Vec<u32> = fingerprints.iter().copied().map(get_key).collect();
         keys.sort_unstable();
+        let mut may_be_expected = Box::new([false; FILTER_LENGTH]);
+        fingerprints
+            .iter()
+            .for_each(|&fingerprint| may_be_expected[fingerprint as usize % FILTER_LENGTH] = true);
         let search = TraceSearch {
+            may_be_expected,
             snapshot: self,
             fingerprints: fingerprints.iter().copied().collect(),
             window,
@@ -146,15 +155,7 @@ impl<'a> TraceSearch<'a> {
                 continue;
             }
             let rows = &block_reader.rows;
-            let is_expected: Vec<bool> =
-                rows.fingerprints.iter().map(|fingerprint| self.fingerprints.contains(fingerprint)).collect();
-            let row_indexes = rows
-                .traces
-                .iter()
-                .enumerate()
-                .filter(|(_, index)| is_expected[**index as usize])
-                .map(|(row, _)| row);
-            let locators = row_indexes.map(|row| rows.get_locator(row, block, shapes));
+            let locators = self.find_rows(rows).into_iter().map(|row| rows.get_locator(row, block, shapes));
             let locators: Vec<Locator> = locators
                 .filter(|locator| locator.offset >= file.visible_start && self.window.contains(locator.time))
                 .collect();
@@ -164,6 +165,29 @@ impl<'a> TraceSearch<'a> {
             self.flush(&mut output, BATCH_BYTES)?;
         }
         self.flush(&mut output, 0)
+    }
+
+    fn find_rows(&self, rows: &Rows) -> Vec<usize> {
+        let is_expected = |fingerprint: &u64| {
+            self.may_be_expected[*fingerprint as usize % FILTER_LENGTH]
+                && self.fingerprints.contains(fingerprint)
+        };
+        let traces = rows.fingerprints.iter().zip(0u32..).filter(|(fingerprint, _)| is_expected(fingerprint));
+        let traces: Vec<u32> = traces.map(|(_, trace)| trace).collect();
+        let (Some(&first), Some(&last)) = (traces.first(), traces.last()) else { return Vec::new() };
+        let mut found = Vec::new();
+        // A block's traces are numbered in the order of their first rows, so one vector test skips most chunks.
+        for (chunk, first_row) in rows.traces.chunks(CHUNK_ROWS).zip((0..).step_by(CHUNK_ROWS)) {
+            if chunk.iter().fold(false, |any, trace| any | (trace.wrapping_sub(first) <= last - first)) {
+                found.extend(
+                    (first_row..)
+                        .zip(chunk)
+                        .filter(|(_, trace)| traces.binary_search(trace).is_ok())
+                        .map(|(row, _)| row),
+                );
+            }
+        }
+        found
     }
 
     fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {

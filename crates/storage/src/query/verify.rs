@@ -21,6 +21,9 @@ const SEARCH_BYTES: u32 = 128 << 10;
 /// A regex whose match spans this many more bytes than its row would take quadratic time to restart in each row.
 const MAX_MATCH_OVERRUN: usize = 4 << 10;
 
+/// A row, with the predicates whose prefilters match in it.
+type Hit = (u32, PredicateMask);
+
 /// A row to read. Its steps are those that it may still match.
 #[derive(Clone, Copy)]
 struct Pending {
@@ -35,8 +38,7 @@ pub struct Verifier {
     /// The predicates that are unknown for a pending row.
     open_predicates: PredicateMask,
     quiet_rows: Vec<RowMatch>,
-    /// Each row in which a prefilter matches, with that predicate's bit.
-    hits: Vec<(u32, PredicateMask)>,
+    hits: Vec<Hit>,
     log: Option<(Reader, EventReader)>,
     buffer: Vec<u8>,
     /// The rows that matched when they were parsed, in file order, and their projected values.
@@ -44,9 +46,11 @@ pub struct Verifier {
     pub parsed_values: Vec<Value>,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
 enum Failure {
-    Index(IndexError),
-    Log(ReadError),
+    Index(#[from] IndexError),
+    Log(#[from] ReadError),
 }
 
 impl Verifier {
@@ -133,62 +137,71 @@ impl Verifier {
             (file.content.open_reader(&view.snapshot.work), file.content.create_parser(ReadState::default()))
         };
         let (reader, parser) = self.log.get_or_insert_with(open_log);
-        let span = view.get_rows().get_frames(range.start, block).start
-            ..view.get_rows().get_frames(range.end - 1, block).end;
-        let bytes = reader.read_range(span.clone(), &mut self.buffer).map_err(Failure::Log)?;
-        let searched = find_hits(
-            view,
-            range.clone(),
-            bytes,
-            self.open_predicates | view.task.quiet_predicates,
-            &mut self.hits,
-        );
-
-        let [first, last] = [range.start, range.end]
+        let [first, last] = [range.start, range.end - 1].map(|row| view.get_rows().get_frames(row, block));
+        let bytes = reader.read_range(first.start..last.end, &mut self.buffer)?;
+        let predicates = self.open_predicates | view.task.quiet_predicates;
+        let searched = find_hits(view, range.clone(), bytes, predicates, &mut self.hits);
+        let pending = [range.start, range.end]
             .map(|row| self.pending.partition_point(|pending| (pending.candidate.row as usize) < row));
-        let mut candidates = self.pending[first..last].to_vec();
-        let get_quiet_steps = |view: &BlockView<'_>, row: u32| {
-            view.table.get_quiet_steps(view.get_rows().shapes[row as usize] as usize)
-        };
-        if self.hits.iter().any(|&(row, _)| get_quiet_steps(view, row) != 0) {
-            view.load_columns(&view.list_output_columns()).map_err(Failure::Index)?;
-            for &(row, _) in &self.hits {
-                let steps = get_quiet_steps(view, row) & view.get_steps_in_window(row as usize);
-                candidates.extend(
-                    (steps != 0).then_some(Pending { candidate: RowMatch { row, steps }, misses: 0 }),
-                );
-            }
-            candidates.sort_by_key(|pending| pending.candidate.row);
-        }
-
-        let (mut locators, mut parsed_rows) = (Vec::<Locator>::new(), Vec::new());
-        let mut hits = self.hits.iter().peekable();
-        for Pending { candidate: RowMatch { row, steps }, misses } in candidates {
-            while hits.next_if(|hit| hit.0 < row).is_some() {}
-            let new_misses = searched & !hits.next_if(|hit| hit.0 == row).map_or(0, |hit| hit.1);
-            if new_misses != 0 {
-                let verdict = view.decide_row(row as usize, misses | new_misses);
-                if verdict.get_possible() & steps == 0 {
-                    continue;
-                }
-                if verdict.unknown & steps == 0 && output.is_projected(view.get_rows().shapes[row as usize]) {
-                    matches.push(RowMatch { row, steps: verdict.matched & steps });
-                    continue;
-                }
-            }
-            locators.push(view.get_rows().get_locator(row as usize, block, decider.get_shapes()));
-            parsed_rows.push(row);
-        }
+        let candidates = list_candidates(view, &self.pending[pending[0]..pending[1]], &self.hits)?;
+        let parsed_rows = apply_misses(view, candidates, (searched, &self.hits), matches, output);
+        let get_locator = |&row: &u32| view.get_rows().get_locator(row as usize, block, decider.get_shapes());
+        let locators: Vec<Locator> = parsed_rows.iter().map(get_locator).collect();
         let (selection, source) = (decider.predicates.selection, file.get_fields());
-        let result = parse_located_events(parser, bytes, span.start, &locators, |index, located| {
+        Ok(parse_located_events(parser, bytes, first.start, &locators, |index, located| {
             let steps = selection.match_event(&located, source);
             if steps != 0 {
                 self.parsed_matches.push(RowMatch { row: parsed_rows[index], steps });
                 selection.projection.add_values(located.event, source, &mut self.parsed_values);
             }
-        });
-        result.map_err(Failure::Log)
+        })?)
     }
+}
+
+/// `pending` and the quiet rows among `hits`, in file order.
+fn list_candidates(view: &mut BlockView<'_>, pending: &[Pending], hits: &[Hit]) -> Result<Vec<Pending>> {
+    let mut candidates = pending.to_vec();
+    let get_quiet_steps = |view: &BlockView<'_>, row: u32| {
+        view.table.get_quiet_steps(view.get_rows().shapes[row as usize] as usize)
+    };
+    if hits.iter().any(|&(row, _)| get_quiet_steps(view, row) != 0) {
+        view.load_columns(&view.list_output_columns())?;
+        for &(row, _) in hits {
+            let steps = get_quiet_steps(view, row) & view.get_steps_in_window(row as usize);
+            candidates
+                .extend((steps != 0).then_some(Pending { candidate: RowMatch { row, steps }, misses: 0 }));
+        }
+        candidates.sort_by_key(|pending| pending.candidate.row);
+    }
+    Ok(candidates)
+}
+
+/// Decides `candidates` from the `searched` predicates that have no hit in them. Adds those that match to
+/// `matches`, and returns the rows that still need a parse.
+fn apply_misses(
+    view: &mut BlockView<'_>,
+    candidates: Vec<Pending>,
+    (searched, hits): (PredicateMask, &[Hit]),
+    matches: &mut Vec<RowMatch>,
+    output: &mut Output<'_>,
+) -> Vec<u32> {
+    let (mut parsed_rows, mut hits) = (Vec::new(), hits.iter().peekable());
+    for Pending { candidate: RowMatch { row, steps }, misses } in candidates {
+        while hits.next_if(|hit| hit.0 < row).is_some() {}
+        let new_misses = searched & !hits.next_if(|hit| hit.0 == row).map_or(0, |hit| hit.1);
+        if new_misses != 0 {
+            let verdict = view.decide_row(row as usize, misses | new_misses);
+            if verdict.get_possible() & steps == 0 {
+                continue;
+            }
+            if verdict.unknown & steps == 0 && output.is_projected(view.get_rows().shapes[row as usize]) {
+                matches.push(RowMatch { row, steps: verdict.matched & steps });
+                continue;
+            }
+        }
+        parsed_rows.push(row);
+    }
+    parsed_rows
 }
 
 /// Replaces `hits` with the rows of `range` in which a prefilter of `predicates` matches, in order. `bytes` are
@@ -198,7 +211,7 @@ fn find_hits(
     range: Range<usize>,
     bytes: &[u8],
     predicates: PredicateMask,
-    hits: &mut Vec<(u32, PredicateMask)>,
+    hits: &mut Vec<Hit>,
 ) -> PredicateMask {
     let starts = &view.get_rows().starts[range.clone()];
     let searched = view.plan.decider.find_searchable(predicates);

@@ -58,7 +58,8 @@ fn create_random_files(seed: u64) -> Vec<(String, Vec<u8>)> {
             Some(position + memchr::memchr(b'\n', marker)? + 1)
         });
         let newer = content.split_off(split.unwrap());
-        files.extend([(format!("{stream}.log.1"), content), (format!("{stream}.log"), newer)]);
+        // Neither is the live file, which would be the newest only while it is not compressed.
+        files.extend([(format!("{stream}.log.2"), content), (format!("{stream}.log.1"), newer)]);
     }
     files
 }

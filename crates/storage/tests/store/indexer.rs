@@ -10,16 +10,17 @@ use std::io::Write;
 use std::path::PathBuf;
 use tempfile::TempDir;
 
-/// About 130 bytes. One line in 50 is a retry.
+/// About 150 bytes. One line in 50 is a retry.
 fn format_line(number: u64) -> String {
     let (level, message) = match number % 50 {
         0 => ("warn", "retrying charge".to_owned()),
         _ => ("info", format!("charged order o-{}", 10_000_000 + number * 7)),
     };
+    let tenant = number % 500;
     let (time, trace) =
         (1_700_000_000_000 + number * 10, (number / 3 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     format!(
-        "{{\"ts\":{time},\"level\":\"{level}\",\"trace_id\":\"{trace:016x}\",\"msg\":\"{message}\",\"route\":\"/v2/pay\",\"wait\":{}}}\n",
+        "{{\"ts\":{time},\"level\":\"{level}\",\"trace_id\":\"{trace:016x}\",\"msg\":\"{message}\",\"route\":\"/v2/pay\",\"tenant\":\"t-{tenant}\",\"wait\":{}}}\n",
         number % 1000
     )
 }
@@ -65,6 +66,7 @@ fn covered_filters_read_no_log_bytes() {
         ("service:app level:info", 49_000),
         ("route:\"/v2/pay\" wait>=990", 500),
         ("o-99999999", 0),
+        ("tenant:t-204", 100),
         ("not charged", 1_000),
     ];
     for (filter, expected_count) in cases {
@@ -157,6 +159,28 @@ fn the_budget_keeps_the_newest_content() {
         insitu_query::time::Window { since: (1_700_000_000_000 + 190_000 * 10) * 1_000, until: i64::MAX };
     assert_eq!(find_lines(&*store.open_snapshot(work.clone()), "retrying", window, 0).0, 200);
     assert_eq!(work.log_bytes_read.load(std::sync::atomic::Ordering::Relaxed), 0);
+}
+
+#[test]
+fn gzip_checkpoints_count_toward_the_budget() {
+    let mut node = Node::new(1);
+    write_log(&node.logs.join("app.log.1.gz"), &create_content(1..100_000));
+    node.index.max_bytes = 10_000;
+    let store = node.open();
+    assert_eq!(count_matches(&*store, "retrying").0, 2_000);
+    let files = fs::read_dir(node.index.directory.join("files")).into_iter().flatten();
+    let cache_bytes: u64 = files.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum();
+    assert!(cache_bytes + node.get_segment_bytes() <= node.index.max_bytes);
+}
+
+#[test]
+fn the_status_has_the_time_range_of_unindexed_files() {
+    let node = Node::new(10_000);
+    let status = open_scanning(&node.logs).get_status();
+    assert_eq!(
+        (status.oldest_time, status.newest_time),
+        (Some(1_700_000_000_000_000), Some(1_700_000_099_990_000))
+    );
 }
 
 #[test]

@@ -106,7 +106,7 @@ impl LogGenerator {
 
     pub fn write_event(&mut self, style: u32, output: &mut Vec<u8>) {
         self.time += self.random.random_range(-20_000..100_000);
-        let (seconds, micros) = ((self.time - START_TIME) / SECOND + 3_600, self.time % SECOND);
+        let (seconds, micros) = ((self.time - START_TIME).div_euclid(SECOND) + 3_600, self.time % SECOND);
         let time = format!(
             "2023-11-15T{:02}:{:02}:{:02}.{micros:06}Z",
             seconds / 3_600,

@@ -38,13 +38,13 @@ impl Budget {
             (log_bytes * TARGET_SHARE / 10_000).max(required_bytes + row_count * MIN_OPTIONAL_ROW_BITS / 8);
         Budget {
             template_bytes: log_bytes * TEMPLATE_SHARE / 10_000 + BASE_BYTES,
-            column_bytes: (total_bytes - required_bytes) / 2 + BASE_BYTES,
+            column_bytes: (total_bytes - required_bytes) * 3 / 4 + BASE_BYTES,
             total_bytes,
         }
     }
 
     /// What is left for the word directory after `used_bytes`. A third of the optional bytes is always left.
     pub fn get_word_bytes(&self, used_bytes: u64) -> u64 {
-        (self.total_bytes.saturating_sub(used_bytes) + BASE_BYTES).max(self.column_bytes * 2 / 3)
+        (self.total_bytes.saturating_sub(used_bytes) + BASE_BYTES).max(self.column_bytes * 4 / 9)
     }
 }

@@ -249,7 +249,7 @@ impl FieldPlan {
 
 /// For each of `values`, the rows of its template, and the one text that they all have, if any.
 fn summarize_templates<'a>(values: &[&'a Value], mappings: &[Mapping]) -> Vec<(u32, Option<&'a [u8]>)> {
-    let mut groups: HashMap<(Kind, &[u8]), (u32, Option<&[u8]>)> = HashMap::default();
+    let mut groups: HashMap<(Kind, &[u8]), _> = HashMap::default();
     for (value, mapping) in values.iter().zip(mappings) {
         let text = if value.kind == Kind::Exact { Some(&*value.text) } else { value.only_text.as_deref() };
         let group = groups.entry((mapping.kind, &mapping.text)).or_insert((0, text));
