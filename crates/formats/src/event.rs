@@ -51,6 +51,9 @@ pub enum Role {
 pub struct Field<'a> {
     /// The name in the log, dotted if nested. Empty for the columns of a text line.
     pub name: &'a [u8],
+    /// Stands for `name` among the events of one reader, so that a consumer need not hash it. It is below
+    /// 2,048, and 0 means that the name has no ID.
+    pub name_id: u16,
     pub value: &'a [u8],
     pub role: Role,
     /// The value is cut at word boundaries from another field's value, like `key=value` in a message,

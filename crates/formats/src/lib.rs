@@ -37,7 +37,7 @@ mod level;
 pub mod limits;
 mod parse;
 mod reader;
-mod scan;
+pub mod scan;
 mod structured;
 mod text;
 mod time;

@@ -1,4 +1,4 @@
-//! Byte-level primitives that the parsers share.
+//! Byte-level primitives that the parsers and the index builder share.
 
 use wide::u8x16;
 
@@ -35,8 +35,9 @@ fn match_any<const N: usize>(block: u8x16, needles: [u8; N]) -> u8x16 {
     needles.into_iter().fold(u8x16::splat(0), |matches, needle| matches | block.simd_eq(u8x16::splat(needle)))
 }
 
+/// Sets the bytes of `block` that are from `first` to `last`, and clears the others.
 #[inline(always)]
-fn match_range(block: u8x16, first: u8, last: u8) -> u8x16 {
+pub fn match_range(block: u8x16, first: u8, last: u8) -> u8x16 {
     let offset = block - u8x16::splat(first);
     offset.min(u8x16::splat(last - first)).simd_eq(offset)
 }
@@ -55,6 +56,17 @@ pub fn find_any<const N: usize>(bytes: &[u8], start: usize, needles: [u8; N]) ->
         start,
         #[inline(always)]
         |block| match_any(block, needles).to_bitmask(),
+    )
+}
+
+/// The index of the first ASCII digit at or after `start`, or `bytes.len()`.
+#[inline(always)]
+pub fn find_digit(bytes: &[u8], start: usize) -> usize {
+    find_match(
+        bytes,
+        start,
+        #[inline(always)]
+        |block| match_range(block, b'0', b'9').to_bitmask(),
     )
 }
 

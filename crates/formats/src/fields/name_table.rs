@@ -5,7 +5,7 @@
 //! key's extent and meaning. A wrong prediction costs time and never changes a result.
 
 use crate::Role;
-use crate::fields::names::{MAX_KNOWN_NAME_BYTES, Meaning, find_default_meaning, priority};
+use crate::fields::names::{MAX_KNOWN_NAME_BYTES, Meaning, find_default_meaning, name_id, priority};
 use foldhash::HashMap;
 use std::ops::Range;
 use wide::u8x32;
@@ -92,7 +92,7 @@ impl NameTable {
 
     #[cold]
     fn insert(&mut self, name: &[u8]) -> (Meaning, NameId) {
-        let meaning = match self.configured.iter().find(|(configured, _)| configured == name) {
+        let mut meaning = match self.configured.iter().find(|(configured, _)| configured == name) {
             Some(&(_, role)) => Meaning::new(role, priority::CONFIGURED),
             None => find_default_meaning(name),
         };
@@ -104,7 +104,9 @@ impl NameTable {
             self.known.clear();
         }
         let id = self.known.len() + 2;
+        // Consumers remember a `name_id`, so only the first name at each index has one.
         if id == self.successors.len() {
+            meaning.name_id = name_id::FIRST_LOGGED + self.known.len() as u16;
             self.successors.push([[Prediction::NONE; WAY_COUNT]; 3]);
         }
         self.known.insert(name.into(), (meaning, NameId(id as u16)));

@@ -31,19 +31,32 @@ pub mod priority {
     pub const LAST_RESORT: u8 = 1;
 }
 
+/// The IDs of the names that the parsers supply themselves.
+pub mod name_id {
+    pub const ENVELOPE_TIME: u16 = 1;
+    pub const ENVELOPE_STREAM: u16 = 2;
+    pub const FIRST_LOGGED: u16 = 3;
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[repr(align(4))]
+#[repr(align(8))]
 pub struct Meaning {
     pub role: Role,
     pub priority: u8,
     pub encoding: Encoding,
+    /// See [`crate::Field::name_id`].
+    pub name_id: u16,
 }
 
 impl Meaning {
     pub const NONE: Meaning = Meaning::new(Role::Other, 0);
 
     pub const fn new(role: Role, priority: u8) -> Meaning {
-        Meaning { role, priority, encoding: Encoding::Plain }
+        Meaning { role, priority, encoding: Encoding::Plain, name_id: 0 }
+    }
+
+    pub const fn with_name_id(self, name_id: u16) -> Meaning {
+        Meaning { name_id, ..self }
     }
 
     const fn with(self, encoding: Encoding) -> Meaning {

@@ -103,6 +103,7 @@ impl<'a> Record<'a> {
         if is_chosen || !self.is_full() {
             self.fields.push(Field {
                 name,
+                name_id: meaning.name_id,
                 value,
                 role: if is_chosen { meaning.role } else { Role::Other },
                 is_derived,
@@ -113,7 +114,7 @@ impl<'a> Record<'a> {
     /// Adds unnamed text, whatever the field count.
     pub fn add_column(&mut self, value: &'a [u8]) {
         if !value.is_empty() {
-            self.fields.push(Field { name: b"", value, role: Role::Other, is_derived: false });
+            self.fields.push(Field { name: b"", name_id: 0, value, role: Role::Other, is_derived: false });
         }
     }
 
@@ -123,14 +124,14 @@ impl<'a> Record<'a> {
         if self.claim_role(Role::Time, priority) {
             (role, self.canonical.timestamp) = (Role::Time, Some(timestamp));
         }
-        self.fields.push(Field { name: b"", value, role, is_derived: false });
+        self.fields.push(Field { name: b"", name_id: 0, value, role, is_derived: false });
     }
 
     /// Adds a level that is derived from a header column.
     pub fn add_level(&mut self, value: &'a [u8], level: Level, priority: u8) {
         if self.claim_role(Role::Level, priority) {
             self.canonical.level = Some(level);
-            self.fields.push(Field { name: b"", value, role: Role::Level, is_derived: true });
+            self.fields.push(Field { name: b"", name_id: 0, value, role: Role::Level, is_derived: true });
         }
     }
 

@@ -1,6 +1,6 @@
 //! The records that container runtimes wrap around a program's output: Docker json-file and CRI.
 
-use crate::fields::names::{Meaning, priority};
+use crate::fields::names::{Meaning, name_id, priority};
 use crate::fields::record::Record;
 use crate::scan::{find_any, find_closing_quote};
 use crate::structured::json;
@@ -41,8 +41,13 @@ impl<'a> Envelope<'a> {
     /// program's.
     pub fn add_fields(&self, record: &mut Record<'a>) {
         record.envelope = Some(self.format);
-        record.add(b"time", self.time, false, Meaning::new(Role::Time, priority::ENVELOPE));
-        record.add(b"stream", self.stream, false, Meaning::NONE);
+        record.add(
+            b"time",
+            self.time,
+            false,
+            Meaning::new(Role::Time, priority::ENVELOPE).with_name_id(name_id::ENVELOPE_TIME),
+        );
+        record.add(b"stream", self.stream, false, Meaning::NONE.with_name_id(name_id::ENVELOPE_STREAM));
         if let Some(text) = self.extended_record {
             json::add_object_except(record, text, &[b"log", b"stream", b"time"]);
         }

@@ -6,6 +6,7 @@ mod generalize;
 mod shapes;
 mod short_key;
 mod tokens;
+mod variables;
 
 use super::block::{Block, Rows};
 use super::codec::Result;
@@ -25,6 +26,8 @@ use shapes::Shapes;
 
 /// A block ends after the read that brings it to this size, which is just under four reads.
 const BLOCK_BYTES: u64 = 900 << 10;
+/// The blocks of a backfill's segment, with a margin.
+const USUAL_BLOCK_COUNT: usize = 36;
 /// A build ends early when it has collected this much.
 const MAX_MEMORY_BYTES: usize = 14 << 20;
 
@@ -79,6 +82,7 @@ impl SegmentBuilder {
     /// error, the builder has the blocks before it.
     pub fn add_stream(&mut self, stream: &mut EventStream, head: Head, stop: Stop) -> ReadResult<bool> {
         let last_stage = if stop == Stop::AtBoundary { Stage::Finished } else { Stage::LastFrame };
+        self.collector.start_stream();
         self.add_extent(stream, head, last_stage, false)?;
         if stream.get_stage() < last_stage {
             return Ok(false);
@@ -142,6 +146,10 @@ impl SegmentBuilder {
         }
         block.length = (stream.get_offset() - block.start.offset) as u32;
         self.blocks.extend(Some(block).filter(|block| block.row_count > 0));
+        if self.blocks.len() == 1 && stream.get_stage() == Stage::Reading {
+            let max_block_count = MAX_MEMORY_BYTES / self.collector.get_memory_size();
+            self.collector.reserve(max_block_count.min(USUAL_BLOCK_COUNT));
+        }
         Ok(())
     }
 

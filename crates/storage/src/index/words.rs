@@ -12,6 +12,8 @@ pub type Alphabet = u64;
 pub const DIGITS: Alphabet = (1 << 10) - 1;
 pub const HEX_DIGITS: Alphabet = (1 << 16) - 1;
 const NON_ASCII: Alphabet = 1 << 36;
+/// A shorter word is hashed in a register.
+pub const SHORT_WORD_BYTES: usize = 16;
 
 /// 0 for an ASCII separator.
 static ALPHABETS: [Alphabet; 256] = {
@@ -54,8 +56,36 @@ pub fn visit_words(text: &[u8], mut visit: impl FnMut(Range<usize>, Alphabet)) {
 /// The directory key of `word`, in any letter case.
 #[inline]
 pub fn get_word_key(word: &[u8], alphabet: Alphabet) -> u32 {
-    let hash = xxhash_rust::xxh3::xxh3_64;
-    get_key(if alphabet & !DIGITS == 0 { hash(word) } else { with_folded_case(word, hash) })
+    let hash = |folded: &[u8]| match folded.len() {
+        ..SHORT_WORD_BYTES => get_short_word_key(load_short_word(folded)),
+        _ => get_key(xxhash_rust::xxh3::xxh3_64(folded)),
+    };
+    if alphabet & !DIGITS == 0 { hash(word) } else { with_folded_case(word, hash) }
+}
+
+/// The first [`SHORT_WORD_BYTES`] of `text` in little-endian order, with zeros for those that are missing.
+#[inline(always)]
+pub fn load_short_word(text: &[u8]) -> u128 {
+    let length = text.len();
+    if let Some(bytes) = text.first_chunk() {
+        u128::from_le_bytes(*bytes)
+    } else if let (Some(first), Some(last)) = (text.first_chunk(), text.last_chunk()) {
+        u128::from(u64::from_le_bytes(*first)) | u128::from(u64::from_le_bytes(*last)) << (8 * (length - 8))
+    } else if let (Some(first), Some(last)) = (text.first_chunk(), text.last_chunk()) {
+        (u64::from(u32::from_le_bytes(*first)) | u64::from(u32::from_le_bytes(*last)) << (8 * (length - 4)))
+            .into()
+    } else {
+        text.iter().rev().fold(0, |word, &byte| word << 8 | u32::from(byte)).into()
+    }
+}
+
+/// The directory key of a folded word below [`SHORT_WORD_BYTES`], from its [`load_short_word`].
+#[inline(always)]
+pub fn get_short_word_key(word: u128) -> u32 {
+    // Neither constant is valid UTF-8, so no word makes a factor 0.
+    let factors = [word as u64 ^ 0xff51_afd7_ed55_8ccd, (word >> 64) as u64 ^ 0xc4ce_b9fe_1a85_ec53];
+    let product = u128::from(factors[0]) * u128::from(factors[1]);
+    get_key((product as u64 ^ (product >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
 /// Whether all spellings of `word` have one trace fingerprint, so that the trace directory can stand in for

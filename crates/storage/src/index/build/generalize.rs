@@ -1,9 +1,10 @@
 //! Chooses each field's templates once all values are known, so that any log has a bounded dictionary.
 
 use super::collect::{
-    ANONYMOUS_FIELD, Collector, MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, mask_words, split_prefix,
+    ANONYMOUS_FIELD, Collector, MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, split_prefix,
 };
 use super::tokens::{Token, Tokens};
+use super::variables::mask_words;
 use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::{FieldKey, Kind};
 use crate::index::words::{DIGITS, Variables, visit_words};

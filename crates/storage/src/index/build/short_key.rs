@@ -34,23 +34,27 @@ impl ShortKey {
 }
 
 /// Direct-mapped, with `N` slots, which is a power of two.
-pub struct ShortCache<T, const N: usize>(Vec<(ShortKey, T)>);
+pub struct ShortCache<T, const N: usize>(Vec<Slot<T>>);
+
+#[derive(Clone)]
+#[repr(align(64))]
+struct Slot<T>(ShortKey, T);
 
 impl<T: Copy + Default, const N: usize> Default for ShortCache<T, N> {
     fn default() -> ShortCache<T, N> {
-        ShortCache(vec![(ShortKey { words: [0; 4], tag_and_length: u64::MAX }, T::default()); N])
+        ShortCache(vec![Slot(ShortKey { words: [0; 4], tag_and_length: u64::MAX }, T::default()); N])
     }
 }
 
 impl<T: Copy, const N: usize> ShortCache<T, N> {
     #[inline(always)]
     pub fn get(&self, key: ShortKey) -> Option<T> {
-        let (known, value) = &self.0[key.get_slot(N)];
+        let Slot(known, value) = &self.0[key.get_slot(N)];
         let difference = known.words.iter().zip(key.words).fold(0, |bits, (known, word)| bits | known ^ word);
         (difference | known.tag_and_length ^ key.tag_and_length == 0).then_some(*value)
     }
 
     pub fn insert(&mut self, key: ShortKey, value: T) {
-        self.0[key.get_slot(N)] = (key, value);
+        self.0[key.get_slot(N)] = Slot(key, value);
     }
 }

@@ -17,10 +17,16 @@ const FIRST_ENTRY_BITS: u64 = 22;
 const FURTHER_ENTRY_BITS: u64 = 5;
 
 /// From the high bits: the key, the block and the class.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Token(u64);
 
 impl Token {
+    /// `self` has only a class.
+    #[inline(always)]
+    pub fn with_key(self, key: u32) -> Token {
+        Token(u64::from(key) << (BLOCK_BITS + CLASS_BITS) | self.0)
+    }
+
     fn get_key(self) -> u32 {
         (self.0 >> (BLOCK_BITS + CLASS_BITS)) as u32
     }
@@ -38,7 +44,7 @@ pub struct Tokens {
     /// The block that added tokens belong to.
     pub block: usize,
     pub added_count: usize,
-    pub last_added: Option<Token>,
+    pub last_added: Token,
     tokens: Vec<Token>,
     /// A direct-mapped cache that removes most repeats before they take memory.
     recent: Box<[Token; RECENT_COUNT]>,
@@ -49,7 +55,7 @@ impl Default for Tokens {
         Tokens {
             block: 0,
             added_count: 0,
-            last_added: None,
+            last_added: Token::default(),
             tokens: Vec::new(),
             recent: Box::new([Token(u64::MAX); RECENT_COUNT]),
         }
@@ -65,6 +71,17 @@ impl Tokens {
         word: &[u8],
         alphabet: Alphabet,
     ) -> Option<Token> {
+        Some(Tokens::find_class(variables, field, word, alphabet)?.with_key(get_word_key(word, alphabet)))
+    }
+
+    /// Like [`Tokens::classify`], but the token has no key yet.
+    #[inline(always)]
+    pub fn find_class(
+        variables: &mut Variables,
+        field: usize,
+        word: &[u8],
+        alphabet: Alphabet,
+    ) -> Option<Token> {
         if word.len() <= MAX_COMMON_NUMBER_LENGTH && alphabet & !DIGITS == 0
             || field >> (CLASS_BITS - LENGTH_BITS) != 0
         {
@@ -72,17 +89,20 @@ impl Tokens {
             return None;
         }
         variables.indexed.insert(word, alphabet);
-        let class = (field as u64) << LENGTH_BITS | u64::from(get_length_class(word, alphabet));
-        Some(Token(u64::from(get_word_key(word, alphabet)) << (BLOCK_BITS + CLASS_BITS) | class))
+        Some(Token((field as u64) << LENGTH_BITS | u64::from(get_length_class(word, alphabet))))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, token: Token) {
-        (self.added_count, self.last_added) = (self.added_count + 1, Some(token));
+        (self.added_count, self.last_added) = (self.added_count + 1, token);
         let token = Token(token.0 | (self.block as u64) << CLASS_BITS);
         if std::mem::replace(&mut self.recent[token.get_key() as usize % RECENT_COUNT], token) != token {
             self.tokens.push(token);
         }
+    }
+
+    pub fn reserve(&mut self, factor: usize) {
+        self.tokens.reserve_exact(self.tokens.len() * factor);
     }
 
     pub fn get_memory_size(&self) -> usize {
