@@ -16,6 +16,8 @@ const VALIDITY: Micros = 30 * SECOND;
 /// What two disciplined clocks may drift apart between pings.
 const DRIFT_MARGIN: Micros = 200;
 const MAX_SEGMENTS_PER_PEER: usize = 128;
+/// A history does not start with a slower ping, whose interval could be wider than the configured bound.
+const MAX_FIRST_ROUND_TRIP: Micros = 100_000;
 const FILE_NAME: &str = "clock-offsets-v1";
 
 /// By peer, in time order: this node's clock minus the peer's.
@@ -36,7 +38,12 @@ impl ClockHistory {
                 (last.low, last.high) = (last.low.max(low), last.high.min(high));
                 last.window.until = last.window.until.max(window.until);
             }
-            _ => segments.push(ClockOffset { low, high, window }),
+            // A jump of the clock must be recorded however vague the sample is.
+            Some(last) if last.window.overlaps(window) => segments.push(ClockOffset { low, high, window }),
+            _ if received.saturating_sub(sent) <= MAX_FIRST_ROUND_TRIP => {
+                segments.push(ClockOffset { low, high, window })
+            }
+            _ => {}
         }
         if segments.len() > MAX_SEGMENTS_PER_PEER {
             shrink_segments(segments);
@@ -128,6 +135,16 @@ mod tests {
     fn offset_does_not_cover_an_interruption() {
         let history = build_history([0, 15, 1000, 1015].into_iter().map(|second| (second, 0)));
         assert!(get_offset(&history, 0, 2000).unwrap().window.since > 960 * SECOND);
+    }
+
+    #[test]
+    fn slow_ping_extends_a_history_but_starts_none() {
+        let mut history = ClockHistory::default();
+        history.add_sample("a", 0, 0, SECOND);
+        assert_eq!(get_offset(&history, 0, 1), None);
+        history.add_sample("a", 2 * SECOND, 2 * SECOND, 2 * SECOND);
+        history.add_sample("a", 50 * SECOND, 50 * SECOND, 51 * SECOND);
+        assert_eq!(get_offset(&history, 60, 70).map(|offset| offset.high), Some(DRIFT_MARGIN));
     }
 
     #[test]

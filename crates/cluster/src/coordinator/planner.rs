@@ -23,8 +23,8 @@ const MIN_TUPLES_FOR_SOURCE_CALL: u64 = 40_000;
 /// while the IDs times the nodes that get them stay below this, where the extra bytes are at most 60 KB.
 const MAX_BLOOM_IDS_SENT: u64 = 200_000;
 const FILTER_BYTES_PER_ID: f64 = 1.2;
-/// A filter must be this much smaller than a node's other tuples, which pays if at most half of them pass.
-const MIN_SAVING_FACTOR: f64 = 2.0;
+/// A filter must be this much smaller than a node's other tuples, which pays if at most a fifth of them pass.
+const MIN_SAVING_FACTOR: f64 = 1.25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Shuffle {
