@@ -4,7 +4,7 @@
 
 use crate::support::{ALL_TIME, BINARY, read_variable, share_machine};
 use anyhow::{Context, Result, ensure};
-use insitu_testkit::answer::Line;
+use insitu_testkit::answer::{Line, NodeStatus};
 use insitu_testkit::random::{RandomLogs, draw_plan, draw_query};
 use insitu_testkit::time::{MINUTE, Micros};
 use insitu_testkit::{Client, LocalCluster, Query, Reference};
@@ -124,6 +124,10 @@ fn check_queries(rng: &mut StdRng, logs: &RandomLogs, client: &Client, reference
     for _ in 0..QUERIES_PER_CHECK {
         let query = draw_query(rng, logs);
         let answer = client.run_query(&query)?;
+        // A dead node that the filter excludes is not missing. The reference then reads it, and must find no match.
+        let excluded_nodes =
+            answer.summary.coverage.nodes.iter().filter(|node| node.status == NodeStatus::Excluded);
+        let reference = &reference.with_restored_nodes(excluded_nodes.map(|node| node.node.as_str()));
         reference.evaluate(&query)?.check(&answer)?;
         result_count += answer.summary.returned;
         if answer.lines.len() == 7 {

@@ -155,7 +155,7 @@ impl Expected {
             occurrence.steps &= if event.matched { u32::MAX } else { !positive_steps };
         }
         let clock_skew = self.query.clock_skew.unwrap_or(DEFAULT_CLOCK_SKEW);
-        let proven = pattern.root.evaluate(&marked, Assumptions { clock_skew, absence: Certainty::Certain });
+        let proven = pattern.root.evaluate(&marked, Assumptions { clock_skew, absence: expected.certainty });
         ensure!(proven >= Some(expected.certainty), "the matched events alone give {proven:?}");
         Ok(())
     }

@@ -88,6 +88,11 @@ impl Reference {
         Reference { missing_nodes: nodes.iter().map(|node| node.as_ref().into()).collect(), ..self.clone() }
     }
 
+    /// The same cluster once `nodes` answer again.
+    pub fn with_restored_nodes<'a>(&self, nodes: impl Iterator<Item = &'a str>) -> Reference {
+        Reference { missing_nodes: &self.missing_nodes - &nodes.map(String::from).collect(), ..self.clone() }
+    }
+
     pub fn evaluate(&self, query: &Query) -> Result<Expected> {
         let mut expected = Expected {
             query: query.clone(),
