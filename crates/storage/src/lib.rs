@@ -1,4 +1,17 @@
 //! One node's index and its answers to queries. Knows nothing of the network.
+//!
+//! [`open_store`] returns a [`LogStore`](insitu_query::store::LogStore). The data takes this way:
+//!
+//! - `content` reads the bytes and events of one generation of a log.
+//! - `index` is the file format. A *segment* covers ranges of any number of generations, in *blocks* of about
+//!   1 MB with one *row* per event. A row's *shape* is a *template* for each of its fields.
+//! - `indexer` builds and merges segments in the background, within a disk budget.
+//! - `layout` splits each listed file into the parts that segments cover and the parts that they do not.
+//! - `query` decides a filter once per shape, reads the log only where that leaves it unknown, and scans the
+//!   parts without an index, for which `survey` remembers times and frame boundaries.
+//!
+//! Invariant: the index changes the cost of an answer and never the answer. Whatever is absent, stale, corrupt
+//! or left out of it is read from the log.
 
 mod config;
 mod content;

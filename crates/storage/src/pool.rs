@@ -8,8 +8,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 /// An estimate of the time that some work takes on one thread, in nanoseconds.
 pub type Cost = u64;
 
-/// Waking a thread pays only if it gets at least this much work.
-pub const THREAD_COST: Cost = 250_000;
+/// The work that one task should have at least.
+pub const TASK_COST: Cost = 250_000;
+/// A thread is woken only for this much work, since it may have to wait for a core that other processes use.
+const THREAD_COST: Cost = 750_000;
 
 /// The calling thread always runs its own tasks, and borrows only threads that are idle. So no query waits
 /// in a queue behind another query's hung read or slow consumer.

@@ -11,7 +11,7 @@ use crate::index::codec::Result;
 use crate::index::postings::{read_postings, read_stored_list};
 use crate::index::segment::Segment;
 use crate::layout::{LogFile, SegmentUse};
-use crate::pool::{Cost, THREAD_COST};
+use crate::pool::{Cost, TASK_COST};
 use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_query::store::Work;
@@ -328,7 +328,7 @@ impl<'a> SegmentPlan<'a> {
 
     fn group_tasks(&mut self, sink: &dyn Sink) {
         let costs: Vec<Cost> = self.tasks.iter().map(|task| self.estimate_cost(task, sink)).collect();
-        let min_cost = THREAD_COST.max(costs.iter().sum::<Cost>() / MAX_GROUPS_PER_SEGMENT);
+        let min_cost = TASK_COST.max(costs.iter().sum::<Cost>() / MAX_GROUPS_PER_SEGMENT);
         let may_read_log = self.decider.predicates.selection.projection.get_width() > 0
             || self.tasks.iter().any(|task| task.unknown_count > 0);
         let mut groups: Vec<TaskGroup> = Vec::new();

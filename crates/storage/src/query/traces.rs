@@ -10,7 +10,7 @@ use crate::index::codec::Result;
 use crate::index::directory::get_key;
 use crate::index::segment::{Segment, ShapeTable};
 use crate::layout::{LogFile, SegmentUse};
-use crate::pool::{Cost, THREAD_COST};
+use crate::pool::{Cost, TASK_COST};
 use foldhash::HashSet;
 use insitu_query::record::Line;
 use insitu_query::store::StepScan;
@@ -19,10 +19,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 /// Includes a share for a read from the disk, so that a search of many segments overlaps its reads.
-const SEGMENT_COST: Cost = 15_000;
+const SEGMENT_COST: Cost = 40_000;
 const KEY_COST: Cost = 1_000;
 const BLOCK_COST: Cost = 30_000;
-const CHUNK_ROWS: usize = 64;
 const FILTER_LENGTH: usize = 1 << 13;
 /// Lines are emitted when they have this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
@@ -95,7 +94,7 @@ impl NodeSnapshot {
 impl BlockGroup<'_> {
     fn estimate_cost(&self) -> Cost {
         self.blocks.len() as Cost
-            * if self.file.content.generation.is_compressed { 4 * THREAD_COST } else { BLOCK_COST }
+            * if self.file.content.generation.is_compressed { 4 * TASK_COST } else { BLOCK_COST }
     }
 }
 
@@ -128,7 +127,7 @@ impl<'a> TraceSearch<'a> {
                     block.start.offset.checked_sub(group.blocks[group.blocks.len() - 1].get_range().end);
                 std::ptr::eq(group.file, file)
                     && distance.is_some()
-                    && (group.estimate_cost() < THREAD_COST || get_task_bytes(file) == u64::MAX)
+                    && (group.estimate_cost() < TASK_COST || get_task_bytes(file) == u64::MAX)
             };
             match groups.last_mut() {
                 Some(group) if has_room(group) => group.blocks.push(block),
@@ -172,19 +171,11 @@ impl<'a> TraceSearch<'a> {
             self.may_be_expected[*fingerprint as usize % FILTER_LENGTH]
                 && self.fingerprints.contains(fingerprint)
         };
-        let traces = rows.fingerprints.iter().zip(0u32..).filter(|(fingerprint, _)| is_expected(fingerprint));
-        let traces: Vec<u32> = traces.map(|(_, trace)| trace).collect();
-        let (Some(&first), Some(&last)) = (traces.first(), traces.last()) else { return Vec::new() };
+        let is_expected: Vec<bool> = rows.fingerprints.iter().map(is_expected).collect();
         let mut found = Vec::new();
-        // A block's traces are numbered in the order of their first rows, so one vector test skips most chunks.
-        for (chunk, first_row) in rows.traces.chunks(CHUNK_ROWS).zip((0..).step_by(CHUNK_ROWS)) {
-            if chunk.iter().fold(false, |any, trace| any | (trace.wrapping_sub(first) <= last - first)) {
-                found.extend(
-                    (first_row..)
-                        .zip(chunk)
-                        .filter(|(_, trace)| traces.binary_search(trace).is_ok())
-                        .map(|(row, _)| row),
-                );
+        for (row, &trace) in rows.traces.iter().enumerate() {
+            if is_expected[trace as usize] {
+                found.push(row);
             }
         }
         found

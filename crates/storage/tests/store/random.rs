@@ -273,7 +273,11 @@ impl QueryGenerator {
 
     pub fn create_query(&mut self) -> Query {
         let step_count = self.random.random_range(1..4);
-        let filters = (0..step_count).map(|_| self.create_filter(2)).collect();
+        let mut filters: Vec<String> = (0..step_count).map(|_| self.create_filter(2)).collect();
+        if self.random.random_bool(0.03) {
+            // More predicates than a mask has bits.
+            filters[0] = format!("{} {}", "not absent ".repeat(63), filters[0]);
+        }
         let mut create_window = |_| {
             let [first, second] = [(); 2].map(|()| *self.times.choose(&mut self.random).unwrap());
             if self.random.random_bool(0.6) {
