@@ -8,7 +8,7 @@ use crate::framing::frame::{Frame, Framer, Piece};
 use crate::framing::line::{Line, decode_text, trim_line};
 use crate::structured::otlp;
 use crate::time::clock::{Clock, ReadState};
-use crate::{Event, Format, Micros, parse};
+use crate::{Event, Format, Micros, TimeSource, parse};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use std::ops::{ControlFlow, Range};
@@ -16,6 +16,9 @@ use std::sync::Arc;
 
 /// The arena is freed after a frame that grew it past this size.
 const MAX_KEPT_ARENA_BYTES: usize = 1 << 20;
+
+/// With fewer frames, a sample may lie mostly within one long event.
+const MIN_SAMPLE_FRAMES: usize = 8;
 
 pub struct EventReader {
     classifier: Classifier,
@@ -55,6 +58,30 @@ impl EventReader {
     /// The state after the last frame that was read.
     pub fn get_state(&self) -> ReadState {
         self.clock.state.clone()
+    }
+
+    /// Finds a position near the end of `sample`, which may start anywhere in a file, at which a reader that
+    /// began at the file's start is between frames and has the returned state.
+    ///
+    /// The state depends on the last two timestamps. So their events and the next must each start with a line
+    /// that continues no frame, and the timestamps must have only one reading.
+    pub fn find_boundary(mut self, sample: &[u8]) -> Option<(usize, ReadState)> {
+        let mut starts = Vec::new();
+        let end = self.read(sample, false, |event| {
+            starts.push(
+                (event.time_source == TimeSource::Own && event.index_in_frame == 0)
+                    .then_some(event.frame.start),
+            );
+            ControlFlow::Continue(())
+        });
+        let is_independent = |start: &Option<usize>| {
+            start
+                .is_some_and(|start| self.classifier.format.measure_continuation(None, &sample[start..]) == 0)
+        };
+        let is_certain = starts.len() >= MIN_SAMPLE_FRAMES
+            && !self.clock.has_used_context
+            && starts.iter().rev().take(2).chain([&Some(end)]).all(is_independent);
+        is_certain.then_some((end, self.clock.state))
     }
 
     /// Not generic, so that the parsers are compiled and inlined once, in this crate.

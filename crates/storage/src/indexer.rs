@@ -22,6 +22,8 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+/// A build holds up to about 20 MB, and an agent may use 256 MB.
+const MAX_THREAD_COUNT: usize = 8;
 /// The time between passes that find only fresh bytes or nothing.
 const INTERVAL: Duration = Duration::from_secs(1);
 const MIN_INTERVAL: Duration = Duration::from_millis(50);
@@ -67,7 +69,8 @@ impl IndexerHandle {
         thread_count: usize,
     ) -> Result<IndexerHandle, OpenError> {
         let control = Arc::new(Control::default());
-        let thread_count = if config.backfill_bytes_per_second.is_some() { 1 } else { thread_count };
+        let thread_count =
+            if config.backfill_bytes_per_second.is_some() { 1 } else { thread_count.min(MAX_THREAD_COUNT) };
         let jobs = Jobs::new(&config, thread_count);
         let disk = Disk::open(shared.clone(), config)?;
         let thread_control = control.clone();

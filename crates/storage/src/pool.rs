@@ -11,7 +11,7 @@ pub type Cost = u64;
 /// The work that one task should have at least.
 pub const TASK_COST: Cost = 250_000;
 /// A thread is woken only for this much work, since it may have to wait for a core that other processes use.
-const THREAD_COST: Cost = 750_000;
+pub const THREAD_COST: Cost = 750_000;
 
 /// The calling thread always runs its own tasks, and borrows only threads that are idle. So no query waits
 /// in a queue behind another query's hung read or slow consumer.

@@ -48,6 +48,8 @@ pub struct Clock {
     modified: Micros,
     modified_year: u32,
     pub state: ReadState,
+    /// Some timestamp had several readings, so its time may depend on the timestamps before it.
+    pub has_used_context: bool,
     /// A local minute, and the zone's offsets for its first and second occurrence.
     cached_offsets: (Micros, [Micros; 2]),
 }
@@ -61,6 +63,7 @@ impl Clock {
             modified,
             modified_year,
             state,
+            has_used_context: false,
             cached_offsets: (Micros::MIN, [0; 2]),
         }
     }
@@ -93,7 +96,10 @@ impl Clock {
     fn convert_to_utc(&mut self, timestamp: Timestamp) -> Option<Micros> {
         let days = match timestamp.date {
             Date::Days(days) => days,
-            date => self.infer_days(date, timestamp.time_of_day)?,
+            date => {
+                self.has_used_context |= !matches!(date, Date::WithoutYear { .. });
+                self.infer_days(date, timestamp.time_of_day)?
+            }
         };
         let local = Micros::from(days) * MICROS_PER_DAY + timestamp.time_of_day;
         Some(match timestamp.zone {
@@ -131,6 +137,7 @@ impl Clock {
 
     fn apply_zone(&mut self, local: Micros) -> Micros {
         let [first, second] = self.get_offsets(local).map(|offset| local - offset);
+        self.has_used_context |= first != second;
         let second_pass = first + REORDER_TOLERANCE..second + (second - first);
         match self.state.previous {
             Some(previous) if second_pass.contains(&previous.time) => second,

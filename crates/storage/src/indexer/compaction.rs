@@ -55,8 +55,12 @@ pub fn choose_inputs(uses: &[SegmentUse], phase: Phase, room: u64) -> Option<Vec
         Phase::AfterBackfill => vec![(0..1, FAN_IN), (1..4, 2)],
     };
     tiers.into_iter().find_map(|(tiers, min_count)| {
-        let candidates: Vec<&SegmentUse> =
+        let mut candidates: Vec<&SegmentUse> =
             uses.iter().rev().filter(|used| tiers.contains(&get_tier(used))).collect();
+        if phase == Phase::Backfill {
+            // Segments that were built one after the other are adjacent, in whichever direction it goes.
+            candidates.sort_by_key(|used| used.segment.id);
+        }
         let mut rest = candidates.as_slice();
         while rest.len() >= 2 {
             let count = count_fitting(rest, max_index_bytes);

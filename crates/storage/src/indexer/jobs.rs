@@ -1,8 +1,9 @@
 //! Turns unindexed ranges into segments: fresh bytes first, then the backlog, newest first and at its rate.
 
 use super::disk::{Disk, WriteError};
+use crate::boundary::{find_cursor, guess_cursor};
 use crate::config::IndexConfig;
-use crate::content::{Content, Cursor, EventStream, Stage};
+use crate::content::{Content, Cursor, EventStream};
 use crate::index::build::{SegmentBuilder, Stop};
 use crate::layout::{Layout, LogFile, Part};
 use crate::pool::{Cost, Pool};
@@ -20,8 +21,8 @@ use std::time::{Duration, Instant};
 /// The log bytes of one build, which bound its memory and the time between passes.
 const SLICE_BYTES: u64 = 32 << 20;
 const MIN_SLICE_BYTES: u64 = 1 << 20;
-/// A slice that starts inside a file guesses its first frame and parser state from this many earlier bytes.
-const WARM_UP_BYTES: u64 = 128 << 10;
+/// A long plain range is indexed from its end, in steps of this many slices.
+const STEP_SLICE_COUNT: u64 = 8;
 /// The short tail of a file that was written this recently is not backlog, and no rate limit applies to it.
 const FRESH_TIME: Micros = 60 * SECOND;
 const MAX_FRESH_BYTES: u64 = 8 << 20;
@@ -40,6 +41,15 @@ struct Job {
     /// The newest known time before the range. The job may evict only older segments, so evictions end.
     time: Micros,
     is_fresh: bool,
+}
+
+impl Job {
+    /// Leaves out the bytes before `start`.
+    fn advance_to(&mut self, start: Cursor) {
+        self.length -= start.offset - self.start.offset;
+        self.time = start.state.get_time().map_or(self.time, |time| time.max(self.time));
+        self.start = start;
+    }
 }
 
 /// The jobs of one segment.
@@ -242,7 +252,11 @@ impl Jobs {
             if let Some(slice) = slices.last_mut().filter(|slice| has_room(slice)) {
                 slice.jobs.push(job.clone());
             } else if slices.len() < max_count {
-                slices.extend(self.split_job(job, max_count - slices.len(), work));
+                slices.extend(self.split_job(
+                    self.take_newest_step(job, work),
+                    max_count - slices.len(),
+                    work,
+                ));
             } else {
                 break;
             }
@@ -250,16 +264,30 @@ impl Jobs {
         slices
     }
 
-    /// Up to `max_count` slices from the start of `job`.
-    fn split_job(&self, job: &Job, max_count: usize, work: &Arc<Work>) -> Vec<Slice> {
-        let (mut rest, mut slices) = (job.clone(), Vec::new());
+    /// The end of a long `job`, because most queries are about recent events, or else all of it.
+    fn take_newest_step(&self, job: &Job, work: &Arc<Work>) -> Job {
+        // Slices end at whole frames, so the last needs a margin.
+        let step_bytes = STEP_SLICE_COUNT * self.max_slice_bytes - self.max_slice_bytes / 2;
+        let mut job = job.clone();
+        if !job.content.generation.is_compressed
+            && job.length > 2 * step_bytes
+            && let Some(start) = find_cursor(&job.content, job.start.offset + job.length - step_bytes, work)
+        {
+            job.advance_to(start);
+        }
+        job
+    }
+
+    /// Up to `max_count` slices from the start of `rest`.
+    fn split_job(&self, mut rest: Job, max_count: usize, work: &Arc<Work>) -> Vec<Slice> {
+        let mut slices = Vec::new();
         while slices.len() + 1 < max_count
-            && !job.content.generation.is_compressed
+            && !rest.content.generation.is_compressed
             && rest.length > self.slice_bytes
         {
             let end = rest.start.offset + self.slice_bytes;
             let Some(next_start) =
-                guess_cursor(&job.content, end, work).filter(|next| next.offset > rest.start.offset)
+                guess_cursor(&rest.content, end, work).filter(|next| next.offset > rest.start.offset)
             else {
                 break;
             };
@@ -270,9 +298,7 @@ impl Jobs {
                 is_speculative: !slices.is_empty(),
                 max_log_bytes: u64::MAX,
             });
-            rest.length -= next_start.offset - rest.start.offset;
-            rest.time = next_start.state.get_time().map_or(rest.time, |time| time.max(rest.time));
-            rest.start = next_start;
+            rest.advance_to(next_start);
         }
         slices.push(Slice {
             jobs: vec![rest],
@@ -349,14 +375,4 @@ fn list_jobs(file: &LogFile, now: Micros) -> Vec<Job> {
         });
     }
     jobs
-}
-
-/// Where a parse that reads up to `end` stops before its last frame, if the parser's state depends only on the
-/// last few events.
-fn guess_cursor(content: &Content, end: u64, work: &Arc<Work>) -> Option<Cursor> {
-    let start = Cursor { offset: end - WARM_UP_BYTES, ..Cursor::default() };
-    let mut stream = EventStream::new(content, work, start, Some(end));
-    let mut event_count = 0;
-    while stream.advance(|_| event_count += 1).ok()? == Stage::Reading {}
-    (event_count > 1).then(|| stream.get_cursor())
 }

@@ -1,11 +1,12 @@
 //! Reads events by parsing the log, where the index does not cover it.
 
 use super::NodeSnapshot;
+use crate::boundary::find_cursor;
 use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
 use crate::index::block::Block;
 use crate::index::codec::IndexError;
 use crate::layout::{LogFile, Part, SegmentUse};
-use crate::pool::Cost;
+use crate::pool::{Cost, THREAD_COST};
 use crate::survey::Chunk;
 use insitu_formats::TimeSource;
 use insitu_logfiles::ReadError;
@@ -16,6 +17,10 @@ use std::sync::atomic::Ordering;
 
 /// Each task of a compressed file first inflates from the previous checkpoint, so its tasks are longer.
 const COMPRESSED_TASK_BYTES: u64 = 8 << 20;
+
+/// A plain range that was never parsed is split into pieces of at least this size, and about this many at most.
+const MIN_PIECE_BYTES: u64 = 8 << 20;
+const MAX_PIECE_COUNT: u64 = 256;
 
 const PARSE_COST_PER_BYTE: Cost = 1;
 
@@ -68,13 +73,45 @@ pub fn get_task_bytes(file: &LogFile) -> u64 {
 }
 
 impl NodeSnapshot {
-    /// Splits an unindexed range into its known chunks and the rest, in file order.
+    /// Splits an unindexed range into its known chunks and pieces of the rest, in file order.
     pub(super) fn split_range<'a>(
         &self,
         file: &'a LogFile,
         start: &Cursor,
         end: Option<u64>,
     ) -> Vec<ScanTask<'a>> {
+        let mut tasks = self.split_at_chunks(file, start, end);
+        let is_long = |task: &mut ScanTask<'_>| {
+            task.times.is_none()
+                && !file.content.generation.is_compressed
+                && task.get_length() > 2 * MIN_PIECE_BYTES
+        };
+        if let Some(rest) = tasks.pop_if(is_long) {
+            let mut start = rest.start.clone();
+            for next_start in self.find_piece_starts(&rest) {
+                tasks.extend(self.split_at_chunks(file, &start, Some(next_start.offset)));
+                start = next_start;
+            }
+            tasks.extend(self.split_at_chunks(file, &start, end));
+        }
+        tasks
+    }
+
+    /// The cursors are near multiples of a power of two, so that a later query finds the chunks of the same
+    /// pieces, even if this one is cancelled.
+    fn find_piece_starts(&self, task: &ScanTask<'_>) -> Vec<Cursor> {
+        let (start, length) = (task.start.offset, task.get_length());
+        let piece_bytes = (length / MAX_PIECE_COUNT).next_power_of_two().max(MIN_PIECE_BYTES);
+        let first_end = (start + piece_bytes / 2).next_multiple_of(piece_bytes);
+        let ends: Vec<u64> = (first_end..start + length).step_by(piece_bytes as usize).collect();
+        let cursors = self.shared.pool.map(&ends, ends.len() as Cost * THREAD_COST / 2, |&end| {
+            find_cursor(&task.file.content, end, &self.work)
+        });
+        cursors.into_iter().flatten().collect()
+    }
+
+    /// The known chunks from `start`, and the rest.
+    fn split_at_chunks<'a>(&self, file: &'a LogFile, start: &Cursor, end: Option<u64>) -> Vec<ScanTask<'a>> {
         let chunks = self.shared.surveys.get_chunks(&file.content, start.offset, end);
         let rest = match chunks.last() {
             Some(chunk) if chunk.is_last_frame || Some(chunk.end.offset) == end => None,

@@ -244,6 +244,31 @@ fn a_live_file_is_indexed_into_few_segments() {
 }
 
 #[test]
+fn a_long_file_is_indexed_from_its_end_and_scanned_in_pieces() {
+    let mut node = Node::new(220_000);
+    // The rate allows one slice of 1 MiB each second.
+    node.index.backfill_bytes_per_second = Some(1 << 20);
+    let store = open_store(create_config(&node.logs, Some(node.index.clone()))).unwrap();
+    let total_bytes = store.get_status().log_bytes;
+    wait_until(|| store.get_status().index_lag_bytes < total_bytes);
+    drop(store);
+    node.index.min_free_bytes = u64::MAX;
+    let store = node.open();
+    assert_eq!(count_matches(&*store, "retrying").0, 4_400);
+    // The scan above has recorded the times of the unindexed chunks.
+    let work = std::sync::Arc::new(insitu_query::store::Work::default());
+    let window = insitu_query::time::Window { since: 0, until: (1_700_000_000_000 + 1_000 * 10) * 1_000 };
+    assert_eq!(find_lines(&*store.open_snapshot(work.clone()), "retrying", window, 0).0, 20);
+    assert!(
+        work.log_bytes_read.load(std::sync::atomic::Ordering::Relaxed) > 0,
+        "the start was indexed first"
+    );
+    drop(store);
+    (node.index.min_free_bytes, node.index.backfill_bytes_per_second) = (0, None);
+    assert_eq!(count_matches(&*node.open(), "charged or retrying"), (220_000, 0));
+}
+
+#[test]
 fn a_parallel_backfill_equals_a_scan() {
     for style in [0, 2, 4, 5] {
         let mut node = Node::new(0);

@@ -1,6 +1,7 @@
 //! Tests of a store through its public interface. The oracle is a store that scans, which is itself held to a
 //! direct parse of the files. `INSITU_TEST_SEEDS` sets the number of random cases.
 
+mod boundaries;
 mod equivalence;
 mod indexer;
 mod random;

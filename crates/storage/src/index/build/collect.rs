@@ -10,10 +10,10 @@ use crate::content::LocatedEvent;
 use crate::index::decimal::Decimal;
 use crate::index::dictionary::{Attributes, FieldKey, Kind};
 pub use fields::ANONYMOUS_FIELD;
-use fields::{Field, FieldCache, MAX_OCCURRENCE};
+use fields::{Field, FieldCache, MAX_OCCURRENCE, Usage};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use insitu_formats::{Micros, Role, TimeSource, fingerprint_trace_id};
+use insitu_formats::{Event, Micros, Role, TimeSource, fingerprint_trace_id};
 use std::hash::BuildHasher;
 use values::Effect;
 pub use values::{MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, split_prefix};
@@ -100,34 +100,45 @@ impl Collector {
         self.fields.iter_mut().for_each(|field| field.row_mark = 0);
     }
 
+    /// Returns whether all values are slices of the event's bytes, and whether one is its timestamp.
+    #[inline(never)]
+    fn add_fields(&mut self, event: &Event<'_>) -> (bool, bool) {
+        let (mut message, mut service) = (Some(event.message).filter(|text| !text.is_empty()), event.service);
+        let get_offset = |text: &[u8]| text.as_ptr().addr().wrapping_sub(event.raw.as_ptr().addr());
+        let (mut max_offset, mut has_time_field) = (0, false);
+        for field in event.fields {
+            if !field.value.is_empty() {
+                max_offset = max_offset.max(get_offset(field.value));
+            }
+            let is_value = |text: &mut &[u8]| std::ptr::eq(*text, field.value);
+            let usage = match field.role {
+                Role::Time | Role::TraceId | Role::SpanId | Role::ParentSpanId => {
+                    has_time_field |= field.role == Role::Time;
+                    let index = self.find_field(field, Usage::Opaque);
+                    self.add_opaque_value(index, field.value, event);
+                    continue;
+                }
+                Role::Message if message.take_if(is_value).is_some() => Usage::Message,
+                Role::Service if service.take_if(is_value).is_some() => Usage::Service,
+                _ => Usage::Ordinary,
+            };
+            let index = self.find_field(field, usage);
+            self.add_value(index, field.value, event);
+        }
+        for (text, targets) in [(message, FieldKey::MESSAGE), (service, FieldKey::SERVICE)] {
+            if let Some(text) = text {
+                max_offset = max_offset.max(get_offset(text));
+                let index = self.look_up_field(b"", targets, false);
+                self.add_value(index, text, event);
+            }
+        }
+        (max_offset < event.raw.len(), has_time_field)
+    }
+
     pub fn add_event(&mut self, located: &LocatedEvent<'_, '_>) {
         let event = located.event;
         let fingerprint = event.trace_id.and_then(|id| fingerprint_trace_id(self.fingerprint_seed, id));
-        let is_same = |left: &[u8], right: &[u8]| std::ptr::eq(left, right);
-        let (mut message, mut service) = (Some(event.message).filter(|text| !text.is_empty()), event.service);
-        let (raw, mut is_borrowed, mut has_time_field) = (event.raw.as_ptr_range(), true, false);
-        for field in event.fields {
-            let mut targets = FieldKey::NAMED | if field.is_derived { 0 } else { FieldKey::ANY_VALUE };
-            if message.take_if(|message| is_same(message, field.value)).is_some() {
-                targets |= FieldKey::MESSAGE;
-            }
-            if service.take_if(|service| is_same(service, field.value)).is_some() {
-                targets |= FieldKey::SERVICE;
-            }
-            is_borrowed &= field.value.is_empty() || raw.contains(&field.value.as_ptr());
-            has_time_field |= field.role == Role::Time;
-            let is_opaque =
-                matches!(field.role, Role::Time | Role::TraceId | Role::SpanId | Role::ParentSpanId);
-            let field_index = self.find_field(field.name, field.name_id, targets, is_opaque);
-            self.add_value(field_index, field.value, event);
-        }
-        for (value, targets) in [(message, FieldKey::MESSAGE), (service, FieldKey::SERVICE)] {
-            if let Some(value) = value {
-                is_borrowed &= raw.contains(&value.as_ptr());
-                let field_index = self.find_field(b"", 0, targets, false);
-                self.add_value(field_index, value, event);
-            }
-        }
+        let (is_borrowed, has_time_field) = self.add_fields(event);
         let flags = [
             (Attributes::HAS_FINGERPRINT, fingerprint.is_some()),
             (Attributes::HAS_TRACE_ID, event.trace_id.is_some()),

@@ -10,16 +10,23 @@ const MAX_FIELD_COUNT: usize = 1000;
 pub const ANONYMOUS_FIELD: usize = 0;
 /// Later fields of an event with the same name share one text field.
 pub const MAX_OCCURRENCE: u8 = 8;
-/// The combinations of [`FieldKey::targets`] and [`Field::is_opaque`].
-const VARIANT_COUNT: usize = 2 * FieldKey::ANONYMOUS as usize;
+/// What a logged value is to the index. One name has a field for each.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Usage {
+    Ordinary,
+    Opaque,
+    Message,
+    Service,
+}
 
-/// By the parser's name ID and the variant: the first field, or 0 if that is not known yet.
-pub type FieldCache = Vec<[u16; VARIANT_COUNT]>;
+/// By the parser's name ID, the [`Usage`] and whether the value is derived: the first field, or 0 if that is
+/// not known yet.
+pub type FieldCache = Vec<[[u16; 2]; 4]>;
 
 pub struct Field {
     pub key: FieldKey,
     /// Timestamps and IDs, which are not worth a template or a directory entry.
-    pub(super) is_opaque: bool,
+    is_opaque: bool,
     /// The number of [`Kind::Exact`] values that contain digits.
     pub exact_count: u32,
     pub row_count: u32,
@@ -39,17 +46,16 @@ pub struct Field {
 }
 
 impl Collector {
-    /// The field for the current event's next value of `name`.
+    /// The field for `logged`, which is a value of the current event.
     #[inline(always)]
-    pub(super) fn find_field(&mut self, name: &[u8], name_id: u16, targets: u8, is_opaque: bool) -> usize {
-        let variant = (2 * usize::from(targets) + usize::from(is_opaque)) % VARIANT_COUNT;
-        // The empty name takes the entry of ID 0.
-        let slot = (name_id != 0 || name.is_empty()).then_some((usize::from(name_id), variant));
-        let index = match slot.and_then(|(id, variant)| Some(self.field_cache.get(id)?[variant])) {
-            Some(index @ 1..) => usize::from(index),
-            _ => self.look_up_field(name, targets, is_opaque, slot),
+    pub(super) fn find_field(&mut self, logged: &insitu_formats::Field<'_>, usage: Usage) -> usize {
+        let entry = self.field_cache.get(usize::from(logged.name_id));
+        let index = match entry.map(|entry| entry[usage as usize][usize::from(logged.is_derived)]) {
+            // The empty name takes the entry of ID 0.
+            Some(index @ 1..) if logged.name_id != 0 || logged.name.is_empty() => usize::from(index),
+            _ => self.find_uncached_field(logged, usage),
         };
-        debug_assert!(index == ANONYMOUS_FIELD || *self.fields[index].key.name == *name);
+        debug_assert!(index == ANONYMOUS_FIELD || *self.fields[index].key.name == *logged.name);
         if self.is_in_current_row(index) { self.find_repeat(index) } else { index }
     }
 
@@ -59,20 +65,33 @@ impl Collector {
     }
 
     #[inline(never)]
-    fn look_up_field(
-        &mut self,
-        name: &[u8],
-        targets: u8,
-        is_opaque: bool,
-        slot: Option<(usize, usize)>,
-    ) -> usize {
+    fn find_uncached_field(&mut self, logged: &insitu_formats::Field<'_>, usage: Usage) -> usize {
+        let canonical_target = match usage {
+            Usage::Message => FieldKey::MESSAGE,
+            Usage::Service => FieldKey::SERVICE,
+            Usage::Ordinary | Usage::Opaque => 0,
+        };
+        let targets =
+            canonical_target | FieldKey::NAMED | if logged.is_derived { 0 } else { FieldKey::ANY_VALUE };
+        let (index, id) =
+            (self.look_up_field(logged.name, targets, usage == Usage::Opaque), usize::from(logged.name_id));
+        if id != 0 || logged.name.is_empty() {
+            self.field_cache.resize(self.field_cache.len().max(id + 1), Default::default());
+            self.field_cache[id][usage as usize][usize::from(logged.is_derived)] =
+                u16::try_from(index).unwrap_or(0);
+        }
+        index
+    }
+
+    /// The field for the first occurrence of `name` in an event.
+    pub(super) fn look_up_field(&mut self, name: &[u8], targets: u8, is_opaque: bool) -> usize {
         let is_match = |field: &Field| {
             field.key.targets == targets && field.is_opaque == is_opaque && *field.key.name == *name
         };
         let hash = hash_text(name, targets);
-        let index = match self.field_indexes.find(hash, |&index| is_match(&self.fields[index])) {
+        match self.field_indexes.find(hash, |&index| is_match(&self.fields[index])) {
             Some(&index) => index,
-            None if self.is_full(targets) => return ANONYMOUS_FIELD,
+            None if self.is_full(targets) => ANONYMOUS_FIELD,
             None => {
                 let index =
                     self.create_field(FieldKey { name: name.into(), targets, occurrence: 0 }, is_opaque);
@@ -80,12 +99,7 @@ impl Collector {
                     |&index: &usize| hash_text(&self.fields[index].key.name, self.fields[index].key.targets);
                 *self.field_indexes.insert_unique(hash, index, get_hash).get()
             }
-        };
-        if let Some((id, variant)) = slot {
-            self.field_cache.resize(self.field_cache.len().max(id + 1), [0; VARIANT_COUNT]);
-            self.field_cache[id][variant] = u16::try_from(index).unwrap_or(0);
         }
-        index
     }
 
     /// The first occurrence after the field `index` that the current event has not used.

@@ -1,6 +1,6 @@
 //! Finds the provisional template of a value, and records its number and variable words.
 
-use super::fields::{Field, MAX_OCCURRENCE};
+use super::fields::{ANONYMOUS_FIELD, Field, MAX_OCCURRENCE};
 use super::{Collector, hash_text};
 use crate::index::build::short_key::ShortKey;
 use crate::index::build::tokens::Token;
@@ -26,6 +26,14 @@ pub const SHORT_TEMPLATE_BYTES: usize = 96;
 const SAMPLE_BYTES: usize = 128 << 10;
 
 impl Field {
+    /// Counts the row `row_index`, and returns whether it did not have the field yet.
+    #[inline(always)]
+    fn mark_row(&mut self, row_index: usize) -> bool {
+        let is_first = std::mem::replace(&mut self.row_mark, row_index as u32 + 1) as usize <= row_index;
+        self.row_count += u32::from(is_first);
+        is_first
+    }
+
     /// Whether filters can name the field, and a column of choices would serve them.
     pub fn allows_choices(&self) -> bool {
         !self.key.name.is_empty() && self.key.targets & FieldKey::MESSAGE == 0
@@ -108,13 +116,8 @@ impl Collector {
     /// Adds `text` to the field `index` of the current row.
     #[inline(always)]
     pub(super) fn add_value(&mut self, index: usize, text: &[u8], event: &Event<'_>) {
-        let (field, row_mark) = (&mut self.fields[index], self.rows.len() as u32 + 1);
-        let is_repeated = std::mem::replace(&mut field.row_mark, row_mark) == row_mark;
-        field.row_count += u32::from(!is_repeated);
-        let id = if field.is_opaque {
-            field.summary.add(&mut self.values[field.text_id as usize].variables, text, event);
-            field.text_id
-        } else if let Some(key) = ShortKey::new(text, index as u32)
+        let is_first = self.fields[index].mark_row(self.rows.len());
+        let id = if let Some(key) = ShortKey::new(text, index as u32)
             && let Some(effect) = self.effect_cache.get(key)
         {
             if effect.has_number {
@@ -127,10 +130,29 @@ impl Collector {
         } else {
             self.add_uncached_value(index, text, event)
         };
-        if !is_repeated {
+        if is_first {
             self.values[id as usize].count += 1;
             self.value_ids.push(id);
         }
+    }
+
+    /// Like [`Collector::add_value`], for a timestamp or an ID. An event has one of each.
+    #[inline(always)]
+    pub(super) fn add_opaque_value(&mut self, index: usize, text: &[u8], event: &Event<'_>) {
+        if index == ANONYMOUS_FIELD {
+            return self.add_anonymous_value(text, event);
+        }
+        let field = &mut self.fields[index];
+        field.mark_row(self.rows.len());
+        let value = &mut self.values[field.text_id as usize];
+        field.summary.add(&mut value.variables, text, event);
+        value.count += 1;
+        self.value_ids.push(field.text_id);
+    }
+
+    #[cold]
+    fn add_anonymous_value(&mut self, text: &[u8], event: &Event<'_>) {
+        self.add_value(ANONYMOUS_FIELD, text, event);
     }
 
     #[inline(never)]
