@@ -11,7 +11,7 @@ use insitu_query::aggregate::AggregateSpec;
 use insitu_query::coverage::{Coverage, Round};
 use insitu_query::record::{EventId, Line, LineKey, Progress, Record, Status, Summary};
 use insitu_query::request::{Operation, Options, Request};
-use insitu_query::time::{HOUR, MINUTE, SECOND, Window};
+use insitu_query::time::{HOUR, MINUTE, SECOND, Window, get_current_time};
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,10 +39,6 @@ struct Follower<'a> {
     returned_lines: HashMap<(String, EventId), Micros>,
     returned_count: u64,
     has_abandoned_gap: bool,
-}
-
-fn get_current_time() -> Micros {
-    jiff::Timestamp::now().as_microsecond()
 }
 
 fn floor_to_second(time: Micros) -> Micros {

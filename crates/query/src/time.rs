@@ -15,6 +15,11 @@ pub const MINUTE: Micros = 60 * SECOND;
 pub const HOUR: Micros = 60 * MINUTE;
 pub const DAY: Micros = 24 * HOUR;
 
+/// The system clock.
+pub fn get_current_time() -> Micros {
+    jiff::Timestamp::now().as_microsecond()
+}
+
 /// The half-open range `[since, until)`. `Micros::MIN` and `Micros::MAX` mean "no bound".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Window {

@@ -1,6 +1,7 @@
 //! The JSON API of Jaeger's query service, which Jaeger's UI and Grafana read.
 
 mod convert;
+mod search;
 
 use crate::error::ApiError;
 use axum::extract::rejection::QueryRejection;
@@ -9,19 +10,12 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use insitu_cluster::Client;
-use insitu_query::Micros;
 use insitu_query::aggregate::{AggregateSpec, GroupBy};
 use insitu_query::record::{Record, Status, Summary};
 use insitu_query::request::{Operation, Options, Request};
-use insitu_query::syntax::{parse_pattern, quote_value};
-use insitu_query::time::{HOUR, Window};
-use serde::Deserialize;
+use insitu_query::time::{Window, get_current_time};
+use search::Search;
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
-
-const DEFAULT_TRACE_COUNT: u64 = 20;
-/// The answer is one JSON document in memory.
-const MAX_TRACE_COUNT: u64 = 1_500;
 
 pub(crate) fn create_router() -> Router<Client> {
     Router::new()
@@ -30,21 +24,6 @@ pub(crate) fn create_router() -> Router<Client> {
         .route("/api/services/{service}/operations", get(Json(json!({ "data": [] }))))
         .route("/api/traces", get(search_traces))
         .route("/api/traces/{trace_id}", get(get_trace))
-}
-
-/// Times are in microseconds.
-#[derive(Default, Deserialize)]
-#[serde(default, rename_all = "camelCase")]
-struct Search {
-    service: String,
-    operation: String,
-    /// A JSON object of field names and values.
-    tags: String,
-    min_duration: String,
-    max_duration: String,
-    limit: Option<u64>,
-    start: Option<Micros>,
-    end: Option<Micros>,
 }
 
 /// Lists the services of the whole retention, since the request has no window.
@@ -72,42 +51,21 @@ async fn get_trace(
 
 async fn search_traces(
     State(client): State<Client>,
-    search: Result<Query<Search>, QueryRejection>,
+    parameters: Result<Query<Vec<(String, String)>>, QueryRejection>,
 ) -> Result<Json<Value>, ApiError> {
-    let Query(search) = search?;
-    let limit = search.limit.filter(|&limit| limit > 0).unwrap_or(DEFAULT_TRACE_COUNT);
-    if limit > MAX_TRACE_COUNT {
-        return Err(ApiError::bad_request(format!("limit is {limit}, and the maximum is {MAX_TRACE_COUNT}")));
+    let mut traces = Vec::new();
+    match Search::parse(&parameters?, get_current_time())? {
+        Search::ByIds(trace_ids) => {
+            for trace_id in trace_ids {
+                traces.extend(find_traces(&client, Operation::Trace { trace_id }, Window::ALL, 1).await?);
+            }
+        }
+        Search::ByPattern { pattern, window, limit } => {
+            traces =
+                find_traces(&client, Operation::Traces { pattern, aggregate: None }, window, limit).await?;
+        }
     }
-    let since = search.start.unwrap_or_else(|| jiff::Timestamp::now().as_microsecond() - HOUR);
-    let window = Window { since, until: search.end.unwrap_or(Micros::MAX) };
-    let operation = Operation::Traces { pattern: create_pattern(search)?, aggregate: None };
-    Ok(Json(json!({ "data": find_traces(&client, operation, window, limit).await? })))
-}
-
-/// One step: an event of the service that has all the tags, with the operation as a phrase of its message.
-fn create_pattern(search: Search) -> Result<String, ApiError> {
-    if !search.min_duration.is_empty() || !search.max_duration.is_empty() {
-        return Err(ApiError::bad_request(
-            "minDuration and maxDuration are not supported, since logs state no span durations",
-        ));
-    }
-    let mut terms = vec!["*".to_owned()];
-    for (field, value) in [("service", search.service), ("message", search.operation)] {
-        terms.extend((!value.is_empty()).then(|| format!("{field}:{}", quote_value(&value))));
-    }
-    let tags: BTreeMap<String, String> = match search.tags.as_str() {
-        "" => BTreeMap::new(),
-        tags => serde_json::from_str(tags)
-            .map_err(|error| ApiError::bad_request(format!("invalid tags: {error}")))?,
-    };
-    terms.extend(tags.iter().map(|(field, value)| match (field.as_str(), value.as_str()) {
-        ("error", "true") => "level>=error".to_owned(),
-        _ => format!("{field}:{}", quote_value(value)),
-    }));
-    let pattern = format!("{{{}}}", terms.join(" "));
-    parse_pattern(&pattern).map_err(|error| ApiError::bad_request(error.render(&pattern)))?;
-    Ok(pattern)
+    Ok(Json(json!({ "data": traces })))
 }
 
 async fn find_traces(

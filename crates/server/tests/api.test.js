@@ -112,6 +112,16 @@ test("Jaeger's API returns services, and spans with their parents", async () => 
   assert.equal((await call("/api/traces/1234567812345678")).status, 404);
 });
 
+test("Jaeger's search takes traceID, tag and empty parameters", async () => {
+  const search = async (query) => JSON.parse((await call(`/api/traces?${query}`)).body).data;
+  const [trace] = await search(`traceID=${TRACE_ID}&traceID=1234567812345678`);
+  assert.equal(trace.traceID, TRACE_ID);
+  assert.deepEqual(await search("service=payment&start=0&tag=error:true&limit=&minDuration="), [trace]);
+  assert.deepEqual(await search("service=payment&start=0&tag=error:true&tag=absent:1"), []);
+  assert.deepEqual(await search(`start=0&tags=${encodeURIComponent('{"not absent":"1"}')}`), []);
+  assert.equal((await call("/api/traces?start=2&end=1")).status, 400);
+});
+
 test("Jaeger's API never hides a missing node", async () => {
   cluster.killAgent("idle");
   const [root] = JSON.parse((await call(`/api/traces/${TRACE_ID}`)).body).data[0].spans;

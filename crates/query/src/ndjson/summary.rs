@@ -6,7 +6,7 @@ use crate::aggregate::{AggregateSpec, GroupBy};
 use crate::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use crate::record::{Count, LineKey, Plan, Stats, Status, Summary};
 use crate::request::{Operation, Options, Request};
-use crate::time::{Window, format_duration, parse_duration};
+use crate::time::{Window, format_duration, get_current_time, parse_duration};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -83,7 +83,7 @@ impl JsonRange {
 
 impl JsonCoverage {
     fn new(coverage: Coverage) -> JsonCoverage {
-        let end = coverage.get_end().unwrap_or_else(|| jiff::Timestamp::now().as_microsecond());
+        let end = coverage.get_end().unwrap_or_else(get_current_time);
         let convert_gap = |Gap { window, reason, path, round, detail }| JsonGap {
             range: JsonRange::new(window, end),
             reason,

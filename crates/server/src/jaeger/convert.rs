@@ -58,9 +58,9 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
 }
 
 pub(super) fn describe_coverage(summary: &Summary) -> String {
-    let nodes = &summary.coverage.nodes;
-    let incomplete =
-        nodes.iter().filter(|node| matches!(node.status, NodeStatus::Partial | NodeStatus::Missing));
+    let nodes =
+        Vec::from_iter(summary.coverage.nodes.iter().filter(|node| node.status != NodeStatus::Excluded));
+    let incomplete = nodes.iter().filter(|node| node.status.is_failed());
     let names: Vec<&str> = incomplete.map(|node| node.node.as_str()).collect();
     let mut description = format!("{} of {} nodes complete", nodes.len() - names.len(), nodes.len());
     if !names.is_empty() {

@@ -1,0 +1,77 @@
+//! The parameters of `/api/traces`, read as Jaeger's query service reads them.
+
+use crate::error::ApiError;
+use insitu_query::Micros;
+use insitu_query::syntax::{parse_pattern, quote_value};
+use insitu_query::time::{DAY, Window};
+use std::collections::BTreeMap;
+
+const DEFAULT_TRACE_COUNT: u64 = 100;
+const DEFAULT_LOOKBACK: Micros = 2 * DAY;
+/// The answer is one JSON document in memory.
+const MAX_TRACE_COUNT: u64 = 1_500;
+
+pub(super) enum Search {
+    /// The `traceID` parameters, which override all others.
+    ByIds(Vec<String>),
+    ByPattern {
+        pattern: String,
+        window: Window,
+        limit: u64,
+    },
+}
+
+impl Search {
+    /// An empty value counts as absent, and an unknown parameter is ignored. Times are in microseconds.
+    pub fn parse(parameters: &[(String, String)], now: Micros) -> Result<Search, ApiError> {
+        let (mut trace_ids, mut terms, mut limit) = (Vec::new(), vec!["*".to_owned()], 0);
+        let mut window = Window { since: now - DEFAULT_LOOKBACK, until: Micros::MAX };
+        for (name, value) in parameters.iter().filter(|(_, value)| !value.is_empty()) {
+            let reject =
+                |cause: &dyn std::fmt::Display| ApiError::bad_request(format!("invalid {name}: {cause}"));
+            match name.as_str() {
+                "traceID" => trace_ids.push(value.clone()),
+                "service" => terms.push(format_term("service", value)),
+                "operation" => terms.push(format_term("message", value)),
+                "tag" => {
+                    let (field, value) =
+                        value.split_once(':').ok_or_else(|| reject(&"expected key:value"))?;
+                    terms.push(format_term(field, value));
+                }
+                "tags" => {
+                    let tags: BTreeMap<String, String> =
+                        serde_json::from_str(value).map_err(|error| reject(&error))?;
+                    terms.extend(tags.iter().map(|(field, value)| format_term(field, value)));
+                }
+                "start" => window.since = value.parse().map_err(|error| reject(&error))?,
+                // Jaeger's upper bound is inclusive.
+                "end" => {
+                    window.until = value.parse::<Micros>().map_err(|error| reject(&error))?.saturating_add(1)
+                }
+                "limit" => limit = value.parse().map_err(|error| reject(&error))?,
+                "minDuration" | "maxDuration" => return Err(reject(&"logs state no span durations")),
+                _ => {}
+            }
+        }
+        if limit.max(trace_ids.len() as u64) > MAX_TRACE_COUNT {
+            return Err(ApiError::bad_request(format!("a request returns at most {MAX_TRACE_COUNT} traces")));
+        }
+        if !trace_ids.is_empty() {
+            return Ok(Search::ByIds(trace_ids));
+        }
+        if window.until <= window.since {
+            return Err(ApiError::bad_request("end is before start, which defaults to 2 days ago"));
+        }
+        let pattern = format!("{{{}}}", terms.join(" "));
+        parse_pattern(&pattern).map_err(|error| ApiError::bad_request(error.render(&pattern)))?;
+        Ok(Search::ByPattern { pattern, window, limit: if limit == 0 { DEFAULT_TRACE_COUNT } else { limit } })
+    }
+}
+
+/// The predicate for one tag. Both parts are quoted, so that neither is read as query syntax.
+fn format_term(field: &str, value: &str) -> String {
+    match (field, value) {
+        ("error", "true") => "level>=error".to_owned(),
+        _ => format!("{}:{}", quote_value(field), quote_value(value)),
+    }
+}
