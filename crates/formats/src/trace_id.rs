@@ -114,15 +114,26 @@ fn split_header(value: &[u8]) -> Option<Carrier<'_>> {
         [[_, _], trace, caller, [_, _]] if is_hex_id(trace) && is_hex_id(caller) => {
             (trace, None, Some(caller))
         }
-        // B3 has the sampling flag before the parent, Jaeger after it.
-        [trace, span, third, fourth] if is_hex_id(trace) && span.len() == 16 && is_hex_id(span) => {
-            (trace, Some(span), [third, fourth].into_iter().find(|part| is_hex_id(part)))
+        // Jaeger's clients may leave out leading zeros.
+        [trace, span, parent, [_] | [_, _]]
+            if value.get(trace.len()) == Some(&b':') && is_unpadded_id(trace) && is_unpadded_id(span) =>
+        {
+            (trace, Some(span), Some(parent))
+        }
+        // B3 has the sampling flag before the parent.
+        [trace, span, _, parent] if is_hex_id(trace) && span.len() == 16 && is_hex_id(span) => {
+            (trace, Some(span), Some(parent).filter(|parent| is_hex_id(parent)))
         }
         // Google's `X-Cloud-Trace-Context`.
         [trace, ..] if is_hex_id(trace) && value.get(32) == Some(&b'/') => (trace, None, None),
         _ => return None,
     };
     Some(Carrier { trace_id, span_id, parent_span_id })
+}
+
+/// Whether `text` is a 64-bit or 128-bit ID in hex that may lack a few leading zeros.
+fn is_unpadded_id(text: &[u8]) -> bool {
+    matches!(text.len(), 13..=16 | 28..=32) && text.iter().all(u8::is_ascii_hexdigit)
 }
 
 /// Whether `id` is a real ID, and not one of the placeholders that loggers write when there is none.

@@ -113,7 +113,7 @@ fn create_docker_envelope<'a>(
     is_stream(stream).then_some(Envelope { content, is_partial, format, stream, time, extended_record })
 }
 
-/// `2024-01-02T03:04:05.678Z stdout F text`
+/// `2024-01-02T03:04:05.678Z stdout F text`. Further tags may follow the first after a colon.
 #[inline]
 fn parse_cri(line: &[u8]) -> Option<Envelope<'_>> {
     let (time, rest) = line.split_at(find_any(line, 0, [b' ']));
@@ -121,6 +121,9 @@ fn parse_cri(line: &[u8]) -> Option<Envelope<'_>> {
     let (tag, text) = match rest {
         [b' ', tag @ (b'F' | b'P')] => (tag, b"".as_slice()),
         [b' ', tag @ (b'F' | b'P'), b' ', text @ ..] => (tag, text),
+        [b' ', tag @ (b'F' | b'P'), b':', tags @ ..] => {
+            (tag, tags.get(find_any(tags, 0, [b' ']) + 1..).unwrap_or_default())
+        }
         _ => return None,
     };
     let content = Scalar { text, has_escape: false };

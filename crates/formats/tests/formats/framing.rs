@@ -104,6 +104,12 @@ fn pretty_printed_json_is_one_event() {
 }
 
 #[test]
+fn only_the_first_cri_tag_counts() {
+    let events = read("2024-03-05T10:00:00.1Z stdout P:a:b con\n2024-03-05T10:00:00.2Z stdout F:c nected\n");
+    assert_eq!(Vec::from_iter(events.iter().map(|event| &event.message)), ["connected"]);
+}
+
+#[test]
 fn cri_pieces_join_per_stream() {
     let lines = [
         "2024-03-05T10:00:00.1Z stdout P {\"msg\":\"conn\n",
