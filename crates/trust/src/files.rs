@@ -14,7 +14,7 @@ pub enum Visibility {
 }
 
 /// Replaces `path` in one step, so that a concurrent reader sees the old or the new content, and creates its
-/// directory. With `is_durable` the content reaches the disk before the rename.
+/// directory. With `is_durable` the new content survives a power loss once this returns.
 pub fn write_atomically(
     path: &Path,
     content: &[u8],
@@ -22,7 +22,7 @@ pub fn write_atomically(
     is_durable: bool,
 ) -> Result<(), TrustError> {
     let write = || -> std::io::Result<()> {
-        let directory = path.parent().unwrap_or(Path::new("."));
+        let directory = path.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."));
         std::fs::create_dir_all(directory)?;
         let permissions = Permissions::from_mode(visibility as u32);
         let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
@@ -31,6 +31,9 @@ pub fn write_atomically(
             file.as_file().sync_all()?;
         }
         file.persist(path)?;
+        if is_durable {
+            std::fs::File::open(directory)?.sync_all()?;
+        }
         Ok(())
     };
     write().map_err(|error| TrustError::with_cause(format!("cannot write {}", path.display()), error))
