@@ -30,7 +30,7 @@ struct CommandLine {
 /// Runs the command in the process's arguments, and prints its error on stderr if it fails.
 pub fn run_command_line() -> ExitStatus {
     CommandLine::parse().command.run().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        output::print_error(&format_args!("{error:#}"));
         ExitStatus::Failure
     })
 }

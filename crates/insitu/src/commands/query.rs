@@ -44,6 +44,7 @@ pub async fn run<T: BuildQuery>(arguments: Arguments<T>) -> anyhow::Result<ExitS
     if let Some(coordinator) = arguments.coordinator {
         setup.coordinators = vec![coordinator];
     }
+    let credential_expiry = setup.credential.identity.expiry;
     let client = setup.create_client()?;
 
     let has_default_histogram = arguments.output.is_text()
@@ -52,6 +53,7 @@ pub async fn run<T: BuildQuery>(arguments: Arguments<T>) -> anyhow::Result<ExitS
     let mut renderer = Renderer::new(&arguments.output, query.request.clone(), now.time_zone().clone());
     renderer.has_default_histogram = has_default_histogram;
     renderer.is_following = query.extension == Some(Extension::Follow);
+    renderer.add_expiry_warning(credential_expiry);
 
     let interrupt = CancellationToken::new();
     tokio::spawn(handle_interrupts(signal(SignalKind::interrupt())?, interrupt.clone()));

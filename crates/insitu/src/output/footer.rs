@@ -143,8 +143,10 @@ fn describe_coverage(coverage: &Coverage) -> String {
         let names = list_names(select_nodes(status).map(describe_failure), count_nodes(status));
         text += &format!("; {} {names}", format_variant(status));
     }
-    if searched_count < coverage.nodes.len() {
-        text += &format!("; {} excluded", format_count((coverage.nodes.len() - searched_count) as u64));
+    // A node that was retired before the window is no longer part of the cluster.
+    let excluded = select_nodes(NodeStatus::Excluded).filter(|node| node.reason != Some(GapReason::Retired));
+    if let excluded_count @ 1.. = excluded.count() {
+        text += &format!("; {} excluded", format_count(excluded_count as u64));
     }
     text
 }

@@ -4,6 +4,7 @@ use super::lines::{LineWriter, MAX_CONTEXT_LINES};
 use super::style::{BOLD, Terminal, escape_lines};
 use super::{Chunk, Format, OutputArguments, chart, folding, footer, reports, rows, timeline};
 use crate::ExitStatus;
+use insitu_query::Micros;
 use insitu_query::aggregate::Row;
 use insitu_query::ndjson;
 use insitu_query::record::{Line, NodeReport, Progress, Record, RunningQuery, Status, Summary};
@@ -68,6 +69,16 @@ impl Renderer {
     pub fn add_query_heading(&mut self) {
         if let Some(query) = footer::describe_query(&self.request).filter(|_| self.format == Format::Text) {
             self.chunk.stdout.extend(format!("{}\n\n", self.terminal.paint(BOLD, query)).bytes());
+        }
+    }
+
+    /// Starts the next chunk of `status` with a warning if the user's own credential expires soon.
+    pub fn add_expiry_warning(&mut self, expiry: Micros) {
+        if self.request.operation == Operation::Status
+            && let Some(text) = reports::describe_expiry(&self.error_terminal, expiry)
+        {
+            self.chunk.stderr +=
+                &format!("warning: your credential {text}; `insitu user add` issues a new one\n");
         }
     }
 

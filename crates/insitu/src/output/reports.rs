@@ -7,11 +7,17 @@ use super::table::Align::{Left, Right};
 use super::table::Table;
 use insitu_query::Micros;
 use insitu_query::record::{NodeReport, Plan, RunningQuery};
-use insitu_query::time::{DAY, MILLISECOND};
+use insitu_query::time::{DAY, MILLISECOND, get_current_time};
 use jiff::tz::TimeZone;
 
 /// How long before a certificate expires `status` warns of it.
 const EXPIRY_WARNING: Micros = 30 * DAY;
+
+/// `expires at TIME`, if `expiry` is near.
+pub fn describe_expiry(terminal: &Terminal, expiry: Micros) -> Option<String> {
+    (expiry < get_current_time() + EXPIRY_WARNING)
+        .then(|| format!("expires at {}", terminal.format_time(expiry, 0)))
+}
 
 pub fn format_nodes(terminal: &Terminal, nodes: &[NodeReport]) -> String {
     let mut table = Table::new([
@@ -30,7 +36,6 @@ pub fn format_nodes(terminal: &Terminal, nodes: &[NodeReport]) -> String {
         |time: Option<Micros>| time.map_or("-".to_owned(), |time| terminal.format_time(time, 0));
     let newest_serial =
         nodes.iter().flat_map(|node| &node.health).map(|health| health.inventory_serial).max();
-    let now = jiff::Timestamp::now().as_microsecond();
     let mut notices = String::new();
     for NodeReport { node, health } in nodes {
         let node = escape_text(node).into_owned();
@@ -41,9 +46,8 @@ pub fn format_nodes(terminal: &Terminal, nodes: &[NodeReport]) -> String {
                 continue;
             }
         };
-        let expiry = Some(health.certificate_expiry).filter(|expiry| expiry - now < EXPIRY_WARNING);
-        let expiry =
-            expiry.map(|expiry| format!("the certificate expires at {}", terminal.format_time(expiry, 0)));
+        let expiry = describe_expiry(terminal, health.certificate_expiry)
+            .map(|text| format!("the certificate {text}"));
         let serial = Some(health.inventory_serial).filter(|serial| Some(*serial) < newest_serial);
         let serial = serial.map(|serial| format!("inventory {serial} is out of date"));
         let node_notices = health.store.notices.iter().chain(&expiry).chain(&serial);

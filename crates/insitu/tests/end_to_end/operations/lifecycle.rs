@@ -134,6 +134,14 @@ fn status_warns_of_a_credential_that_expires_soon() {
 }
 
 #[test]
+fn status_warns_if_the_own_credential_expires_soon() {
+    let installation = Installation::start(&["a"]);
+    assert!(!installation.admin.run(&["status"]).unwrap().stderr.contains("your credential"));
+    assert_output(&installation.operate(&["user", "add", "admin", "--lifetime=2d"]), 0, "can query");
+    assert_output(&installation.admin.run(&["status"]).unwrap(), 0, "your credential expires");
+}
+
+#[test]
 fn agent_reports_health_and_metrics_and_lowers_all_but_its_network_threads() {
     let installation = Installation::start(&["a"]);
     installation.admin.wait_until_indexed().unwrap();
