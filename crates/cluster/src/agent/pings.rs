@@ -20,7 +20,8 @@ const PONG_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without a pong the channel is opened again.
 const CHANNEL_TIMEOUT: Duration = Duration::from_secs(30);
 const INVENTORY_CHECK_PERIOD: Duration = Duration::from_secs(1);
-const HISTORY_SAVE_PERIOD: Duration = Duration::from_secs(300);
+/// Shorter than a measurement's validity, so that a quick restart leaves no interruption in the history.
+const HISTORY_SAVE_PERIOD: Duration = Duration::from_secs(20);
 
 /// Keeps one ping task running for each peer of the current inventory.
 pub(super) async fn ping_peers(agent: &Arc<Agent>) {

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const MAX_FIRST_KEYS: u64 = 1_000;
 const EXPORT_FIRST_KEYS: u64 = 100;
 /// The keys that an export buffers, shared between the nodes in proportion to their matches.
-const BUFFERED_KEYS: u64 = 1 << 18;
+const BUFFERED_KEYS: u64 = 1 << 17;
 const MIN_KEYS_PER_NODE: u64 = 64;
 const EVENTS_PER_READ: usize = 8_192;
 const BYTES_PER_READ: u64 = 16 << 20;
@@ -106,7 +106,7 @@ impl Coordinator<'_> {
 
     fn create_key_buffers(&self, first: &Output) -> BTreeMap<NodeIndex, KeyBuffer> {
         let total = self.findings.count.total.max(1);
-        let buffered_count = BUFFERED_KEYS.min(self.get_remaining_count());
+        let buffered_count = (BUFFERED_KEYS / self.get_page_divisor() as u64).min(self.get_remaining_count());
         let create_buffer = |&(node, line_count): &(NodeIndex, u64)| {
             let share = (line_count as f64 / total as f64 * buffered_count as f64) as u64;
             let page_length = (share + MIN_KEYS_PER_NODE) as u32;
@@ -139,11 +139,12 @@ impl Coordinator<'_> {
     /// did so in time.
     async fn emit_lines(&mut self, mut keys: &[CompactKey], merger: &mut LineMerger) -> bool {
         let (nodes, context) = (self.session.get_nodes(), merger.context);
-        let max_length = EVENTS_PER_READ.div_ceil(2 * context as usize + 1);
         while !keys.is_empty() && self.get_remaining_count() > 0 {
+            let divisor = self.get_page_divisor();
+            let max_length = EVENTS_PER_READ.div_ceil((2 * context as usize + 1) * divisor);
             let mut page = &keys[..keys.len().min(max_length).min(self.get_remaining_count() as usize)];
             let targets = page.iter().map(|key| key.node).collect::<BTreeSet<_>>().into_iter().collect();
-            let max_bytes_per_key = BYTES_PER_READ / page.len() as u64;
+            let max_bytes_per_key = BYTES_PER_READ / (page.len() * divisor) as u64;
             let task = Task::ReadLines { keys: page.to_vec(), context, max_bytes_per_key };
             let output = self.gather(Round::Fetch, task, targets).await;
             if let Some(first_unread) = page.iter().skip(1).position(|key| output.unread_keys.contains(key)) {

@@ -35,6 +35,7 @@ const LATE_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Results leave in messages of about this size, so that the client decodes one while the next is encoded.
 const LINES_PER_MESSAGE: usize = 500;
+const QUERIES_WITH_FULL_PAGES: usize = 3;
 
 /// Dropping it ends the query on every node.
 struct Coordinator<'a> {
@@ -203,6 +204,17 @@ impl<'a> Coordinator<'a> {
         async move {
             run_until(session.reserve_memory(byte_count), stopper).await.unwrap_or(Err(GapReason::Deadline))
         }
+    }
+
+    /// A query's usual page sizes are divided by this, which bounds the pages of all queries on this node.
+    fn get_page_divisor(&self) -> usize {
+        let sessions = self.session.agent.sessions.list_sessions();
+        sessions
+            .iter()
+            .filter(|session| session.interrupt.is_some())
+            .count()
+            .div_ceil(QUERIES_WITH_FULL_PAGES)
+            .max(1)
     }
 
     fn is_interrupted(&self) -> bool {

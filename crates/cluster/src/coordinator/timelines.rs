@@ -17,7 +17,7 @@ use tokio::time::Instant;
 const FIRST_PAGE_TRACES: usize = 128;
 /// Every node receives a page's fingerprints, so this bounds the page's traces times the nodes.
 const MAX_PAGE_FINGERPRINTS: usize = 1 << 20;
-const MAX_PAGE_TRACES: usize = 2_048;
+const MAX_PAGE_TRACES: usize = 512;
 const PAGE_BYTES: u64 = 24 << 20;
 /// A page of one trace may be this large, which holds the default of 100,000 usual events.
 const MAX_TRACE_BYTES: u64 = 80 << 20;
@@ -68,7 +68,7 @@ impl Coordinator<'_> {
             {
                 return false;
             }
-            page_length = (page_length * 2).min(max_length);
+            page_length = (page_length * 2).min(max_length / self.get_page_divisor()).max(FIRST_PAGE_TRACES);
         }
         true
     }
@@ -80,7 +80,8 @@ impl Coordinator<'_> {
     /// Usually one call returns all lines. Otherwise it returns each trace's ID and size, and the lines follow
     /// in as many calls as the budget needs.
     async fn emit_page(&mut self, page: &[Winner], subject: &Subject, needs_ids: bool) -> bool {
-        let max_bytes = if needs_ids { 0 } else { PAGE_BYTES };
+        let page_bytes = PAGE_BYTES / self.get_page_divisor() as u64;
+        let max_bytes = if needs_ids { 0 } else { page_bytes };
         let max_branch_bytes = (2 * max_bytes / u64::from(self.session.grid.get_fan_in())).min(max_bytes);
         let output = self.fetch_traces(page, FetchMode::Lines { max_bytes, max_branch_bytes }).await;
         if output.trace_sizes.is_empty() {
@@ -94,13 +95,13 @@ impl Coordinator<'_> {
         ordered.retain(|winner| self.is_after_cursor(winner.match_time, &get_size(winner).trace_id));
         ordered.truncate(self.get_remaining_count().max(1) as usize);
         let max_events = u64::from(self.request.options.max_timeline_events);
-        let is_oversized = |size: &TraceSize| size.event_count > max_events || size.byte_count > PAGE_BYTES;
+        let is_oversized = |size: &TraceSize| size.event_count > max_events || size.byte_count > page_bytes;
         let mut rest = &ordered[..];
         while let Some(first) = rest.first() {
             let totals =
                 rest.iter().map(get_size).take_while(|size| !is_oversized(size)).scan(0, |total, size| {
                     *total += size.byte_count;
-                    Some(*total).filter(|&total| total <= PAGE_BYTES)
+                    Some(*total).filter(|&total| total <= page_bytes)
                 });
             let (length, byte_count) = totals.fold((0, 0), |(length, _), total| (length + 1, total));
             if length == 0 {

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 
 /// The winners that all owners together return from one join. An export joins again for each such page.
-const WINNERS_PER_JOIN: u64 = 400_000;
+const WINNERS_PER_JOIN: u64 = 200_000;
 const MAX_OWNER_ATTEMPTS: usize = 3;
 const MAX_WINDOW_REDUCTIONS: usize = 4;
 
@@ -252,7 +252,9 @@ impl Coordinator<'_> {
             shuffle.map_or(1, |shuffle| u64::from(shuffle.owner_count * shuffle.pass_count));
         let task = JoinTask {
             expected_bytes: selections.count_tuples() * ENCODED_TUPLE_BYTES / partition_count,
-            limit: self.get_remaining_count().min(WINNERS_PER_JOIN.div_ceil(partition_count)),
+            limit: self
+                .get_remaining_count()
+                .min(WINNERS_PER_JOIN.div_ceil(partition_count * self.get_page_divisor() as u64)),
             ..task.clone()
         };
         let (results, description) = match shuffle {
