@@ -135,7 +135,8 @@ impl<'a> Record<'a> {
         }
     }
 
-    /// Appends the text that follows a structured line, such as a stack trace, to the message.
+    /// Appends the text that follows a structured line, such as a stack trace, to the message. It starts a new
+    /// line, so that no phrase spans two texts that are not adjacent in the log.
     pub fn extend_message(&mut self, text: &'a [u8]) {
         match self.canonical.message {
             _ if text.is_empty() => {}
@@ -146,7 +147,7 @@ impl<'a> Record<'a> {
                 Meaning::new(Role::Message, priority::LAST_RESORT),
             ),
             Some(message) => {
-                let separator: &[u8] = if text[0].is_ascii_whitespace() { b"" } else { b" " };
+                let separator: &[u8] = if text[0] == b'\n' { b"" } else { b"\n" };
                 let message: &[u8] = self.arena.alloc_slice_copy(&[message, separator, text].concat());
                 let field = &mut self.fields[self.suppliers.field_indexes[Role::Message as usize] as usize];
                 (field.value, field.is_derived) = (message, false);

@@ -47,9 +47,13 @@ fn get_predicate_literals(
     Predicate { target, test }: &Predicate,
     source: &SourceFields,
 ) -> Vec<Alternatives> {
-    let is_rewritten = matches!(target, Target::Level | Target::TraceId | Target::Node | Target::Path);
+    let is_rewritten =
+        matches!(target, Target::Time | Target::Level | Target::TraceId | Target::Node | Target::Path);
     if is_rewritten || target.get_source_value(source).is_some_and(|value| test.matches(value)) {
         return Vec::new();
+    }
+    if *target == Target::SpanId {
+        return Vec::from_iter(list_span_id_spellings(test));
     }
     let is_raw = *target == Target::Raw;
     match test {
@@ -62,6 +66,14 @@ fn get_predicate_literals(
         }
         Test::Present | Test::Compare(_) | Test::SameTraceId(_) => Vec::new(),
     }
+}
+
+/// A span ID in hex may be logged in decimal, as Datadog does. So only a whole ID has known spellings.
+fn list_span_id_spellings(test: &Test) -> Option<Alternatives> {
+    let Test::Equals(equals) = test else { return None };
+    let id = equals.as_exact().filter(|id| !id.is_empty() && id.iter().all(u8::is_ascii_alphanumeric))?;
+    let number = u64::from_str_radix(str::from_utf8(id).ok()?, 16).ok();
+    Some(std::iter::once(id.to_vec()).chain(number.map(|number| number.to_string().into_bytes())).collect())
 }
 
 /// One condition for each run of `text` that no log format escapes.

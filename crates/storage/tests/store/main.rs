@@ -4,5 +4,6 @@
 mod boundaries;
 mod equivalence;
 mod indexer;
+mod layouts;
 mod random;
 mod support;
