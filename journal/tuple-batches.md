@@ -40,3 +40,9 @@ one slice at a time in about 1.4 MB that it reuses, instead of 22 MB. Old and ne
 | One step | 64, 60, 46 | 47, 40, 57 | 16, 15, 14 | 12, 10, 16 |
 
 It costs 0.3 bytes per tuple, since the time deltas are 16 times larger. Kept: about a third less time at the owner in most runs, and far less memory.
+
+## Hot loops
+
+With the page faults gone, the profile was flat and bound by instructions. Three small changes were measured together, alternately, three times:
+a direct test when a trace has exactly one event per step, the rare "state changed" path moved out of the encoder's loop, and the head's length
+from a shifted constant instead of a table. Two-step join: 40, 47, 38 ns became 36, 42, 33. Encoding: 15, 17, 16 became 13, 14, 13.

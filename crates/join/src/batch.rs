@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! tuple  = fingerprint (8 bytes)  head (2, 3, 4 or 8 bytes)  change?
-//! head   = zigzag(time - previous time) << 3 | has_change << 2 | index into HEAD_LENGTHS
+//! head   = zigzag(time - previous time) << 3 | has_change << 2 | length code (0 to 3)
 //! change = [steps << 1 | has_run]  run?
 //! run    = [stream]  [position]  [resolution]  [group length + 1, or 0]  group
 //! ```
@@ -21,7 +21,10 @@ use insitu_query::{Micros, Resolution};
 const RECENT_TRACE_SLOTS: usize = 1 << 12;
 
 /// The head states its own length, so that neither side branches on it as LEB128 would.
-const HEAD_LENGTHS: [usize; 4] = [2, 3, 4, 8];
+#[inline]
+fn get_head_length(length_code: u64) -> usize {
+    0x8432 >> (4 * length_code) & 15
+}
 
 /// A writer with many tuples splits each partition by hash into this many slices, with batches of their own.
 /// The owner can then join one slice at a time, in memory that stays in the CPU's cache.
@@ -58,9 +61,16 @@ pub struct BatchWriter {
 #[derive(Clone, Default)]
 struct OpenBatch {
     bytes: Vec<u8>,
-    /// The writer's `run_count` at the last tuple, or 0 in an empty batch.
-    run_number: u64,
+    /// Of the last tuple.
     time: Micros,
+    state: TupleState,
+}
+
+/// What is sent only when it changes.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct TupleState {
+    /// The writer's `run_count`, or 0 in an empty batch.
+    run_number: u64,
     steps: StepMask,
     resolution: Resolution,
 }
@@ -85,10 +95,21 @@ impl BatchWriter {
                 let slice = get_hash_range(tuple.fingerprint, self.slice_count);
                 let batch = &mut self.batches
                     [get_partition(tuple.fingerprint, self.partition_count) * self.slice_count + slice];
-                if batch.bytes.is_empty() {
-                    batch.bytes.push(if self.slice_count == 1 { ALL_SLICES } else { slice as u8 });
+                let state = TupleState {
+                    run_number: self.run_count,
+                    steps: tuple.steps,
+                    resolution: tuple.resolution,
+                };
+                if batch.state == state && run.groups.is_empty() {
+                    batch.push_tuple(tuple, false);
+                } else {
+                    batch.push_changed_tuple(
+                        run,
+                        index,
+                        state,
+                        if self.slice_count == 1 { ALL_SLICES } else { slice as u8 },
+                    );
                 }
-                batch.push_tuple(run, self.run_count, index);
                 tuple_count += 1;
             }
         }
@@ -127,26 +148,30 @@ impl BatchWriter {
 }
 
 impl OpenBatch {
-    #[inline]
-    fn push_tuple(&mut self, run: &TupleRun, run_number: u64, index: usize) {
-        let tuple = &run.tuples[index];
-        let has_run =
-            self.run_number != run_number || self.resolution != tuple.resolution || !run.groups.is_empty();
-        let has_change = has_run || self.steps != tuple.steps;
+    #[inline(always)]
+    fn push_tuple(&mut self, tuple: &Tuple, has_change: bool) {
         let delta = tuple.time.wrapping_sub(self.time);
         let head = ((delta << 1) ^ (delta >> 63)).cast_unsigned() << 3 | u64::from(has_change) << 2;
-        let length_index =
+        let length_code =
             u64::from(head >= 1 << 16) + u64::from(head >= 1 << 24) + u64::from(head >= 1 << 32);
-        let end = self.bytes.len() + 8 + HEAD_LENGTHS[length_index as usize];
+        let end = self.bytes.len() + 8 + get_head_length(length_code);
         self.bytes.extend_from_slice(
-            &(u128::from(head | length_index) << 64 | u128::from(tuple.fingerprint)).to_le_bytes(),
+            &(u128::from(head | length_code) << 64 | u128::from(tuple.fingerprint)).to_le_bytes(),
         );
         self.bytes.truncate(end);
         self.time = tuple.time;
-        if has_change {
-            self.push_integer(u64::from(tuple.steps) << 1 | u64::from(has_run));
-            self.steps = tuple.steps;
+    }
+
+    #[inline(never)]
+    fn push_changed_tuple(&mut self, run: &TupleRun, index: usize, state: TupleState, slice: u8) {
+        let (tuple, previous) = (&run.tuples[index], std::mem::replace(&mut self.state, state));
+        let has_run = (previous.run_number, previous.resolution) != (state.run_number, state.resolution)
+            || !run.groups.is_empty();
+        if self.bytes.is_empty() {
+            self.bytes.push(slice);
         }
+        self.push_tuple(tuple, true);
+        self.push_integer(u64::from(tuple.steps) << 1 | u64::from(has_run));
         if has_run {
             let group = run.groups.get(index).and_then(Option::as_deref);
             self.push_integer(run.stream.into());
@@ -154,7 +179,6 @@ impl OpenBatch {
             self.push_integer(tuple.resolution as u64);
             self.push_integer(group.map_or(0, |value| value.len() as u64 + 1));
             self.bytes.extend_from_slice(group.unwrap_or_default());
-            (self.run_number, self.resolution) = (run_number, tuple.resolution);
         }
     }
 
@@ -201,7 +225,7 @@ pub(crate) fn read_batch<'a>(
     while !bytes.is_empty() {
         let word = u128::from_le_bytes(bytes.first_chunk().copied().unwrap_or_else(|| pad_with_zeros(bytes)));
         let (fingerprint, padded_head) = (word as u64, (word >> 64) as u64);
-        let head_length = HEAD_LENGTHS[padded_head as usize & 3];
+        let head_length = get_head_length(padded_head & 3);
         bytes = bytes.get(8 + head_length..).ok_or(MALFORMED)?;
         let head = padded_head & u64::MAX >> (64 - 8 * head_length);
         time = time.wrapping_add((head >> 4).cast_signed() ^ -(head >> 3 & 1).cast_signed());

@@ -56,7 +56,7 @@ struct Elapsed {
 
 impl Clocks {
     /// Whether `first` is no later than `second`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn test_order(&self, first: &TraceEvent, second: &TraceEvent) -> Option<Certainty> {
         if (first.node, first.stream) == (second.node, second.stream) {
             return (first.position < second.position).then_some(Certainty::Certain);
@@ -66,7 +66,7 @@ impl Clocks {
     }
 
     /// Whether the events are at most `duration` apart.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn test_distance(
         &self,
         first: &TraceEvent,
@@ -86,7 +86,7 @@ impl Clocks {
         self.skew.max(high.unwrap_or(0).saturating_sub(low.unwrap_or(0)))
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_elapsed(&self, first: &TraceEvent, second: &TraceEvent) -> Elapsed {
         let low = i128::from(second.time) - i128::from(first.get_end());
         let high = i128::from(second.get_end()) - i128::from(first.time);

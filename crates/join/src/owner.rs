@@ -3,11 +3,11 @@
 //! Batches stay encoded until all have arrived. They are then decoded into buckets that fit the CPU cache,
 //! and each bucket is grouped with a small hash table.
 
-use crate::DecodeError;
 use crate::batch::{Run, SLICE_COUNT, get_hash_range, get_slice, read_batch};
 use crate::clocks::TraceEvent;
 use crate::evaluator::{Evaluator, MatchContext, Outcome, Verdict};
 use crate::steps::could_match;
+use crate::{DecodeError, small_search};
 use insitu_query::Micros;
 use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_query::pattern::StepMask;
@@ -247,6 +247,9 @@ impl<'a> Collector<'a> {
         for record in records.clone() {
             fingerprint = record.fingerprint;
             self.events.push(get_event(record, runs));
+        }
+        if self.events.len() <= small_search::MAX_EVENTS {
+            self.events.sort_unstable_by_key(|event| event.steps);
         }
         let Some((outcome, match_time)) = self.evaluator.evaluate(&mut self.events) else { return };
         let (verdict, result) = (outcome.get_verdict(), &mut self.result);

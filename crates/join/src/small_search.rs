@@ -27,6 +27,12 @@ pub(crate) fn find(
     witness: &mut Vec<u32>,
 ) -> Option<Outcome> {
     let mut search = Search { sequence, events, clocks, chosen_by_group: [0; MAX_STEPS], best: None };
+    if search.has_one_assignment() {
+        let test_event = |outcome, group| search.test_only_event(group, outcome);
+        let outcome = (0..events.len()).try_fold(Outcome::Certain, test_event)?;
+        witness.extend(0..events.len() as u32);
+        return Some(outcome);
+    }
     search.extend(0, 0, 0, Outcome::Certain);
     let (outcome, chosen) = search.best?;
     witness.extend(iterate_events(chosen));
@@ -34,6 +40,21 @@ pub(crate) fn find(
 }
 
 impl Search<'_> {
+    /// Whether event `i` can only be the one event of group `i`, as in most traces of a broad join.
+    #[inline]
+    fn has_one_assignment(&self) -> bool {
+        let mut pairs = self.events.iter().zip(&self.sequence.groups);
+        self.events.len() == self.sequence.groups.len()
+            && pairs.all(|(event, group)| group.count == 1 && event.steps == 1 << group.step)
+    }
+
+    #[inline]
+    fn test_only_event(&mut self, group: usize, outcome: Outcome) -> Option<Outcome> {
+        let outcome = self.test_event(group, group as u32, outcome);
+        self.chosen_by_group[group] = 1 << group;
+        outcome
+    }
+
     /// Tries each event from `start` on as the next one of `group`. Returns true once a match is certain.
     fn extend(&mut self, group: usize, start: usize, chosen: EventSet, outcome: Outcome) -> bool {
         let spec = self.sequence.groups[group];
@@ -65,7 +86,7 @@ impl Search<'_> {
     }
 
     /// Lowers `outcome` by the tests between `event` of `group` and the chosen events. `None` if one fails.
-    #[inline]
+    #[inline(always)]
     fn test_event(&self, group: usize, event: u32, mut outcome: Outcome) -> Option<Outcome> {
         let get_event = |index: u32| &self.events[index as usize];
         for earlier in

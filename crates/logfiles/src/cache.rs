@@ -76,7 +76,7 @@ impl Cache {
             return;
         };
         let result = self.room.take(size_of::<u64>() + body.len()).and_then(|()| {
- let mut file = create_temporary_file(&path)?;
+            let mut file = create_temporary_file(&path)?;
             file.write_all(&xxh3_64_with_seed(body, STATE_VERSION).to_le_bytes())?;
             file.write_all(body)?;
             Ok(file.persist(&path)?)
@@ -91,7 +91,11 @@ impl Cache {
         let directory =
             self.directory.as_ref().filter(|_| fingerprint.compression == Some(Compression::Gzip))?;
         let key = fingerprint.get_archive_key();
-        Some(CheckpointFile { path: directory.join(format!("{key:016x}.{CHECKPOINT_EXTENSION}")), key, room: self.room.clone() })
+        Some(CheckpointFile {
+            path: directory.join(format!("{key:016x}.{CHECKPOINT_EXTENSION}")),
+            key,
+            room: self.room.clone(),
+        })
     }
 
     /// Deletes all other checkpoint files, and returns the size of what the cache still holds.
