@@ -16,6 +16,8 @@ use std::ops::Range;
 /// A search gives up after this many steps, plus [`SEARCH_STEPS_PER_EVENT`].
 const SEARCH_STEPS: usize = 4_000_000;
 const SEARCH_STEPS_PER_EVENT: usize = 200;
+/// How many events at the end of a `within` are tested in advance against an event at its start.
+const MAX_LOOKAHEAD_EVENTS: usize = 16;
 
 /// One event to choose.
 struct Slot {
@@ -140,6 +142,9 @@ impl Searcher {
             slot.options.start += 1;
             let (group, needed_count, rest) = (slot.group, slot.needed_count - 1, slot.options.clone());
             self.lists.truncate(slot.list_length);
+            if !self.may_reach_limit_ends(search, group, event) {
+                continue;
+            }
             self.chosen.push(event);
             self.is_chosen[event as usize] = true;
             if needed_count > 0 {
@@ -152,6 +157,26 @@ impl Searcher {
             }
         }
         false
+    }
+
+    /// False if no event can end a `within` that starts with `event` of `group`. Otherwise the search would
+    /// find that out once for every choice of the events in between.
+    fn may_reach_limit_ends(&self, search: &Search<'_>, group: usize, event: u32) -> bool {
+        let time = search.get_time(event);
+        search.sequence.limits.iter().filter(|it| it.first_group == group && it.last_group > group).all(
+            |limit| {
+                let reach = limit.duration.saturating_add(search.slack.across_nodes.distance);
+                let ends = &self.groups[limit.last_group].candidates;
+                let start = ends.partition_point(|&end| search.get_time(end) < time.saturating_sub(reach));
+                let near_ends = ends[start..]
+                    .iter()
+                    .take_while(|&&end| search.get_time(end) <= time.saturating_add(reach));
+                near_ends.enumerate().any(|(index, &end)| {
+                    index == MAX_LOOKAHEAD_EVENTS
+                        || search.test_distance(event, end, limit.duration) >= Some(search.required)
+                })
+            },
+        )
     }
 
     /// Pushes the first slot of `group`, whose options pass every test with the earlier groups.

@@ -53,6 +53,14 @@ fn a_chain_with_a_limit_is_searched_near_each_start() {
 }
 
 #[test]
+fn a_chain_whose_last_step_is_beyond_the_limit_is_not_searched() {
+    let mut events = create_events(250, 4, |_| 0b0111);
+    events.push(create_event(0, EVENT_COUNT, 200_000_000, 0b1000));
+    check("{a} then {b} then {c} then {d} within 1s", &events, None);
+    check("{a} then {b} then {c} then {d} within 80s", &events, Some(Verdict::Certain));
+}
+
+#[test]
 fn large_counts_match() {
     let events = create_events(7_000, 300, |index| if index < EVENT_COUNT - 1 { 1 } else { 2 });
     check("{a} times 1000", &events, Some(Verdict::Certain));
