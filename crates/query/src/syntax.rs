@@ -4,6 +4,7 @@ mod cursor;
 mod filter;
 mod pattern;
 mod predicate;
+mod wildcards;
 
 use crate::filter::Filter;
 use crate::pattern::Pattern;

@@ -2,6 +2,7 @@
 
 use super::cursor::{Cursor, Parsed};
 use super::filter::parse_operand;
+use super::wildcards::widen_wildcards;
 use super::{MAX_REGEX_BYTES, MAX_REGEX_COUNT, SyntaxError};
 use crate::Level;
 use crate::filter::{Compare, Equals, Filter, Operator, Phrase, Predicate, SameTraceId, Target, Test};
@@ -142,8 +143,10 @@ fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
         return Err(cursor.fail(format!("a query has at most {MAX_REGEX_COUNT} regexes: join them with `|`")));
     }
     let (text, end) = cursor.read_quoted(cursor.position)?;
-    let regex =
-        regex::bytes::RegexBuilder::new(&text).size_limit(MAX_REGEX_BYTES).build().map_err(|error| {
+    let regex = regex::bytes::RegexBuilder::new(&widen_wildcards(&text))
+        .size_limit(MAX_REGEX_BYTES)
+        .build()
+        .map_err(|error| {
             // The last line of the library's message has the cause, and the others repeat the regex.
             let message = error.to_string();
             let cause = message.lines().last().unwrap_or_default().trim_start_matches("error: ");

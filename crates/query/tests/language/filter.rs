@@ -18,10 +18,10 @@ fn build_source() -> SourceFields {
     }
 }
 
-fn evaluate(filter: &Filter, line: &str) -> bool {
+fn evaluate(filter: &Filter, line: impl AsRef<[u8]>) -> bool {
     let format = Arc::new(Format::new(&FormatConfig::default()).unwrap());
     let mut results = Vec::new();
-    EventReader::new(format, 0, ReadState::default()).read(line.as_bytes(), true, |event| {
+    EventReader::new(format, 0, ReadState::default()).read(line.as_ref(), true, |event| {
         results.push(filter.matches(event, &build_source()));
         ControlFlow::Continue(())
     });
@@ -120,6 +120,20 @@ fn numbers_and_regexes() {
         ],
         &["status>503", "msg>0", "absent<1", r#"message~"^reset""#, r#"message~"connection""#],
     );
+}
+
+#[test]
+fn a_regex_wildcard_passes_over_invalid_utf8() {
+    let line = b"2027-01-07T10:00:00Z INFO caf\xe9 closed \xc3\xa9";
+    for (regex, expected) in
+        [("caf.*closed", true), ("^c.+?closed .$", true), (r"caf\.*closed", false), ("caf[.]* closed", false)]
+    {
+        assert_eq!(
+            evaluate(&parse_filter(&format!("message~\"{regex}\"")).unwrap(), line),
+            expected,
+            "{regex}"
+        );
+    }
 }
 
 #[test]
