@@ -105,7 +105,7 @@ pub struct Event<'a> {
     /// With its continuation lines.
     pub message: &'a [u8],
     pub service: Option<&'a [u8]>,
-    /// As logged, cut from its carrier (`traceparent`, X-Ray) and with hex digits in lower case.
+    /// As logged, without its carrier (`traceparent`, X-Ray, `0x`) and with hex digits in lower case.
     pub trace_id: Option<&'a [u8]>,
     pub span_id: Option<&'a [u8]>,
     pub parent_span_id: Option<&'a [u8]>,

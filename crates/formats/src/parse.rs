@@ -65,6 +65,9 @@ fn add_json<'a>(record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
         ),
     }
     apply_logger_conventions(record);
+    if record.canonical.message.is_none() {
+        add_object_message(record);
+    }
     join_date_and_time(record);
     labels::add_message_ids(record);
     Some(())
@@ -77,6 +80,11 @@ fn apply_logger_conventions(record: &mut Record<'_>) {
         // Serilog leaves out the level `Information`.
         None if record.fields.iter().any(|field| field.name == b"@t") => {
             record.canonical.level = Some(Level::Info)
+        }
+        // Datadog calls the level `status`, which in other logs is the outcome of a request.
+        None if record.fields.iter().any(|field| field.name.starts_with(b"dd.")) => {
+            let status = record.fields.iter().find(|field| field.name == b"status");
+            record.canonical.level = status.and_then(|field| Level::parse(field.value));
         }
         // `name` is the service in bunyan, which has numeric levels and a format version `v`.
         Some(level)
@@ -91,6 +99,16 @@ fn apply_logger_conventions(record: &mut Record<'_>) {
             }
         }
         _ => {}
+    }
+}
+
+/// log4j2 and winston log an object as `message`. Its values, one per line, are then the message.
+fn add_object_message(record: &mut Record<'_>) {
+    let members = record.fields.iter().filter(|field| field.name.starts_with(b"message."));
+    let values: Vec<&[u8]> = members.map(|field| field.value).collect();
+    if !values.is_empty() {
+        let message = record.arena.alloc_slice_copy(&values.join(&b'\n'));
+        record.add(b"", message, false, Meaning::new(Role::Message, priority::LAST_RESORT));
     }
 }
 

@@ -27,10 +27,7 @@ fn with_key<T>(id: &[u8], consume: impl FnOnce(&[u8]) -> T) -> Option<T> {
     if let Some(number) = parse_decimal(id).filter(|_| id.len() > 16 && id.len() <= 20) {
         return Some(consume(&format_hex(number)));
     }
-    let body = strip_hex_prefix(id);
-    if !is_hex_with_dashes(body) {
-        return Some(consume(id));
-    }
+    let body = Some(strip_hex_prefix(id)).filter(|body| is_hex_with_dashes(body)).unwrap_or_default();
     // The digits are right-aligned, which restores leading zeros that a tracer trimmed.
     let mut buffer = [b'0'; MAX_ID_BYTES];
     let digits = body.iter().rev().filter(|&&byte| byte != b'-');
@@ -39,7 +36,7 @@ fn with_key<T>(id: &[u8], consume: impl FnOnce(&[u8]) -> T) -> Option<T> {
         28..=32 if buffer[MAX_ID_BYTES - 32..][..16] == [b'0'; 16] => 16,
         28..=32 => 32,
         13..=16 if digit_count == body.len() => 16,
-        // In a short ID, dashes and prefixes are significant: `1-23` is not `12-3`.
+        // In any other ID, dashes and prefixes are significant: `1-23` is not `12-3`.
         _ => {
             buffer[MAX_ID_BYTES - id.len()..].copy_from_slice(id);
             buffer.make_ascii_lowercase();
@@ -158,7 +155,8 @@ pub(crate) fn is_present(id: &[u8]) -> bool {
         && !PLACEHOLDERS.iter().any(|placeholder| id.eq_ignore_ascii_case(placeholder.as_bytes()))
 }
 
-/// The display spelling of a trace or span ID: hex digits in lower case. `None` for a placeholder.
+/// The display spelling of a trace or span ID: hex digits in lower case, and W3C's form for X-Ray's and for
+/// `0x`. `None` for a placeholder.
 #[inline(always)]
 pub(crate) fn spell_id<'a>(id: &'a [u8], arena: &'a Bump) -> Option<&'a [u8]> {
     if is_canonical(id) { Some(id) } else { spell_unusual_id(id, arena) }
@@ -168,7 +166,18 @@ fn spell_unusual_id<'a>(id: &'a [u8], arena: &'a Bump) -> Option<&'a [u8]> {
     if !is_present(id) {
         return None;
     }
-    if !id.iter().any(u8::is_ascii_uppercase) || !is_hex_with_dashes(strip_hex_prefix(id)) {
+    let body = strip_hex_prefix(id);
+    if !is_hex_with_dashes(body) {
+        return Some(id);
+    }
+    let id = match id {
+        [b'0', b'x', ..] if is_hex_id(body) => body,
+        [b'1', b'-', ..] if body.len() < id.len() => {
+            arena.alloc_slice_copy(&[&body[..8], &body[9..]].concat())
+        }
+        _ => id,
+    };
+    if !id.iter().any(u8::is_ascii_uppercase) {
         return Some(id);
     }
     Some(arena.alloc_slice_fill_iter(id.iter().map(u8::to_ascii_lowercase)))

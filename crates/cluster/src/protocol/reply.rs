@@ -102,9 +102,11 @@ impl TraceSize {
         self.add(line.trace_id.as_deref().unwrap_or_default(), 1, Self::measure_line(line));
     }
 
-    /// Keeps the longest spelling of the ID, and of those the least, whatever the order of the calls.
+    /// Keeps W3C's spelling of the ID, or else the longest, and of those the least, whatever the order of the calls.
     fn add(&mut self, trace_id: &str, event_count: u64, byte_count: u64) {
-        if (Reverse(trace_id.len()), trace_id) < (Reverse(self.trace_id.len()), &self.trace_id) {
+        const W3C_ID_LENGTH: usize = 32;
+        let get_rank = |id: &str| (id.len() != W3C_ID_LENGTH, Reverse(id.len()));
+        if (get_rank(trace_id), trace_id) < (get_rank(&self.trace_id), &self.trace_id) {
             self.trace_id = trace_id.into();
         }
         self.event_count += event_count;

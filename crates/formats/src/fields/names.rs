@@ -80,6 +80,10 @@ const WRAPPERS: [&str; 9] = [
     "Properties.",
 ];
 
+/// In the name of a timestamp, these say that it is not the time of the event, as in `expireTime`.
+const OTHER_TIME_WORDS: [&str; 10] =
+    ["expir", "deadline", "due", "next", "last", "prev", "valid", "sched", "birth", "boot"];
+
 /// The default meaning of `name`, ignoring letter case and separators.
 pub fn find_default_meaning(name: &[u8]) -> Meaning {
     if name.len() > MAX_KNOWN_NAME_BYTES {
@@ -109,7 +113,8 @@ pub fn find_default_meaning(name: &[u8]) -> Meaning {
     {
         return Meaning { priority: priority::FALLBACK, ..meaning };
     }
-    if folded.ends_with("timestamp") || folded.ends_with("time") || folded.starts_with("time") {
+    let is_time = folded.ends_with("timestamp") || folded.ends_with("time") || folded.starts_with("time");
+    if is_time && !OTHER_TIME_WORDS.iter().any(|word| folded.contains(word)) {
         return Meaning::new(Role::Time, priority::LAST_RESORT);
     }
     Meaning::NONE
@@ -120,7 +125,7 @@ fn match_id_name(folded: &str) -> Option<Meaning> {
     let trace = |priority| Meaning::new(Role::TraceId, priority);
     Some(match folded {
         "traceid" | "@tr" | "oteltraceid" | "logginggoogleapiscom/trace" => trace(USUAL),
-        "xb3traceid" | "xtraceid" | "xraytraceid" => trace(ALTERNATIVE),
+        "xb3traceid" | "xtraceid" | "xraytraceid" | "awsxraytraceid" => trace(ALTERNATIVE),
         "ddtraceid" | "xdatadogtraceid" => trace(ALTERNATIVE).with(Encoding::Decimal),
         "traceparent" | "httptraceparent" | "b3" | "xamzntraceid" | "httpxamzntraceid" | "ubertraceid"
         | "xcloudtracecontext" => trace(CARRIER),

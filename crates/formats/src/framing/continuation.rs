@@ -22,6 +22,8 @@ use std::sync::Arc;
 
 /// How much of an event's first line is kept for comparisons with later lines.
 const KEPT_HEAD_BYTES: usize = 256;
+/// The most lines between a Java exception's first line and its first stack frame.
+const MAX_MESSAGE_LINES: u8 = 32;
 
 /// A cheap test that settles most pairs of lines: both are JSON objects, start with the same logfmt key or
 /// the same date, or `line` has a timestamp where text and access logs have it.
@@ -64,6 +66,8 @@ pub struct MultilineState {
     head: Vec<u8>,
     kind: HeadKind,
     is_in_trace: bool,
+    /// How many more lines of any form may belong to the message of the last Java exception.
+    message_line_budget: u8,
     traceback: Option<PrefixedTraceback>,
 }
 
@@ -166,6 +170,7 @@ impl Trial<'_> {
             head: head[..head.len().min(KEPT_HEAD_BYTES)].to_vec(),
             kind,
             is_in_trace: stack_trace::is_trace_start(head) || head.starts_with(b"panic: "),
+            message_line_budget: if stack_trace::is_java_exception(head) { MAX_MESSAGE_LINES } else { 0 },
             traceback: PrefixedTraceback::open(head, head),
         }
     }
@@ -189,7 +194,14 @@ impl Trial<'_> {
             HeadKind::OpenObject => is_indented || text.starts_with(b"\""),
             HeadKind::Timestamped { is_time_leading } => !self.starts_event(line, is_time_leading),
             HeadKind::Other => {
+                let is_message = state.message_line_budget > 0 && !text.starts_with(b"{");
+                state.message_line_budget = match line {
+                    _ if stack_trace::is_java_exception(line) => MAX_MESSAGE_LINES,
+                    _ if stack_trace::is_frame(line) => 0,
+                    _ => state.message_line_budget.saturating_sub(1),
+                };
                 let is_member = is_indented
+                    || is_message
                     || stack_trace::is_trace_start(line)
                     || (state.is_in_trace && (is_closing || stack_trace::is_trace_line(line)));
                 state.is_in_trace |= is_member;

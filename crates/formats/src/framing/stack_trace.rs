@@ -17,16 +17,27 @@ fn find_type_name(line: &[u8]) -> Option<&[u8]> {
     is_name.then(|| &line[..end])
 }
 
+fn is_exception(name: &[u8]) -> bool {
+    ["Exception", "Error", "Throwable"]
+        .iter()
+        .any(|suffix| name.len() > suffix.len() && name.ends_with(suffix.as_bytes()))
+}
+
+/// Whether `line` names a Java exception. Its message, which may have several lines, precedes its frames.
+pub fn is_java_exception(line: &[u8]) -> bool {
+    line.starts_with(b"Caused by: ")
+        || find_type_name(line).is_some_and(|name| name.contains(&b'.') && name.ends_with(b"Exception"))
+}
+
+pub fn is_frame(line: &[u8]) -> bool {
+    let indent = skip_while(line, 0, is_blank);
+    indent > 0 && starts_with_any(&line[indent..], &["at ", "File \"", "... "])
+}
+
 /// Whether `line` belongs to a stack trace even if no earlier line does.
 pub fn is_trace_start(line: &[u8]) -> bool {
-    let is_exception = |name: &[u8]| {
-        ["Exception", "Error", "Throwable"]
-            .iter()
-            .any(|suffix| name.len() > suffix.len() && name.ends_with(suffix.as_bytes()))
-    };
-    let indent = skip_while(line, 0, is_blank);
     starts_with_any(line, &["Caused by: ", "goroutine ", "stack backtrace:", "Stack trace:"])
-        || (indent > 0 && starts_with_any(&line[indent..], &["at ", "File \"", "... "]))
+        || is_frame(line)
         || line.starts_with(TRACEBACK)
         || find_type_name(line).is_some_and(is_exception)
 }

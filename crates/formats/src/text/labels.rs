@@ -18,6 +18,8 @@ const MAX_KEY_BYTES: usize = 96;
 /// Bytes that never end an unquoted value.
 const VALUE_PUNCTUATION: [u8; 4] = *b"-._/";
 const MAX_LABELLED_ID_BYTES: usize = 128;
+/// The length of `defaced`, the longest word that is also a hex number.
+const MAX_HEX_WORD_BYTES: usize = 7;
 
 /// Adds every pair and labelled ID of `text`.
 pub fn add_pairs_and_ids<'a>(record: &mut Record<'a>, text: &'a [u8]) {
@@ -188,7 +190,7 @@ fn add_id_after_label<'a>(
     let id = &text[start..end];
     // After an empty ID comes the next word or label, which has no digit.
     let is_id = (id.iter().any(u8::is_ascii_digit)
-        || (id.len() >= 16 && id.iter().all(u8::is_ascii_hexdigit)))
+        || (id.len() > MAX_HEX_WORD_BYTES && id.iter().all(u8::is_ascii_hexdigit)))
         && !text.get(end).is_some_and(|&byte| byte == b'=' || is_word_byte(byte));
     is_id.then(|| record.add(key, id, true, meaning))?;
     Some(end)

@@ -21,7 +21,9 @@ fn wrap_in_cri(output: &str) -> String {
     output.lines().map(|line| format!("2024-03-05T10:00:00.1Z stdout F {line}\n")).collect()
 }
 
-const STACK_TRACES: [&str; 4] = [
+const STACK_TRACES: [&str; 5] = [
+    "java.sql.SQLException: Link failure\n\nThe last packet was sent 0 ms ago.\n\tat a.B.c(B.java:7)\n\
+     Caused by: a.Fault: rejected\n### SQL: select 1\n\t... 3 more",
     "java.lang.IllegalStateException: closed\n\tat a.B.c(B.java:7)\nCaused by: a.Fault\n\t... 3 more",
     "Traceback (most recent call last):\n  File \"a.py\", line 1\n    run()\nKeyError: 'a'\n\n\
      During handling of the above exception, another exception occurred:\n\n\
@@ -47,6 +49,13 @@ fn a_stack_trace_continues_any_kind_of_line_in_any_envelope() {
             assert_eq!(events[0].trace_id.as_deref(), Some(TRACE));
         }
     }
+}
+
+#[test]
+fn an_exception_message_ends_at_the_first_frame_or_the_next_event() {
+    check_events(&["java.io.IOException: a\nb\n\tat a.B.c(B.java:7)", "unrelated output"]);
+    check_events(&["java.io.IOException: a", r#"{"id":7}"#]);
+    check_events(&["java.io.IOException: a", "level=info msg=a"]);
 }
 
 #[test]

@@ -109,6 +109,15 @@ fn an_event_without_a_timestamp_takes_the_previous_or_the_modification_time() {
 }
 
 #[test]
+fn a_time_that_the_event_only_mentions_is_not_its_own() {
+    assert_eq!(
+        read_one(r#"{"msg":"a","expireTime":"2030-01-01T00:00:00Z"}"#).time_source,
+        TimeSource::Modified
+    );
+    assert_eq!(read_one(r#"{"msg":"a","requestTime":"2024-03-05T10:00:00Z"}"#).time_source, TimeSource::Own);
+}
+
+#[test]
 fn a_trimmed_fraction_keeps_the_previous_resolution() {
     use Resolution::*;
     let log =

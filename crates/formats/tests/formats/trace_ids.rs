@@ -5,7 +5,7 @@ use insitu_formats::{fingerprint_trace_id, normalize_trace_id};
 
 #[test]
 fn spellings_of_one_id_share_a_key_and_other_ids_do_not() {
-    let groups: [&[&str]; 8] = [
+    let groups: [&[&str]; 7] = [
         &[
             "TRACE_ID",
             " 4BF92F3577B34DA6A3CE929D0E0E4736\n",
@@ -26,8 +26,7 @@ fn spellings_of_one_id_share_a_key_and_other_ids_do_not() {
         &["5bf92f3577b34da6a3ce929d0e0e4736"],
         &["1-23"],
         &["12-3"],
-        &["xYz1"],
-        &["xyz1"],
+        &["xYz1", "xyz1"],
     ];
     let mut keys = Vec::new();
     for group in groups {
