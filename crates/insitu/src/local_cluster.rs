@@ -7,7 +7,7 @@ use crate::host;
 use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Signal, WaitOptions, kill_process};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::net::{Ipv4Addr, TcpListener};
@@ -161,6 +161,20 @@ impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.signal_agents(Signal::TERM);
         self.signal_agents(Signal::KILL);
+        reap_children();
+    }
+}
+
+/// Without this, an agent stays a zombie where no init process reaps orphans, and its PID still looks alive.
+fn reap_children() {
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    // The call fails once no child is left.
+    while let Ok(reaped) = rustix::process::wait(WaitOptions::NOHANG)
+        && Instant::now() < deadline
+    {
+        if reaped.is_none() {
+            std::thread::sleep(STOP_POLL_INTERVAL);
+        }
     }
 }
 

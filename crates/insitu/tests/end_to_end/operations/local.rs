@@ -59,6 +59,8 @@ fn agents_end_with_local_however_it_ends() {
         assert!(pid_file.try_lock_shared().is_err());
         kill_process(Pid::from_child(&local), signal).unwrap();
         assert_eq!(local.wait().unwrap().success(), signal != Signal::KILL);
+        let process_directory = Path::new("/proc").join(std::io::read_to_string(&pid_file).unwrap().trim());
+        assert!(signal == Signal::KILL || !process_directory.exists(), "the agent was not reaped");
         wait_until("the agent has ended", TIMEOUT, || Ok(pid_file.try_lock_shared().is_ok())).unwrap();
     }
 }
