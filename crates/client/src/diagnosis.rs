@@ -144,9 +144,7 @@ impl Diagnosis<'_> {
         let filter = format!("not trace_id:* ({step})");
         let (_, summary) = self.run(Operation::Search { filter, context: 0 }, Some(0)).await?;
         let count = Some(summary.count.total).filter(|count| *count > 0)?;
-        Some(format!(
-            "{{{step}}} matches {count} events, but none has a trace ID: `insitu search` finds them"
-        ))
+        Some(format!("every event that matches {{{step}}} lacks a trace ID: `insitu search` finds {count}"))
     }
 
     fn check_source_names(&self, predicates: &[&Predicate]) -> Vec<String> {

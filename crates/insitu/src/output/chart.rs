@@ -24,11 +24,12 @@ pub struct Axis {
 
 impl Axis {
     /// The window's buckets of `step`, or only those from the first to the last of `rows` if the window has more
-    /// than `max_bucket_count` and is mostly empty.
+    /// than `max_bucket_count` and is mostly empty. A window without a lower bound starts at the first row.
     pub fn new(step: Micros, rows: &[Row], summary: &Summary, max_bucket_count: i64) -> Option<Axis> {
         let times = || rows.iter().filter_map(|row| row.time);
         let (first, last) = (times().min()?, times().max()?);
-        let since = summary.coverage.window.since.max(0).min(first);
+        let since =
+            Some(summary.coverage.window.since).filter(|&since| since > 0).unwrap_or(first).min(first);
         let until = summary.coverage.get_end().unwrap_or(last).max(last + 1);
         let is_sparse = (until - since) / step > max_bucket_count && (until - since) / 10 > last - first;
         Some(Axis::cover(

@@ -92,7 +92,7 @@ fn a_zero_is_explained() {
     let (text, output) = run(&cluster, &["traces", pattern]);
     assert_eq!((text.as_str(), output.exit_code), ("", 0));
     assert_contains(&output.stderr, &["{retrying}: 1 event\n", "{exhausted}: 0 events", "2026-05-01"]);
-    let expected = ["`paymnet`; nearest: payment", "`providr`; nearest: provider", "none has a trace ID"];
+    let expected = ["`paymnet`; nearest: payment", "`providr`; nearest: provider", "lacks a trace ID"];
     assert_contains(&output.stderr, &expected);
     assert_contains(&run(&cluster, &["traces", pattern, "--output=ndjson"]).0, &expected);
     assert_contains(
