@@ -4,18 +4,28 @@ use crate::scan::{find_any, skip_while};
 use bumpalo::Bump;
 
 pub const ESCAPE: u8 = 0x1b;
+const SHORT_RUN_BYTES: usize = 32;
 
 /// Decodes the escapes of a JSON or Go string and removes colour codes. An unknown escape stays as it is.
 pub fn unescape<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
-    let output = arena.alloc_slice_copy(text);
+    let output = arena.alloc_slice_fill_copy(text.len(), 0);
     let (mut index, mut length) = (0, 0);
     let mut has_colour = false;
     loop {
         let backslash = find_any(text, index, [b'\\']);
-        output[length..][..backslash - index].copy_from_slice(&text[index..backslash]);
+        match text[index..].first_chunk::<SHORT_RUN_BYTES>() {
+            // A copy of fixed length needs no call. Later copies overwrite its excess.
+            Some(run) if backslash - index <= run.len() => output[length..][..run.len()].copy_from_slice(run),
+            _ => output[length..][..backslash - index].copy_from_slice(&text[index..backslash]),
+        }
         length += backslash - index;
         if backslash == text.len() {
             break;
+        }
+        if text.get(backslash + 1) == Some(&b'"') {
+            output[length] = b'"';
+            (index, length) = (backslash + 2, length + 1);
+            continue;
         }
         let (character, escape_length) = decode_escape(&text[backslash + 1..]).unwrap_or(('\\', 0));
         has_colour |= character == char::from(ESCAPE);
@@ -33,7 +43,7 @@ fn decode_escape(text: &[u8]) -> Option<(char, usize)> {
         digits.iter().try_fold(0, |value, &byte| Some(value * 16 + char::from(byte).to_digit(16)?))
     };
     let character = match *text.first()? {
-        byte @ (b'"' | b'\\' | b'/') => char::from(byte),
+        byte @ (b'\\' | b'/') => char::from(byte),
         b'n' => '\n',
         b't' => '\t',
         b'r' => '\r',

@@ -33,30 +33,30 @@ struct OpenEvent<'a> {
     multiline: Option<MultilineState>,
 }
 
-type ParsedLine<'a> = (Line<'a>, Option<Envelope<'a>>);
-
 pub struct Framer<'a> {
     bytes: &'a [u8],
     is_end: bool,
     /// The length of the frames that were returned, with the ignored bytes around them.
     pub consumed: usize,
     /// The line that ended the last frame.
-    lookahead: Option<ParsedLine<'a>>,
+    lookahead: Option<Line<'a>>,
+    /// Of the line that was found last. Most lines have none, so it is not copied along with them.
+    envelope: Option<Envelope<'a>>,
     /// The lines of the last frame if it consists of container records, and otherwise empty.
     pub pieces: Vec<Piece<'a>>,
 }
 
 impl<'a> Framer<'a> {
     pub fn new(bytes: &'a [u8], is_end: bool) -> Framer<'a> {
-        Framer { bytes, is_end, consumed: 0, lookahead: None, pieces: Vec::new() }
+        Framer { bytes, is_end, consumed: 0, lookahead: None, envelope: None, pieces: Vec::new() }
     }
 
     /// The next frame, or `None` if the remaining bytes hold no frame that is known to be whole.
-    #[inline]
+    #[inline(always)]
     pub fn find_frame(&mut self, classifier: &mut Classifier) -> Option<Frame> {
-        let (head, envelope) = self.find_head()?;
+        let head = self.find_head()?;
         self.pieces.clear();
-        let frame = match envelope {
+        let frame = match self.envelope {
             Some(envelope) => self.collect_pieces(Piece { line: head, envelope, event_index: 0 }, classifier),
             None => {
                 let mut multiline = None;
@@ -72,24 +72,25 @@ impl<'a> Framer<'a> {
     }
 
     #[inline(always)]
-    fn find_line(&self, start: usize) -> Option<ParsedLine<'a>> {
+    fn find_line(&mut self, start: usize) -> Option<Line<'a>> {
         let line = Line::find(self.bytes, start, self.is_end)?;
-        Some((line, Envelope::parse(trim_line(line.bytes))))
+        self.envelope = Envelope::parse(trim_line(line.bytes));
+        Some(line)
     }
 
     /// Skips holes and blank lines.
-    #[inline]
-    fn find_head(&mut self) -> Option<ParsedLine<'a>> {
-        if let Some(parsed) = self.lookahead.take().filter(|(line, _)| line.bytes[0] != 0) {
-            return Some(parsed);
+    #[inline(always)]
+    fn find_head(&mut self) -> Option<Line<'a>> {
+        if let Some(line) = self.lookahead.take().filter(|line| line.bytes[0] != 0) {
+            return Some(line);
         }
         loop {
             self.consumed = skip_while(self.bytes, self.consumed, |byte| byte == 0);
-            let parsed = self.find_line(self.consumed)?;
-            if !parsed.0.is_blank() {
-                return Some(parsed);
+            let line = self.find_line(self.consumed)?;
+            if !line.is_blank() {
+                return Some(line);
             }
-            self.consumed = parsed.0.get_next_start();
+            self.consumed = line.get_next_start();
         }
     }
 
@@ -98,14 +99,14 @@ impl<'a> Framer<'a> {
     fn extend_frame(
         &mut self,
         head: Line<'a>,
-        mut is_member: impl FnMut(&Line<'a>, Option<Envelope<'a>>) -> bool,
+        mut is_member: impl FnMut(&Line<'a>, &Option<Envelope<'a>>) -> bool,
     ) -> Option<Frame> {
         let range = head.start..head.get_next_start();
         let mut frame = Frame { range, text_end: head.get_end(), has_colour: head.has_colour };
         let mut position = frame.range.end;
         let line_limit = if head.ending == Ending::Newline { MAX_FRAME_LINES } else { 1 };
         for _ in 1..line_limit {
-            let Some((line, envelope)) = self.find_line(position) else {
+            let Some(line) = self.find_line(position) else {
                 return (self.is_end || self.bytes.len() - head.start > MAX_FRAME_BYTES).then_some(frame);
             };
             position = line.get_next_start();
@@ -115,8 +116,8 @@ impl<'a> Framer<'a> {
             if line.is_blank() {
                 continue;
             }
-            if !is_member(&line, envelope) {
-                self.lookahead = Some((line, envelope));
+            if !is_member(&line, &self.envelope) {
+                self.lookahead = Some(line);
                 break;
             }
             frame.range.end = position;
@@ -127,6 +128,7 @@ impl<'a> Framer<'a> {
     }
 
     /// Joins the pieces of split lines and the lines of stack traces, per stream.
+    #[inline(never)]
     fn collect_pieces(&mut self, head: Piece<'a>, classifier: &mut Classifier) -> Option<Frame> {
         let mut pieces = std::mem::take(&mut self.pieces);
         pieces.push(head);
@@ -135,7 +137,7 @@ impl<'a> Framer<'a> {
         open_events[head.envelope.get_stream_index()] = open_event(head);
         let mut event_count = 1;
         let frame = self.extend_frame(head.line, |&line, envelope| {
-            let Some(envelope) = envelope else { return false };
+            let Some(envelope) = *envelope else { return false };
             let stream_index = envelope.get_stream_index();
             if let Some(open) = &mut open_events[stream_index]
                 && open.is_continued_by(&envelope, classifier)

@@ -34,6 +34,7 @@ pub fn write_signed(output: &mut Vec<u8>, value: i64) {
 }
 
 /// Each full group of 128 values is stored as its minimum and the bit-packed distances from it.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
 pub fn write_column(output: &mut Vec<u8>, values: &[i64]) {
     let packer = BitPacker4x::new();
     let (groups, rest) = values.as_chunks::<GROUP_LENGTH>();
