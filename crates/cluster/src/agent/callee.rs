@@ -127,6 +127,10 @@ impl Callee<'_> {
 
     async fn run_call(&mut self, call: &Call) -> Option<Result<Reply, GapReason>> {
         let (session, control) = (self.session, CallControl::default());
+        if !call.task.is_part_of(&session.get_request().operation, session.inventory.fingerprint_seed) {
+            session.agent.record_refusal(self.caller, "the task is no part of the signed request");
+            return Some(Err(GapReason::Unauthorized));
+        }
         let work = async {
             match &call.task {
                 Task::Join(task) => join_partition(session, call, task, &control).await,

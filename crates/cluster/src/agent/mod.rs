@@ -21,7 +21,7 @@ use futures::future::join;
 use insitu_join::ClockOffset;
 use insitu_query::coverage::GapReason;
 use insitu_query::store::LogStore;
-use insitu_transport::{Incoming, Network, Peer, TransportError};
+use insitu_transport::{Incoming, MAX_USER_MESSAGE_BYTES, Network, Peer, TransportError};
 use insitu_trust::{Inventory, Verifier};
 use parking_lot::Mutex;
 use peers::Peers;
@@ -99,6 +99,9 @@ pub async fn run_agent_on(
 
 async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) {
     let mut wire = Wire::new(channel);
+    if let Peer::User(_) = peer {
+        wire.reader.max_message_bytes = MAX_USER_MESSAGE_BYTES;
+    }
     let Ok(hello) = tokio::time::timeout(HELLO_TIMEOUT, wire.reader.receive()).await else { return };
     match (&peer, hello) {
         (Peer::User(user), Ok(Hello::Query { signed_query, silent_coordinators })) => {

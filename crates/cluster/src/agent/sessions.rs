@@ -5,6 +5,7 @@
 
 use super::session::Session;
 use crate::config::{Limits, Metrics};
+use crate::protocol::NodeIndex;
 use insitu_query::coverage::GapReason;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
@@ -35,6 +36,7 @@ struct Table {
 struct Entry {
     session: Weak<Session>,
     user: String,
+    coordinator: NodeIndex,
     attachment_count: usize,
 }
 
@@ -51,28 +53,38 @@ impl Sessions {
 
     /// Waits until this node may coordinate another query of `user`, and returns the number of that user's
     /// running queries. `None` refuses the query.
-    pub async fn admit(&self, user: &str) -> Option<u32> {
+    ///
+    /// The queries of a stalled coordinator stay until their timeout, but are no load.
+    pub async fn admit(&self, user: &str, is_stalled: impl Fn(NodeIndex) -> bool) -> Option<u32> {
         let is_queue_empty = self.queue_slots.available_permits() == self.limits.max_queued_queries;
-        if let Some(user_share) = self.try_admit(user).filter(|&share| is_queue_empty || share == 0) {
+        if let Some(user_share) =
+            self.try_admit(user, &is_stalled).filter(|&share| is_queue_empty || share == 0)
+        {
             return Some(user_share);
         }
         let _slot = self.queue_slots.try_acquire().ok()?;
         let wait_for_capacity = async {
             loop {
                 self.load_decreased.notified().await;
-                if let Some(user_share) = self.try_admit(user) {
+                if let Some(user_share) = self.try_admit(user, &is_stalled) {
                     return user_share;
                 }
             }
         };
         let queue_timeout = Duration::from_millis(self.limits.queue_timeout_ms);
-        tokio::time::timeout(queue_timeout, wait_for_capacity).await.ok().or_else(|| self.try_admit(user))
+        tokio::time::timeout(queue_timeout, wait_for_capacity)
+            .await
+            .ok()
+            .or_else(|| self.try_admit(user, &is_stalled))
     }
 
     /// A user without a running query may exceed the limit, so that one user cannot lock out the others.
-    fn try_admit(&self, user: &str) -> Option<u32> {
+    fn try_admit(&self, user: &str, is_stalled: &impl Fn(NodeIndex) -> bool) -> Option<u32> {
         let table = self.table.lock();
-        let active = table.entries.values().filter(|entry| entry.attachment_count > 0);
+        let active = table
+            .entries
+            .values()
+            .filter(|entry| entry.attachment_count > 0 && !is_stalled(entry.coordinator));
         let user_share = active.clone().filter(|entry| entry.user == user).count();
         let max_count = self.limits.max_queries * if user_share == 0 { 2 } else { 1 };
         (active.count() < max_count).then_some(user_share as u32)
@@ -94,8 +106,12 @@ impl Sessions {
         if table.entries.len() >= self.limits.max_queries.saturating_mul(SESSION_LIMIT_FACTOR) {
             return Err(GapReason::Overloaded);
         }
-        let entry =
-            Entry { session: Arc::downgrade(session), user: session.user.clone(), attachment_count: 1 };
+        let entry = Entry {
+            session: Arc::downgrade(session),
+            user: session.user.clone(),
+            coordinator: session.start.parameters.coordinator,
+            attachment_count: 1,
+        };
         table.entries.insert(session.query.id, entry);
         self.metrics.query_count.fetch_add(1, Relaxed);
         self.metrics.active_query_count.store(table.entries.len() as u64, Relaxed);

@@ -33,6 +33,9 @@ const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(20);
 const MAX_SILENCE: Duration = Duration::from_secs(10);
 /// A later attempt gets the rest of the timeout, but at least this.
 const MIN_RETRY_TIMEOUT: Micros = SECOND;
+const MAX_REJECTIONS: usize = 3;
+/// A client that every agent refuses must not dial a whole large fleet.
+const MAX_CANDIDATES: usize = 256;
 const HEDGE_DELAY_DIVISOR: u32 = 4;
 const MAX_LATE_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const TICKS_PER_HEDGE_DELAY: u32 = 20;
@@ -49,6 +52,7 @@ pub(super) struct Failover {
     candidates: VecDeque<usize>,
     /// Each coordinator gets a second try, since a pooled connection may be stale.
     failed_coordinators: HashSet<usize>,
+    rejection_count: usize,
     last_error: Option<String>,
     resume: Option<Resume>,
     is_resumed: bool,
@@ -64,6 +68,7 @@ impl Failover {
         candidates
             .make_contiguous()
             .sort_by_cached_key(|&index| (index != preferred_index, client.runtime.get_random()));
+        candidates.truncate(MAX_CANDIDATES);
         Failover {
             started: (Instant::now(), client.runtime.get_time()),
             client,
@@ -72,6 +77,7 @@ impl Failover {
             attempts: Vec::new(),
             candidates,
             failed_coordinators: HashSet::new(),
+            rejection_count: 0,
             last_error: None,
             resume: None,
             is_resumed: false,
@@ -95,7 +101,8 @@ impl Failover {
             };
             let records = match message.unwrap_or(Err(WireError::Closed)) {
                 Ok(Some(ToClient::Error(cause))) => {
-                    return Err(ClientError(self.describe_error(index, &cause)));
+                    self.remove_rejected_attempt(index, &cause)?;
+                    continue;
                 }
                 Ok(None) if !self.attempts[index].is_connected => {
                     self.accept_connection(index);
@@ -173,6 +180,19 @@ impl Failover {
     fn describe_error(&self, index: usize, cause: &str) -> String {
         let (name, address) = &self.client.coordinators[self.attempts[index].coordinator_index];
         format!("{name} ({address}): {cause}")
+    }
+
+    /// Another coordinator may accept the query, for example during an upgrade.
+    fn remove_rejected_attempt(&mut self, index: usize, cause: &str) -> Result<(), ClientError> {
+        let error = self.describe_error(index, cause);
+        self.attempts.remove(index);
+        self.rejection_count += 1;
+        if self.rejection_count >= MAX_REJECTIONS || (self.candidates.is_empty() && self.attempts.is_empty())
+        {
+            return Err(ClientError(error));
+        }
+        self.last_error = Some(error);
+        Ok(())
     }
 
     fn remove_failed_attempt(&mut self, index: usize, cause: &str) {

@@ -1,10 +1,10 @@
 //! The coordinator's side of a client's channel: admission, heartbeats, records, and cancellation.
 
 use super::{Activity, Coordinator, LINES_PER_MESSAGE, build_refusal};
-use crate::agent::Agent;
 use crate::agent::session::{Refusal, Session, VerifiedQuery};
 use crate::agent::sessions::Attachment;
-use crate::protocol::{FromClient, Parameters, Start, ToClient, Wire, WireReader, WireWriter};
+use crate::agent::{Agent, find_node};
+use crate::protocol::{FromClient, NodeIndex, Parameters, Start, ToClient, Wire, WireReader, WireWriter};
 use crate::runtime::to_duration;
 use crate::statement::is_administrative;
 use crate::timing::{run_until, run_with};
@@ -42,16 +42,17 @@ pub(crate) async fn serve_client(
             return writer.send(&ToClient::Error(cause)).await.unwrap_or_default();
         }
     };
-    let request = verified.query.request.clone();
+    let (request, inventory) = (verified.query.request.clone(), agent.verifier.get_inventory());
+    let find_silent = |(name, silence): &(String, _)| Some((find_node(&inventory, name)?, *silence));
+    let silences: Vec<_> = silent_coordinators.iter().filter_map(find_silent).collect();
     let started_session = OnceLock::new();
     let run_query = async {
         let (sender, started) = (sender, Instant::now());
-        let message = match start_session(agent, verified, signed_query, interrupt.clone()).await {
+        let message = match start_session(agent, verified, signed_query, &silences, interrupt.clone()).await {
             Ok(attachment) => {
                 let session = &attachment.session;
                 started_session.get_or_init(|| Arc::downgrade(session));
-                let mut coordinator =
-                    Coordinator::new(session, &sender, &activity, started, &silent_coordinators);
+                let mut coordinator = Coordinator::new(session, &sender, &activity, started, silences);
                 let summary = Box::new(coordinator.run().await);
                 sender.send(ToClient::Records(vec![Record::Summary(summary)])).await.ok();
                 // The summary leaves before the end of the query is sent to the other nodes.
@@ -87,12 +88,15 @@ async fn start_session(
     agent: &Arc<Agent>,
     verified: VerifiedQuery,
     signed_query: Bytes,
+    silences: &[(NodeIndex, Micros)],
     interrupt: CancellationToken,
 ) -> Result<Attachment, Refusal> {
     let (request, limits) = (&verified.query.request, &agent.config.limits);
+    let is_stalled =
+        |node| !agent.peers.is_fit_for_role(node) || silences.iter().any(|entry| entry.0 == node);
     let user_share = match is_administrative(&request.operation) {
         true => 0,
-        false => agent.sessions.admit(&verified.user).await.ok_or_else(|| {
+        false => agent.sessions.admit(&verified.user, is_stalled).await.ok_or_else(|| {
             let cause = format!("overloaded: the cluster is at its limit of {} queries", limits.max_queries);
             Refusal::new(GapReason::Overloaded, cause)
         })?,
@@ -100,6 +104,7 @@ async fn start_session(
     let (inventory, started) = (agent.verifier.get_inventory(), agent.runtime.get_time());
     let default_stall_timeout = Micros::try_from(limits.stall_timeout_ms).unwrap_or(Micros::MAX);
     let parameters = Parameters {
+        coordinator: find_node(&inventory, &agent.config.node).unwrap_or(NodeIndex::MAX),
         inventory_serial: inventory.serial,
         node_count: inventory.nodes.len() as u32,
         started,

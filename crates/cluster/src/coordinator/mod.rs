@@ -11,9 +11,9 @@ mod traces;
 
 pub(crate) use connection::serve_client;
 
+use crate::agent::Agent;
 use crate::agent::admission::Reservation;
 use crate::agent::session::Session;
-use crate::agent::{Agent, find_node};
 use crate::fanout::{CallControl, Tree};
 use crate::protocol::{Call, Cursor, NodeIndex, Output, Reply, Task, ToClient};
 use crate::runtime::to_duration;
@@ -104,11 +104,10 @@ impl<'a> Coordinator<'a> {
         output: &'a mpsc::Sender<ToClient>,
         activity: &'a Activity,
         started: Instant,
-        silent_coordinators: &[(String, Micros)],
+        silences: Vec<(NodeIndex, Micros)>,
     ) -> Coordinator<'a> {
         let (request, resume) = (session.get_request(), session.query.resume.as_deref());
-        let find_silent =
-            |(name, silence): &(String, _)| Some((find_node(&session.inventory, name)?, *silence));
+
         let is_flat = request.options.plan.flat_fan_out.unwrap_or(session.grid.is_fully_connected());
         Coordinator {
             session,
@@ -119,7 +118,7 @@ impl<'a> Coordinator<'a> {
             tree: Tree::new(session, is_flat),
             ledger: Ledger::new(session),
             call_count: 0,
-            silences: silent_coordinators.iter().filter_map(find_silent).collect(),
+            silences,
             announced_lost_count: 0,
             findings: Findings {
                 count: Count { exact: true, ..Count::default() },
@@ -146,7 +145,9 @@ impl<'a> Coordinator<'a> {
     /// Has those of `targets` that are not lost run `task`. `targets` are in increasing order.
     async fn gather(&mut self, round: Round, task: Task, mut targets: Vec<NodeIndex>) -> Output {
         targets.retain(|&node| self.ledger.is_live(node));
-        let (call, control) = self.start_call(round, task, targets);
+        let control = self.start_call(round, targets.len() as u32);
+        let call =
+            Call { number: self.call_count, task, targets, silences: std::mem::take(&mut self.silences) };
         let (lost, started, stopper) =
             (self.ledger.list_lost_nodes(), Instant::now(), self.stop_when_due(&control));
         let reply = run_call(self.session, self.tree.gather(&call, &control, &lost), stopper).await;
@@ -157,13 +158,11 @@ impl<'a> Coordinator<'a> {
         self.gather(round, task, (0..self.session.start.parameters.node_count).collect()).await
     }
 
-    fn start_call(&mut self, round: Round, task: Task, targets: Vec<NodeIndex>) -> (Call, Arc<CallControl>) {
+    fn start_call(&self, round: Round, target_count: u32) -> Arc<CallControl> {
         let (control, inventory) = (Arc::<CallControl>::default(), self.session.inventory.clone());
-        let target_count = targets.len() as u32;
         *self.activity.0.lock() =
             Some(RunningCall { round, target_count, control: control.clone(), inventory });
-        let silences = std::mem::take(&mut self.silences);
-        (Call { number: self.call_count, task, targets, silences }, control)
+        control
     }
 
     fn finish_call(&mut self, round: Round, started: Instant, mut reply: Reply) -> Output {

@@ -318,19 +318,13 @@ impl Coordinator<'_> {
             }
             let senders = selections.list_nodes(|tuples| self.ledger.is_live(tuples.node));
             let task = JoinTask { senders, lost: self.ledger.list_lost_nodes(), ..task.clone() };
-            let (call, control) = self.start_call(Round::Join, Task::Aggregate, (0..owner_count).collect());
+            let (number, control) = (self.call_count, self.start_call(Round::Join, owner_count));
             let (session, live_nodes, started) =
                 (self.session, self.ledger.list_live_nodes(), Instant::now());
             let call_pass_owner = |owner: u32| {
                 let (index, count) = (pass * owner_count + owner, pass_count * owner_count);
                 let partition = Partition { index, count, count_per_pass: owner_count };
-                call_owner(
-                    session,
-                    call.number,
-                    JoinTask { partition, ..task.clone() },
-                    &live_nodes,
-                    &control,
-                )
+                call_owner(session, number, JoinTask { partition, ..task.clone() }, &live_nodes, &control)
             };
             let replies =
                 (0..owner_count).map(call_pass_owner).collect::<FuturesUnordered<_>>().collect::<Vec<_>>();

@@ -105,6 +105,7 @@ pub(crate) struct Start {
 /// What the coordinator fixes for all nodes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Parameters {
+    pub coordinator: NodeIndex,
     pub inventory_serial: u64,
     pub node_count: u32,
     pub started: Micros,

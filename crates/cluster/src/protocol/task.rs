@@ -3,9 +3,10 @@
 use super::{CompactKey, NodeIndex};
 use bytes::Bytes;
 use insitu_join::ClockOffset;
-use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_query::record::{EventId, LineKey};
+use insitu_query::request::Operation;
+use insitu_query::{Micros, fingerprint_trace_id};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,6 +53,36 @@ pub(crate) enum Task {
 }
 
 impl Task {
+    /// Only `operation` is signed by the user, so a caller must not get more with it than it asks for.
+    pub fn is_part_of(&self, operation: &Operation, fingerprint_seed: u64) -> bool {
+        match (operation, self) {
+            (Operation::Search { context: allowed, .. }, Task::ReadLines { context, .. }) => {
+                context == allowed
+            }
+            (Operation::Context { key: allowed, count }, Task::ReadLines { keys, context, .. }) => {
+                context == count && keys.iter().all(|key| (key.time, key.id) == (allowed.time, allowed.id))
+            }
+            (Operation::Trace { trace_id }, Task::FetchTraces { fingerprints, .. }) => {
+                let allowed = fingerprint_trace_id(fingerprint_seed, trace_id.as_bytes());
+                fingerprints.iter().all(|&fingerprint| Some(u64::from_le_bytes(fingerprint)) == allowed)
+            }
+            (Operation::Cancel { query_id: allowed }, Task::CancelQuery { query_id }) => query_id == allowed,
+            (Operation::Search { .. }, Task::CountLines { .. } | Task::FindLines(_))
+            | (
+                Operation::Traces { .. },
+                Task::SelectTuples { .. }
+                | Task::ReadTuples { .. }
+                | Task::ReadPartition(_)
+                | Task::Join(_)
+                | Task::FetchTraces { .. },
+            )
+            | (Operation::Stats { .. }, Task::Aggregate)
+            | (Operation::Status, Task::GetStatus)
+            | (Operation::ListQueries, Task::ListQueries) => true,
+            _ => false,
+        }
+    }
+
     /// The share of this task for `targets`, which are in increasing order.
     pub fn restrict(&self, targets: &[NodeIndex]) -> Task {
         let is_target = |node| targets.binary_search(&node).is_ok();
@@ -135,5 +166,27 @@ impl CompactKey {
     pub fn expand(&self, nodes: &[insitu_trust::Node]) -> LineKey {
         let (time, node, id) = self.get_sort_key(nodes);
         LineKey { time, node: node.into(), id }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn task_cannot_read_more_than_the_signed_operation() {
+        let fetch = |trace_id: &str| {
+            let fingerprints = vec![fingerprint_trace_id(1, trace_id.as_bytes()).unwrap().to_le_bytes()];
+            Task::FetchTraces { fingerprints, mode: FetchMode::StepEvents }
+        };
+        let lookup = Operation::Trace { trace_id: "abc123".into() };
+        assert!(fetch("abc123").is_part_of(&lookup, 1));
+        assert!(!fetch("abc124").is_part_of(&lookup, 1));
+        assert!(!fetch("abc123").is_part_of(&Operation::Status, 1));
+
+        let read = |context| Task::ReadLines { keys: Vec::new(), context, max_bytes_per_key: 1 };
+        let search = Operation::Search { filter: "*".into(), context: 2 };
+        assert!(read(2).is_part_of(&search, 1));
+        assert!(!read(u32::MAX).is_part_of(&search, 1));
     }
 }

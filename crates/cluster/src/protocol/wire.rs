@@ -16,8 +16,8 @@ const COMPRESSION_LEVEL: i32 = 1;
 const MAX_MESSAGE_BYTES: usize = 128 << 20;
 /// What the transport adds to a message: its frame header, and a TLS record's header and tag.
 const FRAME_OVERHEAD_BYTES: u64 = 32;
-/// Starts the frame that announces a chunked message: 1 if it is compressed, then its length. Any other frame starts with an enum
-/// variant or, for a ping, is shorter than this frame.
+/// Starts the frame that announces a chunked message, and is followed by 1 if that is compressed and by its
+/// length. No message starts like this, since no integer's encoding does.
 const CHUNKED_TAG: [u8; 12] = [0xff; 12];
 
 #[derive(Debug, thiserror::Error)]
@@ -28,8 +28,8 @@ pub(crate) enum WireError {
     Closed,
     #[error("a message is malformed or of another version")]
     Malformed,
-    #[error("a message exceeds {MAX_MESSAGE_BYTES} bytes")]
-    TooLarge,
+    #[error("a message exceeds {0} bytes")]
+    TooLarge(usize),
 }
 
 pub(crate) struct Wire {
@@ -45,6 +45,7 @@ pub(crate) struct WireWriter {
 pub(crate) struct WireReader {
     receiver: Box<dyn Receiver>,
     partial: Option<PartialMessage>,
+    pub max_message_bytes: usize,
     pub byte_count: u64,
 }
 
@@ -55,11 +56,11 @@ struct PartialMessage {
 }
 
 impl PartialMessage {
-    fn from_header(header: &[u8]) -> Result<PartialMessage, WireError> {
+    fn from_header(header: &[u8], max_bytes: usize) -> Result<PartialMessage, WireError> {
         let (&flag, length) = header.split_first().ok_or(WireError::Malformed)?;
         let length = length.try_into().map(u64::from_le_bytes).map_err(|_| WireError::Malformed)?;
-        if length > MAX_MESSAGE_BYTES as u64 {
-            return Err(WireError::TooLarge);
+        if length > max_bytes as u64 {
+            return Err(WireError::TooLarge(max_bytes));
         }
         let full_length = length as usize;
         Ok(PartialMessage { bytes: Vec::with_capacity(full_length), full_length, is_compressed: flag == 1 })
@@ -79,7 +80,12 @@ impl Wire {
     pub fn new(channel: Channel) -> Wire {
         Wire {
             writer: WireWriter { sender: channel.sender, byte_count: 0 },
-            reader: WireReader { receiver: channel.receiver, partial: None, byte_count: 0 },
+            reader: WireReader {
+                receiver: channel.receiver,
+                partial: None,
+                max_message_bytes: MAX_MESSAGE_BYTES,
+                byte_count: 0,
+            },
         }
     }
 }
@@ -133,7 +139,7 @@ impl WireReader {
             }
             self.partial = Some(message);
         } else if let Some(header) = frame.strip_prefix(&CHUNKED_TAG) {
-            self.partial = Some(PartialMessage::from_header(header)?);
+            self.partial = Some(PartialMessage::from_header(header, self.max_message_bytes)?);
         } else {
             return decode(&frame).map(Some);
         }
@@ -173,7 +179,21 @@ impl From<WireError> for GapReason {
             WireError::Malformed | WireError::Transport(TransportError::Version) => GapReason::Version,
             WireError::Transport(TransportError::Unauthorized(_)) => GapReason::Unauthorized,
             WireError::Transport(TransportError::Protocol(_)) => GapReason::Failed,
-            WireError::TooLarge => GapReason::Budget,
+            WireError::TooLarge(_) => GapReason::Budget,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn announced_length_is_checked_before_any_allocation() {
+        let parse =
+            |length: u64| PartialMessage::from_header(&[&[1], &length.to_le_bytes()[..]].concat(), 100);
+        assert!(parse(100).is_ok());
+        assert!(matches!(parse(101), Err(WireError::TooLarge(100))));
+        assert!(matches!(parse(u64::MAX), Err(WireError::TooLarge(100))));
     }
 }

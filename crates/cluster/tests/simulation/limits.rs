@@ -8,6 +8,7 @@ use insitu_query::coverage::GapReason;
 use insitu_query::record::{Record, Status};
 use insitu_query::request::Operation;
 use insitu_query::time::SECOND;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -41,6 +42,22 @@ fn overload_refuses_whole_queries_and_admits_a_new_user() {
                 .iter()
                 .all(|it| (it.summary.status == Status::Refused) == it.summary.retry_after_ms.is_some())
         );
+    });
+}
+
+#[test]
+fn queries_of_a_stalled_coordinator_do_not_block_admission() {
+    simulate(async {
+        let (fleet, request) = (Fleet::start(1, 4, 50).await, build_traces_request(FLAGSHIP));
+        let client = fleet.create_client("alice", 0..4);
+        let responses: Vec<_> = (0..16).map(|_| client.run(request.clone())).collect();
+        sleep(Duration::from_millis(6)).await;
+        assert_eq!(fleet.get_metrics(1).active_query_count.load(Relaxed), 16);
+        fleet.set_fault(0, Fault::Pause, true);
+        for answer in join_all(responses.into_iter().map(read_answer)).await {
+            assert_eq!(answer.unwrap().list_losses(), [(0, GapReason::Stalled)]);
+        }
+        assert_eq!(fleet.run_query(2, &request).await.summary.status, Status::Partial);
     });
 }
 

@@ -65,6 +65,16 @@ fn retired_node_is_a_gap_only_in_its_lifetime() {
 }
 
 #[test]
+fn client_moves_on_from_a_coordinator_that_rejects_the_query() {
+    simulate(async {
+        let fleet = Fleet::start(5, 3, 10).await;
+        edit_inventory(&fleet, 0, |inventory| inventory.nodes[0].name = "other".into());
+        let answer = fleet.run_query(0, &build_search_request("*", None)).await;
+        assert_eq!(answer.list_losses(), [(0, GapReason::Version)]);
+    });
+}
+
+#[test]
 fn only_the_signing_user_can_start_a_query() {
     simulate(async {
         let fleet = Fleet::start(4, 2, 10).await;
