@@ -25,27 +25,27 @@ const TEMPORARY_EXTENSION: &str = "partial";
 pub(crate) struct Cache {
     directory: Option<PathBuf>,
     is_dirty: AtomicBool,
-    pub room: Room,
+    pub quota: Quota,
 }
 
 /// The number of bytes that may still be written.
 #[derive(Clone, Debug)]
-pub(crate) struct Room(Arc<AtomicU64>);
+pub(crate) struct Quota(Arc<AtomicU64>);
 
-impl Room {
+impl Quota {
     pub fn set(&self, bytes: u64) {
         self.0.store(bytes, SeqCst);
     }
 
     pub fn take(&self, bytes: usize) -> io::Result<()> {
-        let result = self.0.fetch_update(SeqCst, SeqCst, |room| room.checked_sub(bytes as u64));
+        let result = self.0.fetch_update(SeqCst, SeqCst, |quota| quota.checked_sub(bytes as u64));
         result.map(drop).map_err(|_| io::ErrorKind::QuotaExceeded.into())
     }
 }
 
 impl Cache {
     pub fn open(directory: Option<PathBuf>) -> Cache {
-        let cache = Cache { directory, is_dirty: false.into(), room: Room(Arc::new(u64::MAX.into())) };
+        let cache = Cache { directory, is_dirty: false.into(), quota: Quota(Arc::new(u64::MAX.into())) };
         cache.remove_files(TEMPORARY_EXTENSION, |_| true);
         cache
     }
@@ -75,7 +75,7 @@ impl Cache {
         let Some(path) = self.directory.as_ref().map(|directory| directory.join(STATE_FILE_NAME)) else {
             return;
         };
-        let result = self.room.take(size_of::<u64>() + body.len()).and_then(|()| {
+        let result = self.quota.take(size_of::<u64>() + body.len()).and_then(|()| {
             let mut file = create_temporary_file(&path)?;
             file.write_all(&xxh3_64_with_seed(body, STATE_VERSION).to_le_bytes())?;
             file.write_all(body)?;
@@ -94,7 +94,7 @@ impl Cache {
         Some(CheckpointFile {
             path: directory.join(format!("{key:016x}.{CHECKPOINT_EXTENSION}")),
             key,
-            room: self.room.clone(),
+            quota: self.quota.clone(),
         })
     }
 

@@ -67,8 +67,8 @@ impl Catalog {
 
     /// Lets the cache directory grow by at most `bytes` from now on. A gzip file whose checkpoints do not fit
     /// stays without them. There is no limit before the first call.
-    pub fn set_cache_room(&self, bytes: u64) {
-        self.0.cache.room.set(bytes);
+    pub fn set_cache_quota(&self, bytes: u64) {
+        self.0.cache.quota.set(bytes);
     }
 
     /// Stores what was learned since the last call, which dropping the catalog does too. Deletes cache files

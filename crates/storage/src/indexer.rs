@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 
 /// A build holds up to about 20 MB, and an agent may use 256 MB.
 const MAX_THREAD_COUNT: usize = 8;
-/// The time between passes that find only fresh bytes or nothing.
+/// The time between passes that find only the tails of live files or nothing.
 const INTERVAL: Duration = Duration::from_secs(1);
 const MIN_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_INTERVAL: Duration = Duration::from_secs(30);
@@ -199,7 +199,7 @@ impl Indexer {
         };
         // Counting this as lag makes `status --wait-indexed` return only when queries are at full speed.
         self.control.report.lock().pending_bytes = u64::from(self.is_backfilling);
-        if let Some(inputs) = compaction::choose_inputs(uses, phase, self.disk.get_merge_room()) {
+        if let Some(inputs) = compaction::choose_inputs(uses, phase, self.disk.get_merge_quota()) {
             self.merge(layout, &inputs)?;
             return Ok(Duration::ZERO);
         }
@@ -214,7 +214,7 @@ impl Indexer {
     fn merge(&mut self, layout: &Layout, inputs: &[&SegmentUse]) -> Result<(), WriteError> {
         let replaced_ids: Vec<u64> = inputs.iter().map(|used| used.segment.id).collect();
         if let Some(bytes) = compaction::rebuild(&self.shared, layout, inputs, &self.control.work)
-            && bytes.len() as u64 <= self.disk.get_merge_room()
+            && bytes.len() as u64 <= self.disk.get_merge_quota()
         {
             return self.disk.add_segment(&bytes, &replaced_ids);
         }

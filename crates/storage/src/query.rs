@@ -12,6 +12,7 @@ mod report;
 mod scan;
 mod select;
 mod sinks;
+mod task;
 mod traces;
 mod verdicts;
 mod verify;
@@ -51,7 +52,7 @@ impl NodeSnapshot {
     }
 
     /// Counts one unit of progress, and breaks if the query is cancelled.
-    fn tick(&self) -> ControlFlow<()> {
+    fn report_progress(&self) -> ControlFlow<()> {
         self.work.progress.fetch_add(1, Ordering::Relaxed);
         if self.work.is_cancelled.load(Ordering::Relaxed) {
             ControlFlow::Break(())
@@ -64,7 +65,7 @@ impl NodeSnapshot {
 impl Snapshot for NodeSnapshot {
     fn count_steps(&self, steps: &[StepScan]) -> Vec<u64> {
         let sink = CountSink::new(steps.len());
-        self.select(&Selection::of_steps(steps, Projection::default()), &sink);
+        self.select_matches(&Selection::from_steps(steps, Projection::default()), &sink);
         sink.into_counts()
     }
 
@@ -76,7 +77,7 @@ impl Snapshot for NodeSnapshot {
     ) {
         let targets = group_by.map(Target::from_name).into_iter().collect();
         let projection = Projection { targets, aggregate: None };
-        self.select(&Selection::of_steps(steps, projection), &TupleSink { emit });
+        self.select_matches(&Selection::from_steps(steps, projection), &TupleSink { emit });
     }
 
     fn read_traces(
@@ -91,10 +92,10 @@ impl Snapshot for NodeSnapshot {
 
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {
         let sink = NewestSink::new(search, &self.shared.node);
-        self.select(
+        self.select_matches(
             &Selection {
                 needs_offsets: true,
-                ..Selection::of_filter(search.filter, search.window, Projection::default())
+                ..Selection::from_filter(search.filter, search.window, Projection::default())
             },
             &sink,
         );
@@ -107,7 +108,7 @@ impl Snapshot for NodeSnapshot {
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {
         let sink = AggregateSink::new(spec);
-        self.select(&Selection::of_filter(filter, window, Projection::of_aggregate(spec)), &sink);
+        self.select_matches(&Selection::from_filter(filter, window, Projection::from_aggregate(spec)), &sink);
         sink.into_aggregate()
     }
 

@@ -16,7 +16,7 @@ use insitu_query::time::Window;
 use std::sync::Arc;
 
 /// A query that finds more unindexed bytes wakes the indexer early.
-const MAX_QUIET_LAG_BYTES: u64 = 1 << 20;
+const WAKEUP_LAG_BYTES: u64 = 1 << 20;
 
 /// How much of an unindexed file's end the status reads for its newest time.
 const TAIL_BYTES: u64 = 16 << 10;
@@ -51,8 +51,8 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
         index: Index::default(),
         pool: Pool::new("scan", config.scan_thread_count)?,
     });
-    // The indexer grants room once it has measured the directory.
-    shared.catalog.set_cache_room(0);
+    // The indexer grants a quota once it has measured the directory.
+    shared.catalog.set_cache_quota(0);
     let indexer =
         config.index.map(|index| IndexerHandle::start(shared.clone(), index, config.scan_thread_count));
     Ok(Arc::new(Store { shared, indexer: indexer.transpose()? }))
@@ -62,7 +62,7 @@ impl LogStore for Store {
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
         let mut layout = Layout::create(&self.shared, &work);
         if let Some(indexer) = &self.indexer
-            && layout.files.iter().map(LogFile::get_unindexed_length).sum::<u64>() > MAX_QUIET_LAG_BYTES
+            && layout.files.iter().map(LogFile::get_unindexed_length).sum::<u64>() > WAKEUP_LAG_BYTES
         {
             indexer.wake();
         }

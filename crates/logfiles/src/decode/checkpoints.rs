@@ -10,7 +10,7 @@
 //! format version and the gzip file's key, so a record of another version or file fails it too.
 
 use super::inflate::WINDOW_LENGTH;
-use crate::cache::{Room, create_temporary_file};
+use crate::cache::{Quota, create_temporary_file};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
@@ -37,7 +37,7 @@ pub(super) struct Checkpoint {
 pub(crate) struct CheckpointFile {
     pub path: PathBuf,
     pub key: u64,
-    pub room: Room,
+    pub quota: Quota,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -138,7 +138,7 @@ impl CheckpointWriter {
         record.extend(zstd::bulk::compress(&checkpoint.window, WINDOW_COMPRESSION_LEVEL)?);
         let checksum = self.target.compute_checksum(&record);
         record[..size_of::<u64>()].copy_from_slice(&checksum.to_le_bytes());
-        self.target.room.take(record.len() + SLOT_LENGTH)?;
+        self.target.quota.take(record.len() + SLOT_LENGTH)?;
         let output = self.take_output()?;
         self.output.insert(output).write_all(&record)?;
         let previous = self.repeat_last_slot(checkpoint.content_offset / SPACING);

@@ -43,7 +43,7 @@ impl Input<'_> {
 }
 
 /// Marks `segment` as damaged if `result` is an error.
-fn check<T>(segment: &Segment, result: Result<T>) -> Result<T> {
+fn mark_if_damaged<T>(segment: &Segment, result: Result<T>) -> Result<T> {
     result.inspect_err(|error| segment.mark_damaged(error))
 }
 
@@ -52,7 +52,8 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], output: W) -> Result<W> {
     let work = Work::default();
     let (dictionary, mut inputs) = merge_dictionaries(uses, &work)?;
     let mut writer = SegmentWriter::new(output, dictionary);
-    let block_tables = inputs.iter().map(|input| check(input.segment, input.segment.read_block_table(&work)));
+    let block_tables =
+        inputs.iter().map(|input| mark_if_damaged(input.segment, input.segment.read_block_table(&work)));
     let block_tables = block_tables.collect::<Result<Vec<_>>>()?;
     let mut sources: Vec<(usize, &ExtentRef)> = uses
         .iter()
@@ -69,7 +70,7 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], output: W) -> Result<W> {
         for index in extent.blocks.clone() {
             let block = &block_tables[input_index].0[index as usize];
             reader.rows.clear();
-            check(
+            mark_if_damaged(
                 input.segment,
                 reader.load_columns(
                     &input.segment.reader,
@@ -97,7 +98,7 @@ fn merge_dictionaries<'a>(uses: &[&'a SegmentUse], work: &Work) -> Result<(Dicti
     let mut builder = DictionaryBuilder::default();
     let mut inputs = Vec::new();
     for SegmentUse { segment, .. } in uses {
-        let dictionary = check(segment, segment.read_shape_table(work))?.0.dictionary;
+        let dictionary = mark_if_damaged(segment, segment.read_shape_table(work))?.0.dictionary;
         let template_ids: Vec<u32> =
             dictionary.templates.iter().map(|template| builder.add_template(template)).collect();
         for (&id, &variables) in template_ids.iter().zip(&dictionary.variables) {
@@ -119,7 +120,7 @@ fn merge_dictionaries<'a>(uses: &[&'a SegmentUse], work: &Work) -> Result<(Dicti
         for (id, shape) in input.shape_ids.iter_mut().zip(&input.dictionary.shapes) {
             *id = final_ids[*id as usize];
             if dictionary.shapes[*id as usize].number_templates.len() != shape.number_templates.len() {
-                return check(input.segment, Err(IndexError::Corrupt("shape")));
+                return mark_if_damaged(input.segment, Err(IndexError::Corrupt("shape")));
             }
         }
     }
@@ -157,7 +158,7 @@ fn merge_directories(
                 get_directory(&segment.header).read_range(&segment.reader, keys.clone(), |key, block| {
                     entries.extend(block_ids.get(block as usize).and_then(|&id| Some(Entry::new(key, id?))));
                 });
-            check(segment, result)?;
+            mark_if_damaged(segment, result)?;
         }
         Ok(entries)
     })

@@ -92,7 +92,8 @@ impl SectionReader {
         Ok(ranges)
     }
 
-    /// Reads `sections` with one call to `position` in `buffer`, which only grows, so that it is zeroed only once.
+    /// Reads `sections` with one call to `position` in `buffer`, which only grows, so that it is zeroed only
+    /// once.
     fn read_span(
         &self,
         sections: &[Section],

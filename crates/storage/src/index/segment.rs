@@ -1,7 +1,8 @@
 //! A segment: one immutable index file, which covers ranges of any number of generations.
 //!
 //! ```text
-//! blocks | trace directory | word directory | postings | stored lists | shape table | block table | header | footer
+//! blocks | trace directory | word directory | postings | stored lists
+//!        | shape table | block table | header | footer
 //! ```
 
 use super::block::{Block, BlockWriter, Rows};

@@ -35,16 +35,16 @@ fn get_tier(used: &SegmentUse) -> usize {
     TIER_LIMITS.partition_point(|&limit| limit <= get_log_bytes(used))
 }
 
-/// `uses` is newest first, and the output may take about `room` bytes.
-pub fn choose_inputs(uses: &[SegmentUse], phase: Phase, room: u64) -> Option<Vec<&SegmentUse>> {
+/// `uses` is newest first, and the output may take about `quota` bytes.
+pub fn choose_inputs(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<Vec<&SegmentUse>> {
     // The output can be a little larger than its inputs, whose shape IDs are narrower.
-    let max_index_bytes = MAX_INDEX_BYTES.min(room - room / 4);
+    let max_index_bytes = MAX_INDEX_BYTES.min(quota - quota / 4);
     let is_mostly_unused = |used: &&SegmentUse| {
         let total_bytes: u64 =
             used.segment.header.extents.iter().map(|extent| extent.chunk.get_length()).sum();
         total_bytes >= TIER_LIMITS[0]
             && get_log_bytes(used) <= total_bytes / 2
-            && used.segment.reader.length <= room
+            && used.segment.reader.length <= quota
     };
     if let Some(used) = uses.iter().find(is_mostly_unused) {
         return Some(vec![used]);
@@ -88,7 +88,8 @@ fn count_fitting(uses: &[&SegmentUse], max_index_bytes: u64) -> usize {
     uses.iter().take_while(fits).count()
 }
 
-/// Builds one segment for the content of `inputs` from the logs, or returns `None` if that does not pay or fails.
+/// Builds one segment for the content of `inputs` from the logs, or returns `None` if that does not pay or
+/// fails.
 pub fn rebuild(
     shared: &Shared,
     layout: &Layout,

@@ -16,9 +16,9 @@ use std::sync::Arc;
 const SEGMENT_EXTENSION: &str = "segment";
 const TEMPORARY_EXTENSION: &str = "partial";
 /// This share of the budget is kept for merges, whose inputs and output exist at the same time.
-const MERGE_ROOM_DIVISOR: u64 = 8;
+const MERGE_QUOTA_DIVISOR: u64 = 8;
 /// The shares of the budget that gzip checkpoints may add between two passes, and may take in all.
-const CACHE_ROOM_DIVISOR: u64 = 16;
+const CACHE_QUOTA_DIVISOR: u64 = 16;
 const MAX_CACHE_DIVISOR: u64 = 4;
 /// A smaller segment is rebuilt faster than it is synced, and its checksums expose a write that was lost.
 const MIN_SYNCED_BYTES: u64 = 8 << 20;
@@ -38,7 +38,7 @@ pub struct Disk {
     /// The size of the catalog's files, which count toward the budget.
     pub cache_bytes: u64,
     /// What they may add before the next pass.
-    cache_room: u64,
+    cache_quota: u64,
 }
 
 fn get_newest_time(segment: &Segment) -> Micros {
@@ -75,37 +75,37 @@ impl Disk {
         });
         shared.index.publish(segments.into_iter().flatten().collect());
         let next_id = files.iter().map(|(id, _)| id + 1).max().unwrap_or(0);
-        Ok(Disk { shared, config, next_id, cache_bytes: 0, cache_room: 0 })
+        Ok(Disk { shared, config, next_id, cache_bytes: 0, cache_quota: 0 })
     }
 
     fn get_used_bytes(&self) -> u64 {
-        self.shared.index.get_segments().get_size() + self.cache_bytes + self.cache_room
+        self.shared.index.get_segments().get_size() + self.cache_bytes + self.cache_quota
     }
 
-    /// Deletes the catalog's files that `listing` does not need, and gives the catalog room for new ones.
+    /// Deletes the catalog's files that `listing` does not need, and gives the catalog a quota for new ones.
     pub fn update_cache(&mut self, listing: &Listing) {
         let max_bytes = self.config.max_bytes;
         self.cache_bytes = self.shared.catalog.prune_cache(listing);
-        let room = (max_bytes / CACHE_ROOM_DIVISOR)
+        let quota = (max_bytes / CACHE_QUOTA_DIVISOR)
             .min((max_bytes / MAX_CACHE_DIVISOR).saturating_sub(self.cache_bytes));
         let spare_bytes = self.measure_free_bytes().unwrap_or(0).saturating_sub(self.config.min_free_bytes);
-        self.cache_room = room.min(spare_bytes);
+        self.cache_quota = quota.min(spare_bytes);
         self.enforce_budget();
-        self.shared.catalog.set_cache_room(self.cache_room);
+        self.shared.catalog.set_cache_quota(self.cache_quota);
     }
 
     /// The bytes that new segments may take without evicting others.
-    pub fn get_build_room(&self) -> u64 {
-        (self.config.max_bytes - self.config.max_bytes / MERGE_ROOM_DIVISOR)
+    pub fn get_build_quota(&self) -> u64 {
+        (self.config.max_bytes - self.config.max_bytes / MERGE_QUOTA_DIVISOR)
             .saturating_sub(self.get_used_bytes())
     }
 
     /// The bytes that a merge may write. A larger segment would be too much to evict at once.
-    pub fn get_merge_room(&self) -> u64 {
+    pub fn get_merge_quota(&self) -> u64 {
         self.config
             .max_bytes
             .saturating_sub(self.get_used_bytes())
-            .min(self.config.max_bytes / MERGE_ROOM_DIVISOR)
+            .min(self.config.max_bytes / MERGE_QUOTA_DIVISOR)
     }
 
     /// Deletes the oldest segment if all its events are before `time`, and returns whether it did.
@@ -119,9 +119,9 @@ impl Disk {
     }
 
     /// Evicts segments that are older than `time` until `size` bytes fit, and returns whether they do.
-    pub fn make_room(&mut self, size: u64, time: Micros) -> bool {
-        while self.get_build_room() < size && self.evict_segment(time) {}
-        self.get_build_room() >= size
+    pub fn evict_segments(&mut self, size: u64, time: Micros) -> bool {
+        while self.get_build_quota() < size && self.evict_segment(time) {}
+        self.get_build_quota() >= size
     }
 
     /// Needed when the budget was lowered or the catalog's files have grown.

@@ -1,4 +1,4 @@
-//! Turns unindexed ranges into segments: fresh bytes first, then the backlog, newest first and at its rate.
+//! Turns unindexed ranges into segments: the tails of live files first, then the backlog, newest first and at its rate.
 
 use super::disk::{Disk, WriteError};
 use crate::boundary::{find_cursor, guess_cursor};
@@ -24,8 +24,8 @@ const MIN_SLICE_BYTES: u64 = 1 << 20;
 /// A long plain range is indexed from its end, in steps of this many slices.
 const STEP_SLICE_COUNT: u64 = 8;
 /// The short tail of a file that was written this recently is not backlog, and no rate limit applies to it.
-const FRESH_TIME: Micros = 60 * SECOND;
-const MAX_FRESH_BYTES: u64 = 8 << 20;
+const LIVE_TIME: Micros = 60 * SECOND;
+const MAX_LIVE_BYTES: u64 = 8 << 20;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(300);
 
 /// An unindexed range.
@@ -40,7 +40,7 @@ struct Job {
     length: u64,
     /// The newest known time before the range. The job may evict only older segments, so evictions end.
     time: Micros,
-    is_fresh: bool,
+    is_live: bool,
 }
 
 impl Job {
@@ -92,7 +92,7 @@ pub struct Jobs {
     paused_streams: Mutex<HashMap<u64, EventStream>>,
     failures: HashMap<u64, Failure>,
     /// The time of the newest job that did not fit the budget, and the size of its segment.
-    horizon: Option<(Micros, u64)>,
+    budget_cutoff: Option<(Micros, u64)>,
     over_budget: HashSet<u64>,
 }
 
@@ -112,7 +112,7 @@ impl Jobs {
             checkpointed: HashMap::default(),
             paused_streams: Mutex::default(),
             failures: HashMap::default(),
-            horizon: None,
+            budget_cutoff: None,
             over_budget: HashSet::default(),
         }
     }
@@ -128,17 +128,17 @@ impl Jobs {
         });
         self.checkpointed
             .retain(|id, file_size| generations.get(id).is_some_and(|listed| listed.file_size == *file_size));
-        self.horizon.take_if(|(_, size)| disk.get_build_room() >= 2 * *size);
+        self.budget_cutoff.take_if(|(_, size)| disk.get_build_quota() >= 2 * *size);
         let files =
             layout.files.iter().filter(|file| !self.failures.contains_key(&file.content.generation.id));
         let is_over_budget =
-            |job: &Job| !job.is_fresh && self.horizon.is_some_and(|(time, _)| job.time <= time);
+            |job: &Job| !job.is_live && self.budget_cutoff.is_some_and(|(time, _)| job.time <= time);
         let (over_budget, jobs): (Vec<Job>, Vec<Job>) =
             files.clone().flat_map(|file| list_jobs(file, layout.time)).partition(is_over_budget);
         self.over_budget = over_budget.iter().map(|job| job.content.generation.id).collect();
         self.jobs = jobs;
         self.jobs.sort_by_key(|job| {
-            std::cmp::Reverse((job.is_fresh, job.content.generation.modified / SECOND, job.time))
+            std::cmp::Reverse((job.is_live, job.content.generation.modified / SECOND, job.time))
         });
         let indexed = files.filter(|file| file.parts.iter().all(|part| matches!(part, Part::Indexed(_))));
         let generations = indexed.map(|file| &file.content.generation);
@@ -154,7 +154,7 @@ impl Jobs {
     }
 
     pub fn has_backlog(&self) -> bool {
-        self.jobs.iter().any(|job| !job.is_fresh)
+        self.jobs.iter().any(|job| !job.is_live)
     }
 
     /// The generations that are not being indexed, and the reasons.
@@ -197,7 +197,7 @@ impl Jobs {
             }
             previous_end = output.end;
             self.adapt_slice_bytes(slice, output.log_bytes);
-            if slice.jobs.iter().any(|job| !job.is_fresh) {
+            if slice.jobs.iter().any(|job| !job.is_live) {
                 self.charge(output.log_bytes);
                 has_progress |= output.log_bytes > 0;
             }
@@ -210,10 +210,10 @@ impl Jobs {
                 output.bytes.len() as u64,
                 slice.jobs.iter().map(|job| job.time).fold(Micros::MIN, Micros::max),
             );
-            if size > 0 && disk.make_room(size, time) {
+            if size > 0 && disk.evict_segments(size, time) {
                 disk.add_segment(&output.bytes, &[])?;
             } else if size > 0 {
-                self.horizon = self.horizon.max(Some((time, size)));
+                self.budget_cutoff = self.budget_cutoff.max(Some((time, size)));
                 self.over_budget.extend(slice.jobs.iter().map(|job| job.content.generation.id));
                 previous_end = None;
             }
@@ -241,15 +241,15 @@ impl Jobs {
     }
 
     fn create_slices(&self, takes_backlog: bool, work: &Arc<Work>) -> Vec<Slice> {
-        let max_count = self.thread_count + usize::from(self.jobs.first().is_some_and(|job| job.is_fresh));
+        let max_count = self.thread_count + usize::from(self.jobs.first().is_some_and(|job| job.is_live));
         let mut slices: Vec<Slice> = Vec::new();
-        for job in self.jobs.iter().filter(|job| job.is_fresh || takes_backlog) {
-            let has_room = |slice: &Slice| {
+        for job in self.jobs.iter().filter(|job| job.is_live || takes_backlog) {
+            let has_capacity = |slice: &Slice| {
                 !slice.is_speculative
-                    && slice.jobs[0].is_fresh == job.is_fresh
+                    && slice.jobs[0].is_live == job.is_live
                     && slice.jobs.iter().map(|job| job.length).sum::<u64>() + job.length <= self.slice_bytes
             };
-            if let Some(slice) = slices.last_mut().filter(|slice| has_room(slice)) {
+            if let Some(slice) = slices.last_mut().filter(|slice| has_capacity(slice)) {
                 slice.jobs.push(job.clone());
             } else if slices.len() < max_count {
                 slices.extend(self.split_job(
@@ -359,20 +359,11 @@ fn list_jobs(file: &LogFile, now: Micros) -> Vec<Job> {
             None if content.is_settled => Stop::AfterLastFrame,
             None => Stop::BeforeLastFrame,
         };
-        let is_fresh = end.is_none()
+        let is_live = end.is_none()
             && !generation.is_compressed
-            && length <= MAX_FRESH_BYTES
-            && now.abs_diff(generation.modified) < FRESH_TIME as u64;
-        jobs.push(Job {
-            content: content.clone(),
-            head: file.head,
-            start,
-            end,
-            stop,
-            length,
-            time,
-            is_fresh,
-        });
+            && length <= MAX_LIVE_BYTES
+            && now.abs_diff(generation.modified) < LIVE_TIME as u64;
+        jobs.push(Job { content: content.clone(), head: file.head, start, end, stop, length, time, is_live });
     }
     jobs
 }

@@ -3,9 +3,10 @@
 use super::NodeSnapshot;
 use super::decide::{PredicateMask, RowFacts, Verdict};
 use super::output::Output;
-use super::plan::{BlockTask, SegmentPlan, TaskGroup};
+use super::plan::{SegmentPlan, TaskGroup};
 use super::scan::ScanTask;
 use super::select::{Demand, Sink};
+use super::task::BlockTask;
 use super::verdicts::VerdictTable;
 use super::verify::Verifier;
 use crate::index::block::{Block, BlockReader, Column, Rows};
@@ -80,11 +81,11 @@ impl NodeSnapshot {
                 }
                 Demand::Groups if plan.is_grouped(task) && output.add_postings(&view) => {}
                 _ => {
-                    self.tick()?;
+                    self.report_progress()?;
                     if let Err(error) = view.find_matches(&mut matches, &mut verifier, &mut output) {
                         plan.segment.mark_damaged(&error);
                         output.batch.flush(task.file, sink)?;
-                        self.select_by_scan(selection, &ScanTask::of_block(task.file, view.block), sink)?;
+                        self.select_by_scan(selection, &ScanTask::from_block(task.file, view.block), sink)?;
                     }
                 }
             }
@@ -98,7 +99,8 @@ impl NodeSnapshot {
     }
 }
 
-/// Replaces `matches` with the rows whose shapes have a step in `get_steps`. It has no branch that depends on a row.
+/// Replaces `matches` with the rows whose shapes have a step in `get_steps`. It has no branch that depends on
+/// a row.
 #[inline]
 pub fn select_rows(shapes: &[u32], matches: &mut Vec<RowMatch>, get_steps: impl Fn(usize) -> StepMask) {
     matches.resize(shapes.len(), RowMatch::default());
@@ -181,9 +183,9 @@ impl BlockView<'_> {
         self.reader.rows.clear();
         matches.clear();
         verifier.clear();
-        if task.quiet_count < task.row_count {
+        if task.prefiltered_count < task.row_count {
             let mut columns = self.list_output_columns();
-            if task.unknown_count > task.quiet_count {
+            if task.unknown_count > task.prefiltered_count {
                 let infos = &self.plan.decider.predicates.infos;
                 columns.extend(infos.iter().any(|info| info.fingerprint.is_some()).then_some(Column::Traces));
                 columns.extend(task.needs_numbers.then_some(Column::Numbers));
@@ -198,7 +200,7 @@ impl BlockView<'_> {
                     *steps != 0
                 });
             }
-            if task.unknown_count > task.quiet_count {
+            if task.unknown_count > task.prefiltered_count {
                 self.decide_matches(matches, verifier);
             }
             output.move_unprojected(self, matches, verifier);

@@ -219,23 +219,10 @@ impl<'a> Decider<'a> {
                 Outcome::Unrelated => continue,
                 Outcome::True => return Some(true),
                 Outcome::Unknown(probe_bits) if !is_miss && is_found(probe_bits) => {
-                    match (shape.number_templates.iter().position(|&number_id| number_id == id), row.numbers)
-                    {
-                        (Some(position), Some(numbers))
-                            if test.matches(self.table.dictionary.get_text(
-                                id,
-                                numbers[position],
-                                &mut DecimalText::default(),
-                            )) =>
-                        {
-                            return Some(true);
-                        }
-                        (Some(_), Some(_)) => {}
-                        (position, _) => {
-                            open.open_numbers |= position.map_or(0, |position| 1 << position.min(31));
-                            open.needs_log |= position.is_none();
-                            result = None;
-                        }
+                    match self.decide_column(test, id, shape, row, open) {
+                        Some(true) => return Some(true),
+                        Some(false) => {}
+                        None => result = None,
                     }
                 }
                 Outcome::False | Outcome::Unknown(_) => {}
@@ -247,6 +234,29 @@ impl<'a> Decider<'a> {
             true => (!may_have_own_value).then_some(true),
             false => result,
         }
+    }
+
+    /// Tests the row's value of `template` if a column has it, and else notes in `open` what would decide it.
+    #[inline]
+    fn decide_column(
+        &self,
+        test: &Test,
+        template: u32,
+        shape: &Shape,
+        row: RowFacts<'_>,
+        open: &mut Verdict,
+    ) -> Option<bool> {
+        let position = shape.number_templates.iter().position(|&id| id == template);
+        let Some((position, numbers)) = position.zip(row.numbers) else {
+            open.open_numbers |= position.map_or(0, |position| 1 << position.min(31));
+            open.needs_log |= position.is_none();
+            return None;
+        };
+        Some(test.matches(self.table.dictionary.get_text(
+            template,
+            numbers[position],
+            &mut DecimalText::default(),
+        )))
     }
 
     /// `None` if some value must be read from the log.

@@ -140,7 +140,7 @@ impl<'a> LocatorFinder<'a> {
         });
         result.unwrap_or_else(|error| {
             extent.segment.mark_damaged(&error);
-            self.scan_events(&ScanTask::of_block(file, block))
+            self.scan_events(&ScanTask::from_block(file, block))
         })
     }
 

@@ -1,11 +1,12 @@
 //! Decides, for one segment, which blocks a selection must visit and what it must read of each.
 
 use super::NodeSnapshot;
-use super::decide::{Decider, PredicateMask};
+use super::decide::Decider;
 use super::predicates::Predicates;
 use super::scan::get_task_bytes;
 use super::select::{Demand, Sink};
-use super::verdicts::{VerdictTable, VerdictTables, run_probes};
+use super::task::BlockTask;
+use super::verdicts::{VerdictTables, run_probes};
 use crate::index::block::Block;
 use crate::index::codec::Result;
 use crate::index::postings::{read_postings, read_stored_list};
@@ -13,9 +14,7 @@ use crate::index::segment::Segment;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, TASK_COST};
 use insitu_query::Micros;
-use insitu_query::pattern::StepMask;
 use insitu_query::store::Work;
-use insitu_query::time::Window;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,57 +26,10 @@ const UNKNOWN_ROW_COST: Cost = 100;
 const COMPRESSED_BLOCK_COST: Cost = 1_000_000;
 const MAX_GROUPS_PER_SEGMENT: Cost = 256;
 
-/// A block that may have matches.
-#[derive(Clone)]
-pub struct BlockTask<'a> {
-    pub file: &'a LogFile,
-    pub block: usize,
-    pub table: usize,
-    /// Contains the block's events.
-    pub window: Window,
-    /// The steps whose windows overlap `window`, and those whose windows contain it.
-    pub overlapping_steps: StepMask,
-    pub containing_steps: StepMask,
-    /// The rows that may match, those of them for which some step is unknown, and those of them that are quiet.
-    pub row_count: u32,
-    pub unknown_count: u32,
-    pub quiet_count: u32,
-    /// The predicates that are unknown for a quiet row.
-    pub quiet_predicates: PredicateMask,
-    /// Some row that may match is in no stored list.
-    needs_columns: bool,
-    pub needs_numbers: bool,
-    /// In [`SegmentPlan::postings`].
-    pub postings: Range<usize>,
-    /// In [`SegmentPlan::stored`]. If it is empty, rows come from the block's columns.
-    pub stored: Range<usize>,
-}
-
-impl BlockTask<'_> {
-    /// Counts rows of `shape`, and returns the steps that they all match, or `None` if none of them can match.
-    #[inline]
-    fn add_rows(&mut self, table: &VerdictTable, shape: usize, count: u32) -> Option<StepMask> {
-        let verdict = Some(&table.verdicts[shape])
-            .filter(|verdict| verdict.get_possible() & self.overlapping_steps != 0)?;
-        self.row_count = self.row_count.saturating_add(count);
-        if verdict.unknown & self.overlapping_steps != 0 {
-            self.unknown_count = self.unknown_count.saturating_add(count);
-            if table.visited_steps[shape] == 0 {
-                self.quiet_count = self.quiet_count.saturating_add(count);
-                self.quiet_predicates |= verdict.open_predicates;
-            } else {
-                self.needs_numbers |= verdict.open_numbers != 0;
-            }
-        }
-        Some(verdict.matched & self.containing_steps)
-    }
-
-    /// Whether the postings give the number of matches of each step.
-    pub fn is_counted(&self, block: &Block) -> bool {
-        self.unknown_count == 0
-            && self.overlapping_steps == self.containing_steps
-            && block.start.offset >= self.file.visible_start
-    }
+struct CandidateExtent<'a> {
+    file: &'a LogFile,
+    table: usize,
+    blocks: Range<u32>,
 }
 
 /// Consecutive tasks of one file, for one thread.
@@ -120,7 +72,7 @@ impl<'a> SegmentPlan<'a> {
         predicates: &'a Predicates<'a>,
         sink: &dyn Sink,
     ) -> Result<Option<SegmentPlan<'a>>> {
-        if sink.get_demand(used.window) == Demand::Nothing || snapshot.tick().is_break() {
+        if sink.get_demand(used.window) == Demand::Nothing || snapshot.report_progress().is_break() {
             return Ok(None);
         }
         let (index, work) = (&snapshot.shared.index, &*snapshot.work);
@@ -137,41 +89,8 @@ impl<'a> SegmentPlan<'a> {
             first_match_bound: Micros::MAX,
             groups: Vec::new(),
         };
-        let window = predicates.selection.get_window();
-        let mut candidates = Vec::new();
-        for (file_index, extent) in &used.extents {
-            let (file, times) = (&snapshot.files[*file_index], extent.chunk.times);
-            if times.to_window(file.content.generation.modified).overlaps(window) {
-                // Untimed lines at the start of a file usually continue the previous file's last event.
-                if times.uses_modified && file.visible_start == file.content.generation.start {
-                    snapshot.findings.lock().add_untimed_file(file);
-                }
-                let table = plan.tables.find_file_table(&plan.decider, file.get_fields());
-                candidates
-                    .extend(plan.tables[table].has_candidate.then(|| (file, table, extent.blocks.clone())));
-            }
-        }
-        let has_unknown =
-            plan.tables.iter().flat_map(|table| &table.verdicts).any(|verdict| verdict.unknown != 0);
-        let found =
-            if has_unknown { Some(run_probes(&used.segment, &predicates.probes, work)?) } else { None };
-        for (file, file_table, blocks) in candidates {
-            let default_table = found
-                .as_ref()
-                .map_or(file_table, |_| plan.tables.find_block_table(&plan.decider, file_table, Vec::new()));
-            for block in blocks.map(|block| block as usize) {
-                let probes = found.as_ref().and_then(|found| found.get(&block));
-                let table = probes.map_or(default_table, |probes| {
-                    plan.tables.find_block_table(&plan.decider, file_table, probes.clone())
-                });
-                if plan.tables[table].has_candidate {
-                    if plan.blocks.is_empty() {
-                        plan.blocks = index.load_block_table(&used.segment, work)?;
-                    }
-                    plan.add_task(file, block, table);
-                }
-            }
-        }
+        let extents = plan.find_candidate_extents(snapshot, used);
+        plan.add_tasks(snapshot, extents)?;
         if plan.tasks.is_empty() {
             return Ok(None);
         }
@@ -185,38 +104,66 @@ impl<'a> SegmentPlan<'a> {
         Ok(Some(plan))
     }
 
-    fn add_task(&mut self, file: &'a LogFile, block: usize, table: usize) {
-        let window = self.blocks[block].times.to_window(file.content.generation.modified);
-        let (mut overlapping_steps, mut containing_steps) = (0, 0);
-        for (step, (_, step_window)) in self.decider.predicates.selection.steps.iter().enumerate() {
-            overlapping_steps |= StepMask::from(step_window.overlaps(window)) << step;
-            containing_steps |=
-                StepMask::from(step_window.since <= window.since && window.until <= step_window.until)
-                    << step;
+    /// The extents in the window in which some shape may match, each with its file and that file's table.
+    fn find_candidate_extents(
+        &mut self,
+        snapshot: &'a NodeSnapshot,
+        used: &SegmentUse,
+    ) -> Vec<CandidateExtent<'a>> {
+        let window = self.decider.predicates.selection.get_window();
+        let mut candidates = Vec::new();
+        for (file_index, extent) in &used.extents {
+            let (file, times) = (&snapshot.files[*file_index], extent.chunk.times);
+            if !times.to_window(file.content.generation.modified).overlaps(window) {
+                continue;
+            }
+            // Untimed lines at the start of a file usually continue the previous file's last event.
+            if times.uses_modified && file.visible_start == file.content.generation.start {
+                snapshot.findings.lock().add_untimed_file(file);
+            }
+            let table = self.tables.find_file_table(&self.decider, file.get_fields());
+            if self.tables[table].has_candidate {
+                candidates.push(CandidateExtent { file, table, blocks: extent.blocks.clone() });
+            }
         }
-        if overlapping_steps != 0 {
-            self.tables.mark_used(&self.decider, table);
-            self.tasks.push(BlockTask {
-                file,
-                block,
-                table,
-                window,
-                overlapping_steps,
-                containing_steps: containing_steps & overlapping_steps,
-                row_count: 0,
-                unknown_count: 0,
-                quiet_count: 0,
-                quiet_predicates: 0,
-                needs_columns: false,
-                needs_numbers: false,
-                postings: 0..0,
-                stored: 0..0,
-            });
-        }
+        candidates
     }
 
-    /// Reads the postings of the shapes that may match, and adds them to the tasks, whose indexes by block are
-    /// `task_indexes`. Returns the stored lists of the shapes that do occur.
+    /// Adds a task for each block of `extents` that the directories do not rule out.
+    fn add_tasks(&mut self, snapshot: &NodeSnapshot, extents: Vec<CandidateExtent<'a>>) -> Result<()> {
+        let has_unknown =
+            self.tables.iter().flat_map(|table| &table.verdicts).any(|verdict| verdict.unknown != 0);
+        let probes = &self.decider.predicates.probes;
+        let found = has_unknown.then(|| run_probes(self.segment, probes, &snapshot.work)).transpose()?;
+        for CandidateExtent { file, table: file_table, blocks } in extents {
+            let default_table = match found {
+                Some(_) => self.tables.find_block_table(&self.decider, file_table, Vec::new()),
+                None => file_table,
+            };
+            for block in blocks.map(|block| block as usize) {
+                let table = match found.as_ref().and_then(|found| found.get(&block)) {
+                    Some(probes) => self.tables.find_block_table(&self.decider, file_table, probes.clone()),
+                    None => default_table,
+                };
+                if self.tables[table].has_candidate {
+                    if self.blocks.is_empty() {
+                        self.blocks = snapshot.shared.index.load_block_table(self.segment, &snapshot.work)?;
+                    }
+                    let selection = self.decider.predicates.selection;
+                    if let Some(task) =
+                        BlockTask::new(selection, file, block, self.blocks[block].times, table)
+                    {
+                        self.tables.mark_used(&self.decider, table);
+                        self.tasks.push(task);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the postings of the shapes that may match, and adds them to the tasks, whose indexes by block
+    /// are `task_indexes`. Returns the stored lists of the shapes that do occur.
     fn add_postings(&mut self, task_indexes: &[u32], work: &Work) -> Result<BTreeSet<u32>> {
         let (table, selection) = (self.decider.table.clone(), self.decider.predicates.selection);
         let (shapes, step_count) = (&table.dictionary.shapes, selection.steps.len());
@@ -333,7 +280,7 @@ impl<'a> SegmentPlan<'a> {
             || self.tasks.iter().any(|task| task.unknown_count > 0);
         let mut groups: Vec<TaskGroup> = Vec::new();
         for (index, (task, cost)) in self.tasks.iter().zip(costs).enumerate() {
-            let has_room = |group: &TaskGroup| {
+            let has_capacity = |group: &TaskGroup| {
                 let first = &self.tasks[group.tasks.start];
                 let length =
                     self.blocks[task.block].start.offset.wrapping_sub(self.blocks[first.block].start.offset);
@@ -345,7 +292,7 @@ impl<'a> SegmentPlan<'a> {
                     && (group.cost < min_cost || may_read_log && length < get_task_bytes(task.file))
             };
             match groups.last_mut() {
-                Some(group) if has_room(group) => {
+                Some(group) if has_capacity(group) => {
                     (group.tasks.end, group.cost) = (index + 1, group.cost + cost)
                 }
                 _ => groups.push(TaskGroup { tasks: index..index + 1, cost }),

@@ -196,7 +196,8 @@ impl<'a> PredicateInfo<'a> {
             (template.kind, test),
             (Kind::Masked, Test::Phrase(_) | Test::Equals(_)) | (Kind::Prefix, Test::Phrase(_))
         );
-        // Text tests see a placeholder as a word that they do not name, like any variable that they cannot match.
+        // Text tests see a placeholder as a word that they do not name, like any variable that they cannot
+        // match.
         if is_sound {
             let names_placeholder = self
                 .conditions

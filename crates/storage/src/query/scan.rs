@@ -18,7 +18,8 @@ use std::sync::atomic::Ordering;
 /// Each task of a compressed file first inflates from the previous checkpoint, so its tasks are longer.
 const COMPRESSED_TASK_BYTES: u64 = 8 << 20;
 
-/// A plain range that was never parsed is split into pieces of at least this size, and about this many at most.
+/// A plain range that was never parsed is split into pieces of at least this size, and about this many at
+/// most.
 const MIN_PIECE_BYTES: u64 = 8 << 20;
 const MAX_PIECE_COUNT: u64 = 256;
 
@@ -36,11 +37,11 @@ pub struct ScanTask<'a> {
 }
 
 impl<'a> ScanTask<'a> {
-    pub fn of_chunk(file: &'a LogFile, chunk: &Chunk) -> ScanTask<'a> {
+    pub fn from_chunk(file: &'a LogFile, chunk: &Chunk) -> ScanTask<'a> {
         ScanTask { file, start: chunk.start.clone(), end: Some(chunk.end.offset), times: Some(chunk.times) }
     }
 
-    pub fn of_block(file: &'a LogFile, block: &Block) -> ScanTask<'a> {
+    pub fn from_block(file: &'a LogFile, block: &Block) -> ScanTask<'a> {
         ScanTask {
             file,
             start: block.start.clone(),
@@ -117,7 +118,7 @@ impl NodeSnapshot {
             Some(chunk) if chunk.is_last_frame || Some(chunk.end.offset) == end => None,
             last => Some(last.map_or(start, |chunk| &chunk.end).clone()),
         };
-        let known_tasks = chunks.iter().map(|chunk| ScanTask::of_chunk(file, chunk));
+        let known_tasks = chunks.iter().map(|chunk| ScanTask::from_chunk(file, chunk));
         known_tasks.chain(rest.map(|start| ScanTask { file, start, end, times: None })).collect()
     }
 
@@ -162,7 +163,7 @@ impl NodeSnapshot {
         let tasks = used
             .extents
             .iter()
-            .map(|(file_index, extent)| ScanTask::of_chunk(&self.files[*file_index], &extent.chunk));
+            .map(|(file_index, extent)| ScanTask::from_chunk(&self.files[*file_index], &extent.chunk));
         tasks.filter(|task| task.get_window().overlaps(window)).collect()
     }
 
@@ -176,7 +177,7 @@ impl NodeSnapshot {
         let file = task.file;
         let (mut oldest_time, mut uses_modified) = (Micros::MAX, false);
         let visit_visible = |event: Option<LocatedEvent<'_, '_>>| match &event {
-            None => visit(None).continue_value().map_or(ControlFlow::Break(()), |()| self.tick()),
+            None => visit(None).continue_value().map_or(ControlFlow::Break(()), |()| self.report_progress()),
             Some(located) if located.locator.offset < file.visible_start => ControlFlow::Continue(()),
             Some(located) => {
                 oldest_time = oldest_time.min(located.locator.time);

@@ -37,7 +37,7 @@ pub struct Projection<'a> {
 pub const NAME_SEPARATOR: u8 = 0xff;
 
 /// The number of segments whose postings are in memory at a time.
-const SEGMENTS_PER_WAVE: usize = 8;
+const MAX_PLANNED_SEGMENTS: usize = 8;
 const PLAN_COST_PER_BLOCK: Cost = 100;
 const PLAN_COST_PER_SEGMENT: Cost = 15_000;
 
@@ -81,12 +81,12 @@ pub enum Demand {
 }
 
 impl<'a> Selection<'a> {
-    pub fn of_steps(steps: &'a [StepScan], projection: Projection<'a>) -> Selection<'a> {
+    pub fn from_steps(steps: &'a [StepScan], projection: Projection<'a>) -> Selection<'a> {
         let steps = steps.iter().map(|step| (&step.filter, step.window)).collect();
         Selection { steps, needs_trace: true, needs_offsets: false, projection }
     }
 
-    pub fn of_filter(filter: &'a Filter, window: Window, projection: Projection<'a>) -> Selection<'a> {
+    pub fn from_filter(filter: &'a Filter, window: Window, projection: Projection<'a>) -> Selection<'a> {
         Selection { steps: vec![(filter, window)], needs_trace: false, needs_offsets: false, projection }
     }
 
@@ -109,7 +109,7 @@ impl<'a> Selection<'a> {
 
 impl<'a> Projection<'a> {
     /// The field of `spec.value`, if any, and then the key.
-    pub fn of_aggregate(spec: &'a AggregateSpec) -> Projection<'a> {
+    pub fn from_aggregate(spec: &'a AggregateSpec) -> Projection<'a> {
         let key_names = if let GroupBy::Fields(names) = &spec.by { names.as_slice() } else { &[] };
         let targets = spec.value.iter().chain(key_names).map(|name| Target::from_name(name)).collect();
         Projection { targets, aggregate: Some(spec) }
@@ -165,19 +165,22 @@ impl Batch {
 }
 
 impl NodeSnapshot {
-    pub(super) fn select(&self, selection: &Selection<'_>, sink: &dyn Sink) {
+    pub(super) fn select_matches(&self, selection: &Selection<'_>, sink: &dyn Sink) {
         let window = selection.get_window();
         let segments: Vec<&SegmentUse> =
             self.segments.iter().filter(|used| used.window.overlaps(window)).collect();
         let predicates = Predicates::new(selection, self.shared.fingerprint_seed);
         let mut scan_tasks = self.list_scan_tasks(window);
-        for wave in segments.chunks(SEGMENTS_PER_WAVE) {
-            let block_count: usize = wave.iter().map(|used| used.segment.get_block_count()).sum();
-            let cost = wave.len() as Cost * PLAN_COST_PER_SEGMENT + block_count as Cost * PLAN_COST_PER_BLOCK;
-            let results =
-                self.shared.pool.map(wave, cost, |used| SegmentPlan::create(self, used, &predicates, sink));
+        for planned_segments in segments.chunks(MAX_PLANNED_SEGMENTS) {
+            let block_count: usize = planned_segments.iter().map(|used| used.segment.get_block_count()).sum();
+            let cost = planned_segments.len() as Cost * PLAN_COST_PER_SEGMENT
+                + block_count as Cost * PLAN_COST_PER_BLOCK;
+            let results = self
+                .shared
+                .pool
+                .map(planned_segments, cost, |used| SegmentPlan::create(self, used, &predicates, sink));
             let mut plans = Vec::new();
-            for (used, result) in wave.iter().zip(results) {
+            for (used, result) in planned_segments.iter().zip(results) {
                 match result {
                     Ok(plan) => plans.extend(plan),
                     Err(error) => scan_tasks.extend(self.replace_by_scans(used, window, &error)),

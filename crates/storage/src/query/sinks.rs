@@ -146,7 +146,8 @@ pub struct AggregateSink<'a> {
     projection: Projection<'a>,
     /// One for each thread that is not in `accept` now.
     idle_aggregates: Mutex<Vec<Aggregate>>,
-    /// Takes a thread's aggregate once that is large, which bounds their memory and the time of the last merge.
+    /// Takes a thread's aggregate once that is large, which bounds their memory and the time of the last
+    /// merge.
     total: Mutex<Aggregate>,
 }
 
@@ -154,7 +155,7 @@ impl<'a> AggregateSink<'a> {
     pub fn new(spec: &'a AggregateSpec) -> AggregateSink<'a> {
         AggregateSink {
             spec,
-            projection: Projection::of_aggregate(spec),
+            projection: Projection::from_aggregate(spec),
             idle_aggregates: Mutex::default(),
             total: Mutex::default(),
         }

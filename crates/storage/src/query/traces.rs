@@ -69,7 +69,7 @@ impl NodeSnapshot {
             snapshot: self,
             fingerprints: fingerprints.iter().copied().collect(),
             window,
-            selection: Selection::of_steps(steps, Projection::default()),
+            selection: Selection::from_steps(steps, Projection::default()),
             emit,
         };
         let segments: Vec<&SegmentUse> =
@@ -122,7 +122,7 @@ impl<'a> TraceSearch<'a> {
             if !block.times.to_window(file.content.generation.modified).overlaps(self.window) {
                 continue;
             }
-            let has_room = |group: &BlockGroup<'_>| {
+            let has_capacity = |group: &BlockGroup<'_>| {
                 let distance =
                     block.start.offset.checked_sub(group.blocks[group.blocks.len() - 1].get_range().end);
                 std::ptr::eq(group.file, file)
@@ -130,7 +130,7 @@ impl<'a> TraceSearch<'a> {
                     && (group.estimate_cost() < TASK_COST || get_task_bytes(file) == u64::MAX)
             };
             match groups.last_mut() {
-                Some(group) if has_room(group) => group.blocks.push(block),
+                Some(group) if has_capacity(group) => group.blocks.push(block),
                 _ => groups.push(BlockGroup { segment, table: table.clone(), file, blocks: vec![block] }),
             }
         }
@@ -142,7 +142,7 @@ impl<'a> TraceSearch<'a> {
         let (mut block_reader, mut output) = (BlockReader::default(), Output::default());
         let mut reader = file.content.open_reader(&self.snapshot.work);
         for block in &group.blocks {
-            self.snapshot.tick()?;
+            self.snapshot.report_progress()?;
             if let Err(error) = self.snapshot.read_block(
                 (group.segment, shapes),
                 (file, block),
@@ -150,7 +150,7 @@ impl<'a> TraceSearch<'a> {
                 &mut block_reader,
             ) {
                 group.segment.mark_damaged(&error);
-                self.scan(&ScanTask::of_block(file, block))?;
+                self.scan(&ScanTask::from_block(file, block))?;
                 continue;
             }
             let rows = &block_reader.rows;

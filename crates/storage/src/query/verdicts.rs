@@ -29,16 +29,18 @@ pub struct VerdictTable {
     pub facts: BlockFacts,
     pub verdicts: Vec<Verdict>,
     pub has_candidate: bool,
-    /// By shape: the steps that it may match, or 0 if its rows are quiet. Empty until a task uses the table.
+    /// By shape: the steps that it may match, or 0 if its rows are prefiltered. Empty until a task uses the
+    /// table.
     pub visited_steps: Vec<StepMask>,
     /// By shape and number.
     number_verdicts: Vec<OnceLock<Box<[AtomicU32]>>>,
 }
 
 impl VerdictTable {
-    /// The steps that a quiet row of `shape` may match if a prefilter matches in it, or 0 if it is not quiet.
+    /// The steps that a prefiltered row of `shape` may match if a prefilter matches in it, or 0 if it is not
+    /// prefiltered.
     #[inline]
-    pub fn get_quiet_steps(&self, shape: usize) -> StepMask {
+    pub fn get_prefiltered_steps(&self, shape: usize) -> StepMask {
         self.verdicts[shape].get_possible() & !self.visited_steps[shape]
     }
 
@@ -146,15 +148,16 @@ impl VerdictTables {
         self.tables.len() - 1
     }
 
-    /// Finds the quiet shapes of the table, which may compile prefilters, so it waits for a task.
+    /// Finds the prefiltered shapes of the table, which may compile prefilters, so it waits for a task.
     pub fn mark_used(&mut self, decider: &Decider<'_>, index: usize) {
         let table = &mut self.tables[index];
         let get_visited_steps = |(shape, verdict): (_, &Verdict)| {
             // Numbers are cheaper than log bytes, so they decide first.
             let misses = if verdict.needs_log { decider.find_searchable(verdict.open_predicates) } else { 0 };
             let row = RowFacts { numbers: None, misses };
-            let is_quiet = misses != 0 && decider.decide_shape(shape, &table.facts, row).get_possible() == 0;
-            if is_quiet { 0 } else { verdict.get_possible() }
+            let is_prefiltered =
+                misses != 0 && decider.decide_shape(shape, &table.facts, row).get_possible() == 0;
+            if is_prefiltered { 0 } else { verdict.get_possible() }
         };
         if table.visited_steps.is_empty() {
             table.visited_steps =

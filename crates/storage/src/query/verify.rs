@@ -1,7 +1,7 @@
 //! Reads from the log the rows of a block that the index cannot decide or project.
 //!
-//! A row is *quiet* if it cannot match unless a prefilter matches in its bytes. Quiet rows cost nothing
-//! each: their bytes are searched in bulk, and only the hits are mapped back to rows.
+//! A row is *prefiltered* if it cannot match unless a prefilter matches in its bytes. Prefiltered rows cost
+//! nothing each: their bytes are searched in bulk, and only the hits are mapped back to rows.
 
 use super::blocks::{BlockView, RowMatch, select_rows};
 use super::decide::PredicateMask;
@@ -14,11 +14,12 @@ use insitu_formats::{EventReader, ReadState};
 use insitu_logfiles::ReadError;
 use std::ops::Range;
 
-/// With a quiet row per this many bytes, reading the whole block is cheaper than listing the rows.
+/// With a prefiltered row per this many bytes, reading the whole block is cheaper than listing the rows.
 const DENSE_ROW_BYTES: u32 = 4 << 10;
 /// Stays in the L2 cache between the kernel's copy and the search.
 const SEARCH_BYTES: u32 = 128 << 10;
-/// A regex whose match spans this many more bytes than its row would take quadratic time to restart in each row.
+/// A regex whose match spans this many more bytes than its row would take quadratic time to restart in each
+/// row.
 const MAX_MATCH_OVERRUN: usize = 4 << 10;
 
 /// A row, with the predicates whose prefilters match in it.
@@ -37,7 +38,7 @@ pub struct Verifier {
     pending: Vec<Pending>,
     /// The predicates that are unknown for a pending row.
     open_predicates: PredicateMask,
-    quiet_rows: Vec<RowMatch>,
+    prefiltered_rows: Vec<RowMatch>,
     hits: Vec<Hit>,
     log: Option<(Reader, EventReader)>,
     buffer: Vec<u8>,
@@ -66,14 +67,14 @@ impl Verifier {
         self.open_predicates |= open_predicates;
     }
 
-    /// Decides the pending and the quiet rows. Those that match without a parse are added to `matches`.
+    /// Decides the pending and the prefiltered rows. Those that match without a parse are added to `matches`.
     pub fn verify_rows(
         &mut self,
         view: &mut BlockView<'_>,
         matches: &mut Vec<RowMatch>,
         output: &mut Output<'_>,
     ) -> Result<()> {
-        if self.pending.is_empty() && view.task.quiet_count == 0 {
+        if self.pending.is_empty() && view.task.prefiltered_count == 0 {
             return Ok(());
         }
         view.load_columns(&[Column::Starts])?;
@@ -101,7 +102,7 @@ impl Verifier {
         let mut reads = Vec::new();
         if block.has_shared_frames {
             reads.push(0..rows.starts.len());
-        } else if task.quiet_count.saturating_mul(DENSE_ROW_BYTES) >= block.length {
+        } else if task.prefiltered_count.saturating_mul(DENSE_ROW_BYTES) >= block.length {
             let mut start = 0;
             while let Some(&offset) = rows.starts.get(start) {
                 let count = rows.starts[start..].partition_point(|&next| next - offset < SEARCH_BYTES);
@@ -109,10 +110,12 @@ impl Verifier {
                 start += count;
             }
         } else {
-            let quiet_shapes = if task.quiet_count > 0 { rows.shapes.as_slice() } else { &[] };
-            select_rows(quiet_shapes, &mut self.quiet_rows, |shape| view.table.get_quiet_steps(shape));
+            let prefiltered_shapes = if task.prefiltered_count > 0 { rows.shapes.as_slice() } else { &[] };
+            select_rows(prefiltered_shapes, &mut self.prefiltered_rows, |shape| {
+                view.table.get_prefiltered_steps(shape)
+            });
             let all_rows =
-                self.quiet_rows.iter().chain(self.pending.iter().map(|pending| &pending.candidate));
+                self.prefiltered_rows.iter().chain(self.pending.iter().map(|pending| &pending.candidate));
             let mut all_rows: Vec<usize> = all_rows.map(|candidate| candidate.row as usize).collect();
             all_rows.sort();
             let mut rest = all_rows.as_slice();
@@ -139,7 +142,7 @@ impl Verifier {
         let (reader, parser) = self.log.get_or_insert_with(open_log);
         let [first, last] = [range.start, range.end - 1].map(|row| view.get_rows().get_frames(row, block));
         let bytes = reader.read_range(first.start..last.end, &mut self.buffer)?;
-        let predicates = self.open_predicates | view.task.quiet_predicates;
+        let predicates = self.open_predicates | view.task.prefiltered_predicates;
         let searched = find_hits(view, range.clone(), bytes, predicates, &mut self.hits);
         let pending = [range.start, range.end]
             .map(|row| self.pending.partition_point(|pending| (pending.candidate.row as usize) < row));
@@ -158,16 +161,16 @@ impl Verifier {
     }
 }
 
-/// `pending` and the quiet rows among `hits`, in file order.
+/// `pending` and the prefiltered rows among `hits`, in file order.
 fn list_candidates(view: &mut BlockView<'_>, pending: &[Pending], hits: &[Hit]) -> Result<Vec<Pending>> {
     let mut candidates = pending.to_vec();
-    let get_quiet_steps = |view: &BlockView<'_>, row: u32| {
-        view.table.get_quiet_steps(view.get_rows().shapes[row as usize] as usize)
+    let get_prefiltered_steps = |view: &BlockView<'_>, row: u32| {
+        view.table.get_prefiltered_steps(view.get_rows().shapes[row as usize] as usize)
     };
-    if hits.iter().any(|&(row, _)| get_quiet_steps(view, row) != 0) {
+    if hits.iter().any(|&(row, _)| get_prefiltered_steps(view, row) != 0) {
         view.load_columns(&view.list_output_columns())?;
         for &(row, _) in hits {
-            let steps = get_quiet_steps(view, row) & view.get_steps_in_window(row as usize);
+            let steps = get_prefiltered_steps(view, row) & view.get_steps_in_window(row as usize);
             candidates
                 .extend((steps != 0).then_some(Pending { candidate: RowMatch { row, steps }, misses: 0 }));
         }
@@ -204,8 +207,8 @@ fn apply_misses(
     parsed_rows
 }
 
-/// Replaces `hits` with the rows of `range` in which a prefilter of `predicates` matches, in order. `bytes` are
-/// the frames of those rows. Returns the predicates whose hits are complete.
+/// Replaces `hits` with the rows of `range` in which a prefilter of `predicates` matches, in order. `bytes`
+/// are the frames of those rows. Returns the predicates whose hits are complete.
 fn find_hits(
     view: &BlockView<'_>,
     range: Range<usize>,
@@ -224,11 +227,11 @@ fn find_hits(
         while row < starts.len()
             && let Some(found) = prefilter.find(bytes, get_position(row))
         {
-            let is_vague = view.block.has_shared_frames;
-            if !is_vague {
+            let is_ambiguous = view.block.has_shared_frames;
+            if !is_ambiguous {
                 row += starts[row..].partition_point(|start| (start - starts[0]) as usize <= found.start) - 1;
             }
-            let end = if is_vague || found.end > get_position(row + 1) + MAX_MATCH_OVERRUN {
+            let end = if is_ambiguous || found.end > get_position(row + 1) + MAX_MATCH_OVERRUN {
                 starts.len()
             } else {
                 row + 1

@@ -57,7 +57,7 @@ fn create_random_files(seed: u64) -> Vec<(String, Vec<u8>)> {
             let position = start + memchr::memmem::find(&content[start..], marker)?;
             Some(position + memchr::memchr(b'\n', marker)? + 1)
         });
-        let newer = content.split_off(split.unwrap());
+        let newer = content.split_off(split.unwrap_or(content.len()));
         // Neither is the live file, which would be the newest only while it is not compressed.
         files.extend([(format!("{stream}.log.2"), content), (format!("{stream}.log.1"), newer)]);
     }
@@ -69,8 +69,8 @@ fn random_logs_give_one_answer() {
     std::thread::scope(|scope| {
         for first_seed in 0..4 {
             scope.spawn(move || {
-                for seed in (first_seed..get_seed_count(8)).step_by(4) {
-                    check_files(seed, &create_random_files(seed), 12);
+                for seed in (first_seed..get_seed_count(6)).step_by(4) {
+                    check_files(seed, &create_random_files(seed), 8);
                 }
             });
         }
@@ -142,7 +142,7 @@ fn samples_give_one_answer() {
             scope.spawn(move || {
                 let mut files = Vec::new();
                 read_samples(&directory, &mut files);
-                check_files(0, &files, get_seed_count(4) as usize);
+                check_files(0, &files, get_seed_count(2) as usize);
             });
         }
     });

@@ -106,7 +106,8 @@ impl BlockReader {
     }
 }
 
-/// Gives `values`, which is not empty, to the rows that have `template`, without a branch that depends on a row.
+/// Gives `values`, which is not empty, to the rows that have `template`, without a branch that depends on a
+/// row.
 fn scatter_column(values: &[u64], template: u32, shapes: &[Shape], rows: &mut Rows) {
     let find_position = |shape: &Shape| {
         shape.number_templates.iter().position(|&id| id == template).unwrap_or(rows.numbers.len())
