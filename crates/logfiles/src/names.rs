@@ -4,12 +4,15 @@ use regex::bytes::Regex;
 use std::cmp::Reverse;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::sync::LazyLock;
 
 /// `20270107`, `2027-01-07-10`, `2027-01-07T10-00-00.000Z`, `2027-01`, `07-01-2027`, or an epoch time, each
 /// with an optional sequence number.
 const DATE: &str = r"(?:(?:19|20)\d\d[-_.]?[01]\d[-_.]?[0-3]\d\d{0,9}|(?:19|20)\d\d-[01]\d|\d\d-\d\d-20\d\d|1\d{9}(?:\d{3}){0,3})(?:[-_.T: +]\d+)*Z?";
 const LOG_EXTENSION: &str = r"\.(?i:log|json|jsonl|ndjson|txt|out|err)";
+/// logrotate's `extension` keeps any extension after the number or date.
+const KEPT_EXTENSION: &str = r"\.[A-Za-z][A-Za-z0-9]*";
 const COMPRESSION_EXTENSION: &str = r"\.(?i:gz|gzip|zst|zstd|xz|bz2|lz4|lzma|lzo|lz|z|zip|7z)";
 
 fn compile(pattern: &str) -> Regex {
@@ -20,12 +23,12 @@ fn compile(pattern: &str) -> Regex {
 static SUFFIX_RULES: LazyLock<[Regex; 5]> = LazyLock::new(|| {
     [
         format!(r"^(.+?)(?:{COMPRESSION_EXTENSION}|\.(?:tmp|old|bak|backup|orig))()$"),
-        format!(r"^(.+?)[-_.]{DATE}({LOG_EXTENSION}|)$"),
+        format!(r"^(.+?)[-_.]{DATE}({KEPT_EXTENSION}|)$"),
         format!(r"^(.+{LOG_EXTENSION})[-_]?\d+()$"),
         r"^(.+)\.\d+()$".to_owned(),
         // A digit before the number makes it part of a version or an address, as in `10.0.0.1.log`.
         // A longer number is a port or a process ID.
-        format!(r"^(.*\D)\.\d{{1,3}}({LOG_EXTENSION})$"),
+        format!(r"^(.*\D)\.\d{{1,3}}({KEPT_EXTENSION})$"),
     ]
     .map(|pattern| compile(&pattern))
 });
@@ -100,7 +103,8 @@ impl NameRank {
         if name == stream_name {
             return NameRank::Live;
         }
-        let stem = strip_log_extension(stream_name).unwrap_or(stream_name);
+        let has_final_suffix = name.as_bytes().starts_with(stream_name.as_bytes());
+        let stem = Path::new(stream_name).file_stem().filter(|_| !has_final_suffix).unwrap_or(stream_name);
         let suffixes = strip_compression(name).get(stem.len()..).unwrap_or_default();
         let numbers: Vec<u64> = suffixes
             .split(|byte| !byte.is_ascii_digit())
@@ -134,6 +138,8 @@ mod tests {
         assert_eq!(get_stream_name("pg-syslog.2.gz"), "pg-syslog");
         assert_eq!(get_stream_name("0.log.20270107-101010"), "0.log");
         assert_eq!(get_stream_name("messages-20270107"), "messages");
+        assert_eq!(get_stream_name("db.1.audit.gz"), "db.audit");
+        assert_eq!(get_stream_name("db-20270107.audit"), "db.audit");
     }
 
     #[test]
@@ -157,6 +163,7 @@ mod tests {
         for (stream_name, names) in [
             ("a.log", "a.log.10.bz2 a.log.9.gz a.log.1 a.log.tmp a.log"),
             ("a.log", "a.log-20150816.gz a.log-20150817 a.log"),
+            ("db.audit", "db.10.audit.gz db.9.audit db.audit"),
             ("a2.log", "a2-2027-01-07-9.log a2-2027-01-07-10.log a2-2027-01-08-1.log a2.log"),
         ] {
             let ranks = names.split(' ').map(|name| NameRank::new(name.as_ref(), stream_name.as_ref()));
