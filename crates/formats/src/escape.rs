@@ -6,11 +6,11 @@ use bumpalo::Bump;
 pub const ESCAPE: u8 = 0x1b;
 const SHORT_RUN_BYTES: usize = 32;
 
-/// Decodes the escapes of a JSON or Go string and removes colour codes. An unknown escape stays as it is.
+/// Decodes the escapes of a JSON or Go string and removes color codes. An unknown escape stays as it is.
 pub fn unescape<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
     let output = arena.alloc_slice_fill_copy(text.len(), 0);
     let (mut index, mut length) = (0, 0);
-    let mut has_colour = false;
+    let mut has_color = false;
     loop {
         let backslash = find_any(text, index, [b'\\']);
         match text[index..].first_chunk::<SHORT_RUN_BYTES>() {
@@ -28,11 +28,11 @@ pub fn unescape<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
             continue;
         }
         let (character, escape_length) = decode_escape(&text[backslash + 1..]).unwrap_or(('\\', 0));
-        has_colour |= character == char::from(ESCAPE);
+        has_color |= character == char::from(ESCAPE);
         length += character.encode_utf8(&mut output[length..]).len();
         index = backslash + 1 + escape_length;
     }
-    if has_colour { strip_colour(&output[..length], arena) } else { &output[..length] }
+    if has_color { strip_color(&output[..length], arena) } else { &output[..length] }
 }
 
 /// Decodes what follows a backslash, and returns the number of bytes that it takes.
@@ -66,7 +66,7 @@ fn decode_escape(text: &[u8]) -> Option<(char, usize)> {
 }
 
 /// Removes ANSI control sequences (`ESC [ parameters letter`) and character set selections (`ESC ( B`).
-pub fn strip_colour<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
+pub fn strip_color<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
     let mut output = bumpalo::collections::Vec::with_capacity_in(text.len(), arena);
     let mut index = 0;
     while index < text.len() {

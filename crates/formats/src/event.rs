@@ -46,7 +46,7 @@ pub enum Role {
     Other,
 }
 
-/// One value of an event as logged, after unescaping and without colour codes.
+/// One value of an event as logged, after unescaping and without color codes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Field<'a> {
     /// The name in the log, dotted if nested. Empty for the columns of a text line.

@@ -15,6 +15,10 @@ pub enum Level {
 }
 
 impl Level {
+    /// In increasing order of severity.
+    pub const ALL: [Level; 6] =
+        [Level::Trace, Level::Debug, Level::Info, Level::Warn, Level::Error, Level::Fatal];
+
     pub fn as_str(self) -> &'static str {
         ["trace", "debug", "info", "warn", "error", "fatal"][self as usize]
     }
@@ -98,7 +102,6 @@ impl Level {
 
     /// OpenTelemetry's `severityNumber`: four numbers per level, starting at 1.
     pub(crate) fn from_severity_number(number: u64) -> Option<Level> {
-        let levels = [Level::Trace, Level::Debug, Level::Info, Level::Warn, Level::Error, Level::Fatal];
-        levels.get(usize::try_from(number.checked_sub(1)? / 4).ok()?).copied()
+        Level::ALL.get(usize::try_from(number.checked_sub(1)? / 4).ok()?).copied()
     }
 }

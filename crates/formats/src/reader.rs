@@ -120,15 +120,15 @@ impl EventReader {
                 let part = part.start + batch_record.range.start..part.start + batch_record.range.end;
                 let parts = std::slice::from_ref(&part);
                 let location = Location { frame, index_in_frame, parts, raw: &bytes[part.clone()] };
-                emit(&mut record, location, &mut self.clock, visit);
+                emit_event(&mut record, location, &mut self.clock, visit);
             }
             return;
         }
         self.arena.reset();
         let mut record = Record::new(&self.arena, &mut self.classifier.names);
-        parse::add_fields(&mut record, syntax, decode_text(raw, frame.has_colour, &self.arena));
+        parse::add_fields(&mut record, syntax, decode_text(raw, frame.has_color, &self.arena));
         let location = Location { frame, index_in_frame: 0, parts: std::slice::from_ref(&part), raw };
-        emit(&mut record, location, &mut self.clock, visit);
+        emit_event(&mut record, location, &mut self.clock, visit);
     }
 
     fn read_pieces(
@@ -152,13 +152,13 @@ impl EventReader {
                     &parts.iter().map(|part| &bytes[part.clone()]).collect::<Vec<_>>().concat(),
                 ),
             };
-            emit(&mut record, Location { frame, index_in_frame, parts, raw }, &mut self.clock, visit);
+            emit_event(&mut record, Location { frame, index_in_frame, parts, raw }, &mut self.clock, visit);
         }
     }
 }
 
 #[inline(always)]
-fn emit(
+fn emit_event(
     record: &mut Record<'_>,
     location: Location<'_>,
     clock: &mut Clock,
@@ -202,7 +202,7 @@ fn join_output<'a>(pieces: &[Piece<'a>], arena: &'a Bump) -> &'a [u8] {
             text.into_bump_slice()
         }
     };
-    decode_text(text, pieces.iter().any(|piece| piece.line.has_colour), arena)
+    decode_text(text, pieces.iter().any(|piece| piece.line.has_color), arena)
 }
 
 /// The byte ranges of `pieces`, with adjacent lines merged.

@@ -12,7 +12,7 @@
 use crate::config::{AgentFile, ConfigText};
 use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
-use insitu_query::time::SECOND;
+use insitu_query::time::HOUR;
 use insitu_trust::{
     Authority, Credential, Inventory, Node, Revocations, Role, SignedInventory, Visibility, get_current_time,
     write_atomically,
@@ -32,7 +32,7 @@ const FIRST_USER: &str = "admin";
 
 /// The user in whose name the commands deliver inventories, with a credential that is never stored.
 const OPERATOR_USER: &str = "(authority)";
-const OPERATOR_LIFETIME: Micros = 3600 * SECOND;
+const OPERATOR_LIFETIME: Micros = HOUR;
 
 /// One node's settings: the keys of its `agent.toml`, and its entry in the inventory.
 pub struct NodeSettings {

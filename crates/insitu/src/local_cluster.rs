@@ -6,7 +6,7 @@ use crate::deployment::{AGENT_CONFIG_FILE_NAME, Deployment, NodeSettings};
 use crate::host;
 use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
-use insitu_query::time::SECOND;
+use insitu_query::time::DAY;
 use rustix::process::{Signal, WaitOptions, kill_process};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -23,7 +23,7 @@ use tokio::task::JoinSet;
 /// Below the kernel's ephemeral ports, so that no outgoing connection takes the port of an agent that is down.
 const PORTS: Range<u16> = 10_000..32_768;
 const MAX_PORT_ATTEMPTS: usize = 1000;
-const CREDENTIAL_LIFETIME: Micros = 3650 * 86_400 * SECOND;
+const CREDENTIAL_LIFETIME: Micros = 3650 * DAY;
 const LOCK_FILE_NAME: &str = "local.lock";
 const AGENT_OUTPUT_FILE_NAME: &str = "agent.stderr";
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);

@@ -35,7 +35,7 @@ pub struct OutputArguments {
     /// In text output, show every event of a timeline in full, without folding
     #[arg(long)]
     full: bool,
-    /// Whether text output has colours; auto also obeys NO_COLOR
+    /// Whether text output has colors; auto also obeys NO_COLOR
     #[arg(long, value_name = "WHEN", default_value = "auto")]
     color: clap::ColorChoice,
 }

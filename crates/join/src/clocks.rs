@@ -62,7 +62,7 @@ impl Clocks {
             return (first.position < second.position).then_some(Certainty::Certain);
         }
         let Elapsed { worst, best } = self.get_elapsed(first, second);
-        grade(best.1 >= 0, worst.0 >= 0)
+        classify_certainty(best.1 >= 0, worst.0 >= 0)
     }
 
     /// Whether the events are at most `duration` apart.
@@ -75,7 +75,10 @@ impl Clocks {
     ) -> Option<Certainty> {
         let Elapsed { worst, best } = self.get_elapsed(first, second);
         let duration = i128::from(duration);
-        grade(best.0 <= duration && best.1 >= -duration, worst.0 >= -duration && worst.1 <= duration)
+        classify_certainty(
+            best.0 <= duration && best.1 >= -duration,
+            worst.0 >= -duration && worst.1 <= duration,
+        )
     }
 
     /// The largest difference between two clocks that any test allows for.
@@ -110,6 +113,6 @@ impl Clocks {
     }
 }
 
-fn grade(is_possible: bool, is_certain: bool) -> Option<Certainty> {
+fn classify_certainty(is_possible: bool, is_certain: bool) -> Option<Certainty> {
     is_possible.then_some(if is_certain { Certainty::Certain } else { Certainty::Possible })
 }

@@ -147,8 +147,11 @@ impl<'a> Evaluator<'a> {
     /// The outcome and the match time, if the trace is a result. May sort `events`.
     #[inline]
     pub fn evaluate(&mut self, events: &mut [TraceEvent]) -> Option<(Outcome, Micros)> {
-        let match_time =
-            events.iter().filter(|event| event.steps & self.positive_steps != 0).map(|it| it.time).max()?;
+        let match_time = events
+            .iter()
+            .filter(|event| event.steps & self.positive_steps != 0)
+            .map(|event| event.time)
+            .max()?;
         if !self.context.window.contains(match_time) {
             return None;
         }

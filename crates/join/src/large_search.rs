@@ -97,8 +97,11 @@ fn list_candidates(sequence: &Sequence, events: &[TraceEvent], max_skew: Micros)
     let mut groups: Vec<GroupState> = Vec::new();
     let mut chosen_end: usize = sequence.groups.iter().map(|group| group.count).sum();
     for group in sequence.groups.iter().rev() {
-        let mut candidates =
-            (0..).zip(events).filter(|(_, event)| event.has_step(group.step)).map(|it| it.0).collect();
+        let mut candidates = (0..)
+            .zip(events)
+            .filter(|(_, event)| event.has_step(group.step))
+            .map(|(index, _)| index)
+            .collect();
         if let Some(next) = groups.last() {
             retain_predecessors(events, &mut candidates, &next.candidates, max_skew);
         }
@@ -128,7 +131,7 @@ impl Searcher {
             self.retain_followed_candidates(search);
         }
         self.open_group(search, 0);
-        while search.spend(1)
+        while search.consume_steps(1)
             && let Some(slot) = self.slots.last_mut()
         {
             if slot.options.len() < slot.needed_count {
@@ -202,7 +205,7 @@ impl Searcher {
             } else {
                 accepted_from = index + 1;
             }
-            if !search.spend(test_count) || (passes && is_final_slot) {
+            if !search.consume_steps(test_count) || (passes && is_final_slot) {
                 break;
             }
         }
@@ -223,7 +226,7 @@ impl Searcher {
     fn is_independent_of_earlier_groups(&self, search: &Search<'_>, group: usize) -> bool {
         let Sequence { groups, limits } = search.sequence;
         let is_needed_later = |&event: &u32| {
-            groups[group + 1..].iter().any(|it| search.events[event as usize].has_step(it.step))
+            groups[group + 1..].iter().any(|later| search.events[event as usize].has_step(later.step))
         };
         !limits.iter().any(|limit| limit.first_group < group && group <= limit.last_group)
             && !self.chosen.iter().any(is_needed_later)
@@ -260,8 +263,11 @@ impl Searcher {
         mut accept: impl FnMut(u32, Option<Certainty>) -> bool,
     ) -> bool {
         let Some(previous_group) = group.checked_sub(1) else { return true };
-        let mut limits =
-            search.sequence.limits.iter().filter(|it| it.last_group == group && it.first_group < group);
+        let mut limits = search
+            .sequence
+            .limits
+            .iter()
+            .filter(|limit| limit.last_group == group && limit.first_group < group);
         self.get_chosen(previous_group)
             .iter()
             .rev()
@@ -292,7 +298,7 @@ impl Searcher {
                 for &next in successors.iter().rev() {
                     if missing_count == 0
                         || search.get_time(next) < time.saturating_sub(slack)
-                        || !search.spend(1)
+                        || !search.consume_steps(1)
                     {
                         break;
                     }
@@ -322,7 +328,7 @@ impl Searcher {
         let start = self.lists.len();
         for index in options {
             let option = self.lists[index];
-            if search.get_time(option) > latest || !search.spend(1) {
+            if search.get_time(option) > latest || !search.consume_steps(1) {
                 break;
             }
             if search.test_distance(event, option, duration) >= Some(search.required) {
@@ -347,8 +353,9 @@ impl Searcher {
                 {
                     let get_distance =
                         |earlier| search.get_time(event).saturating_sub(search.get_time(earlier));
-                    let mut farthest =
-                        events[..index].iter().take_while(|&&it| get_distance(it) > duration - slack);
+                    let mut farthest = events[..index]
+                        .iter()
+                        .take_while(|&&earlier| get_distance(earlier) > duration - slack);
                     farthest.all(|&earlier| accept(earlier, search.test_distance(earlier, event, duration)));
                 }
                 if let Some(earlier) = uncertain {
@@ -366,7 +373,7 @@ impl Searcher {
 
 impl Search<'_> {
     /// Returns false once the step limit is reached.
-    fn spend(&mut self, step_count: usize) -> bool {
+    fn consume_steps(&mut self, step_count: usize) -> bool {
         self.remaining_steps = self.remaining_steps.saturating_sub(step_count);
         self.remaining_steps > 0
     }

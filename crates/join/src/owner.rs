@@ -259,8 +259,8 @@ impl<'a> Collector<'a> {
             Some(result.first_match_time.map_or(match_time, |first| first.min(match_time)));
         if let Some(spec) = self.request.aggregate {
             let positive_records = records.filter(|record| record.steps & self.evaluator.positive_steps != 0);
-            let groups =
-                positive_records.filter_map(|it| Some((get_event(it, runs), runs[it.run as usize].1.group?)));
+            let groups = positive_records
+                .filter_map(|record| Some((get_event(record, runs), runs[record.run as usize].1.group?)));
             let key = [groups.max().map(|(_, group)| group)];
             let key_length = usize::from(spec.by != GroupBy::Nothing);
             result.aggregate.add(spec, match_time, &key[..key_length], 1, None);

@@ -15,7 +15,7 @@ const LOG_EXTENSION: &str = r"\.(?i:log|json|jsonl|ndjson|txt|out|err)";
 const KEPT_EXTENSION: &str = r"\.[A-Za-z][A-Za-z0-9]*";
 const COMPRESSION_EXTENSION: &str = r"\.(?i:gz|gzip|zst|zstd|xz|bz2|lz4|lzma|lzo|lz|z|zip|7z)";
 
-fn compile(pattern: &str) -> Regex {
+fn compile_regex(pattern: &str) -> Regex {
     Regex::new(&format!("(?s-u){pattern}")).expect("the pattern is a valid constant")
 }
 
@@ -30,7 +30,7 @@ static SUFFIX_RULES: LazyLock<[Regex; 5]> = LazyLock::new(|| {
         // A longer number is a port or a process ID.
         format!(r"^(.*\D)\.\d{{1,3}}({KEPT_EXTENSION})$"),
     ]
-    .map(|pattern| compile(&pattern))
+    .map(|pattern| compile_regex(&pattern))
 });
 
 /// `name`, then `name` without one more rotation or compression suffix each time. The last is the stream's.
@@ -45,19 +45,19 @@ pub(crate) fn list_base_names(name: &OsStr) -> Vec<OsString> {
 /// `name` without the suffixes that a compressor adds, so `a.log.1` for `a.log.1.gz.tmp`.
 pub(crate) fn strip_compression(name: &OsStr) -> &[u8] {
     static SUFFIX: LazyLock<Regex> =
-        LazyLock::new(|| compile(&format!(r"(?:{COMPRESSION_EXTENSION}|\.tmp)+$")));
+        LazyLock::new(|| compile_regex(&format!(r"(?:{COMPRESSION_EXTENSION}|\.tmp)+$")));
     let name = name.as_bytes();
     SUFFIX.find(name).map_or(name, |suffix| &name[..suffix.start()])
 }
 
 pub(crate) fn has_compression_extension(name: &OsStr) -> bool {
-    static EXTENSION: LazyLock<Regex> = LazyLock::new(|| compile(&format!("{COMPRESSION_EXTENSION}$")));
+    static EXTENSION: LazyLock<Regex> = LazyLock::new(|| compile_regex(&format!("{COMPRESSION_EXTENSION}$")));
     EXTENSION.is_match(name.as_bytes())
 }
 
 /// `name` without an extension that logs have, if it has one.
 pub(crate) fn strip_log_extension(name: &OsStr) -> Option<&OsStr> {
-    static EXTENSION: LazyLock<Regex> = LazyLock::new(|| compile(&format!("{LOG_EXTENSION}$")));
+    static EXTENSION: LazyLock<Regex> = LazyLock::new(|| compile_regex(&format!("{LOG_EXTENSION}$")));
     let name = name.as_bytes();
     EXTENSION.find(name).map(|extension| OsStr::from_bytes(&name[..extension.start()]))
 }
@@ -65,7 +65,7 @@ pub(crate) fn strip_log_extension(name: &OsStr) -> Option<&OsStr> {
 /// Whether the rotated files in a directory of this name belong to the streams of its parent.
 pub(crate) fn is_archive_directory(name: &OsStr) -> bool {
     static ARCHIVE: LazyLock<Regex> =
-        LazyLock::new(|| compile(r"^(?i:old|archive[sd]?|rotated|backups?)(?:[-_.]?logs?)?$"));
+        LazyLock::new(|| compile_regex(r"^(?i:old|archive[sd]?|rotated|backups?)(?:[-_.]?logs?)?$"));
     ARCHIVE.is_match(name.as_bytes())
 }
 
@@ -76,7 +76,7 @@ pub(crate) fn is_editor_file(name: &OsStr) -> bool {
 /// Whether a stream with this name is known to be something else than a log.
 pub(crate) fn is_excluded_name(stream_name: &OsStr) -> bool {
     static EXCLUDED: LazyLock<Regex> = LazyLock::new(|| {
-        compile(concat!(
+        compile_regex(concat!(
             r"^(?:LICEN[CS]E|README|NOTICE|COPYING|CHANGELOG|AUTHORS)(?:[-_][A-Z0-9.-]+)?(?:\.txt)?$",
             r"|^(?:[wbu]tmpx?|lastlog|faillog|tallylog|Makefile|Dockerfile)$",
             r"|\.(?i:toml|ya?ml|conf|cfg|ini|properties|env|pem|key|crt|md|rst|html?|css|csv|tsv|sh|py|rs",
@@ -99,7 +99,7 @@ pub(crate) enum NameRank {
 
 impl NameRank {
     pub fn new(name: &OsStr, stream_name: &OsStr) -> NameRank {
-        static DATED: LazyLock<Regex> = LazyLock::new(|| compile(DATE));
+        static DATED: LazyLock<Regex> = LazyLock::new(|| compile_regex(DATE));
         if name == stream_name {
             return NameRank::Live;
         }

@@ -93,7 +93,7 @@ impl Pattern {
         }
         let components = glob.split('/').filter(|text| !matches!(*text, "" | ".")).map(Component::parse);
         let mut directories: Vec<_> =
-            components.collect::<Result<_, _>>().map_err(|e| e.kind().to_string())?;
+            components.collect::<Result<_, _>>().map_err(|error| error.kind().to_string())?;
         let file = directories.pop_if(|last| !matches!(last, Component::Recursive) && !glob.ends_with('/'));
         Ok(Pattern { source_index, root: "/".into(), directories, file: file.unwrap_or(Component::Any) })
     }

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 /// The characters of the random parts of Kubernetes names, which exclude vowels and the digits 0, 1 and 3.
 const RANDOM: &str = "[bcdfghjklmnpqrstvwxz24-9]";
 
-fn compile(pattern: &str) -> Regex {
+fn compile_regex(pattern: &str) -> Regex {
     Regex::new(pattern).expect("the pattern is a valid constant")
 }
 
@@ -16,15 +16,16 @@ pub(crate) fn derive_service(stream_path: &Path) -> String {
     static KUBELET_LAYOUTS: LazyLock<[Regex; 2]> = LazyLock::new(|| {
         [
             // NAMESPACE_POD_UID/CONTAINER/RESTART.log
-            compile(r"(?:^|/)[^/_]+_([^/_]+)_[^/_]+/[^/]+/\d+\.log$"),
+            compile_regex(r"(?:^|/)[^/_]+_([^/_]+)_[^/_]+/[^/]+/\d+\.log$"),
             // POD_NAMESPACE_CONTAINER-ID.log
-            compile(r"(?:^|/)([^/_]+)_[^/_]+_[^/_]+-[0-9a-f]{64}\.log$"),
+            compile_regex(r"(?:^|/)([^/_]+)_[^/_]+_[^/_]+-[0-9a-f]{64}\.log$"),
         ]
     });
     static DEPLOYMENT_SUFFIX: LazyLock<Regex> =
-        LazyLock::new(|| compile(&format!("-(?:{RANDOM}{{6,10}}|[0-9a-f]{{8,10}})-[a-z0-9]{{5}}$")));
+        LazyLock::new(|| compile_regex(&format!("-(?:{RANDOM}{{6,10}}|[0-9a-f]{{8,10}})-[a-z0-9]{{5}}$")));
     // Outside the kubelet's layouts, such a suffix could be an instance number or an abbreviation.
-    static POD_SUFFIX: LazyLock<Regex> = LazyLock::new(|| compile(&format!(r"-(?:{RANDOM}{{5}}|\d+)$")));
+    static POD_SUFFIX: LazyLock<Regex> =
+        LazyLock::new(|| compile_regex(&format!(r"-(?:{RANDOM}{{5}}|\d+)$")));
 
     let path = stream_path.to_string_lossy();
     if let Some(captures) = KUBELET_LAYOUTS.iter().find_map(|layout| layout.captures(&path)) {

@@ -47,7 +47,7 @@ impl Stamp {
     }
 
     /// Whether any change from now on gives another stamp. A second change within one step of the file
-    /// system's clock does not, so call this before reading what the stamp is to vouch for.
+    /// system's clock does not, so call this before reading the content that the stamp is to identify.
     pub fn is_settled(&self) -> bool {
         let has_whole_seconds = self.changed % SECOND_NANOS == 0;
         let margin = if has_whole_seconds { 2 * SECOND_NANOS } else { TICK_MARGIN_NANOS };

@@ -114,12 +114,12 @@ impl StreamState {
             !(is_output && candidates.iter().any(|source| have_same_base_name(source.member, member)))
         });
         let mut problems: Vec<_> =
-            failures.into_iter().map(|(member, error)| describe(member, error)).collect();
+            failures.into_iter().map(|(member, error)| create_problem(member, error)).collect();
         match remove_copies(&mut candidates, cache) {
             Ok(()) => {}
             Err(ReadError::Gone) => return None,
             Err(error) => {
-                problems.extend(candidates.drain(..).map(|file| describe(file.member, error.clone())))
+                problems.extend(candidates.drain(..).map(|file| create_problem(file.member, error.clone())))
             }
         }
         candidates.sort_unstable_by_key(|candidate| candidate.member_index);
@@ -200,7 +200,7 @@ fn open_directory(files: &StreamFiles) -> Option<OwnedFd> {
     rustix::fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()
 }
 
-fn describe(member: &Member, error: ReadError) -> Problem {
+fn create_problem(member: &Member, error: ReadError) -> Problem {
     let modified = Stamp::read(&member.real_path).ok().map(|stamp| stamp.get_modified_micros());
     Problem { path: member.path.clone(), modified, error }
 }

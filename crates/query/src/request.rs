@@ -3,7 +3,7 @@
 use crate::Micros;
 use crate::aggregate::{AggregateSpec, GroupBy};
 use crate::record::LineKey;
-use crate::time::{SECOND, Window};
+use crate::time::{HOUR, MINUTE, SECOND, Window};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,10 +86,10 @@ impl Default for Options {
     fn default() -> Options {
         Options {
             limit: Some(100),
-            lookback: 60 * SECOND,
-            margin: 3_600 * SECOND,
+            lookback: MINUTE,
+            margin: HOUR,
             settle: 30 * SECOND,
-            timeout: 60 * SECOND,
+            timeout: MINUTE,
             stall_timeout: None,
             clock_skew: None,
             max_timeline_events: 100_000,

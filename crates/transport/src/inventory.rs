@@ -4,7 +4,7 @@
 
 use crate::TransportError;
 use crate::frame::read_payload;
-use crate::tls::limit_time;
+use crate::tls::run_with_timeout;
 use insitu_trust::{SignedInventory, TrustStore, Verifier};
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,7 +23,7 @@ pub(crate) async fn send_inventory(
         stream.flush().await?;
         stream.read_u64().await
     };
-    limit_time("delivering the inventory", EXCHANGE_TIMEOUT, exchange).await
+    run_with_timeout("delivering the inventory", EXCHANGE_TIMEOUT, exchange).await
 }
 
 /// Answers only once the inventory is on disk, so that a confirmed revocation survives a restart.
@@ -40,5 +40,5 @@ pub(crate) async fn receive_inventory(
         stream.write_u64(serial).await?;
         Ok::<(), TransportError>(stream.shutdown().await?)
     };
-    limit_time("receiving an inventory", EXCHANGE_TIMEOUT, exchange).await
+    run_with_timeout("receiving an inventory", EXCHANGE_TIMEOUT, exchange).await
 }

@@ -133,12 +133,13 @@ impl Endpoint {
         address: &str,
         protocol: Protocol,
     ) -> Result<Session, TransportError> {
-        let stream = limit_time("TCP connect", CONNECT_TIMEOUT, TcpStream::connect(address)).await?;
+        let stream = run_with_timeout("TCP connect", CONNECT_TIMEOUT, TcpStream::connect(address)).await?;
         let socket = Socket::new(stream, OUTGOING_PEER_TIMEOUT, self.counters.clone())?;
         let server_name = ServerName::try_from(NODE_DNS_NAME).expect("NODE_DNS_NAME is a valid DNS name");
         let connector = TlsConnector::from(self.get_configs()?.client.clone());
         let handshake = connector.with_alpn(vec![protocol.get_alpn_name()]).connect(server_name, socket);
-        let session = Session::new(limit_time("TLS handshake", HANDSHAKE_TIMEOUT, handshake).await?.into())?;
+        let session =
+            Session::new(run_with_timeout("TLS handshake", HANDSHAKE_TIMEOUT, handshake).await?.into())?;
         if session.peer.name != node {
             return Err(TransportError::Unreachable(format!("{address} is {}, not {node:?}", session.peer)));
         }
@@ -148,12 +149,12 @@ impl Endpoint {
     pub(crate) async fn accept(&self, stream: TcpStream) -> Result<Session, TransportError> {
         let socket = Socket::new(stream, INCOMING_PEER_TIMEOUT, self.counters.clone())?;
         let handshake = TlsAcceptor::from(self.get_configs()?.server.clone()).accept(socket);
-        Session::new(limit_time("TLS handshake", HANDSHAKE_TIMEOUT, handshake).await?.into())
+        Session::new(run_with_timeout("TLS handshake", HANDSHAKE_TIMEOUT, handshake).await?.into())
     }
 }
 
 /// Fails with an error that names `operation` if `future` takes longer than `limit`.
-pub(crate) async fn limit_time<T, E: Into<TransportError>>(
+pub(crate) async fn run_with_timeout<T, E: Into<TransportError>>(
     operation: &str,
     limit: Duration,
     future: impl Future<Output = Result<T, E>>,

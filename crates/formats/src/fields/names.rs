@@ -109,7 +109,7 @@ pub fn find_default_meaning(name: &[u8]) -> Meaning {
     let unwrapped = WRAPPERS.iter().find_map(|wrapper| name.strip_prefix(wrapper.as_bytes()));
     if let Some(meaning) = unwrapped
         .and_then(|name| match_other_name(&fold(name)))
-        .filter(|it| it.priority >= priority::ALTERNATIVE)
+        .filter(|meaning| meaning.priority >= priority::ALTERNATIVE)
     {
         return Meaning { priority: priority::FALLBACK, ..meaning };
     }

@@ -92,8 +92,9 @@ impl Classifier {
     pub fn continues_lines(&mut self, state: &mut Option<MultilineState>, head: &Line, line: &Line) -> bool {
         let mut trial = self.start_trial();
         let arena = trial.arena;
-        let state = state.get_or_insert_with(|| trial.begin(decode_text(head.bytes, head.has_colour, arena)));
-        trial.continues(state, decode_text(line.bytes, line.has_colour, arena))
+        let state =
+            state.get_or_insert_with(|| trial.begin_event(decode_text(head.bytes, head.has_color, arena)));
+        trial.continues_event(state, decode_text(line.bytes, line.has_color, arena))
     }
 
     /// Whether the container output `line` continues the event that starts with `head`.
@@ -106,13 +107,13 @@ impl Classifier {
         let mut trial = self.start_trial();
         let arena = trial.arena;
         let state = state.get_or_insert_with(|| {
-            let mut state = trial.begin(decode_output(head, arena));
+            let mut state = trial.begin_event(decode_output(head, arena));
             if matches!(state.kind, HeadKind::Timestamped { .. }) {
                 state.kind = HeadKind::Other;
             }
             state
         });
-        trial.continues(state, decode_output(line, arena))
+        trial.continues_event(state, decode_output(line, arena))
     }
 
     /// Whether the container output `piece` plainly starts a new event, though the line that starts with
@@ -151,7 +152,7 @@ impl Trial<'_> {
         matches!(self.syntax, Syntax::Regex(regex) if regex.is_match(line))
     }
 
-    fn begin(&mut self, head: &[u8]) -> MultilineState {
+    fn begin_event(&mut self, head: &[u8]) -> MultilineState {
         let kind = match head.trim_ascii() {
             _ if self.matches_pattern(head) => HeadKind::Timestamped { is_time_leading: true },
             b"{" => HeadKind::OpenObject,
@@ -175,7 +176,7 @@ impl Trial<'_> {
         }
     }
 
-    fn continues(&mut self, state: &mut MultilineState, line: &[u8]) -> bool {
+    fn continues_event(&mut self, state: &mut MultilineState, line: &[u8]) -> bool {
         if state.traceback.as_mut().is_some_and(|traceback| traceback.is_continued_by(line)) {
             return true;
         }

@@ -14,7 +14,7 @@ pub struct Frame {
     pub range: Range<usize>,
     /// Where the last line ends, before its newline.
     pub text_end: usize,
-    pub has_colour: bool,
+    pub has_color: bool,
 }
 
 /// One line of a frame of container records.
@@ -102,7 +102,7 @@ impl<'a> Framer<'a> {
         mut is_member: impl FnMut(&Line<'a>, &Option<Envelope<'a>>) -> bool,
     ) -> Option<Frame> {
         let range = head.start..head.get_next_start();
-        let mut frame = Frame { range, text_end: head.get_end(), has_colour: head.has_colour };
+        let mut frame = Frame { range, text_end: head.get_end(), has_color: head.has_color };
         let mut position = frame.range.end;
         let line_limit = if head.ending == Ending::Newline { MAX_FRAME_LINES } else { 1 };
         for _ in 1..line_limit {
@@ -122,7 +122,7 @@ impl<'a> Framer<'a> {
             }
             frame.range.end = position;
             frame.text_end = line.get_end();
-            frame.has_colour |= line.has_colour;
+            frame.has_color |= line.has_color;
         }
         Some(frame)
     }

@@ -1,6 +1,6 @@
 //! Finds physical lines, and removes what is not part of their text.
 
-use crate::escape::{ESCAPE, strip_colour};
+use crate::escape::{ESCAPE, strip_color};
 use crate::limits::{CUT_SEARCH_BYTES, MAX_FRAME_BYTES};
 use bumpalo::Bump;
 
@@ -22,8 +22,8 @@ pub struct Line<'a> {
     /// Without the newline.
     pub bytes: &'a [u8],
     pub ending: Ending,
-    /// Whether the line has the escape byte that starts a colour code.
-    pub has_colour: bool,
+    /// Whether the line has the escape byte that starts a color code.
+    pub has_color: bool,
 }
 
 impl<'a> Line<'a> {
@@ -32,26 +32,26 @@ impl<'a> Line<'a> {
     pub fn find(bytes: &'a [u8], start: usize, is_end: bool) -> Option<Line<'a>> {
         let rest = &bytes[start..];
         let window = &rest[..rest.len().min(MAX_FRAME_BYTES)];
-        let mut has_colour = false;
+        let mut has_color = false;
         for index in memchr::memchr3_iter(b'\n', ESCAPE, 0, window) {
             let ending = match window[index] {
                 b'\n' => Ending::Newline,
                 0 if window[index..].starts_with(&HOLE) => Ending::Cut,
                 byte => {
-                    has_colour |= byte == ESCAPE;
+                    has_color |= byte == ESCAPE;
                     continue;
                 }
             };
-            return Some(Line { start, bytes: &window[..index], ending, has_colour });
+            return Some(Line { start, bytes: &window[..index], ending, has_color });
         }
         if rest.len() > MAX_FRAME_BYTES {
-            return Some(Line { start, bytes: cut_between_words(window), ending: Ending::Cut, has_colour });
+            return Some(Line { start, bytes: cut_between_words(window), ending: Ending::Cut, has_color });
         }
         (is_end && !rest.is_empty()).then_some(Line {
             start,
             bytes: rest,
             ending: Ending::EndOfInput,
-            has_colour,
+            has_color,
         })
     }
 
@@ -92,8 +92,8 @@ pub fn remove_carriage_returns<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
     bumpalo::collections::Vec::from_iter_in(kept.map(|(_, &byte)| byte), arena).into_bump_slice()
 }
 
-/// The text of one or more lines, trimmed and without colour codes.
+/// The text of one or more lines, trimmed and without color codes.
 #[inline(always)]
-pub fn decode_text<'a>(bytes: &'a [u8], has_colour: bool, arena: &'a Bump) -> &'a [u8] {
-    trim_line(if has_colour { strip_colour(bytes, arena) } else { bytes })
+pub fn decode_text<'a>(bytes: &'a [u8], has_color: bool, arena: &'a Bump) -> &'a [u8] {
+    trim_line(if has_color { strip_color(bytes, arena) } else { bytes })
 }

@@ -54,7 +54,7 @@ fn is_number(text: &[u8]) -> bool {
 
 /// Adds a derived field, unless its value is absent or `-`.
 #[inline]
-fn add<'a>(record: &mut Record<'a>, name: &'static str, value: Option<&'a [u8]>) {
+fn add_derived_field<'a>(record: &mut Record<'a>, name: &'static str, value: Option<&'a [u8]>) {
     if let Some(value) = value.filter(|value| !matches!(value, [] | [b'-'])) {
         record.add_named(name.as_bytes(), value, true);
     }
@@ -71,10 +71,10 @@ pub fn add_fields<'a>(record: &mut Record<'a>, line: &'a [u8], time_start: usize
     let mut words = request.splitn(3, |&byte| byte == b' ');
     match (words.next()?, words.next(), words.next()) {
         (method, Some(url), Some(protocol)) if protocol.starts_with(b"HTTP/") => {
-            add(record, "method", Some(method));
-            add(record, "url", Some(url));
-            add(record, "request_path", Some(&url[..find_any(url, 0, [b'?'])]));
-            add(record, "protocol", Some(protocol));
+            add_derived_field(record, "method", Some(method));
+            add_derived_field(record, "url", Some(url));
+            add_derived_field(record, "request_path", Some(&url[..find_any(url, 0, [b'?'])]));
+            add_derived_field(record, "protocol", Some(protocol));
         }
         // A malformed request or a TCP connection still has a status.
         _ if follows_time && tokens.clone().take_number().is_some() => {}
@@ -85,7 +85,7 @@ pub fn add_fields<'a>(record: &mut Record<'a>, line: &'a [u8], time_start: usize
         return Some(line.len());
     }
     tokens.take_if(|text, _| text == b"status:");
-    add(record, "status", tokens.take_number());
+    add_derived_field(record, "status", tokens.take_number());
     if time_start == 1 && follows_time && !before.contains(&b' ') {
         add_envoy_fields(record, &mut tokens);
     } else {
@@ -98,12 +98,12 @@ pub fn add_fields<'a>(record: &mut Record<'a>, line: &'a [u8], time_start: usize
 fn add_combined_fields<'a>(record: &mut Record<'a>, before_time: &'a [u8], tokens: &mut Tokens<'a>) {
     if let Some(columns) = before_time.strip_suffix(b" [") {
         let mut columns = columns.rsplit(|&byte| byte == b' ');
-        add(record, "user", columns.next());
-        add(record, "client", columns.nth(1));
+        add_derived_field(record, "user", columns.next());
+        add_derived_field(record, "client", columns.nth(1));
     }
-    add(record, "bytes", tokens.take_number());
-    add(record, "referrer", tokens.take_quoted());
-    add(record, "user_agent", tokens.take_quoted());
+    add_derived_field(record, "bytes", tokens.take_number());
+    add_derived_field(record, "referrer", tokens.take_quoted());
+    add_derived_field(record, "user_agent", tokens.take_quoted());
     let is_id = |text: &[u8]| is_uuid(text) || (text.len() == 32 && is_hex_id(text));
     if let Some((id, _)) = tokens.clone().find(|(text, _)| is_id(text)) {
         record.add(b"request_id", id, true, Meaning::new(Role::TraceId, priority::FALLBACK));
@@ -113,14 +113,18 @@ fn add_combined_fields<'a>(record: &mut Record<'a>, before_time: &'a [u8], token
 /// `flags [details termination "failure"] received sent duration upstream_time "forwarded" "agent" "id"
 /// "authority" "upstream"`, where Istio adds the part in brackets.
 fn add_envoy_fields<'a>(record: &mut Record<'a>, tokens: &mut Tokens<'a>) {
-    add(record, "response_flags", tokens.next().map(|(text, _)| text));
+    add_derived_field(record, "response_flags", tokens.next().map(|(text, _)| text));
     while tokens.take_if(|text, is_quoted| is_quoted || !is_number(text)).is_some() {}
     for name in ["bytes_received", "bytes", "duration_ms", "upstream_duration_ms"] {
-        add(record, name, tokens.take_number());
+        add_derived_field(record, name, tokens.take_number());
     }
     for name in ["forwarded_for", "user_agent", "request_id", "authority", "upstream_host"] {
         // A quote in the user agent is not escaped, and shifts the later columns.
-        add(record, name, tokens.take_quoted().filter(|value| name != "request_id" || value.len() >= 8));
+        add_derived_field(
+            record,
+            name,
+            tokens.take_quoted().filter(|value| name != "request_id" || value.len() >= 8),
+        );
     }
 }
 
@@ -142,12 +146,16 @@ fn add_haproxy_fields<'a>(record: &mut Record<'a>, before_request: &'a [u8]) -> 
     };
     let [client, _, frontend, backend] = previous;
     let mut backend_parts = backend.splitn(2, |&byte| byte == b'/');
-    add(record, "client", client.iter().rposition(|&byte| byte == b':').map(|colon| &client[..colon]));
-    add(record, "frontend", Some(frontend.strip_suffix(b"~").unwrap_or(frontend)));
-    add(record, "backend", backend_parts.next());
-    add(record, "server", backend_parts.next());
-    add(record, "duration_ms", timers.rsplit(|&byte| byte == b'/').next());
-    add(record, "status", tokens.take_number());
-    add(record, "bytes", tokens.take_number());
+    add_derived_field(
+        record,
+        "client",
+        client.iter().rposition(|&byte| byte == b':').map(|colon| &client[..colon]),
+    );
+    add_derived_field(record, "frontend", Some(frontend.strip_suffix(b"~").unwrap_or(frontend)));
+    add_derived_field(record, "backend", backend_parts.next());
+    add_derived_field(record, "server", backend_parts.next());
+    add_derived_field(record, "duration_ms", timers.rsplit(|&byte| byte == b'/').next());
+    add_derived_field(record, "status", tokens.take_number());
+    add_derived_field(record, "bytes", tokens.take_number());
     Some(())
 }

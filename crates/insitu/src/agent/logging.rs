@@ -1,7 +1,7 @@
 //! The agent's own logs, all as JSON lines: diagnostics on stderr, and the audit log in the state directory.
 //!
 //! One thread writes them from a bounded queue, so a slow disk or a full pipe never blocks a query. Refusals have
-//! their own audit file, so that a flood of them cannot rotate the record of accepted queries away.
+//! their own audit file, so that many of them cannot rotate the record of accepted queries away.
 
 use anyhow::Context;
 use insitu_storage::{SourceConfig, SourcePaths};
@@ -123,8 +123,8 @@ impl Write for LineWriter<'_> {
 
 fn write_entries(
     entries: Receiver<Entry>,
-    mut queries: RotatingFile,
-    mut refusals: RotatingFile,
+    queries: RotatingFile,
+    refusals: RotatingFile,
     counters: &LogCounters,
 ) {
     for entry in entries {
@@ -158,7 +158,7 @@ impl RotatingFile {
     }
 
     /// Opens the file for each line, so that an operator can move or delete it at any time.
-    fn append_line(&mut self, line: &[u8]) -> io::Result<()> {
+    fn append_line(&self, line: &[u8]) -> io::Result<()> {
         if self.path.metadata().is_ok_and(|metadata| metadata.len() + line.len() as u64 > self.max_bytes) {
             std::fs::rename(&self.path, self.path.with_added_extension("1"))?;
         }
@@ -197,7 +197,7 @@ mod tests {
     fn rotation_bounds_the_size_and_keeps_the_newest_whole_lines() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(QUERIES_FILE);
-        let mut file = RotatingFile::open(path.clone(), 10).unwrap();
+        let file = RotatingFile::open(path.clone(), 10).unwrap();
         for number in 100..105 {
             file.append_line(format!("{number}\n").as_bytes()).unwrap();
         }

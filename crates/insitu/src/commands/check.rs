@@ -56,7 +56,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
 
 fn collect_sources(arguments: &Arguments) -> anyhow::Result<Vec<SourceConfig>> {
     let Some(config) = &arguments.config else {
-        let sources = arguments.paths.iter().map(|path| resolve_path(path));
+        let sources = arguments.paths.iter().map(|path| create_path_sources(path));
         return Ok(sources.collect::<anyhow::Result<Vec<_>>>()?.concat());
     };
     if config.ends_with(NODE_SETTINGS_FILE_NAME) && config.try_exists()? {
@@ -67,7 +67,7 @@ fn collect_sources(arguments: &Arguments) -> anyhow::Result<Vec<SourceConfig>> {
 }
 
 /// A directory is read as `insitu local` reads a node's. A path that does not exist is a glob.
-fn resolve_path(path: &Path) -> anyhow::Result<Vec<SourceConfig>> {
+fn create_path_sources(path: &Path) -> anyhow::Result<Vec<SourceConfig>> {
     if path.is_dir() {
         return read_node_sources(path);
     }

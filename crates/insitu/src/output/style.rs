@@ -1,4 +1,4 @@
-//! Colours, escaping, and the text of numbers and times.
+//! Colors, escaping, and the text of numbers and times.
 
 use anstyle::{AnsiColor, Style};
 use insitu_query::time::{HOUR, MILLISECOND, MINUTE, SECOND, to_timestamp};

@@ -1,4 +1,4 @@
-//! `insitu check` shows how sources are parsed, and fails on one that is blind.
+//! `insitu check` shows how sources are parsed, and fails on one that is not searchable.
 
 use crate::support::BINARY;
 use std::process::Command;
@@ -43,13 +43,13 @@ fn a_path_shows_its_files_format_shares_and_events() {
 }
 
 #[test]
-fn a_config_applies_its_options_and_one_blind_source_fails_it() {
+fn a_config_applies_its_options_and_one_unsearchable_source_fails_it() {
     let source = "[[source]]\npaths = ['*.log']\nservice = 'pay'\nfields = { trace_id = 'flow' }\n";
     let with_missing = format!("{source}[[source]]\npaths = ['missing/*.log']\n");
     for name in ["agent.toml", "insitu.toml"] {
         let run = |config| run_check(&[("app.log", JSON_LINE), (name, config)], &["--config", name]);
         assert_output(run(source), 0, &["service  pay", "trace ID 100%", "trace_id=f1"]);
-        assert_output(run(&with_missing), 1, &["trace_id=f1", "blind: no readable log file"]);
+        assert_output(run(&with_missing), 1, &["trace_id=f1", "not searchable: no readable log file"]);
     }
 }
 
@@ -64,7 +64,7 @@ fn an_ambiguous_date_gets_a_warning_unless_its_order_is_set() {
 }
 
 #[test]
-fn each_kind_of_blindness_is_named() {
+fn each_cause_of_an_unsearchable_source_is_named() {
     let files = [("app.log", JSON_LINE), ("plain.log", "no timestamp\n")];
     assert_output(run_check(&files, &["plain.log"]), 1, &["no event has a timestamp"]);
     assert_output(

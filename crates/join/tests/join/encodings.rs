@@ -75,7 +75,11 @@ fn check_join(
     let matches =
         traces.iter().filter_map(|(&fingerprint, events)| Some((fingerprint, find_match(context, events)?)));
     let mut expected: Vec<_> = matches
-        .map(|(fingerprint, it)| Winner { match_time: it.match_time, fingerprint, verdict: it.verdict })
+        .map(|(fingerprint, found)| Winner {
+            match_time: found.match_time,
+            fingerprint,
+            verdict: found.verdict,
+        })
         .collect();
     expected.sort_by(|left, right| right.cmp(left));
     assert_eq!(actual.get_count(true).total, expected.len() as u64, "{text}");
@@ -140,7 +144,7 @@ fn damaged_encodings_are_rejected_or_decoded_without_a_panic() {
             bytes[index] = random.random();
             rejected_count += usize::from(join_batches(&request, &[(0, &bytes)]).is_err());
             rejected_count +=
-                usize::from(IdFilter::decode(&bytes).map(|it| it.contains(random.random())).is_err());
+                usize::from(IdFilter::decode(&bytes).map(|filter| filter.contains(random.random())).is_err());
         }
     }
     assert!(rejected_count > 6_000);

@@ -43,8 +43,10 @@ fn has_match(
                 true => earlier.position < event.position,
                 false => (if is_worst { low } else { high }) >= 0,
             };
-            let mut limits =
-                sequence.limits.iter().filter(|it| (it.first_group, it.last_group) == (earlier_group, group));
+            let mut limits = sequence
+                .limits
+                .iter()
+                .filter(|limit| (limit.first_group, limit.last_group) == (earlier_group, group));
             earlier_index != index
                 && (is_ordered || earlier_group + 1 != group)
                 && limits.all(|limit| match is_worst {
@@ -115,7 +117,11 @@ fn sequences_equal_an_exhaustive_search() {
             .into_iter()
             .find(|&(is_worst, _)| has_match(sequence, &events, &clocks, is_worst, &[]));
         let actual = find_match(create_context(&pattern, &clocks), &events);
-        assert_eq!(actual.as_ref().map(|it| it.verdict), expected.map(|it| it.1), "seed {seed}: {text}");
+        assert_eq!(
+            actual.as_ref().map(|found| found.verdict),
+            expected.map(|found| found.1),
+            "seed {seed}: {text}"
+        );
         if let (Some(actual), Some((is_worst, _))) = (actual, expected) {
             let witness: Vec<_> = actual.events.iter().map(|&index| events[index]).collect();
             assert_eq!(
@@ -142,7 +148,7 @@ fn boolean_operators_combine_certainty() {
     let events = [create_event(0, 0, 0, 0b0011), create_event(1, 0, 5 * MILLISECOND, 0b0100)];
     let check = |pattern, expected: Option<(Verdict, &[usize])>| {
         let actual = evaluate(pattern, &events);
-        assert_eq!(actual.as_ref().map(|it| (it.verdict, &it.events[..])), expected, "{pattern}");
+        assert_eq!(actual.as_ref().map(|found| (found.verdict, &found.events[..])), expected, "{pattern}");
     };
     check("{a} and {b}", Some((Verdict::Certain, &[0])));
     check("{a} and not {b}", None);

@@ -13,7 +13,7 @@ impl Filter {
     /// first. Empty if nothing is known.
     ///
     /// Predicates on [`Target::Raw`] aside, they assume that the log spells letters, digits and ` _-.:,=` as
-    /// themselves. So the caller must still parse an event that has a `\u` or `\x` escape or a colour code,
+    /// themselves. So the caller must still parse an event that has a `\u` or `\x` escape or a color code,
     /// or that a container runtime split into pieces.
     pub fn get_required_literals(&self, source: &SourceFields) -> Vec<Alternatives> {
         let conditions = match self {
@@ -21,7 +21,7 @@ impl Filter {
                 operands.iter().flat_map(|operand| operand.get_required_literals(source)).collect()
             }
             Filter::Or(operands) => {
-                unite(operands.iter().map(|operand| operand.get_required_literals(source)))
+                unite_conditions(operands.iter().map(|operand| operand.get_required_literals(source)))
             }
             Filter::Not(_) => Vec::new(),
             Filter::Predicate(predicate) => get_predicate_literals(predicate, source),
@@ -36,7 +36,7 @@ fn sort_by_selectivity(mut conditions: Vec<Alternatives>) -> Vec<Alternatives> {
 }
 
 /// The condition that holds if any of `branches` holds.
-fn unite(branches: impl Iterator<Item = Vec<Alternatives>>) -> Vec<Alternatives> {
+fn unite_conditions(branches: impl Iterator<Item = Vec<Alternatives>>) -> Vec<Alternatives> {
     let best: Option<Vec<Alternatives>> =
         branches.map(|conditions| sort_by_selectivity(conditions).into_iter().next()).collect();
     let union = best.map(|best| best.concat());
@@ -102,7 +102,9 @@ fn get_regex_literals(hir: &Hir, is_raw: bool) -> Vec<Alternatives> {
     match hir.kind() {
         HirKind::Capture(capture) => get_regex_literals(&capture.sub, is_raw),
         HirKind::Repetition(repetition) if repetition.min > 0 => get_regex_literals(&repetition.sub, is_raw),
-        HirKind::Alternation(branches) => unite(branches.iter().map(|hir| get_regex_literals(hir, is_raw))),
+        HirKind::Alternation(branches) => {
+            unite_conditions(branches.iter().map(|hir| get_regex_literals(hir, is_raw)))
+        }
         HirKind::Concat(items) => {
             let (mut conditions, mut run) = (Vec::new(), Vec::new());
             for item in items {

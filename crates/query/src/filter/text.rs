@@ -76,13 +76,6 @@ impl Phrase {
         Phrase { segments: Segments::new(segments) }
     }
 
-    /// Set if the phrase matches a value exactly when one of the value's words matches the result, as for
-    /// `timeout`, `time*` and `*exception*`.
-    pub fn as_single_word(&self) -> Option<RequiredWord> {
-        let length: usize = self.segments.iter().map(<[u8]>::len).sum();
-        self.segments.get_required_words().pop().filter(|word| word.text.len() == length)
-    }
-
     pub fn matches(&self, value: &[u8]) -> bool {
         with_folded_case(value, |value| self.find_end(value).is_some())
     }

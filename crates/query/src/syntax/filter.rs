@@ -10,7 +10,7 @@ pub(super) fn parse_disjunction(cursor: &mut Cursor<'_>, field: Option<&Target>)
     while cursor.accept("or") {
         operands.push(parse_conjunction(cursor, field)?);
     }
-    Ok(combine(operands, Filter::Or))
+    Ok(combine_operands(operands, Filter::Or))
 }
 
 fn parse_conjunction(cursor: &mut Cursor<'_>, field: Option<&Target>) -> Parsed<Filter> {
@@ -18,7 +18,7 @@ fn parse_conjunction(cursor: &mut Cursor<'_>, field: Option<&Target>) -> Parsed<
     while cursor.accept("and") || !cursor.is_at(&["", "or", ")", "}"]) {
         operands.push(parse_operand(cursor, field)?);
     }
-    Ok(combine(operands, Filter::And))
+    Ok(combine_operands(operands, Filter::And))
 }
 
 pub(super) fn parse_operand(cursor: &mut Cursor<'_>, field: Option<&Target>) -> Parsed<Filter> {
@@ -42,6 +42,6 @@ pub(super) fn parse_operand(cursor: &mut Cursor<'_>, field: Option<&Target>) -> 
     parse_predicate(cursor, field)
 }
 
-fn combine(operands: Vec<Filter>, operator: fn(Vec<Filter>) -> Filter) -> Filter {
+fn combine_operands(operands: Vec<Filter>, operator: fn(Vec<Filter>) -> Filter) -> Filter {
     <[Filter; 1]>::try_from(operands).map_or_else(operator, |[only]| only)
 }

@@ -34,8 +34,6 @@ const RELATIONS: [(&str, Relation); 15] = [
     (":", Relation::Equal),
 ];
 
-const LEVELS: [Level; 6] = [Level::Trace, Level::Debug, Level::Info, Level::Warn, Level::Error, Level::Fatal];
-
 fn build_filter(target: Target, test: Test) -> Filter {
     Filter::Predicate(Predicate { target, test })
 }
@@ -125,7 +123,7 @@ fn parse_bound(cursor: &mut Cursor<'_>, target: Target, operator: Operator) -> P
     if target == Target::Level {
         let bound = Level::parse(text.as_bytes());
         let bound = bound.ok_or_else(|| fail("trace, debug, info, warn, error or fatal"))?;
-        let levels = LEVELS.into_iter().filter(|level| operator.compare(*level, bound));
+        let levels = Level::ALL.into_iter().filter(|level| operator.compare(*level, bound));
         return Ok(Filter::Or(levels.map(build_level_filter).collect()));
     }
     let expected =

@@ -1,5 +1,5 @@
 use insitu_formats::{EventReader, Format, FormatConfig, ReadState};
-use insitu_query::filter::{Filter, SourceFields, Test};
+use insitu_query::filter::{Filter, SourceFields};
 use insitu_query::syntax::{parse_filter, quote_value};
 use insitu_query::words::{find_words, fold_case};
 use rand::prelude::*;
@@ -174,11 +174,6 @@ fn required_words_and_literals_never_reject_a_match() {
         let has_word = |word: &insitu_query::filter::RequiredWord| {
             find_words(&folded).any(|range| word.matches(&folded[range]))
         };
-        if let Test::Phrase(phrase) = &predicate.test
-            && let Some(word) = phrase.as_single_word()
-        {
-            assert_eq!(has_word(&word), is_match, "{text} on {value}");
-        }
         if is_match {
             match_count += 1;
             assert!(predicate.test.get_required_words().iter().all(has_word), "{text} on {value}");

@@ -20,7 +20,7 @@ pub struct SourceReport {
 }
 
 impl SourceReport {
-    fn sum(&self, get_count: impl Fn(&StreamSample) -> u64) -> u64 {
+    fn sum_counts(&self, get_count: impl Fn(&StreamSample) -> u64) -> u64 {
         self.samples.iter().map(get_count).sum()
     }
 
@@ -30,20 +30,20 @@ impl SourceReport {
         let mut errors: Vec<_> =
             problems.map(|problem| format!("{}: {}", escape_path(&problem.path), problem.error)).collect();
         let mut formats = self.samples.iter().flat_map(|sample| sample.format_counts.keys());
-        let blindness = if self.samples.is_empty() {
+        let cause = if self.samples.is_empty() {
             "no readable log file with content matches the paths"
-        } else if self.sum(|sample| sample.event_count) == 0 {
+        } else if self.sum_counts(|sample| sample.event_count) == 0 {
             "the files hold no event"
         } else if self.config.format.pattern.is_some()
             && !formats.any(|(_, format)| *format == LineFormat::Regex)
         {
             "the pattern matches no line"
-        } else if self.sum(|sample| sample.timestamp_count) == 0 {
+        } else if self.sum_counts(|sample| sample.timestamp_count) == 0 {
             "no event has a timestamp, so time windows use the files' modification times; set `fields` or `pattern`"
         } else {
             return errors;
         };
-        errors.push(format!("the source is blind: {blindness}"));
+        errors.push(format!("the source is not searchable: {cause}"));
         errors
     }
 
@@ -99,14 +99,14 @@ impl Display for SourceReport {
         for sample in &self.samples {
             self.write_stream(output, sample)?;
         }
-        if self.sum(|sample| sample.ambiguous_date_count) > 0 {
+        if self.sum_counts(|sample| sample.ambiguous_date_count) > 0 {
             writeln!(
                 output,
                 "  warning: the order of day and month is inferred in dates like 03/04/2024; set `date_order`"
             )?;
         }
         let errors = self.find_errors();
-        if errors.is_empty() && self.sum(|sample| sample.trace_id_count) == 0 {
+        if errors.is_empty() && self.sum_counts(|sample| sample.trace_id_count) == 0 {
             writeln!(
                 output,
                 "  warning: no event has a trace ID, so trace queries skip this source; `fields` names one"
