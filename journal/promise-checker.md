@@ -1,0 +1,63 @@
+# Checking the engine from outside
+
+## Problem
+
+The promises concern what was on disk at the start of a query, on machines that crash. The machines share no file
+system, and only about 64 MB could be copied back from all of them, so neither the logs nor the answers could be kept.
+
+## Choice
+
+Every line follows from a seed, so only two things need recording: when each 100 ms batch was synced (two bytes), and
+which event numbers each answer held. A line that differs from the schedule in any byte is stored in full, so the encoding
+hides nothing. Thirty minutes take 36 KB per node and 21 MB for 21,346 answers (560 MB before zstd).
+
+Two alternatives were rejected on paper and not built. A writer that catches up after a crash needs a simpler journal, but
+rewrites the same bytes at the same offsets, which hides an index that is ahead of its log. A journal that lists only late
+batches is smaller, but a lost entry would then accuse the engine.
+
+## The run on real machines
+
+Commit c364669, 50 one-core virtual machines and a client, 30 minutes, 12 queries a second, half of them with random plan
+overrides, clocks shifted by up to 250 ms each way, and each stream rotated every 30 s. Faults: 18 power losses, 15 kills of
+writer and agent, 36 kills of the agent (19 with its index removed), 49 pauses, 49 partitions (one-way and partial ones too), and 13 full disks.
+
+| Measure | Value |
+| --- | --- |
+| Answers | 12,533 complete, 8,813 partial, none truncated or refused |
+| Checked | 5,395,597 lines, 454,698 timelines |
+| Violations, with the rule that the run started with | 23, all of one kind (below) |
+| Violations, with today's rule | 0 |
+| CLI wall time | p50 52 ms, p99 742 ms, maximum 3,073 ms |
+| True flagship matches that are certain | 93.9% of those whose margin exceeds the 150 ms clock tolerance; 81.6% of all |
+
+**The 23.** When every node of a winning trace is lost between the join and the fetch, the engine returns the match with
+the ID `unknown-<fingerprint>` and no events. The design requires that it is kept, but no document named the form, so the
+checker called it a trace that was never written. The engine now adds a notice. The checker now accepts such a record only
+without events, and only as often as matches lie wholly on uncovered nodes. A planted one in a complete answer is caught.
+
+**Certainty.** The machines' own clocks differ by tens of milliseconds before the shift, which the schedule does not know,
+so a 10 ms gap may be reversed in the agents' time. That is why the report counts only matches with a margin. On one machine
+with no faults, 1,231 of 1,231 true matches are certain. With an agent killed every two seconds or so it is 82% to 86%, and
+on the real machines the share fell with the age of the window. The guess, not verified, is that a restart loses offset history.
+
+## What the tests found in the engine
+
+| Test | Fault |
+| --- | --- |
+| Checker | A search that lost two nodes between count and fetch returned 83 of 100 lines, although covered nodes had more |
+| Export | After a failover, a node whose lines had been returned was `missing` instead of `partial` |
+| Property, seed 15 | `A and not (B and not C)` with a dead node dropped matches that were possible |
+| Property, seed 11 | Lines appended just before compression were lost until the agent restarted, with the status `complete` |
+| Property, seed 0 | `fields` reported the sum of its rows as the number of events |
+| Samples | The default service kept its pod suffix, so the train-ticket query found nothing |
+| Stalls | With ten nodes paused, later queries still took 1.0 to 1.25 s (now 0.14 to 0.19 s). With the coordinator's disk hung, the first took 1.46 s (now 0.76 s) |
+
+Seed 11 was first blamed on a race with the indexer. That was wrong: the failing build had no index yet, and the reruns
+passed only because they ran on a newer one, which had the fix. Checking out the failing commit reproduced it every time.
+A stress test written for it passed on the faulty build too, so the storage crate's own regression test is what guards it.
+
+## Where the tests were wrong
+
+- The check that a trace's `matched` events prove the match assumed that an absence is certain, also with a dead node (seed 40).
+- A dead node that the filter excludes was expected to be `missing` (seed 44). Now the reference reads that node instead, so a wrong exclusion still fails.
+- Up to 64 nodes the planner uses no relays, so the first stall tests paused no relay. The fault tests now override the plan.
