@@ -11,7 +11,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 /// The fastest of five runs, in nanoseconds per item, and the last result.
-fn measure<T>(item_count: usize, mut run: impl FnMut() -> T) -> (f64, T) {
+fn measure_kernel<T>(item_count: usize, mut run: impl FnMut() -> T) -> (f64, T) {
     let mut run_once = || {
         let start = Instant::now();
         let result = black_box(run());
@@ -43,7 +43,7 @@ fn measure_join(pattern_text: &str, trace_count: usize, random: &mut StdRng) {
         }
     }
     let tuple_count = trace_count * pattern.steps.len();
-    let (encode_time, batches) = measure(tuple_count, || {
+    let (encode_time, batches) = measure_kernel(tuple_count, || {
         let mut writer = BatchWriter::new(8, 0, tuple_count as u64);
         let mut batches = Vec::new();
         for (node, run) in &runs {
@@ -75,7 +75,7 @@ fn measure_join(pattern_text: &str, trace_count: usize, random: &mut StdRng) {
         aggregate: None,
         work: &Work::default(),
     };
-    let (join_time, result) = measure(tuple_count / 8, || join_batches(&request, &partition).unwrap());
+    let (join_time, result) = measure_kernel(tuple_count / 8, || join_batches(&request, &partition).unwrap());
     println!(
         "{pattern_text}, {tuple_count} tuples: {:.1} B, encode {encode_time:.1} ns, join {join_time:.1} ns per tuple; {} matches in 1 of 8 partitions",
         byte_count as f64 / tuple_count as f64,
@@ -86,10 +86,10 @@ fn measure_join(pattern_text: &str, trace_count: usize, random: &mut StdRng) {
 fn measure_filter(name: &str, encode: fn(&[u64]) -> Vec<u8>, key_count: usize, random: &mut StdRng) {
     let keys: Vec<u64> = (0..key_count).map(|_| random.random()).collect();
     let probes: Vec<u64> = (0..1_000_000).map(|_| random.random()).collect();
-    let (encode_time, bytes) = measure(key_count, || encode(&keys));
-    let (decode_time, filter) = measure(key_count, || IdFilter::decode(&bytes).unwrap());
+    let (encode_time, bytes) = measure_kernel(key_count, || encode(&keys));
+    let (decode_time, filter) = measure_kernel(key_count, || IdFilter::decode(&bytes).unwrap());
     let (probe_time, pass_count) =
-        measure(probes.len(), || probes.iter().filter(|&&key| filter.contains(key)).count());
+        measure_kernel(probes.len(), || probes.iter().filter(|&&key| filter.contains(key)).count());
     println!(
         "{name}, {key_count} keys: {:.2} B, encode {encode_time:.1} ns, decode {decode_time:.1} ns per key; probe {probe_time:.1} ns, {:.2}% false positives",
         bytes.len() as f64 / key_count as f64,

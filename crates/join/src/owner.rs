@@ -142,7 +142,7 @@ pub fn join_batches(request: &JoinRequest<'_>, batches: &[(u32, &[u8])]) -> Resu
             if request.work.is_cancelled.load(Relaxed) {
                 return Ok(JoinResult::default());
             }
-            table.group(bucket);
+            table.group_records(bucket);
             for trace in &table.traces {
                 if could_match(&request.context.pattern.root, trace.steps) {
                     collector.add_trace(table.get_records(bucket, trace), &runs);
@@ -184,7 +184,7 @@ struct TraceHead {
 }
 
 impl TraceTable {
-    fn group(&mut self, records: &[Record]) {
+    fn group_records(&mut self, records: &[Record]) {
         let slot_mask = (records.len() * 2).next_power_of_two() - 1;
         self.slots.clear();
         self.slots.resize(slot_mask + 1, NONE);

@@ -15,7 +15,7 @@ impl LatestTwo {
         self.0.sort_by(|left, right| right.cmp(left));
     }
 
-    fn reaches(&self, time: Micros, excluded_owner: u32) -> bool {
+    fn has_end_from(&self, time: Micros, excluded_owner: u32) -> bool {
         self.0.iter().flatten().any(|&(end, owner)| owner != excluded_owner && end >= time)
     }
 }
@@ -38,10 +38,10 @@ pub(crate) fn retain_predecessors(
     }
     earlier.retain(|&index| {
         let event = &events[index as usize];
-        nodes.reaches(event.time.saturating_sub(max_skew), event.node)
+        nodes.has_end_from(event.time.saturating_sub(max_skew), event.node)
             || streams_by_node
                 .get(&event.node)
-                .is_some_and(|streams| streams.reaches(event.time, event.stream))
+                .is_some_and(|streams| streams.has_end_from(event.time, event.stream))
             || last_position_by_stream
                 .get(&(event.node, event.stream))
                 .is_some_and(|&last| last > event.position)

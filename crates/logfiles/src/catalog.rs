@@ -156,7 +156,11 @@ impl SharedCatalog {
         let mut pending = discovery.streams.clone();
         for attempt in 1.. {
             let observe = |files: &Arc<StreamFiles>| {
-                state.streams.entry(files.real_path.clone().into()).or_default().observe(files, &self.cache)
+                state
+                    .streams
+                    .entry(files.real_path.clone().into())
+                    .or_default()
+                    .observe_files(files, &self.cache)
             };
             let observed: Vec<_> = pending.iter().filter_map(observe).collect();
             let later = self.discover_files(state);

@@ -71,7 +71,7 @@ impl FileCursor {
     /// Decodes one step of the way to `offset`, and returns whether more steps may be needed.
     pub fn step_toward(&mut self, offset: u64) -> Result<bool, ReadError> {
         let step = self.decompressor.as_ref().and_then(|decompressor| decompressor.find_step_toward(offset));
-        step.map_or(Ok(false), |step| self.probe(step))
+        step.map_or(Ok(false), |step| self.has_content_at(step))
     }
 
     /// Decodes a compressed file to its end, which shows its length and stores its checkpoints.
@@ -81,11 +81,11 @@ impl FileCursor {
         while self.step_toward(last_offset)? {
             report_progress();
         }
-        self.probe(last_offset).map(drop)
+        self.has_content_at(last_offset).map(drop)
     }
 
     /// Whether there is content at `offset`.
-    fn probe(&mut self, offset: u64) -> Result<bool, ReadError> {
+    fn has_content_at(&mut self, offset: u64) -> Result<bool, ReadError> {
         match self.read_at(offset, &mut [0]) {
             Err(ReadError::Damaged(_)) => Ok(false),
             result => Ok(result? > 0),
@@ -94,7 +94,7 @@ impl FileCursor {
 
     /// Whether this file, which starts like `original`, is `original` with any later appends, or a copy of it
     /// that was cut short.
-    pub fn continues(&mut self, original: &Fingerprint) -> Result<bool, ReadError> {
+    pub fn is_continuation_of(&mut self, original: &Fingerprint) -> Result<bool, ReadError> {
         let Some(end) = original.get_end_mark().filter(|_| !self.fingerprint.is_known_to_hold(original))
         else {
             return Ok(true);

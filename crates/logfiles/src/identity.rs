@@ -96,7 +96,7 @@ fn has_taken_over(
 ) -> bool {
     let is_cheap =
         fingerprint.compression.is_none() || orphan.get_end_mark().is_some_and(|end| end.offset <= SPACING);
-    let verify = || FileCursor::open(path, fingerprint, cache)?.continues(orphan);
+    let verify = || FileCursor::open(path, fingerprint, cache)?.is_continuation_of(orphan);
     orphan.starts_like(fingerprint) && (!is_cheap || verify() != Ok(false))
 }
 

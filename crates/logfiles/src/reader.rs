@@ -91,6 +91,6 @@ impl ContentReader {
     fn open_cursor(&self) -> Result<Option<FileCursor>, ReadError> {
         let Generation { real_path, fingerprint, cache, .. } = &*self.current;
         let mut cursor = FileCursor::open(real_path, fingerprint, cache)?;
-        Ok(cursor.continues(&self.listed.fingerprint)?.then_some(cursor))
+        Ok(cursor.is_continuation_of(&self.listed.fingerprint)?.then_some(cursor))
     }
 }

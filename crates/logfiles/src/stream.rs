@@ -81,7 +81,7 @@ impl From<StoredStream> for StreamState {
 
 impl StreamState {
     /// Examines the files. `None` if one of them was moved or truncated meanwhile.
-    pub fn observe(&mut self, files: &Arc<StreamFiles>, cache: &Arc<Cache>) -> Option<Observation> {
+    pub fn observe_files(&mut self, files: &Arc<StreamFiles>, cache: &Arc<Cache>) -> Option<Observation> {
         let mut candidates = Vec::with_capacity(files.members.len());
         let mut failures = Vec::new();
         // A source has a shorter name than its copy. Examining it first means that if it was already

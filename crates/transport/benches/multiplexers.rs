@@ -47,7 +47,7 @@ fn list_reply_messages(request: &[u8]) -> impl Iterator<Item = Bytes> + use<> {
 }
 
 /// `exchange` opens a channel, sends the request and returns the length of the reply.
-async fn measure(name: &str, mut exchange: impl AsyncFnMut(Bytes) -> usize) {
+async fn measure_exchanges(name: &str, mut exchange: impl AsyncFnMut(Bytes) -> usize) {
     let start = get_cpu_time();
     for _ in 0..EXCHANGE_COUNT {
         assert_eq!(exchange(build_request(SMALL_REPLY_BYTES)).await, SMALL_REPLY_BYTES);
@@ -90,7 +90,7 @@ async fn measure_insitu() {
     println!(
         "insitu  first exchange {first_duration:.1?} and {first_bytes} bytes; then {overhead} bytes of overhead"
     );
-    measure("insitu", exchange).await;
+    measure_exchanges("insitu", exchange).await;
 }
 
 /// Buffered on both sides of TLS, which is the fastest setup for h2 and yamux.
@@ -145,7 +145,7 @@ async fn measure_h2() {
         }
         reply_bytes
     };
-    measure("h2", exchange).await;
+    measure_exchanges("h2", exchange).await;
 }
 
 async fn measure_yamux() {
@@ -180,7 +180,7 @@ async fn measure_yamux() {
         }
         reply_bytes
     };
-    measure("yamux", exchange).await;
+    measure_exchanges("yamux", exchange).await;
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -99,7 +99,7 @@ impl<'a> Record<'a> {
     pub fn add(&mut self, name: &'a [u8], value: &'a [u8], is_derived: bool, meaning: Meaning) {
         // In free text, a pair such as `expire_time=…` is what the line is about, and not its own time.
         let is_mention = is_derived && meaning.role == Role::Time && meaning.priority < priority::ALTERNATIVE;
-        let is_chosen = meaning.role != Role::Other && !is_mention && self.choose(value, meaning);
+        let is_chosen = meaning.role != Role::Other && !is_mention && self.choose_value(value, meaning);
         if is_chosen || !self.is_full() {
             self.fields.push(Field {
                 name,
@@ -174,7 +174,7 @@ impl<'a> Record<'a> {
 
     /// Takes `value` as the canonical value if it is valid and outranks the current one.
     #[inline(always)]
-    fn choose(&mut self, value: &'a [u8], meaning: Meaning) -> bool {
+    fn choose_value(&mut self, value: &'a [u8], meaning: Meaning) -> bool {
         if meaning.encoding == Encoding::Plain
             && self.get_priority(meaning.role) == 0
             && self.canonical.decode_usual(value, meaning.role).is_some()

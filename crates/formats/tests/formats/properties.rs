@@ -72,14 +72,14 @@ fn generate_value(random: &mut StdRng, depth: usize) -> Value {
     }
 }
 
-fn flatten(name: &str, value: &Value, fields: &mut Vec<(String, String)>) {
+fn flatten_value(name: &str, value: &Value, fields: &mut Vec<(String, String)>) {
     match value {
         Value::Null => {}
         Value::String(text) => fields.push((name.into(), text.clone())),
-        Value::Array(elements) => elements.iter().for_each(|element| flatten(name, element, fields)),
+        Value::Array(elements) => elements.iter().for_each(|element| flatten_value(name, element, fields)),
         Value::Object(members) => {
             let prefix = if name.is_empty() { String::new() } else { format!("{name}.") };
-            members.iter().for_each(|(key, member)| flatten(&format!("{prefix}{key}"), member, fields));
+            members.iter().for_each(|(key, member)| flatten_value(&format!("{prefix}{key}"), member, fields));
         }
         _ => fields.push((name.into(), value.to_string())),
     }
@@ -90,7 +90,7 @@ fn json_fields_equal_those_of_serde_json() {
     for seed in 0..2000 {
         let object = generate_object(&mut StdRng::seed_from_u64(seed), 0);
         let mut expected = Vec::new();
-        flatten("", &object, &mut expected);
+        flatten_value("", &object, &mut expected);
         let ascii =
             object.to_string().replace('é', "\\u00e9").replace('😀', "\\uD83D\\uDE00").replace('/', "\\/");
         for text in [object.to_string(), format!("{object:#}"), ascii] {

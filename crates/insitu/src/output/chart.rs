@@ -32,13 +32,13 @@ impl Axis {
             Some(summary.coverage.window.since).filter(|&since| since > 0).unwrap_or(first).min(first);
         let until = summary.coverage.get_end().unwrap_or(last).max(last + 1);
         let is_sparse = (until - since) / step > max_bucket_count && (until - since) / 10 > last - first;
-        Some(Axis::cover(
+        Some(Axis::from_window(
             if is_sparse { Window { since: first, until: last + 1 } } else { Window { since, until } },
             step,
         ))
     }
 
-    fn cover(window: Window, step: Micros) -> Axis {
+    fn from_window(window: Window, step: Micros) -> Axis {
         let start = window.since - window.since.rem_euclid(step);
         Axis { start, step, bucket_count: ((window.until - 1 - start) / step + 1) as usize }
     }
@@ -54,7 +54,7 @@ impl Axis {
         }
         let duration = self.step * (self.bucket_count as Micros - 1);
         let step = (choose_step(duration, MAX_COLUMNS) + self.step - 1) / self.step * self.step;
-        Axis::cover(Window { since: self.start, until: self.start + duration + 1 }, step)
+        Axis::from_window(Window { since: self.start, until: self.start + duration + 1 }, step)
     }
 
     /// The count of each bucket, and whether it is partial.

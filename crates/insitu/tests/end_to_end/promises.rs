@@ -43,7 +43,7 @@ impl Run {
     }
 
     /// Runs the writers, the load and `inject_fault` until the schedule ends, and checks the records.
-    fn execute(
+    fn run_under_faults(
         &mut self,
         user_count: u64,
         mut inject_fault: impl FnMut(&mut LocalCluster) -> Result<()>,
@@ -108,7 +108,7 @@ fn promises_hold_under_kills_pauses_and_rotation() {
     let seed = read_variable("INSITU_TEST_SEED").unwrap_or(1);
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut run = Run::start(seed, read_variable("INSITU_TEST_SECONDS").unwrap_or(20) * SECOND, "");
-    let report = run.execute(3, |cluster| inject_random_fault(cluster, rng));
+    let report = run.run_under_faults(3, |cluster| inject_random_fault(cluster, rng));
     assert!(
         report.status_counts.contains_key(&Status::Complete)
             && report.status_counts.contains_key(&Status::Partial)
@@ -120,7 +120,7 @@ fn promises_hold_under_kills_pauses_and_rotation() {
 #[test]
 fn measured_offsets_make_true_matches_certain() {
     let _machine = share_machine();
-    let report = Run::start(2, 15 * SECOND, "").execute(3, |_| Ok(()));
+    let report = Run::start(2, 15 * SECOND, "").run_under_faults(3, |_| Ok(()));
     assert_eq!(report.status_counts.keys().collect::<Vec<_>>(), [&Status::Complete]);
     assert!(report.true_flagship_count > 0);
     assert!(report.certain_flagship_count * 100 >= report.true_flagship_count * 95);
@@ -130,7 +130,7 @@ fn measured_offsets_make_true_matches_certain() {
 fn overload_is_flagged_and_gives_no_wrong_answer() {
     let _machine = share_machine();
     let limits = "max_queries = 1\nmax_queued_queries = 1\nqueue_timeout = \"5ms\"\nmax_join_tuples = 500";
-    let report = Run::start(4, 12 * SECOND, limits).execute(12, |_| Ok(()));
+    let report = Run::start(4, 12 * SECOND, limits).run_under_faults(12, |_| Ok(()));
     for status in [Status::Complete, Status::Truncated, Status::Refused] {
         assert!(report.status_counts.contains_key(&status), "no answer is {status:?}");
     }
@@ -185,7 +185,7 @@ const TRACE_FAULTS: &[Fault] = &[
 fn checker_catches_planted_faults() {
     let _machine = share_machine();
     let mut run = Run::start(3, 5 * SECOND, "");
-    run.execute(3, |_| Ok(()));
+    run.run_under_faults(3, |_| Ok(()));
     sleep_until(get_now() + SECOND / 10);
     let (schedule, evidence) = (&run.schedule, run.load_evidence());
     for (probe, faults) in [(Probe::EVERY_LINE, LINE_FAULTS), (Probe::FLAGSHIP, TRACE_FAULTS)] {

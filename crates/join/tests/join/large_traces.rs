@@ -13,7 +13,7 @@ fn create_events(spacing: Micros, node_count: u64, get_steps: impl Fn(u64) -> u1
     (0..EVENT_COUNT).map(create).collect()
 }
 
-fn check(pattern: &str, events: &[TraceEvent], expected: Option<Verdict>) {
+fn check_verdict(pattern: &str, events: &[TraceEvent], expected: Option<Verdict>) {
     let actual = evaluate(pattern, events);
     let reason = actual.as_ref().and_then(|found| found.reason.clone()).unwrap_or_default();
     assert!(!reason.contains("too many"), "{pattern}: {reason}");
@@ -24,8 +24,8 @@ fn check(pattern: &str, events: &[TraceEvent], expected: Option<Verdict>) {
 fn steps_in_the_wrong_order_do_not_match() {
     for spacing in [0, 1, 7_000] {
         let events = create_events(spacing, 1, |index| if index < EVENT_COUNT / 2 { 2 } else { 1 });
-        check("{a} then {b}", &events, None);
-        check("({a} times 2 within 2s) then {b}", &events, None);
+        check_verdict("{a} then {b}", &events, None);
+        check_verdict("({a} times 2 within 2s) then {b}", &events, None);
     }
 }
 
@@ -36,8 +36,12 @@ fn evenly_spaced_events_match_exactly_up_to_their_rate() {
         events.push(create_event(1, 0, 1 << 40, 3));
         for count in [2, 3, 50] {
             let span = (count - 1) as f64 * spacing as f64 / 1e3;
-            check(&format!("{{a}} times {count} within {span}ms"), &events, Some(Verdict::Certain));
-            check(&format!("{{a}} times {count} within {:.3}ms then {{b}}", span - 0.001), &events, None);
+            check_verdict(&format!("{{a}} times {count} within {span}ms"), &events, Some(Verdict::Certain));
+            check_verdict(
+                &format!("{{a}} times {count} within {:.3}ms then {{b}}", span - 0.001),
+                &events,
+                None,
+            );
         }
     }
 }
@@ -47,8 +51,12 @@ fn a_chain_with_a_limit_is_searched_near_each_start() {
     for spacing in [1_000, 7_000] {
         let events = create_events(spacing, 1, |index| 1 << (index % 3));
         let limit = 2 * spacing / 1_000;
-        check(&format!("{{a}} then {{b}} then {{c}} within {limit}ms"), &events, Some(Verdict::Certain));
-        check(&format!("{{a}} then {{b}} then {{c}} within {}ms", limit - 1), &events, None);
+        check_verdict(
+            &format!("{{a}} then {{b}} then {{c}} within {limit}ms"),
+            &events,
+            Some(Verdict::Certain),
+        );
+        check_verdict(&format!("{{a}} then {{b}} then {{c}} within {}ms", limit - 1), &events, None);
     }
 }
 
@@ -56,37 +64,41 @@ fn a_chain_with_a_limit_is_searched_near_each_start() {
 fn a_chain_whose_last_step_is_beyond_the_limit_is_not_searched() {
     let mut events = create_events(250, 4, |_| 0b0111);
     events.push(create_event(0, EVENT_COUNT, 200_000_000, 0b1000));
-    check("{a} then {b} then {c} then {d} within 1s", &events, None);
-    check("{a} then {b} then {c} then {d} within 80s", &events, Some(Verdict::Certain));
+    check_verdict("{a} then {b} then {c} then {d} within 1s", &events, None);
+    check_verdict("{a} then {b} then {c} then {d} within 80s", &events, Some(Verdict::Certain));
 }
 
 #[test]
 fn large_counts_match() {
     let events = create_events(7_000, 300, |index| if index < EVENT_COUNT - 1 { 1 } else { 2 });
-    check("{a} times 1000", &events, Some(Verdict::Certain));
-    check("{a} times 1000 within 1m then {b}", &events, Some(Verdict::Certain));
-    check("({a} times 2 within 2s) then {b}", &events, Some(Verdict::Certain));
-    check("{a} then {b} within 100ms", &events[EVENT_COUNT as usize - 200..], Some(Verdict::Possible));
+    check_verdict("{a} times 1000", &events, Some(Verdict::Certain));
+    check_verdict("{a} times 1000 within 1m then {b}", &events, Some(Verdict::Certain));
+    check_verdict("({a} times 2 within 2s) then {b}", &events, Some(Verdict::Certain));
+    check_verdict(
+        "{a} then {b} within 100ms",
+        &events[EVENT_COUNT as usize - 200..],
+        Some(Verdict::Possible),
+    );
 }
 
 #[test]
 fn a_count_before_a_failing_step_does_not_try_every_subset() {
     let events = create_events(7_000, 1, |index| if index % 2 == 1 && index < 78 { 2 } else { 1 });
-    check("{a} times 20 then {b} times 20", &events, Some(Verdict::Certain));
-    check("{a} times 20 then {b} times 21", &events, None);
+    check_verdict("{a} times 20 then {b} times 20", &events, Some(Verdict::Certain));
+    check_verdict("{a} times 20 then {b} times 21", &events, None);
 }
 
 #[test]
 fn a_rate_that_several_nodes_do_not_reach_together_does_not_match() {
     let events = create_events(100_000, 4, |_| 1);
-    check("{a} times 16 within 1s", &events[..20_000], None);
-    check("{a} times 12 within 1s", &events[..20_000], Some(Verdict::Possible));
+    check_verdict("{a} times 16 within 1s", &events[..20_000], None);
+    check_verdict("{a} times 12 within 1s", &events[..20_000], Some(Verdict::Possible));
 }
 
 #[test]
 fn a_failing_end_of_the_chain_is_searched_once() {
     let events = create_events(7_000, 1, |index| 1 << (index % 3));
-    check("{a} then ({b} times 2 within 20ms)", &events, None);
-    check("({a} times 2 within 1s) then ({b} then {c} within 6ms)", &events, None);
-    check("{a} then ({b} times 2 within 21ms)", &events, Some(Verdict::Certain));
+    check_verdict("{a} then ({b} times 2 within 20ms)", &events, None);
+    check_verdict("({a} times 2 within 1s) then ({b} then {c} within 6ms)", &events, None);
+    check_verdict("{a} then ({b} times 2 within 21ms)", &events, Some(Verdict::Certain));
 }

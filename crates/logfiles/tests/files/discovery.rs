@@ -63,7 +63,7 @@ fn equal_files_of_two_streams_are_both_read() {
 }
 
 #[test]
-fn text_with_stray_nul_bytes_is_a_log() {
+fn text_with_isolated_nul_bytes_is_a_log() {
     let logs = LogDirectory::new();
     let after_crash = generate_lines(0..2) + &"\0".repeat(900) + &generate_lines(2..9);
     let terminated = generate_lines(9..40).replace('\n', "\n\0");

@@ -87,7 +87,7 @@ impl<'a> SpanTree<'a> {
             infer_depths(&mut listed);
             return listed;
         }
-        adopt_stray_roots(&listed)
+        nest_orphan_roots(&listed)
     }
 }
 
@@ -109,19 +109,19 @@ fn break_cycles(parents: &mut [Option<usize>]) {
 
 /// Moves the largest tree to the front. A root that logs no parent, and whose time lies within that tree's root,
 /// is taken to come from a service that does not log parents, and is nested under it.
-fn adopt_stray_roots(spans: &[Span]) -> Vec<Span> {
+fn nest_orphan_roots(spans: &[Span]) -> Vec<Span> {
     let mut trees: Vec<&[Span]> = spans.chunk_by(|_, next| next.depth > 0).collect();
     let largest = (0..trees.len()).rev().max_by_key(|index| trees[*index].len());
     let Some(main) = largest.map(|index| trees.remove(index)).filter(|main| main.len() > 1) else {
         return spans.to_vec();
     };
     let extent = Window { since: main[0].start, until: main[0].end }.widen(CLOCK_TOLERANCE, CLOCK_TOLERANCE);
-    let is_stray = |root: &Span| {
+    let is_orphan = |root: &Span| {
         root.parent_span_id.is_none() && extent.contains(root.start) && extent.contains(root.end)
     };
-    let (strays, others): (Vec<&[Span]>, _) = trees.into_iter().partition(|tree| is_stray(&tree[0]));
+    let (orphans, others): (Vec<&[Span]>, _) = trees.into_iter().partition(|tree| is_orphan(&tree[0]));
     let nest_span = |span: Span| Span { depth: span.depth + 1, is_inferred: span.depth == 0, ..span };
-    main.iter().cloned().chain(strays.concat().into_iter().map(nest_span)).chain(others.concat()).collect()
+    main.iter().cloned().chain(orphans.concat().into_iter().map(nest_span)).chain(others.concat()).collect()
 }
 
 /// Nests each span under the latest earlier span whose time range contains its own.

@@ -30,7 +30,7 @@ fn evaluate(filter: &Filter, line: impl AsRef<[u8]>) -> bool {
 }
 
 #[track_caller]
-fn check(matching: &[&str], rejecting: &[&str]) {
+fn check_filters(matching: &[&str], rejecting: &[&str]) {
     for (text, expected) in
         matching.iter().map(|text| (text, true)).chain(rejecting.iter().map(|text| (text, false)))
     {
@@ -40,7 +40,7 @@ fn check(matching: &[&str], rejecting: &[&str]) {
 
 #[test]
 fn words_and_phrases_match_at_word_boundaries() {
-    check(
+    check_filters(
         &[
             "RESET",
             "peer",
@@ -71,7 +71,7 @@ fn words_and_phrases_match_at_word_boundaries() {
 
 #[test]
 fn fields_compare_whole_values() {
-    check(
+    check_filters(
         &[
             "service:PAYMENT",
             "node:pay-*",
@@ -88,12 +88,15 @@ fn fields_compare_whole_values() {
 
 #[test]
 fn own_fields_override_labels_but_not_the_source() {
-    check(&["region:eu-west", "zone:own", "path:*.log", ".path:/cart"], &["zone:label", "path:/cart"]);
+    check_filters(
+        &["region:eu-west", "zone:own", "path:*.log", ".path:/cart"],
+        &["zone:label", "path:/cart"],
+    );
 }
 
 #[test]
 fn levels_and_trace_ids_match_in_any_spelling() {
-    check(
+    check_filters(
         &[
             "level:warn",
             "level:Warning",
@@ -109,7 +112,7 @@ fn levels_and_trace_ids_match_in_any_spelling() {
 
 #[test]
 fn numbers_and_regexes() {
-    check(
+    check_filters(
         &[
             "status>=503",
             "status<503.5",
@@ -138,7 +141,7 @@ fn a_regex_wildcard_passes_over_invalid_utf8() {
 
 #[test]
 fn not_binds_tighter_than_and_and_and_than_or() {
-    check(
+    check_filters(
         &["*", "not absent:1", "absent reset OR peer", "not reset or peer", "not not reset"],
         &["not *", "absent (reset or peer)", "not reset peer"],
     );

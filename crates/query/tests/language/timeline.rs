@@ -17,7 +17,7 @@ fn build_lines(events: &[(&str, i64, &str, &str)]) -> Vec<Line> {
 
 /// The expected order as indexes into `events`, and the expected spans as their ID and depth.
 #[track_caller]
-fn check(events: &[(&str, i64, &str, &str)], expected_order: &[u64], expected_spans: &str) {
+fn check_timeline(events: &[(&str, i64, &str, &str)], expected_order: &[u64], expected_spans: &str) {
     let (lines, spans) = stitch_timeline(build_lines(events));
     assert_eq!(lines.iter().map(|line| line.position).collect::<Vec<_>>(), expected_order);
     let spans = spans.iter().map(|span| {
@@ -33,29 +33,29 @@ fn check(events: &[(&str, i64, &str, &str)], expected_order: &[u64], expected_sp
 
 #[test]
 fn a_child_with_an_early_clock_waits_for_its_parent() {
-    check(&[("x", 10, "a", ""), ("x", 30, "a", ""), ("y", 5, "b", "a")], &[0, 2, 1], "a0 b1");
+    check_timeline(&[("x", 10, "a", ""), ("x", 30, "a", ""), ("y", 5, "b", "a")], &[0, 2, 1], "a0 b1");
 }
 
 #[test]
 fn file_order_wins_over_timestamps_and_parents() {
-    check(&[("x", 20, "b", "a"), ("x", 10, "a", ""), ("y", 5, "c", "a")], &[0, 1, 2], "a0 b1 c1");
+    check_timeline(&[("x", 20, "b", "a"), ("x", 10, "a", ""), ("y", 5, "c", "a")], &[0, 1, 2], "a0 b1 c1");
 }
 
 #[test]
 fn a_deadlock_releases_only_a_stream_on_its_cycle() {
     let events =
         [("w", 1, "e", "b"), ("x", 5, "c", "b"), ("x", 6, "a", "r"), ("y", 7, "d", "a"), ("y", 8, "b", "r")];
-    check(&events, &[1, 2, 3, 4, 0], "b0 c1 e1 a0 d1");
+    check_timeline(&events, &[1, 2, 3, 4, 0], "b0 c1 e1 a0 d1");
 }
 
 #[test]
 fn cycles_of_parents_become_trees() {
-    check(&[("x", 1, "a", "b"), ("y", 2, "b", "a"), ("z", 3, "c", "c")], &[0, 1, 2], "a0 b1 c0");
+    check_timeline(&[("x", 1, "a", "b"), ("y", 2, "b", "a"), ("z", 3, "c", "c")], &[0, 1, 2], "a0 b1 c0");
 }
 
 #[test]
 fn nesting_is_inferred_when_no_parent_is_logged() {
-    check(
+    check_timeline(
         &[("x", 1, "a", ""), ("x", 9, "a", ""), ("y", 2, "", ""), ("y", 4, "", ""), ("z", 5, "c", "")],
         &[0, 2, 3, 4, 1],
         "a0? -1? c1?",
@@ -65,7 +65,7 @@ fn nesting_is_inferred_when_no_parent_is_logged() {
 #[test]
 fn a_span_that_logs_no_parent_nests_under_the_main_root() {
     let events = [("x", 1, "s", ""), ("y", 5, "a", ""), ("y", 6, "b", "a"), ("z", 9_000_000, "t", "")];
-    check(&events, &[0, 1, 2, 3], "a0 b1 s1? t0");
+    check_timeline(&events, &[0, 1, 2, 3], "a0 b1 s1? t0");
 }
 
 /// Each parent is logged before its children, so no clock offset may put a child first.

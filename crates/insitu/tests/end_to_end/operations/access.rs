@@ -119,7 +119,11 @@ async fn expired_or_revoked_user_is_refused() {
     let alice = target.installation.add_user("alice", "1d");
     assert_output(&alice.run(&SEARCH_ALL).unwrap(), 0, "line 0 of a");
     target.installation.expect_audit_line("a", "queries", r#""user":"alice""#);
-    assert_output(&target.installation.operate(&["user", "revoke", "alice"]), 0, "1 of 1 nodes enforce");
+    assert_output(
+        &target.installation.run_operator_command(&["user", "revoke", "alice"]),
+        0,
+        "1 of 1 nodes enforce",
+    );
     let output = alice.run(&SEARCH_ALL).unwrap();
     assert!(
         output.exit_code != 0 && output.stdout.is_empty() && output.stderr.contains("revoked"),

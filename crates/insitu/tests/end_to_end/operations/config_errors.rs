@@ -5,7 +5,7 @@ use insitu_testkit::Client;
 
 /// Runs the command in `arguments` with the path of a file that holds `text`.
 #[track_caller]
-fn check(arguments: &[&str], text: &str, expected_parts: &[&str]) {
+fn check_error(arguments: &[&str], text: &str, expected_parts: &[&str]) {
     let directory = tempfile::tempdir().unwrap();
     let client = Client { binary: BINARY.into(), config: directory.path().join("file.toml") };
     std::fs::write(&client.config, text).unwrap();
@@ -22,7 +22,7 @@ fn check(arguments: &[&str], text: &str, expected_parts: &[&str]) {
 
 #[test]
 fn agent_config_errors() {
-    let check = |text, expected_parts: &[&str]| check(&["agent", "--config"], text, expected_parts);
+    let check = |text, expected_parts: &[&str]| check_error(&["agent", "--config"], text, expected_parts);
     check("[limits]\nscan_thread = 2", &["file.toml", "line 2, column 1", "unknown field `scan_thread`"]);
     check("[limits]\nscan_threads = 0", &["line 2, column 16"]);
     check("\n[[source]]\npath = ['a']", &["line 3, column 1", "unknown field `path`"]);
@@ -38,7 +38,8 @@ fn agent_config_errors() {
 
 #[test]
 fn client_config_errors() {
-    let check = |text, expected_parts: &[&str]| check(&["search", "*", "--config"], text, expected_parts);
+    let check =
+        |text, expected_parts: &[&str]| check_error(&["search", "*", "--config"], text, expected_parts);
     check("\ncoordinator = 'a'", &["line 2, column 1", "unknown field `coordinator`"]);
     check("credential = 'absent.pem'", &["cannot read", "absent.pem"]);
 }
@@ -46,7 +47,7 @@ fn client_config_errors() {
 #[test]
 fn inventory_errors() {
     let check = |nodes: &str, expected_parts: &[&str]| {
-        check(
+        check_error(
             &["init", "--inventory"],
             &format!("defaults.log_directory = '/logs'\n{nodes}"),
             expected_parts,

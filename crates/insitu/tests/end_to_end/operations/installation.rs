@@ -98,17 +98,21 @@ impl Installation {
     }
 
     pub fn run_init(&self) -> Output {
-        self.operate(&["init", "--inventory", self.get_path("inventory.toml").to_str().unwrap()])
+        self.run_operator_command(&["init", "--inventory", self.get_path("inventory.toml").to_str().unwrap()])
     }
 
     /// Runs a command on the operator's directory.
-    pub fn operate(&self, arguments: &[&str]) -> Output {
+    pub fn run_operator_command(&self, arguments: &[&str]) -> Output {
         let directory = self.get_path("cluster");
         self.admin.run(&[arguments, &["--dir", directory.to_str().unwrap()]].concat()).unwrap()
     }
 
     pub fn add_user(&self, name: &str, lifetime: &str) -> Client {
-        assert_output(&self.operate(&["user", "add", name, "--lifetime", lifetime]), 0, "can query");
+        assert_output(
+            &self.run_operator_command(&["user", "add", name, "--lifetime", lifetime]),
+            0,
+            "can query",
+        );
         Client { binary: BINARY.into(), config: self.get_path(&format!("cluster/users/{name}/client.toml")) }
     }
 

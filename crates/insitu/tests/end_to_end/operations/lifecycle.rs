@@ -76,20 +76,28 @@ fn cluster_changes_under_query_load_give_no_wrong_answer() {
     });
 
     assert_output(
-        &installation.operate(&["node", "add", "d", "--address", &find_free_address()]),
+        &installation.run_operator_command(&["node", "add", "d", "--address", &find_free_address()]),
         0,
         "nodes/d",
     );
     installation.deploy_node("d");
     wait_for_coverage(&installation, &["a", "b", "c", "d"]);
 
-    assert_output(&installation.operate(&["node", "retire", "b"]), 0, "3 of 3 nodes enforce inventory 3");
+    assert_output(
+        &installation.run_operator_command(&["node", "retire", "b"]),
+        0,
+        "3 of 3 nodes enforce inventory 3",
+    );
     assert!(installation.fetch_monitoring("b", "/health").contains("503"));
     installation.stop_agent("b");
     wait_for_coverage(&installation, &["a", "c", "d"]);
 
     let old_expiry = installation.read_metric("a", "insitu_certificate_expiry_seconds");
-    assert_output(&installation.operate(&["node", "renew", "--lifetime=700d"]), 0, "renewed 3 credentials");
+    assert_output(
+        &installation.run_operator_command(&["node", "renew", "--lifetime=700d"]),
+        0,
+        "renewed 3 credentials",
+    );
     for node in ["a", "c", "d"] {
         installation.copy_node_file(node, "credential.pem");
     }
@@ -113,8 +121,12 @@ fn revocation_names_a_stopped_node_and_reaches_it_when_it_returns() {
     let mut installation = Installation::start(&["a", "b"]);
     let alice = installation.add_user("alice", "1d");
     installation.stop_agent("b");
-    assert_output(&installation.operate(&["user", "revoke", "alicia"]), 1, "check the name");
-    assert_output(&installation.operate(&["user", "revoke", "alice"]), 3, "not yet enforced on b");
+    assert_output(&installation.run_operator_command(&["user", "revoke", "alicia"]), 1, "check the name");
+    assert_output(
+        &installation.run_operator_command(&["user", "revoke", "alice"]),
+        3,
+        "not yet enforced on b",
+    );
 
     installation.start_agent("b");
     wait_until("b has the revocation", TIMEOUT, || {
@@ -128,7 +140,11 @@ fn revocation_names_a_stopped_node_and_reaches_it_when_it_returns() {
 #[test]
 fn status_warns_of_a_credential_that_expires_soon() {
     let mut installation = Installation::create(&["a"]);
-    assert_output(&installation.operate(&["node", "renew", "a", "--lifetime=2d"]), 0, "renewed 1");
+    assert_output(
+        &installation.run_operator_command(&["node", "renew", "a", "--lifetime=2d"]),
+        0,
+        "renewed 1",
+    );
     installation.deploy_node("a");
     assert_output(&installation.admin.run(&["status"]).unwrap(), 0, "expires");
 }
@@ -137,7 +153,11 @@ fn status_warns_of_a_credential_that_expires_soon() {
 fn status_warns_if_the_own_credential_expires_soon() {
     let installation = Installation::start(&["a"]);
     assert!(!installation.admin.run(&["status"]).unwrap().stderr.contains("your credential"));
-    assert_output(&installation.operate(&["user", "add", "admin", "--lifetime=2d"]), 0, "can query");
+    assert_output(
+        &installation.run_operator_command(&["user", "add", "admin", "--lifetime=2d"]),
+        0,
+        "can query",
+    );
     assert_output(&installation.admin.run(&["status"]).unwrap(), 0, "your credential expires");
 }
 
