@@ -4,8 +4,8 @@
 use crate::content::{Content, Continuation, Cursor, EventStream, Stage, get_current_time};
 use crate::index::segment::Segment;
 use crate::index::{ExtentRef, SegmentSet};
+use crate::scan_cache::{HEAD_BYTES, Head, ScanCache};
 use crate::store::Shared;
-use crate::survey::{HEAD_BYTES, Head, Surveys};
 use foldhash::HashMap;
 use insitu_formats::Micros;
 use insitu_logfiles::{Generation, Listing, ReadError, Stream};
@@ -86,7 +86,7 @@ impl LogFile {
     }
 
     /// The times of the file's events, as far as they are known without a scan.
-    pub fn get_known_window(&self, surveys: &Surveys) -> Window {
+    pub fn get_known_window(&self, scan_cache: &ScanCache) -> Window {
         let modified = self.content.generation.modified;
         let first_time = self.head.first_time.unwrap_or(modified);
         let since = first_time.min(self.oldest_scanned_time.load(Ordering::Relaxed));
@@ -97,7 +97,7 @@ impl LogFile {
                     window = unite_windows(window, extent.chunk.times.to_window(modified))
                 }
                 Part::Unindexed { start, end } => {
-                    let chunks = surveys.get_chunks(&self.content, start.offset, *end);
+                    let chunks = scan_cache.get_chunks(&self.content, start.offset, *end);
                     window = chunks
                         .iter()
                         .map(|chunk| chunk.times.to_window(modified))
@@ -129,7 +129,7 @@ impl Layout {
         let listing = Arc::new(shared.catalog.list());
         work.progress.fetch_add(1, Ordering::Relaxed);
         let generations = listing.streams.iter().flat_map(|stream| &stream.generations);
-        shared.surveys.retain(generations.map(|generation| generation.id));
+        shared.scan_cache.retain(generations.map(|generation| generation.id));
         let mut files = Vec::new();
         for (stream_index, stream) in listing.streams.iter().enumerate() {
             let first_index = files.len();
@@ -183,14 +183,14 @@ impl Layout {
     }
 
     /// Gives each frame that a rotation has split to the generation in which it starts.
-    pub fn join_continuations(&mut self, surveys: &Surveys, work: &Arc<Work>) {
+    pub fn join_continuations(&mut self, scan_cache: &ScanCache, work: &Arc<Work>) {
         let mut owner_index = 0;
         for index in 1..self.files.len() {
             let (older, newer) = self.files.split_at_mut(index);
             let (owner, file) = (&mut older[owner_index], &mut newer[0]);
             if file.head.could_continue && file.stream_index == owner.stream_index {
                 // A read error becomes a gap when the file is scanned.
-                let _ = join_continuation(surveys, owner, file, work);
+                let _ = join_continuation(scan_cache, owner, file, work);
             }
             if Some(file.visible_start) != file.content.generation.length {
                 owner_index = index;
@@ -236,18 +236,18 @@ fn find_head(shared: &Shared, content: &Content, parts: &[Part], work: &Arc<Work
         |head: &Head| head.first_time.is_some() || matches!(parts.last(), Some(Part::Indexed(_)));
     indexed_head
         .filter(is_current)
-        .or_else(|| shared.surveys.get_head(content, work).ok())
+        .or_else(|| shared.scan_cache.get_head(content, work).ok())
         .unwrap_or_default()
 }
 
 fn join_continuation(
-    surveys: &Surveys,
+    scan_cache: &ScanCache,
     owner: &mut LogFile,
     file: &mut LogFile,
     work: &Arc<Work>,
 ) -> Result<(), ReadError> {
     let generation: &Arc<Generation> = &file.content.generation;
-    if surveys.is_unrelated(&owner.content.generation, generation) {
+    if scan_cache.is_unrelated(&owner.content.generation, generation) {
         return Ok(());
     }
     // The last frame is read from the log, since the index has it without its continuation.
@@ -259,8 +259,10 @@ fn join_continuation(
         _ => return Ok(()),
     };
     let tail = Part::Unindexed { start: start.clone(), end: None };
-    if let Some(chunk) =
-        surveys.get_chunks(&owner.content, start.offset, None).into_iter().rfind(|chunk| !chunk.is_last_frame)
+    if let Some(chunk) = scan_cache
+        .get_chunks(&owner.content, start.offset, None)
+        .into_iter()
+        .rfind(|chunk| !chunk.is_last_frame)
     {
         start = chunk.end;
     }
@@ -268,7 +270,7 @@ fn join_continuation(
     let head = file.content.open_reader(work).read_prefix(generation.start, HEAD_BYTES)?;
     let length = owner.content.source.format.measure_continuation(Some(&frame), &head);
     if length == 0 || frame.is_empty() {
-        surveys.set_unrelated(&owner.content.generation, generation);
+        scan_cache.set_unrelated(&owner.content.generation, generation);
         return Ok(());
     }
     let empty = || {

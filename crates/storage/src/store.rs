@@ -7,8 +7,8 @@ use crate::indexer::IndexerHandle;
 use crate::layout::{Layout, LogFile, Part};
 use crate::pool::Pool;
 use crate::query::NodeSnapshot;
+use crate::scan_cache::ScanCache;
 use crate::source::Source;
-use crate::survey::Surveys;
 use insitu_logfiles::Catalog;
 use insitu_query::Micros;
 use insitu_query::store::{LogStore, Snapshot, StoreStatus, Work};
@@ -27,7 +27,7 @@ pub struct Shared {
     pub fingerprint_seed: u64,
     pub sources: Vec<Arc<Source>>,
     pub catalog: Catalog,
-    pub surveys: Surveys,
+    pub scan_cache: ScanCache,
     pub index: Index,
     pub pool: Pool,
 }
@@ -47,7 +47,7 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
         fingerprint_seed: config.fingerprint_seed,
         sources: sources.collect::<Result<_, _>>()?,
         catalog: Catalog::new(paths, cache_directory).map_err(|error| OpenError(error.to_string()))?,
-        surveys: Surveys::default(),
+        scan_cache: ScanCache::default(),
         index: Index::default(),
         pool: Pool::new("scan", config.scan_thread_count)?,
     });
@@ -66,14 +66,14 @@ impl LogStore for Store {
         {
             indexer.wake();
         }
-        layout.join_continuations(&self.shared.surveys, &work);
+        layout.join_continuations(&self.shared.scan_cache, &work);
         Arc::new(NodeSnapshot::new(self.shared.clone(), work, layout))
     }
 
     fn get_status(&self) -> StoreStatus {
         let layout = Layout::create(&self.shared, &Arc::default());
         let windows: Vec<Window> =
-            layout.files.iter().map(|file| file.get_known_window(&self.shared.surveys)).collect();
+            layout.files.iter().map(|file| file.get_known_window(&self.shared.scan_cache)).collect();
         let problems = layout.listing.problems.iter();
         let mut status = StoreStatus {
             file_count: layout.files.len() as u64,

@@ -16,7 +16,7 @@ use super::directory::{Directory, Entry, get_key};
 use super::section::SectionWriter;
 use super::segment::{Extent, SegmentWriter};
 use crate::content::{EventStream, Stage, TimeRange};
-use crate::survey::{Chunk, Head};
+use crate::scan_cache::{Chunk, Head};
 use budget::Budget;
 use collect::Collector;
 use foldhash::HashMap;

@@ -11,7 +11,7 @@ use super::dictionary::Dictionary;
 use super::directory::Directory;
 use super::postings::PostingsWriter;
 use super::section::{Section, SectionReader, SectionWriter};
-use crate::survey::{Chunk, Head};
+use crate::scan_cache::{Chunk, Head};
 use insitu_query::store::Work;
 use serde::{Deserialize, Serialize};
 use std::fs::File;

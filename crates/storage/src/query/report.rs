@@ -85,7 +85,7 @@ impl NodeSnapshot {
             let mut oldest_time = Micros::MAX;
             for file in files {
                 if oldest_time > window.since {
-                    oldest_time = oldest_time.min(file.get_known_window(&self.shared.surveys).since);
+                    oldest_time = oldest_time.min(file.get_known_window(&self.shared.scan_cache).since);
                 }
             }
             if oldest_time > window.since {

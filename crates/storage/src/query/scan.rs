@@ -7,7 +7,7 @@ use crate::index::block::Block;
 use crate::index::codec::IndexError;
 use crate::layout::{LogFile, Part, SegmentUse};
 use crate::pool::{Cost, THREAD_COST};
-use crate::survey::Chunk;
+use crate::scan_cache::Chunk;
 use insitu_formats::TimeSource;
 use insitu_logfiles::ReadError;
 use insitu_query::Micros;
@@ -113,7 +113,7 @@ impl NodeSnapshot {
 
     /// The known chunks from `start`, and the rest.
     fn split_at_chunks<'a>(&self, file: &'a LogFile, start: &Cursor, end: Option<u64>) -> Vec<ScanTask<'a>> {
-        let chunks = self.shared.surveys.get_chunks(&file.content, start.offset, end);
+        let chunks = self.shared.scan_cache.get_chunks(&file.content, start.offset, end);
         let rest = match chunks.last() {
             Some(chunk) if chunk.is_last_frame || Some(chunk.end.offset) == end => None,
             last => Some(last.map_or(start, |chunk| &chunk.end).clone()),
@@ -187,7 +187,7 @@ impl NodeSnapshot {
         };
         let stream = EventStream::new(&file.content, &self.work, task.start.clone(), task.end);
         let result = match task.times {
-            None => self.shared.surveys.record_chunks(stream, task.end.is_some(), visit_visible),
+            None => self.shared.scan_cache.record_chunks(stream, task.end.is_some(), visit_visible),
             Some(_) => drain_stream(stream, visit_visible),
         };
         file.oldest_scanned_time.fetch_min(oldest_time, Ordering::Relaxed);

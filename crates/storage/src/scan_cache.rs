@@ -63,7 +63,7 @@ impl Chunk {
     }
 }
 
-struct Survey {
+struct Entry {
     /// The file as it was when `chunks` was last checked against it, and `head` was read.
     generation: Arc<Generation>,
     head: Option<Head>,
@@ -75,69 +75,69 @@ struct Survey {
 
 /// No lock is held during a read.
 #[derive(Default)]
-pub struct Surveys(Mutex<HashMap<u64, Survey>>);
+pub struct ScanCache(Mutex<HashMap<u64, Entry>>);
 
-impl Surveys {
+impl ScanCache {
     /// Forgets the generations that are not in `listed_ids`.
     pub fn retain(&self, listed_ids: impl Iterator<Item = u64>) {
-        let mut surveys = self.0.lock();
-        if !surveys.is_empty() {
+        let mut entries = self.0.lock();
+        if !entries.is_empty() {
             let listed_ids: HashSet<u64> = listed_ids.collect();
-            surveys.retain(|id, _| listed_ids.contains(id));
+            entries.retain(|id, _| listed_ids.contains(id));
         }
     }
 
-    /// Applies `access` to the survey of `generation`, after discarding chunks of content that has changed.
-    fn access<T>(&self, generation: &Arc<Generation>, access: impl FnOnce(&mut Survey) -> T) -> T {
+    /// Applies `access` to the entry of `generation`, after discarding chunks of content that has changed.
+    fn access<T>(&self, generation: &Arc<Generation>, access: impl FnOnce(&mut Entry) -> T) -> T {
         let is_listed = |chunk: &&Chunk| generation.length.is_none_or(|length| chunk.end.offset <= length);
         let unchecked_mark = (self.0.lock().get(&generation.id))
-            .filter(|survey| !Arc::ptr_eq(&survey.generation, generation))
-            .and_then(|survey| Some(survey.chunks.values().rev().find(is_listed)?.mark));
+            .filter(|entry| !Arc::ptr_eq(&entry.generation, generation))
+            .and_then(|entry| Some(entry.chunks.values().rev().find(is_listed)?.mark));
         let has_changed = unchecked_mark.is_some_and(|mark| !generation.has_mark(&mark));
-        let create_survey = || Survey {
+        let create_entry = || Entry {
             generation: generation.clone(),
             head: None,
             unrelated_predecessor: None,
             chunks: BTreeMap::new(),
         };
-        let mut surveys = self.0.lock();
-        let survey = surveys.entry(generation.id).or_insert_with(create_survey);
+        let mut entries = self.0.lock();
+        let entry = entries.entry(generation.id).or_insert_with(create_entry);
         if has_changed {
-            *survey = create_survey();
-        } else if !Arc::ptr_eq(&survey.generation, generation) {
-            if survey.generation.length.is_some_and(|length| length < HEAD_BYTES as u64) {
-                survey.unrelated_predecessor = None;
+            *entry = create_entry();
+        } else if !Arc::ptr_eq(&entry.generation, generation) {
+            if entry.generation.length.is_some_and(|length| length < HEAD_BYTES as u64) {
+                entry.unrelated_predecessor = None;
             }
-            survey.generation = generation.clone();
-            survey.head = survey.head.filter(|head| head.first_time.is_some());
-            survey.chunks.retain(|_, chunk| is_listed(&&*chunk));
+            entry.generation = generation.clone();
+            entry.head = entry.head.filter(|head| head.first_time.is_some());
+            entry.chunks.retain(|_, chunk| is_listed(&&*chunk));
         }
-        access(survey)
+        access(entry)
     }
 
     pub fn get_head(&self, content: &Content, work: &Arc<Work>) -> Result<Head, ReadError> {
-        if let Some(head) = self.access(&content.generation, |survey| survey.head) {
+        if let Some(head) = self.access(&content.generation, |entry| entry.head) {
             return Ok(head);
         }
         let head = Head::read(content, work)?;
-        self.access(&content.generation, |survey| survey.head = Some(head));
+        self.access(&content.generation, |entry| entry.head = Some(head));
         Ok(head)
     }
 
     /// Whether `generation` is known not to continue the last frame of `previous`.
     pub fn is_unrelated(&self, previous: &Generation, generation: &Arc<Generation>) -> bool {
-        self.access(generation, |survey| survey.unrelated_predecessor == Some((previous.id, previous.length)))
+        self.access(generation, |entry| entry.unrelated_predecessor == Some((previous.id, previous.length)))
     }
 
     pub fn set_unrelated(&self, previous: &Generation, generation: &Arc<Generation>) {
-        self.access(generation, |survey| survey.unrelated_predecessor = Some((previous.id, previous.length)));
+        self.access(generation, |entry| entry.unrelated_predecessor = Some((previous.id, previous.length)));
     }
 
     /// The consecutive chunks from `start` that end no later than `end`.
     pub fn get_chunks(&self, content: &Content, start: u64, end: Option<u64>) -> Vec<Chunk> {
-        self.access(&content.generation, |survey| {
-            let chunks = std::iter::successors(survey.chunks.get(&start), |chunk| {
-                survey.chunks.get(&chunk.end.offset).filter(|_| !chunk.is_last_frame)
+        self.access(&content.generation, |entry| {
+            let chunks = std::iter::successors(entry.chunks.get(&start), |chunk| {
+                entry.chunks.get(&chunk.end.offset).filter(|_| !chunk.is_last_frame)
             });
             let is_valid = |chunk: &&Chunk| match chunk.is_last_frame {
                 true => end.is_none() && content.is_final_at(chunk.end.offset),
@@ -185,7 +185,7 @@ impl Surveys {
                 let is_last_frame = stage == Stage::Finished && !is_bounded;
                 let start = std::mem::replace(&mut start, end.clone());
                 let chunk = Chunk { start, end, times: std::mem::take(&mut times), is_last_frame, mark };
-                self.access(&content.generation, |survey| survey.chunks.insert(chunk.start.offset, chunk));
+                self.access(&content.generation, |entry| entry.chunks.insert(chunk.start.offset, chunk));
             }
             if stage == Stage::Finished {
                 return Ok(ControlFlow::Continue(()));
