@@ -22,8 +22,8 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-/// A build holds up to about 20 MB, and an agent may use 256 MB.
-const MAX_THREAD_COUNT: usize = 8;
+/// A build holds up to about 30 MB, and an agent may use 256 MB.
+const MAX_THREAD_COUNT: usize = 6;
 /// The time between passes that find only the tails of live files or nothing.
 const INTERVAL: Duration = Duration::from_secs(1);
 const MIN_INTERVAL: Duration = Duration::from_millis(50);

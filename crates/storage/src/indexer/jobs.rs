@@ -21,8 +21,9 @@ use std::time::{Duration, Instant};
 /// The log bytes of one build, which bound its memory and the time between passes.
 const SLICE_BYTES: u64 = 32 << 20;
 const MIN_SLICE_BYTES: u64 = 1 << 20;
-/// A long plain range is indexed from its end, in steps of this many slices.
-const STEP_SLICE_COUNT: u64 = 8;
+/// A long plain range is indexed from its end, in steps of this many slices, which 1, 2, 3 or 6 threads
+/// finish together.
+const STEP_SLICE_COUNT: u64 = 6;
 /// The short tail of a file that was written this recently is not backlog, and no rate limit applies to it.
 const LIVE_TIME: Micros = 60 * SECOND;
 const MAX_LIVE_BYTES: u64 = 8 << 20;

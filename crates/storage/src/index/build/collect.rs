@@ -74,8 +74,8 @@ impl Collector {
             + size_of_val(self.value_ids.as_slice())
             + size_of_val(self.numbers.as_slice())
             + self.tokens.get_memory_size()
-            // Sealing copies each template.
-            + 2 * (size_of_val(self.values.as_slice()) + self.template_bytes)
+            // Choosing templates takes a mapping, its tokens and hash table entries for each value.
+            + 3 * (size_of_val(self.values.as_slice()) + self.template_bytes)
     }
 
     /// Must precede the events of another parser, whose name IDs differ.

@@ -8,7 +8,8 @@ use super::variables::mask_words;
 use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::{FieldKey, Kind};
 use crate::index::words::{DIGITS, Variables, visit_words};
-use foldhash::{HashMap, HashSet};
+use foldhash::{HashMap, HashMapExt, HashSet};
+use insitu_formats::scan::find_digit;
 
 /// How much of a field's values its templates keep, from most to least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,6 +56,14 @@ pub struct Mapping {
     pub tokens: Vec<Token>,
     /// Set if an exact value moves to a column.
     pub number: Option<Decimal>,
+}
+
+impl Mapping {
+    /// Equal for the mappings of one template. It has no empty slice, because `memcmp` with AVX-512 takes
+    /// hundreds of cycles for the dangling pointer of one.
+    pub fn get_template_key(&self) -> (usize, Kind, Option<&[u8]>) {
+        (self.field, self.kind, Some(self.text.as_slice()).filter(|text| !text.is_empty()))
+    }
 }
 
 /// One field's values and their current mappings.
@@ -122,6 +131,18 @@ impl FieldPlan {
         }
     }
 
+    /// The first detail that may give at most `max_count` templates.
+    pub fn get_first_detail(&self, collector: &Collector, max_count: usize) -> Detail {
+        let values = self.value_ids.iter().map(|&id| &collector.values[id as usize]);
+        // Masking cannot join these with each other.
+        let is_masked = |value: &&Value| match value.kind {
+            Kind::Exact => find_digit(&value.text, 0) == value.text.len(),
+            kind => matches!(kind, Kind::Masked | Kind::Prefix),
+        };
+        let is_too_varied = !self.has_choices && values.filter(is_masked).nth(max_count).is_some();
+        if is_too_varied { Detail::Masked.reduce() } else { self.detail }
+    }
+
     /// Maps the field's values with `detail`.
     pub fn apply(&mut self, collector: &Collector, detail: Detail) {
         let detail = if detail == Detail::Choice && !(self.has_choices && self.column_bytes > 0) {
@@ -129,7 +150,7 @@ impl FieldPlan {
         } else {
             detail
         };
-        self.detail = detail;
+        (self.detail, self.mappings) = (detail, Vec::new());
         let values: Vec<&Value> = self.value_ids.iter().map(|&id| &collector.values[id as usize]).collect();
         if detail == Detail::Choice {
             let create_choice = |index| Mapping {
@@ -157,8 +178,9 @@ impl FieldPlan {
         if min_count > 0 {
             // A long template must have more rows to pay for its bytes, and else tries its start alone.
             for (index, (row_count, _)) in summarize_templates(&values, &mappings).into_iter().enumerate() {
-                if (row_count as usize)
-                    < min_count as usize * mappings[index].text.len().div_ceil(2 * SHORT_TEMPLATE_BYTES)
+                if values[index].text.len() > SHORT_TEMPLATE_BYTES
+                    && (row_count as usize)
+                        < min_count as usize * mappings[index].text.len().div_ceil(2 * SHORT_TEMPLATE_BYTES)
                 {
                     mappings[index] = map_value(values[index], detail, SHORT_TEMPLATE_BYTES);
                 }
@@ -176,10 +198,9 @@ impl FieldPlan {
                 _ => {}
             }
         }
-        let templates: HashSet<(Kind, &[u8])> =
-            mappings.iter().map(|mapping| (mapping.kind, mapping.text.as_slice())).collect();
+        let templates: HashSet<_> = mappings.iter().map(Mapping::get_template_key).collect();
         (self.template_count, self.template_bytes) =
-            (templates.len(), templates.iter().map(|(_, text)| text.len()).sum());
+            (templates.len(), templates.iter().map(|(_, _, text)| text.map_or(0, <[u8]>::len)).sum());
         self.mappings = mappings;
     }
 
@@ -219,6 +240,7 @@ impl FieldPlan {
             }
         };
         let mut has_variable = false;
+        mapping.text.reserve_exact(text.len());
         mask_words(text, &mut mapping.text, |word, alphabet| {
             let is_variable = alphabet & DIGITS != 0 || detail >= Detail::Words || is_rare(word);
             if is_variable {
@@ -250,13 +272,13 @@ impl FieldPlan {
 
 /// For each of `values`, the rows of its template, and the one text that they all have, if any.
 fn summarize_templates<'a>(values: &[&'a Value], mappings: &[Mapping]) -> Vec<(u32, Option<&'a [u8]>)> {
-    let mut groups: HashMap<(Kind, &[u8]), _> = HashMap::default();
+    let mut groups: HashMap<_, _> = HashMap::with_capacity(values.len());
     for (value, mapping) in values.iter().zip(mappings) {
         let text = if value.kind == Kind::Exact { Some(&*value.text) } else { value.only_text.as_deref() };
-        let group = groups.entry((mapping.kind, &mapping.text)).or_insert((0, text));
+        let group = groups.entry(mapping.get_template_key()).or_insert((0, text));
         *group = (group.0 + value.count, text.filter(|_| group.1 == text));
     }
-    mappings.iter().map(|mapping| groups[&(mapping.kind, mapping.text.as_slice())]).collect()
+    mappings.iter().map(|mapping| groups[&mapping.get_template_key()]).collect()
 }
 
 fn parse_exact_number(value: &Value) -> Option<Decimal> {

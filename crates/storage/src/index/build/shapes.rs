@@ -26,7 +26,7 @@ impl Shapes {
         limit_columns(&mut plans, budget.column_bytes);
         for plan in &mut plans {
             let max_count = MAX_FIELD_TEMPLATES + if plan.is_message { row_count / 16 } else { 0 };
-            plan.apply(collector, plan.detail);
+            plan.apply(collector, plan.get_first_detail(collector, max_count));
             while plan.template_count > max_count || plan.template_bytes as u64 > budget.template_bytes {
                 plan.apply(collector, plan.detail.reduce());
             }
@@ -50,15 +50,13 @@ impl Shapes {
 
     /// The anonymous template gets 0.
     fn number_templates(&mut self, collector: &Collector) {
-        let mut ids: HashMap<(usize, Kind, &[u8]), u32> =
-            HashMap::from_iter([((ANONYMOUS_FIELD, Kind::Text, &[][..]), 0)]);
+        let mut ids: HashMap<_, u32> = HashMap::from_iter([((ANONYMOUS_FIELD, Kind::Text, None), 0)]);
         self.template_ids.resize(collector.values.len(), 0);
         for (&value_id, mapping) in
             self.plans.iter().flat_map(|plan| plan.value_ids.iter().zip(&plan.mappings))
         {
             let next_id = ids.len() as u32;
-            self.template_ids[value_id as usize] =
-                *ids.entry((mapping.field, mapping.kind, &mapping.text)).or_insert(next_id);
+            self.template_ids[value_id as usize] = *ids.entry(mapping.get_template_key()).or_insert(next_id);
         }
     }
 
