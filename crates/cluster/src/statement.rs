@@ -5,6 +5,17 @@ use insitu_query::pattern::Pattern;
 use insitu_query::request::Operation;
 use insitu_query::syntax::{SyntaxError, parse_filter, parse_pattern};
 
+/// A node reads all context lines of a match at once.
+const MAX_CONTEXT_LINES: u32 = 10_000;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum StatementError {
+    #[error(transparent)]
+    Syntax(#[from] SyntaxError),
+    #[error("a context of {0} lines exceeds the limit of {MAX_CONTEXT_LINES}")]
+    Context(u32),
+}
+
 pub(crate) enum Statement {
     Filter(Filter),
     Pattern(Pattern),
@@ -13,12 +24,17 @@ pub(crate) enum Statement {
 }
 
 impl Statement {
-    pub fn parse(operation: &Operation) -> Result<Statement, SyntaxError> {
+    pub fn parse(operation: &Operation) -> Result<Statement, StatementError> {
         match operation {
-            Operation::Search { filter, .. } | Operation::Stats { filter, .. } => {
-                parse_filter(filter).map(Statement::Filter)
+            Operation::Search { context: count, .. } | Operation::Context { count, .. }
+                if *count > MAX_CONTEXT_LINES =>
+            {
+                Err(StatementError::Context(*count))
             }
-            Operation::Traces { pattern, .. } => parse_pattern(pattern).map(Statement::Pattern),
+            Operation::Search { filter, .. } | Operation::Stats { filter, .. } => {
+                Ok(Statement::Filter(parse_filter(filter)?))
+            }
+            Operation::Traces { pattern, .. } => Ok(Statement::Pattern(parse_pattern(pattern)?)),
             _ => Ok(Statement::Plain),
         }
     }

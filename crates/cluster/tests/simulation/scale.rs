@@ -98,14 +98,14 @@ fn print_traffic() {
     };
     for node_count in [100, 1_000, 2_000, 10_000] {
         simulate(async {
-            print_plans(&start_flagship_fleet(node_count).await, FLAGSHIP, &[0, 1, 3]).await;
+            print_plans(&start_flagship_fleet(node_count).await, FLAGSHIP, &[0, 1, 5]).await;
         });
         simulate(async {
             let steps =
                 [("a", 0..5_000_000, 0..70), ("b", 4_500_000..9_500_000, 0..70), ("rare", 0..2_000, 2..4)];
             let fleet = start_fleet(node_count, &steps).await;
             print_plans(&fleet, "{a}", &[0]).await;
-            print_plans(&fleet, "{a} then {rare}", &[0, 4, 5, 6]).await;
+            print_plans(&fleet, "{a} then {rare}", &[0, 3, 4, 5, 6]).await;
             print_plans(&fleet, "{a} then {b}", &[0, 2]).await;
         });
     }

@@ -1,0 +1,39 @@
+# Admission and memory under overload
+
+A query needs every node. If each node sheds on its own, each sheds different queries and none is complete.
+
+## Refusing at the coordinator
+
+Nearly every query has a session on every node, so a node's session table is a view of the whole fleet's load that costs no message. A
+coordinator starts no query while its own table holds 16. The per-node queue, ordered by one fleet-wide rank, only catches the overshoot.
+No other design was built.
+
+200 agents on one 32-core machine with other load, flagship variants, `insitu-bench load --users 10,20,100 --interval 1s --duration 8s`:
+
+| Offered per second | Right answers per second | Refused | Partial, truncated or wrong |
+| --- | --- | --- | --- |
+| 10 | 9.9 | 0 | 0 |
+| 20 | 17.7 | 0 | 0 |
+| 100 | 23.6 | 555 of 800 | 0 |
+
+Reading the code showed a hole. A paused coordinator's sessions stay on every node until their timeout, so one that was paused with 16 queries
+would have blocked the fleet for a minute. Sessions of a stalled coordinator are no longer counted. Counting only recently active sessions was
+rejected without a trial: nodes that finish early would admit more while the slow ones still work.
+
+## Waiting for memory
+
+At first a reservation that did not fit failed at once, for fear of deadlock across nodes. By the estimates, only two broad joins would have
+fitted, and a third would have been truncated. Now memory is split by use. Owners wait in rank order, and a sender that gets no memory for a whole
+pass in 2 s scans once per owner instead, which breaks every cycle.
+
+8 agents with one full-size hour each, 16 concurrent queries, highest peak RSS of any agent:
+
+| Load | Fixed page sizes | Pages divided by the coordinator's query count |
+| --- | --- | --- |
+| Broad joins of 8.6 million tuples: all complete, in 5.6 s | 203 MiB | not measured |
+| Line exports on one coordinator | 587 MiB | 121 MiB, on half the window |
+| Trace exports on one coordinator | 319 MiB | 116 MiB, on half the window |
+| Trace exports of a 4.3 million trace step on one coordinator | 443 MiB | 252 MiB |
+
+The two trace rows of the first column already had the first fetch divided. Their second column also has 512 instead of 2,048 traces per page,
+and half the winners per join. One join of all 52 million tuples ran in 5 passes and 5.9 s, and peaked at 97 MiB.

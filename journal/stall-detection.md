@@ -1,0 +1,44 @@
+# Telling a stalled node from a slow one
+
+A log has one copy, so a node that stalls must be named, and one that is merely slow must not be. The code is in
+`crates/cluster/src/fanout`. Times marked "virtual" are from the simulation. The others are from real agents on one busy 32-core
+machine (`cargo test --test end_to_end stalls -- --nocapture`, the slowest of 5 concurrent queries).
+
+## Who may blame whom
+
+The fault test requires that no healthy node is ever named. Three designs were run against it.
+
+| Design | Result |
+| --- | --- |
+| A callee sends heartbeats on a timer | Failed within the first 400 seeds. A relay that could send but not receive looked healthy, and named its whole group as stalled |
+| Heartbeats only answer polls, and a caller rejects blame from a callee that was silent | Passed those seeds. On seeds 400 to 4,000, all 8 threads found a failure. When a cut healed after about 700 ms, queued heartbeats arrived just before the false verdict and cleared the silence |
+| A poll says whether the caller hears the callee, and a node's stall clock runs only while it is heard | Passed 4,000 seeds. This is the design |
+
+Two of the second design's failures were faults of the simulated network, where healing one node's cut also healed part of another's.
+That left a cut between a relay and its leaves alone. The network was fixed. The protocol still names such leaves as stalled, since
+each leaf is asked over one path.
+
+## Ten stalled nodes within one second
+
+| Case | Before | Change | After |
+| --- | --- | --- | --- |
+| 10 of 100 paused, among them the coordinator, two relays of one group and a leaf of it | 1,198 ms virtual | A silent coordinator gets no relay role, and after two hedges every leaf's wait is 200 ms shorter | under 1 s |
+| The next query, on another coordinator | 217 ms virtual over healthy | Stalled nodes that are not peers get no role for 30 s | under 30 ms |
+| 10 adjacent nodes of 36 paused, next query from a new CLI process | 1.0 to 1.25 s | Coordinators are tried in random order, and a connection that is not up in 20 ms is hedged | 0.08 to 0.10 s |
+| The coordinator's own disk hangs | 1.46 s | See below | 0.75 s |
+
+My first guess for the third row was that the suspects had not spread. They had: the client dialled the paused nodes one after another,
+in inventory order, at 100 ms each.
+
+## Hung disks
+
+A store call counts as advancing while it or an earlier call advances, because scans share threads. At first an earlier call's *return*
+counted too. With five queries on a hung disk, the first gave up at 700 ms, and the probable effect was that its cancelled call returned and
+restarted the others' timeouts. Now only progress counters count. Snapshots are also closed on a blocking thread now, since `close` can hang.
+The two changes were measured only together.
+
+## Hedging the coordinator
+
+A hedge repeats the whole query. At first the coordinator that spoke last won. With a load average of 150, a large `stats` query used 4 to 10
+times its CPU in 5 of 15 runs, probably because a fresh attempt kept replacing one that was briefly silent. Now an older attempt survives until
+another sends a record, and the hedge delay grows with the query's age. That case was not measured again.
