@@ -17,7 +17,8 @@ The cost model said that up to 250,000 tuples should simply go to the coordinato
 | Bloom filter, with that call | 25.0 / 25.3 / 23.4 | 6.0 / 5.8 / 5.2 |
 | Bloom filter, the source riding on the count reply (the default) | 23.2 / 23.6 / 21.5 | 4.6 / 4.4 / 3.8 |
 
-So a Bloom filter is used while it goes to few nodes, and the smaller sorted set when it goes to many.
+So the planner weighs the Bloom filter's saved CPU time against its extra bytes at 100 MB/s. A first rule counted only the filter's own size. It chose Bloom
+for 2,000 IDs against 5 million tuples on 100 simulated nodes, where false positives made that 1.63 MB instead of 1.00.
 
 In the simulation at 1,000 nodes, each payment node has about 3,600 tuples (39 KB) and the filter is 24 KB. The model's rule, that a node's tuples must be
 twice the filter, left it out: 4.14 MB in all and 1.42 MB into the coordinator. Forcing it gave 3.88 and 0.61 MB, so the factor is now 1.25. Part of

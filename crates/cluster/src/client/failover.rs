@@ -56,7 +56,8 @@ pub(super) struct Failover {
     last_error: Option<String>,
     resume: Option<Resume>,
     is_resumed: bool,
-    /// The hashes of the returned trace IDs. Without a lost node's events, a trace can fall behind the cursor.
+    /// The hashes of the returned trace IDs. Without a lost node's events, a trace's match time can move
+    /// back into a later page.
     returned_traces: (HashSet<u64>, RandomState),
 }
 
@@ -234,7 +235,7 @@ impl Failover {
     fn accept_records(&mut self, mut records: Vec<Record>) -> Vec<Record> {
         let (hashes, hasher) = &mut self.returned_traces;
         records.retain(|record| match record {
-            Record::Trace(trace) => hashes.insert(hasher.hash_one(&trace.trace_id)) || !self.is_resumed,
+            Record::Trace(trace) => hashes.insert(hasher.hash_one(&trace.trace_id)),
             _ => true,
         });
         let cursor = match records.last_mut() {
@@ -243,7 +244,7 @@ impl Failover {
                 Cursor::Trace { match_time: trace.match_time, trace_id: trace.trace_id.clone() }
             }
             Some(Record::Summary(summary)) => {
-                self.check_resumed_summary(summary);
+                self.check_trace_count(summary);
                 records.splice(..0, std::mem::take(&mut self.attempts[0].held_records));
                 return records;
             }
@@ -270,15 +271,13 @@ impl Failover {
     }
 
     /// A trace that got a newer event between two coordinators' snapshots may have moved ahead of the cursor.
-    fn check_resumed_summary(&self, summary: &mut Summary) {
-        let (true, Some(resume), Operation::Traces { .. }) =
-            (self.is_resumed, &self.resume, &self.request.operation)
-        else {
+    fn check_trace_count(&self, summary: &mut Summary) {
+        let (Some(resume), Operation::Traces { .. }) = (&self.resume, &self.request.operation) else {
             return;
         };
         summary.returned = resume.returned_count;
         let expected_count = summary.count.total.min(self.request.options.limit.unwrap_or(u64::MAX));
-        if summary.returned < expected_count && summary.status == Status::Complete {
+        if self.is_resumed && summary.returned < expected_count && summary.status == Status::Complete {
             summary.status = Status::Truncated;
             summary.reason =
                 Some("the coordinator failed, and the matches changed before another took over".into());

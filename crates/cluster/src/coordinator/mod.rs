@@ -4,6 +4,7 @@ mod connection;
 mod ledger;
 mod lines;
 mod planner;
+mod selection;
 mod simple_operations;
 mod timeline_builder;
 mod timelines;

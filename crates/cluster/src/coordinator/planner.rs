@@ -19,9 +19,6 @@ const MAX_SENDER_TUPLES: u64 = 3_000_000;
 const MAX_SOURCE_TUPLES: u64 = 250_000;
 /// Fewer tuples cross a network in less time than an extra call for the source's takes.
 const MIN_TUPLES_FOR_SOURCE_CALL: u64 = 40_000;
-/// A Bloom filter is four times faster to build and probe than a sorted set, and a quarter larger. It is used
-/// while the IDs times the nodes that get them stay below this, where the extra bytes are at most 60 KB.
-const MAX_BLOOM_IDS_SENT: u64 = 200_000;
 const FILTER_BYTES_PER_ID: f64 = 1.2;
 /// A filter must be this much smaller than a node's other tuples, which pays if at most a fifth of them pass.
 const MIN_SAVING_FACTOR: f64 = 1.25;
@@ -69,13 +66,24 @@ pub(super) fn is_filter_worthwhile(
     }
 }
 
+/// A Bloom filter is faster to build and to probe. A sorted set is smaller and has fewer false positives.
+/// The figures are the differences in `journal/id-filter.md`.
 pub(super) fn choose_filter_kind(
     overrides: &PlanOverrides,
     source: &Source,
+    total_tuple_count: u64,
     target_count: usize,
 ) -> SemiJoin {
-    let is_cheap_to_send = source.tuple_count.saturating_mul(target_count as u64) <= MAX_BLOOM_IDS_SENT;
-    get_forced_filter(overrides).unwrap_or(if is_cheap_to_send {
+    const NANOS_PER_BYTE: f64 = 10.0;
+    const SAVED_NANOS_PER_ID: f64 = 20.0;
+    const SAVED_NANOS_PER_PROBE: f64 = 9.0;
+    const EXTRA_BYTES_PER_ID: f64 = 0.3;
+    const EXTRA_BYTES_PER_PROBE: f64 = 0.006 * ENCODED_TUPLE_BYTES as f64;
+    let (ids, probes, targets) = (source.tuple_count as f64, total_tuple_count as f64, target_count as f64);
+    let saved_nanos = ids * SAVED_NANOS_PER_ID + probes / targets * SAVED_NANOS_PER_PROBE;
+    let extra_bytes = ids * targets * EXTRA_BYTES_PER_ID + probes * EXTRA_BYTES_PER_PROBE;
+    let is_bloom_faster = saved_nanos > extra_bytes * NANOS_PER_BYTE;
+    get_forced_filter(overrides).unwrap_or(if is_bloom_faster {
         SemiJoin::Bloom
     } else {
         SemiJoin::SortedSet
@@ -124,6 +132,21 @@ mod tests {
         assert_eq!(plan(&[100_000; 1_000], 1_000), Some((256, 1)));
         assert_eq!(plan(&[20_000_000], 1_000), Some((80, 7)));
         assert_eq!(plan(&[6_000_000], 1), Some((1, 4)));
+    }
+
+    #[test]
+    fn bloom_filter_goes_to_few_nodes_and_sorted_set_to_many() {
+        let choose = |tuple_count, total, target_count| {
+            choose_filter_kind(
+                &PlanOverrides::default(),
+                &Source { tuple_count, is_inline: false },
+                total,
+                target_count,
+            )
+        };
+        assert_eq!(choose(20_000, 130_000, 2), SemiJoin::Bloom);
+        assert_eq!(choose(20_000, 130_000, 30), SemiJoin::SortedSet);
+        assert_eq!(choose(2_000, 5_000_000, 100), SemiJoin::SortedSet);
     }
 
     #[test]
