@@ -1,6 +1,6 @@
 //! Keeps the agent's work behind the host's own.
 //!
-//! Linux gives each thread its own nice value, which new threads inherit and from which the I/O priority follows.
+//! Linux gives each thread its own nice value, which new threads inherit and BFQ's I/O priority follows.
 //! The network threads keep the process's value, so that an agent on a busy host still reports progress promptly
 //! and is not taken for stalled. All threads that read logs get one higher value. The indexer must not go lower
 //! still: queries wait for its locks, and journal/priority.md shows healthy nodes named as stalled when it did.
