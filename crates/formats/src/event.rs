@@ -1,7 +1,7 @@
 //! The parsed form of one event.
 
 use crate::Level;
-use crate::limits::{CUT_SEARCH_BYTES, MAX_FRAME_BYTES};
+use crate::limits::MIN_CUT_BYTES;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -121,9 +121,9 @@ impl<'a> Event<'a> {
         self.fields.iter().copied()
     }
 
-    /// Whether the event is the first part of a line that exceeds [`MAX_FRAME_BYTES`]. The next event has
+    /// Whether the event is the first part of a line that exceeds the size limit. The next event has
     /// the rest.
     pub fn is_cut(&self) -> bool {
-        self.raw.len() >= MAX_FRAME_BYTES - CUT_SEARCH_BYTES && self.raw.len() == self.frame.len()
+        self.raw.len() >= MIN_CUT_BYTES && self.raw.len() == self.frame.len()
     }
 }

@@ -19,3 +19,6 @@ pub const MAX_NAME_BYTES: usize = 1024;
 
 /// How far before [`MAX_FRAME_BYTES`] a line may be cut, so that no word is split.
 pub(crate) const CUT_SEARCH_BYTES: usize = 4096;
+
+/// The least length of a part of a cut line, other than the last.
+pub const MIN_CUT_BYTES: usize = MAX_FRAME_BYTES - CUT_SEARCH_BYTES;

@@ -26,3 +26,9 @@ pub fn watch_stop_signals() -> io::Result<impl Future<Output = ()>> {
         }
     })
 }
+
+/// Adds to the umask what keeps other users from reading new files. An index holds words and values of the logs.
+pub fn hide_new_files_from_others() {
+    let inherited_mask = rustix::process::umask(rustix::fs::Mode::RWXO);
+    rustix::process::umask(inherited_mask | rustix::fs::Mode::RWXO);
+}

@@ -1,6 +1,7 @@
 //! Expands the sources into files, and groups the files into streams by name.
 
 use crate::error::{Problem, ReadError};
+use crate::links::LinkChain;
 use crate::names::{self, NameRank};
 use crate::pattern::{Component, Pattern};
 use crate::stamp::Stamp;
@@ -40,6 +41,17 @@ pub(crate) struct Member {
     pub is_archived: bool,
     /// Makes two discoveries differ if another file has taken the name.
     inode: u64,
+}
+
+impl StreamFiles {
+    /// Names such as `worker.1.log` and `worker.2.log`, without a `worker.log`, may be those of two writers.
+    pub fn may_have_several_writers(&self) -> bool {
+        self.members.iter().all(|member| member.rank != NameRank::Live)
+            && self.members.iter().any(|member| {
+                matches!(member.rank, NameRank::Numbered(_))
+                    && names::strip_log_extension(member.get_name()).is_some()
+            })
+    }
 }
 
 impl Member {
@@ -136,7 +148,7 @@ struct Walk {
 impl Walk {
     fn visit_directory(&mut self, pattern: &Pattern, path: &Path, components: &[Component]) {
         if let [Component::Literal(name), rest @ ..] = components {
-            return self.visit_directory(pattern, &path.join(name), rest);
+            return self.visit_child(pattern, &path.join(name), rest);
         }
         let Some(directory) = self.read_directory(path) else { return };
         if !self.visited.insert((directory.real_path.clone(), components.len())) {
@@ -150,8 +162,17 @@ impl Walk {
         for entry in directory.entries.iter().filter(|entry| !entry.file_type.is_file()) {
             if component.matches(entry.get_name()) && !(is_recursive && directory.is_outside_walk(entry)) {
                 let child_components = if is_recursive { components } else { rest };
-                self.visit_directory(pattern, &path.join(entry.get_name()), child_components);
+                self.visit_child(pattern, &path.join(entry.get_name()), child_components);
             }
+        }
+    }
+
+    /// Visits a directory below the pattern's root, where the writers of logs may create symlinks.
+    fn visit_child(&mut self, pattern: &Pattern, path: &Path, components: &[Component]) {
+        match LinkChain::resolve(path).map(|chain| chain.check_access(path)) {
+            Some(Err(error)) if path.is_dir() => self.report_error(path, error),
+            Some(Err(_)) => self.is_reusable = false,
+            Some(Ok(())) | None => self.visit_directory(pattern, path, components),
         }
     }
 
@@ -170,32 +191,26 @@ impl Walk {
     /// Adds the link's target, and the rotated files beside the target, which have no link.
     fn follow_link(&mut self, pattern: &Pattern, link_path: &Path, stream_path: &Path) -> Option<()> {
         self.add_dependency(link_path);
-        let target = self.resolve_link(link_path)?;
+        let chain = LinkChain::resolve(link_path)?;
+        let target = &chain.target;
         let directory = self.read_directory(target.parent()?)?;
         let target_name = target.file_name()?;
         let stream_name = names::list_base_names(target_name).pop()?;
         for entry in &directory.entries {
             if entry.file_type.is_file() && entry.get_stream_name() == stream_name {
-                let is_target = entry.get_name() == target_name;
-                let path =
-                    if is_target { link_path.into() } else { directory.real_path.join(entry.get_name()) };
+                let real_path = directory.real_path.join(entry.get_name());
+                if self.claimed_files.contains(&real_path) {
+                    continue;
+                }
+                if let Err(error) = chain.check_access(&real_path) {
+                    self.report_error(link_path, error);
+                    continue;
+                }
+                let path = if entry.get_name() == target_name { link_path.into() } else { real_path };
                 self.add_member(pattern, &directory, entry, &stream_name, path, stream_path);
             }
         }
         Some(())
-    }
-
-    /// The last path in a chain of symlinks. It need not exist: rotation may just have renamed it.
-    fn resolve_link(&mut self, link_path: &Path) -> Option<PathBuf> {
-        const MAX_LINK_COUNT: usize = 40;
-        let mut path = link_path.to_owned();
-        for _ in 0..MAX_LINK_COUNT {
-            match fs::read_link(&path) {
-                Ok(target) => path = path.parent()?.join(target),
-                Err(_) => return Some(path),
-            }
-        }
-        None
     }
 
     fn add_member(

@@ -29,8 +29,9 @@ pub(crate) struct LogFile {
 
 impl LogFile {
     pub fn open(path: &Path) -> io::Result<Arc<LogFile>> {
-        // Without NONBLOCK, a FIFO that has taken the file's name would block the call.
-        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
+        // Without NONBLOCK, a FIFO that has taken the file's name would block the call. Discovery has resolved
+        // and checked symlinks, so NOFOLLOW refuses one that has taken the name since.
+        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
         let file = rustix::fs::open(path, flags, Mode::empty())?.into();
         Ok(Arc::new(LogFile {
             file,

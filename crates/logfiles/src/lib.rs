@@ -26,6 +26,7 @@ mod file;
 mod fingerprint;
 mod generation;
 mod identity;
+mod links;
 mod mark;
 mod names;
 mod pattern;

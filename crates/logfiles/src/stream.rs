@@ -31,6 +31,8 @@ pub struct Stream {
     /// Oldest first as far as names tell. Loggers differ in how they number files, so a caller that can parse
     /// the content sorts them, stably, by the time of their first event.
     pub generations: Vec<Arc<Generation>>,
+    /// The files may be written at the same time, so only timestamps order the events of two of them.
+    pub may_have_several_writers: bool,
 }
 
 impl Stream {
@@ -187,7 +189,12 @@ impl StreamState {
             identity.generation.clone()
         };
         let generations = contents.iter().filter_map(get_generation).collect();
-        Stream { source_index: files.source_index, path: files.path.clone(), generations }
+        Stream {
+            source_index: files.source_index,
+            path: files.path.clone(),
+            generations,
+            may_have_several_writers: files.may_have_several_writers(),
+        }
     }
 
     pub fn list_fingerprints(&self) -> impl Iterator<Item = &Fingerprint> {

@@ -31,6 +31,8 @@ pub struct LogFile {
     pub content: Content,
     pub stream_index: u32,
     listing: Arc<Listing>,
+    /// In [`Layout::files`].
+    index: u32,
     /// The number of older generations in the stream.
     rank: u64,
     pub head: Head,
@@ -78,6 +80,11 @@ impl LogFile {
 
     pub fn get_stream_path(&self) -> String {
         self.get_stream().path.to_string_lossy().into_owned()
+    }
+
+    /// Equal for the files whose events are ordered by their position.
+    pub fn get_ordered_stream(&self) -> u32 {
+        if self.get_stream().may_have_several_writers { self.index } else { self.index - self.rank as u32 }
     }
 
     /// The position of `offset` in the whole stream.
@@ -144,6 +151,7 @@ impl Layout {
                     content,
                     stream_index: stream_index as u32,
                     listing: listing.clone(),
+                    index: 0,
                     rank: 0,
                     oldest_scanned_time: AtomicI64::new(Micros::MAX),
                     fields: OnceLock::new(),
@@ -156,7 +164,7 @@ impl Layout {
                 },
             );
             for (rank, file) in files[first_index..].iter_mut().enumerate() {
-                file.rank = rank as u64;
+                (file.index, file.rank) = ((first_index + rank) as u32, rank as u64);
             }
         }
         Layout { time, listing, files }

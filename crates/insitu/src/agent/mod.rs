@@ -30,6 +30,7 @@ pub fn run_daemon(
 ) -> anyhow::Result<()> {
     host::raise_descriptor_limit()?;
     let _pid_file = pid_file::claim_state_directory(&config.state_directory)?;
+    host::hide_new_files_from_others();
     let logger = logging::Logger::install(
         &config.state_directory,
         config.limits.audit_log_size.as_u64(),

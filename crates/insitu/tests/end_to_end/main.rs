@@ -15,5 +15,6 @@ mod sample_facts;
 mod samples;
 mod scale;
 mod stalls;
+mod stitching;
 mod support;
 mod tutorial;

@@ -14,9 +14,12 @@ fn a_cut_line_and_an_ambiguous_date_have_a_notice() {
     std::fs::create_dir(logs.path().join("node")).unwrap();
     std::fs::write(logs.path().join("node/app.log"), log).unwrap();
     let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
-    for (word, expected) in
-        [("first", Some("size limit")), ("last", None), ("neighbour", None), ("slashes", Some("date_order"))]
-    {
+    for (word, expected) in [
+        ("first", Some("size limit")),
+        ("last", Some("size limit")),
+        ("neighbour", None),
+        ("slashes", Some("date_order")),
+    ] {
         let summary = cluster.client.run_query(&Query::search(word, ALL_TIME)).unwrap().summary;
         assert_eq!(summary.count.total, 1, "{word}");
         assert_eq!(summary.notices.len(), usize::from(expected.is_some()), "{:?}", summary.notices);

@@ -95,6 +95,31 @@ fn symlink_and_target_are_one_stream_with_the_rotated_files() {
 }
 
 #[test]
+fn another_users_symlink_reaches_only_that_users_files() {
+    const WRITER_UID: Option<u32> = Some(54_321);
+    let logs = LogDirectory::new();
+    for (index, name) in (0..).zip(["../private/key.log", "../own/app.log"]) {
+        logs.write(name, generate_lines(index..index + 1));
+    }
+    let links = [
+        ("directory", "../private"),
+        ("file.log", "../private/key.log"),
+        ("own.log", "../own/app.log"),
+        ("sibling.log", "../private/key.log.1"),
+    ];
+    links.iter().for_each(|(name, target)| logs.create_symlink(name, target));
+    let change_owner = |name| std::os::unix::fs::lchown(logs.get_path(name), WRITER_UID, None);
+    if links.iter().map(|(name, _)| *name).chain(["../own/app.log"]).try_for_each(change_owner).is_err() {
+        return eprintln!("skipped: this user cannot change the owner of a file");
+    }
+    let catalog = logs.open_catalog();
+    let streams = catalog.list().streams;
+    assert_eq!(Vec::from_iter(streams.iter().map(|stream| &stream.path)), [&logs.get_path("own.log")]);
+    let problems = list_problems(&catalog);
+    assert_eq!(problems.iter().filter(|problem| problem.contains("does not own its target")).count(), 3);
+}
+
+#[test]
 fn changes_after_an_idle_period_are_seen_at_once() {
     let logs = LogDirectory::new();
     let catalog = logs.open_glob_catalog(&["current/**/*.{log,out}"]);

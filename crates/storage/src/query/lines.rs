@@ -73,7 +73,7 @@ impl NodeSnapshot {
         for (file_index, locators) in locators {
             let (file, locators) = (&self.files[file_index], Vec::from_iter(locators.into_values()));
             self.read_events(file, &mut file.content.open_reader(&self.work), &locators, |located| {
-                self.add_event_notices(file, located.event);
+                self.add_event_notices(file, &located);
                 lines.insert((file_index, located.locator.offset), create_line(file, &located));
             });
         }
@@ -120,7 +120,7 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
             node: source.node.clone(),
             id: EventId { generation: file.content.generation.id, offset: locator.offset },
         },
-        stream: file.stream_index,
+        stream: file.get_ordered_stream(),
         position: file.get_position(locator.offset),
         resolution: locator.resolution,
         service: event.service.map_or_else(|| source.service.clone(), to_text),

@@ -1,8 +1,10 @@
 //! What a snapshot could not cover, and the node's status.
 
 use super::NodeSnapshot;
+use crate::content::LocatedEvent;
 use crate::layout::LogFile;
-use insitu_formats::Event;
+use insitu_formats::TimeSource;
+use insitu_formats::limits::MIN_CUT_BYTES;
 use insitu_logfiles::{Problem, ReadError};
 use insitu_query::Micros;
 use insitu_query::coverage::{Gap, GapReason};
@@ -66,14 +68,30 @@ impl Findings {
 
 impl NodeSnapshot {
     /// Adds a notice if a returned event is incomplete, or if its date is a guess.
-    pub(super) fn add_event_notices(&self, file: &LogFile, event: &Event<'_>) {
+    pub(super) fn add_event_notices(&self, file: &LogFile, located: &LocatedEvent<'_, '_>) {
+        let event = located.event;
         let notices = [
-            (event.is_cut(), "a line over the size limit is split into several events"),
+            (
+                event.is_cut() || self.is_rest_of_cut_line(file, located),
+                "a line over the size limit is split into several events",
+            ),
             (event.is_date_ambiguous, "the order of day and month is inferred; set `date_order`"),
         ];
         for (_, text) in notices.into_iter().filter(|(applies, _)| *applies) {
             self.findings.lock().notices.insert(format!("in {}, {text}", file.get_stream_path()));
         }
+    }
+
+    /// Only the byte before the event can tell, so it is read only in a plain file, and only for an event that
+    /// takes its time from the previous one.
+    fn is_rest_of_cut_line(&self, file: &LogFile, located: &LocatedEvent<'_, '_>) -> bool {
+        let start = located.buffer_offset + located.event.frame.start as u64;
+        let read_previous_byte = || file.content.open_reader(&self.work).read_prefix(start - 1, 1);
+        located.event.time_source != TimeSource::Own
+            && located.locator.time != file.content.generation.modified
+            && start >= MIN_CUT_BYTES as u64
+            && !file.content.generation.is_compressed
+            && read_previous_byte().is_ok_and(|bytes| !matches!(bytes[..], [] | [b'\n' | 0]))
     }
 
     pub(super) fn create_report(&self, window: Window) -> SnapshotReport {

@@ -55,7 +55,7 @@ pub struct TupleSink<'a> {
 
 impl Sink for TupleSink<'_> {
     fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
-        let mut run = TupleRun { stream: file.stream_index, ..TupleRun::default() };
+        let mut run = TupleRun { stream: file.get_ordered_stream(), ..TupleRun::default() };
         // The last run takes over the batch's vectors, so only an oversized batch is copied.
         while batch.tuples.len() > MAX_RUN_TUPLES {
             let start = batch.tuples.len() - MAX_RUN_TUPLES;

@@ -198,7 +198,7 @@ impl<'a> TraceSearch<'a> {
             self.snapshot.get_fingerprint(located.event).filter(|value| self.fingerprints.contains(value))
         {
             let steps = self.selection.match_event(located, file.get_fields());
-            self.snapshot.add_event_notices(file, located.event);
+            self.snapshot.add_event_notices(file, located);
             output.0.push((fingerprint, Line { steps, ..create_line(file, located) }));
             output.1 += located.event.raw.len() + size_of::<Line>();
         }

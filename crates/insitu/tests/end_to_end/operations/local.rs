@@ -4,6 +4,7 @@ use super::installation::*;
 use insitu_testkit::{Client, LocalCluster, wait_until};
 use std::fs;
 use std::io::Read;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
 
@@ -63,6 +64,16 @@ fn agents_end_with_local_however_it_ends() {
         assert!(signal == Signal::KILL || !process_directory.exists(), "the agent was not reaped");
         wait_until("the agent has ended", TIMEOUT, || Ok(pid_file.try_lock_shared().is_ok())).unwrap();
     }
+}
+
+#[test]
+fn other_users_cannot_read_the_index() {
+    let logs = tempfile::tempdir().unwrap();
+    write_log(&logs.path().join("a"), "a");
+    let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+    cluster.client.wait_until_indexed().unwrap();
+    let index = fs::metadata(cluster.get_node_directory("a").join("index")).unwrap();
+    assert_eq!(index.permissions().mode() & 0o007, 0);
 }
 
 #[test]
