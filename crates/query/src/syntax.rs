@@ -14,7 +14,7 @@ pub const MAX_QUERY_BYTES: usize = 64 * 1024;
 /// The deepest nesting of parentheses and `not`.
 pub const MAX_DEPTH: usize = 64;
 /// The largest count after `times`.
-pub const MAX_TIMES: usize = 1_000;
+pub const MAX_TIMES: usize = 100_000;
 pub const MAX_REGEX_COUNT: usize = 16;
 /// The largest size of one compiled regex.
 pub const MAX_REGEX_BYTES: usize = 4 << 20;

@@ -5,7 +5,7 @@ use crate::protocol::{FetchMode, NodeIndex, Output, TraceSize};
 use insitu_join::TraceEvent;
 use insitu_query::record::Line;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 /// The step events of one trace that a node returns. A match that needs a later one is not marked.
@@ -44,6 +44,7 @@ impl Leaf {
         let size = self.fold_lines(fingerprints, |size: &mut TraceSize, _, line| size.add_line(&line));
         let max_count = (size.event_count as f64 * fraction).ceil() as usize;
         let max_bytes = (size.byte_count as f64 * fraction).ceil() as u64;
+        let required: BTreeSet<_> = required.iter().filter(|(node, ..)| *node == self.node).collect();
         let add_line = |(output, oldest): &mut (Output, BTreeMap<_, _>), fingerprint: u64, line: Line| {
             if required.contains(&(self.node, line.stream, line.position)) {
                 output.trace_lines.push((fingerprint.to_le_bytes(), line));

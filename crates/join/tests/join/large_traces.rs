@@ -72,6 +72,7 @@ fn a_chain_whose_last_step_is_beyond_the_limit_is_not_searched() {
 fn large_counts_match() {
     let events = create_events(7_000, 300, |index| if index < EVENT_COUNT - 1 { 1 } else { 2 });
     check_verdict("{a} times 1000", &events, Some(Verdict::Certain));
+    check_verdict("{a} times 100000 within 1h then {b}", &events, Some(Verdict::Certain));
     check_verdict("{a} times 1000 within 1m then {b}", &events, Some(Verdict::Certain));
     check_verdict("({a} times 2 within 2s) then {b}", &events, Some(Verdict::Certain));
     check_verdict(
