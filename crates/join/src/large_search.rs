@@ -6,10 +6,10 @@
 
 use crate::clocks::{Clocks, TraceEvent};
 use crate::evaluator::Outcome;
-use crate::pruning::retain_predecessors;
+use crate::pruning::{bound_burst_size, retain_predecessors};
 use crate::slack::TraceSlack;
 use insitu_query::Micros;
-use insitu_query::pattern::Sequence;
+use insitu_query::pattern::{Sequence, Within};
 use insitu_query::record::Certainty;
 use std::ops::Range;
 
@@ -116,7 +116,12 @@ fn list_candidates(sequence: &Sequence, events: &[TraceEvent], max_skew: Micros)
         chosen_end -= group.count;
     }
     groups.reverse();
-    Some(groups)
+    let is_too_sparse = |&Within { first_group, last_group, duration }: &Within| {
+        first_group == last_group
+            && bound_burst_size(events, &groups[first_group].candidates, duration)
+                < sequence.groups[first_group].count
+    };
+    (!sequence.limits.iter().any(is_too_sparse)).then_some(groups)
 }
 
 impl Searcher {

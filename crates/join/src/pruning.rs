@@ -1,8 +1,9 @@
-//! A linear pass that keeps the search in a large trace from trying every pair of events.
+//! Linear passes that keep the search in a large trace from trying every pair of events.
 
 use crate::clocks::TraceEvent;
 use foldhash::HashMap;
 use insitu_query::Micros;
+use std::collections::VecDeque;
 
 /// The two latest ends that have different owners, so that one is left when an owner is excluded.
 #[derive(Clone, Copy, Default)]
@@ -46,4 +47,18 @@ pub(crate) fn retain_predecessors(
                 .get(&(event.node, event.stream))
                 .is_some_and(|&last| last > event.position)
     });
+}
+
+/// An upper bound on how many of `candidates`, which are indexes into `events` in time order, can lie within
+/// `duration`. Skew can align the bursts of different nodes, but cannot make one node's burst denser.
+pub(crate) fn bound_burst_size(events: &[TraceEvent], candidates: &[u32], duration: Micros) -> usize {
+    // The ends of the node's events in the current window, and the most that any window had.
+    let mut windows_by_node: HashMap<u32, (VecDeque<Micros>, usize)> = HashMap::default();
+    for event in candidates.iter().map(|&index| &events[index as usize]) {
+        let (ends, max_count) = windows_by_node.entry(event.node).or_default();
+        while ends.pop_front_if(|end| end.saturating_add(duration) < event.time).is_some() {}
+        ends.push_back(event.get_end());
+        *max_count = ends.len().max(*max_count);
+    }
+    windows_by_node.values().map(|(_, max_count)| max_count).sum()
 }

@@ -107,8 +107,8 @@ impl TimelineBuilder {
             let found = match &self.sampled_match {
                 None => find_match(matcher.get_context(pattern), &events),
                 Some((all_events, found)) => found.clone().map(|found| {
-                    let find_index =
-                        |&index: &usize| events.iter().position(|event| *event == all_events[index]);
+                    let indexes: BTreeMap<&TraceEvent, usize> = events.iter().zip(0..).collect();
+                    let find_index = |&index: &usize| indexes.get(&all_events[index]).copied();
                     Match { events: found.events.iter().filter_map(find_index).collect(), ..found }
                 }),
             };

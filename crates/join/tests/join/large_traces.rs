@@ -97,6 +97,14 @@ fn a_rate_that_several_nodes_do_not_reach_together_does_not_match() {
 }
 
 #[test]
+fn a_rate_above_the_sum_of_the_nodes_rates_does_not_match() {
+    let events = create_events(250, 4, |_| 1);
+    check_verdict("{a} times 8 within 1ms", &events, Some(Verdict::Possible));
+    check_verdict("{a} times 9 within 1ms", &events, None);
+    check_verdict("{a} times 405 within 100ms", &events, None);
+}
+
+#[test]
 fn a_failing_end_of_the_chain_is_searched_once() {
     let events = create_events(7_000, 1, |index| 1 << (index % 3));
     check_verdict("{a} then ({b} times 2 within 20ms)", &events, None);
