@@ -2,7 +2,8 @@
 //!
 //! [`open_store`] returns a [`LogStore`](insitu_query::store::LogStore). The data takes this way:
 //!
-//! - `content` reads the bytes and events of one generation of a log.
+//! - `content` reads the bytes and events of one generation of a log, and `boundary` finds where a parse
+//!   can start inside it.
 //! - `index` is the file format. A *segment* covers ranges of any number of generations, in *blocks* of about
 //!   1 MB with one *row* per event. A row's *shape* is a *template* for each of its fields.
 //! - `indexer` builds and merges segments in the background, within a disk budget.
