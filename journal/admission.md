@@ -37,3 +37,6 @@ pass in 2 s scans once per owner instead, which breaks every cycle.
 
 The two trace rows of the first column already had the first fetch divided. Their second column also has 512 instead of 2,048 traces per page,
 and half the winners per join. One join of all 52 million tuples ran in 5 passes and 5.9 s, and peaked at 97 MiB.
+
+One oversized trace was in memory both decoded and encoded, on each hop. Sending its lines in parts of 1 MiB lowered the coordinator's peak from 277 to
+227 MiB for 500,000 events on 4 nodes. For 200 lines of 1 MB, it lowered the coordinator's from 291 to 128 MiB and the leaf's from 351 to 142 MiB.

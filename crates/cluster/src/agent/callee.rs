@@ -7,6 +7,7 @@ use crate::fanout::{CallControl, Tree};
 use crate::owner::join_partition;
 use crate::protocol::{
     Call, Hello, NodeIndex, Open, Reply, Start, Task, ToCallee, ToCaller, Wire, WireError, WireWriter,
+    split_leading_parts,
 };
 use crate::runtime::to_duration;
 use crate::timing::run_until;
@@ -170,6 +171,9 @@ async fn send_result(writer: &mut WireWriter, result: Result<Reply, GapReason>) 
     for batch in reply.output.batches.extract_if(.., |batch| batch.bytes.len() >= MIN_BATCH_FRAME_BYTES) {
         writer.send(&ToCaller::Batch(batch.node)).await?;
         writer.send_frame(batch.bytes).await?;
+    }
+    for lines in split_leading_parts(&mut reply.output.trace_lines, |entry| &entry.1) {
+        writer.send(&ToCaller::TraceLines(lines)).await?;
     }
     writer.send(&ToCaller::Reply(Box::new(reply))).await
 }

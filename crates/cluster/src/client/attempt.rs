@@ -6,20 +6,23 @@ use crate::timing::{MAX_HEDGE_DELAY, POLLS_PER_HEDGE_DELAY, Ticker};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 
-use insitu_query::record::Record;
+use insitu_query::record::{Line, Record};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio_util::sync::CancellationToken;
 
 pub(super) struct Attempt {
     pub coordinator_index: usize,
-    /// `Ok(None)` is a part of a message or, as the first item, the connection. The query is sent only after that.
+    /// `Ok(None)` is a part of a message or, as the first item, the connection. The query is sent
+    /// only after that.
     pub messages: BoxStream<'static, Result<Option<ToClient>, WireError>>,
     pub is_connected: bool,
     pub silence: Duration,
     pub lost: Vec<Loss>,
     /// The records that no cursor can resume after, which are held back until the summary.
     pub held_records: Vec<Record>,
+    /// The first events of the next trace.
+    pub held_events: Vec<Line>,
 }
 
 struct Connection {
@@ -66,6 +69,7 @@ impl Attempt {
             silence: Duration::ZERO,
             lost: Vec::new(),
             held_records: Vec::new(),
+            held_events: Vec::new(),
         }
     }
 }

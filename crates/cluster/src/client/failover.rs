@@ -1,7 +1,7 @@
 //! Runs a query on one coordinator after another until one of them completes it.
 //!
-//! A silent coordinator is hedged, and the first to send a record continues. Each new one resumes strictly after
-//! the last record that the user has.
+//! A silent coordinator is hedged, and the first to send a record continues. Each new one resumes
+//! strictly after the last record that the user has.
 
 use super::attempt::Attempt;
 use super::{ClientError, ClientState};
@@ -222,7 +222,12 @@ impl Failover {
         self.client.preferred_coordinator.store(attempt.coordinator_index, Relaxed);
         match message {
             Some(ToClient::Progress(progress)) => return vec![Record::Progress(progress)],
-            Some(ToClient::Records(records)) => {
+            Some(ToClient::Events(events)) => attempt.held_events.extend(events),
+            Some(ToClient::Records(mut records)) => {
+                if let Some(Record::Trace(trace)) = records.first_mut() {
+                    trace.events.splice(..0, std::mem::take(&mut attempt.held_events));
+                }
+
                 self.candidates.extend(self.attempts.drain(..index).map(|attempt| attempt.coordinator_index));
                 return self.accept_records(records);
             }

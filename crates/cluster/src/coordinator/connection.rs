@@ -4,7 +4,9 @@ use super::{Activity, Coordinator, LINES_PER_MESSAGE, build_refusal};
 use crate::agent::session::{Refusal, Session, VerifiedQuery};
 use crate::agent::sessions::Attachment;
 use crate::agent::{Agent, find_node};
-use crate::protocol::{FromClient, NodeIndex, Parameters, Start, ToClient, Wire, WireReader, WireWriter};
+use crate::protocol::{
+    FromClient, NodeIndex, Parameters, Start, ToClient, Wire, WireReader, WireWriter, split_leading_parts,
+};
 use crate::runtime::to_duration;
 use crate::statement::is_administrative;
 use crate::timing::{run_until, run_with};
@@ -177,7 +179,11 @@ async fn write_messages(
 }
 
 fn split_message(message: ToClient) -> Vec<ToClient> {
-    let ToClient::Records(records) = message else { return vec![message] };
+    let ToClient::Records(mut records) = message else { return vec![message] };
+    if let [Record::Trace(trace)] = &mut records[..] {
+        let parts = split_leading_parts(&mut trace.events, |line| line);
+        return parts.into_iter().map(ToClient::Events).chain([ToClient::Records(records)]).collect();
+    }
     let mut records = records.into_iter();
     let part_count = records.len().div_ceil(LINES_PER_MESSAGE);
     (0..part_count).map(|_| ToClient::Records(records.by_ref().take(LINES_PER_MESSAGE).collect())).collect()

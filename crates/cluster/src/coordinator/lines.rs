@@ -10,7 +10,8 @@ use insitu_trust::Node;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Up to this limit, the count call also finds all keys. Every node sends this many, so more are found in pages.
+/// Up to this limit, the count call also finds all keys. Every node sends this many, so more are
+/// found in pages.
 const MAX_FIRST_KEYS: u64 = 1_000;
 const EXPORT_FIRST_KEYS: u64 = 100;
 /// The keys that an export buffers, shared between the nodes in proportion to their matches.

@@ -271,7 +271,8 @@ impl<'a> Coordinator<'a> {
         }
         let mut findings = std::mem::take(&mut self.findings);
         if let count @ 1.. = findings.unknown_trace_count {
-            findings.notices.push(format!("the nodes of {count} matches were lost, so those have no events and an ID that starts with \"unknown-\""));
+            let notice = format!("the nodes of {count} matches were lost, so they have no events");
+            findings.notices.push(notice + " and an ID that starts with \"unknown-\"");
         }
         let status = match findings.truncation {
             Some(_) => Status::Truncated,

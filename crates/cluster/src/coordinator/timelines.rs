@@ -42,7 +42,8 @@ impl Coordinator<'_> {
         self.emit_page(&[winner], &Subject::Id(key), false).await;
     }
 
-    /// Emits the timelines of `winners`, which are newest first, up to the limit. Returns whether it did so in time.
+    /// Emits the timelines of `winners`, which are newest first, up to the limit. Returns whether it did
+    /// so in time.
     pub(super) async fn emit_timelines(&mut self, mut winners: &[Winner], matcher: &Arc<Matcher>) -> bool {
         let subject = Subject::Pattern(matcher.clone());
         let max_length = (MAX_PAGE_FINGERPRINTS / self.session.get_nodes().len())

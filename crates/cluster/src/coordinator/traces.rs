@@ -198,7 +198,8 @@ impl Coordinator<'_> {
     }
 }
 
-/// Owners are spaced evenly over `live_nodes`, and so over the grid's layers, from a start that varies by query.
+/// Owners are spaced evenly over `live_nodes`, and so over the grid's layers, from a start that
+/// varies by query.
 async fn call_owner(
     session: &Arc<Session>,
     number: u32,

@@ -82,7 +82,7 @@ impl Link {
                 wire
             }
         };
-        let mut batches = Vec::new();
+        let (mut batches, mut trace_lines) = (Vec::new(), Vec::new());
         let (mut is_stop_sent, mut poll_ticker) = (false, Ticker::new(poll_period));
         loop {
             let message = tokio::select! {
@@ -111,6 +111,7 @@ impl Link {
                 Some(ToCaller::Batch(node)) => {
                     batches.push(Batch { node, bytes: wire.reader.receive_frame().await? })
                 }
+                Some(ToCaller::TraceLines(lines)) => trace_lines.extend(lines),
                 Some(ToCaller::Refusal(reason)) => return Err(reason),
                 Some(ToCaller::Reply(mut reply)) => {
                     let sent = std::mem::take(&mut wire.writer.byte_count);
@@ -118,6 +119,7 @@ impl Link {
                     reply.received_bytes.extend([(self.node, sent), (self.session.own_node, received)]);
                     reply.received_bytes.extend(self.forwarder.map(|node| (node, sent + received)));
                     reply.output.batches.append(&mut batches);
+                    reply.output.trace_lines.append(&mut trace_lines);
                     return Ok(*reply);
                 }
             }

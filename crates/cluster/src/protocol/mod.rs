@@ -4,7 +4,9 @@ mod reply;
 mod task;
 mod wire;
 
-pub(crate) use reply::{Batch, CompactKey, NodeKeys, NodeTuples, Output, Reply, TraceSize};
+pub(crate) use reply::{
+    Batch, CompactKey, NodeKeys, NodeTuples, Output, Reply, TraceSize, split_leading_parts,
+};
 pub(crate) use task::{FetchMode, JoinTask, KeyPage, Partition, SemiJoinFilter, Task};
 pub(crate) use wire::{Wire, WireError, WireReader, WireWriter, decode, encode};
 
@@ -12,7 +14,7 @@ use bytes::Bytes;
 use insitu_join::ClockOffset;
 use insitu_query::Micros;
 use insitu_query::coverage::{GapReason, Round};
-use insitu_query::record::{LineKey, Progress, Record};
+use insitu_query::record::{Line, LineKey, Progress, Record};
 use insitu_query::request::Request;
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +75,8 @@ pub(crate) enum ToClient {
     Progress(Progress),
     /// The nodes that are lost so far. It precedes the records that lack them.
     Lost(Vec<Loss>),
+    /// Some of the events of the trace that follows.
+    Events(Vec<Line>),
     Records(Vec<Record>),
     Error(String),
 }
@@ -154,6 +158,8 @@ pub(crate) enum ToCaller {
     NeedInventory,
     /// The next frame is a tuple batch of this node, and belongs to the reply that follows.
     Batch(NodeIndex),
+    /// Some of the trace lines of the reply that follows.
+    TraceLines(Vec<([u8; 8], Line)>),
     Reply(Box<Reply>),
     /// The callee cannot take its role.
     Refusal(GapReason),

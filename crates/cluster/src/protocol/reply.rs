@@ -102,7 +102,8 @@ impl TraceSize {
         self.add(line.trace_id.as_deref().unwrap_or_default(), 1, Self::measure_line(line));
     }
 
-    /// Keeps W3C's spelling of the ID, or else the longest, and of those the least, whatever the order of the calls.
+    /// Keeps W3C's spelling of the ID, or else the longest, and of those the least, whatever the order of
+    /// the calls.
     fn add(&mut self, trace_id: &str, event_count: u64, byte_count: u64) {
         const W3C_ID_LENGTH: usize = 32;
         let get_rank = |id: &str| (id.len() != W3C_ID_LENGTH, Reverse(id.len()));
@@ -188,4 +189,24 @@ impl Output {
             }
         }
     }
+}
+
+/// Removes and returns all but the last part of `items`. A large result is sent as such parts, so that it is
+/// never in memory both decoded and encoded.
+pub(crate) fn split_leading_parts<T>(items: &mut Vec<T>, get_line: impl Fn(&T) -> &Line) -> Vec<Vec<T>> {
+    const PART_BYTES: u64 = 1 << 20;
+    let mut parts = Vec::new();
+    if items.iter().map(|item| TraceSize::measure_line(get_line(item))).sum::<u64>() <= PART_BYTES {
+        return parts;
+    }
+    let mut byte_count = 0;
+    for item in std::mem::take(items) {
+        if byte_count >= PART_BYTES {
+            parts.push(std::mem::take(items));
+            byte_count = 0;
+        }
+        byte_count += TraceSize::measure_line(get_line(&item));
+        items.push(item);
+    }
+    parts
 }

@@ -106,6 +106,17 @@ fn truncated_timeline_keeps_the_events_of_a_match() {
 }
 
 #[test]
+fn large_timeline_arrives_whole_and_in_file_order() {
+    simulate(async {
+        let events =
+            (0..6_000).map(|index| Event { time: WINDOW.since + index, trace: 0, word: "ok" }).collect();
+        let fleet = Fleet::new(6, vec![Vec::new(), events], Limits::default()).start_agents().await;
+        let answer = fleet.run_query(0, &build_traces_request("{ok}")).await;
+        assert!(answer.list_traces()[0].events.iter().map(|line| line.position).eq(0..6_000));
+    });
+}
+
+#[test]
 fn timelines_beyond_one_page_of_bytes_are_fetched_in_several() {
     simulate(async {
         let (fleet, request) = (Fleet::start(6, 4, 300).await, build_traces_request(FLAGSHIP));

@@ -22,7 +22,8 @@ struct Traffic {
     stats: Stats,
 }
 
-/// Each entry of `steps` is a word, the traces that have one event with it, and the share of the nodes that log it.
+/// Each entry of `steps` is a word, the traces that have one event with it, and the share of the nodes
+/// that log it.
 async fn start_fleet(node_count: usize, steps: &[(&'static str, Range<u32>, Range<usize>)]) -> Fleet {
     let (mut rng, mut events) = (StdRng::seed_from_u64(0), vec![Vec::new(); node_count]);
     for (step, (word, traces, services)) in (0..).zip(steps) {
