@@ -7,6 +7,7 @@ use insitu_query::aggregate::{AggregateSpec, GroupBy};
 use insitu_query::filter::{CANONICAL_FIELDS, Filter, Predicate, Target, Test};
 use insitu_query::record::{NodeReport, Record, Status, Summary};
 use insitu_query::request::{Operation, Options, Request};
+use insitu_query::store::StoreStatus;
 use insitu_query::syntax::{parse_filter, parse_pattern, quote_value};
 use insitu_query::time::{SECOND, to_timestamp};
 
@@ -47,8 +48,12 @@ pub async fn explain_zeros(runner: &Runner<'_>, request: &Request, summary: &mut
     }
     let predicates: Vec<&Predicate> = filters.iter().flat_map(Filter::get_predicates).collect();
     let diagnosis = Diagnosis { runner, request, summary };
-    let (window, fields, services, untraced) = tokio::join!(
-        diagnosis.check_window(),
+    let check_logs = async {
+        let stores = diagnosis.list_stores().await;
+        (diagnosis.check_window(&stores).await, report_nodes_without_logs(&stores))
+    };
+    let ((window, nodes_without_logs), fields, services, untraced) = tokio::join!(
+        check_logs,
         diagnosis.check_fields(&predicates),
         diagnosis.check_services(&predicates),
         join_all(empty_steps.iter().map(|step| diagnosis.check_untraced(step))),
@@ -58,6 +63,7 @@ pub async fn explain_zeros(runner: &Runner<'_>, request: &Request, summary: &mut
         None => fields.into_iter().chain(services).chain(untraced.into_iter().flatten()).collect(),
     };
     notices.extend(diagnosis.check_source_names(&predicates));
+    notices.extend(nodes_without_logs);
     notices.dedup();
     summary.notices.splice(0..0, notices);
 }
@@ -82,14 +88,20 @@ impl Diagnosis<'_> {
         Some(names.collect()).filter(|names: &Vec<String>| !names.is_empty())
     }
 
-    async fn check_window(&self) -> Option<String> {
-        let (records, _) = self.run(Operation::Status, None).await?;
+    /// The name and status of each node that answers.
+    async fn list_stores(&self) -> Vec<(String, StoreStatus)> {
+        let records = self.run(Operation::Status, None).await.into_iter().flat_map(|(records, _)| records);
+        let get_store = |record| match record {
+            Record::Node(NodeReport { node, health: Ok(health), .. }) => Some((node, health.store)),
+            _ => None,
+        };
+        records.filter_map(get_store).collect()
+    }
+
+    async fn check_window(&self, stores: &[(String, StoreStatus)]) -> Option<String> {
         let mut ranges = Vec::new();
-        for record in records {
-            let Record::Node(NodeReport { health: Ok(health), .. }) = record else { continue };
-            if health.store.log_bytes > 0 {
-                ranges.push((health.store.oldest_time?, health.store.newest_time?));
-            }
+        for (_, store) in stores.iter().filter(|(_, store)| store.log_bytes > 0) {
+            ranges.push((store.oldest_time?, store.newest_time?));
         }
         let oldest = ranges.iter().map(|range| range.0).min()?;
         let newest = ranges.iter().map(|range| range.1).max()?;
@@ -157,6 +169,16 @@ impl Diagnosis<'_> {
         }
         notices
     }
+}
+
+fn report_nodes_without_logs(stores: &[(String, StoreStatus)]) -> Option<String> {
+    let mut nodes = stores.iter().filter(|(_, store)| store.file_count == 0).map(|(node, _)| node);
+    let first_node = nodes.next()?;
+    let others = match nodes.count() {
+        0 => String::new(),
+        count => format!(" and {count} more"),
+    };
+    Some(format!("no source has a log file with content on node {first_node}{others}: see `insitu check`"))
 }
 
 /// One notice for each value that a predicate on `target` asks for and that is not in `known`.

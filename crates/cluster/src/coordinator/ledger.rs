@@ -11,6 +11,7 @@ use insitu_query::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -111,11 +112,7 @@ impl Ledger {
         for (node, report) in reply.reports {
             let Some(state) = self.nodes.get_mut(node as usize) else { continue };
             state.snapshot_time.get_or_insert(report.snapshot_time);
-            for gap in report.gaps {
-                if !state.gaps.iter().any(|known| *known == Gap { round: known.round, ..gap.clone() }) {
-                    state.gaps.push(Gap { round: later_round, ..gap });
-                }
-            }
+            state.add_reported_gaps(report.gaps, later_round);
             for notice in report.notices {
                 self.add_notice(node, notice);
             }
@@ -274,6 +271,22 @@ impl Ledger {
 }
 
 impl NodeState {
+    /// Each reply repeats the node's gaps, which may have grown. One entry is kept per reason, path and round.
+    fn add_reported_gaps(&mut self, gaps: Vec<Gap>, round: Option<Round>) {
+        let get_key = |gap: &Gap| (gap.reason, gap.path.clone());
+        let latest_indexes: HashMap<_, usize> = self.gaps.iter().map(get_key).zip(0..).collect();
+        for gap in gaps {
+            match latest_indexes.get(&get_key(&gap)).map(|&index| &mut self.gaps[index]) {
+                Some(known) if known.window == gap.window => {}
+                Some(known) if known.round == round => {
+                    known.window.since = known.window.since.min(gap.window.since);
+                    known.window.until = known.window.until.max(gap.window.until);
+                }
+                _ => self.gaps.push(Gap { round, ..gap }),
+            }
+        }
+    }
+
     fn is_complete(&self) -> bool {
         self.loss.is_none() && self.gaps.iter().all(is_harmless)
     }

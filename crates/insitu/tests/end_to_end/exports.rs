@@ -1,10 +1,10 @@
 //! An export that loses a node, even its coordinator, after the first record neither repeats nor skips a result.
 
-use crate::support::{Fixture, share_machine, write_fleet};
+use crate::support::{ALL_TIME, BINARY, Fixture, share_machine, write_fleet};
 use insitu_generator::FleetConfig;
 use insitu_testkit::answer::{Line, NodeStatus, Status};
 use insitu_testkit::time::MINUTE;
-use insitu_testkit::{Answer, Client, Query};
+use insitu_testkit::{Answer, Client, LocalCluster, Query};
 use std::io::{BufRead, BufReader, Read};
 use std::process::Stdio;
 
@@ -80,4 +80,24 @@ fn export_survives_the_loss_of_any_node() {
         fixture.cluster.resume_agent(&nodes[0]).unwrap();
         fixture.cluster.wait_until_complete().unwrap();
     }
+}
+
+#[test]
+fn a_file_that_is_deleted_during_an_export_is_one_gap() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    std::fs::create_dir(logs.path().join("node")).unwrap();
+    let format_line = |index| format!("ts={} msg=\"{}\"\n", 1_780_000_000 + index, "padding ".repeat(20));
+    for (name, indexes) in [("app.log.1", 0..50_000), ("app.log", 50_000..150_000)] {
+        std::fs::write(logs.path().join("node").join(name), indexes.map(format_line).collect::<String>())
+            .unwrap();
+    }
+    let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+    let query = Query::search("*", ALL_TIME).with_limit(None);
+    let answer = run_export(&cluster.client, &query, || {
+        std::fs::remove_file(logs.path().join("node/app.log.1")).unwrap()
+    });
+    let gaps = &answer.summary.coverage.nodes[0].gaps;
+    assert_eq!((answer.summary.status, answer.lines.len()), (Status::Partial, 100_000));
+    assert_eq!(gaps.iter().filter(|gap| gap.reason.as_deref() == Some("gone")).count(), 1, "{gaps:?}");
 }

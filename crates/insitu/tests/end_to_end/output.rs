@@ -84,6 +84,7 @@ fn text_output_leads_from_a_match_to_its_surroundings() {
 fn a_zero_is_explained() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
+    fs::create_dir(logs.path().join("gamma")).unwrap();
     write_logs(logs.path());
     let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
     cluster.client.wait_until_indexed().unwrap();
@@ -92,7 +93,12 @@ fn a_zero_is_explained() {
     let (text, output) = run(&cluster, &["traces", pattern]);
     assert_eq!((text.as_str(), output.exit_code), ("", 0));
     assert_contains(&output.stderr, &["{retrying}: 1 event\n", "{exhausted}: 0 events", "2026-05-01"]);
-    let expected = ["`paymnet`; nearest: payment", "`providr`; nearest: provider", "lacks a trace ID"];
+    let expected = [
+        "`paymnet`; nearest: payment",
+        "`providr`; nearest: provider",
+        "lacks a trace ID",
+        "with content on node gamma",
+    ];
     assert_contains(&output.stderr, &expected);
     assert_contains(&run(&cluster, &["traces", pattern, "--output=ndjson"]).0, &expected);
     assert_contains(
