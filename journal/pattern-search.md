@@ -19,7 +19,7 @@ The oracle throughout is an exhaustive search in `crates/join/tests/join/exhaust
    two-step case hardly moved (83 ns), which was a surprise until the profile showed page faults: see `tuple-batches.md`.
    Without them it is 50 ns. Kept. Both searches call the same two tests in `clocks.rs`.
 
-The large search needed four separate devices. Each one answers a family of traces on which the others are quadratic or worse,
+The large search needed six separate devices. Each one answers a family of traces on which the others are quadratic or worse,
 and `large_traces.rs` has a case for each.
 
 | Trace | Why it was slow | Device |
@@ -28,9 +28,14 @@ and `large_traces.rs` has a case for each.
 | Dense events on one node, `within` just too short | The range was widened by 500 ms of skew that cannot apply | Skew counts only where the events change nodes (`slack.rs`) |
 | `a then (b times 2 within 20ms)`, where the end never matches | The end was searched again for each `a` | Remember from which candidate on a group has failed |
 | `a times 20 then b times 21`, one event short | Every subset of the `a` was tried | Drop events with too few successors, once |
+| `a then a then a then b within 1s`, with `b` out of reach (3.3 s to the step limit, now 0.2 s) | Every choice of the middle steps was tried before the limit was tested | Test the limit's last step when its first is chosen |
+| `a times 500 within 100ms` on four nodes that each log 1,000 a second (1.1 s to the step limit, now 0.07 s) | The skew admits 2,400 candidates for each start | Bound a burst by the sum of each node's densest window |
 
 A wrong guess: testing for enough successors when an event is *chosen* looked sufficient. It reached the step limit on the
 last row, because each subset of the 19 good events went on to reject the same 499,000 others. The test has to remove them from the list.
+
+For the chain, removing the starts that have no end within the limit plus the skew was tried first. It still reached the step
+limit with `within 80s`: skew does not apply to a start on the end's own node, so those starts were kept and then failed late.
 
 ## The step limit
 
