@@ -35,6 +35,12 @@ the ID `unknown-<fingerprint>` and no events. The design requires that it is kep
 checker called it a trace that was never written. The engine now adds a notice. The checker now accepts such a record only
 without events, and only as often as matches lie wholly on uncovered nodes. A planted one in a complete answer is caught.
 
+An independent review found that this rule was right in kind but looser than the design allows, in three ways. It counted
+matches on nodes that had never answered, which cannot have won. It accepted the same placeholder twice. And placeholders that
+filled the limit excused every newer match. Now a placeholder needs a match on `partial` nodes alone, must be distinct, and lowers
+the limit's cutoff to the time of such a match. The run's records were checked again with that rule: 0 violations, with 98
+placeholders. A placeholder's `certain` flag and its position among the other results are still not checked.
+
 **Certainty.** The machines' own clocks differ by tens of milliseconds before the shift, which the schedule does not know,
 so a 10 ms gap may be reversed in the agents' time. That is why the report counts only matches with a margin. On one machine
 with no faults, 1,231 of 1,231 true matches are certain. With an agent killed every two seconds or so it is 82% to 86%, and

@@ -170,6 +170,14 @@ const TRACE_FAULTS: &[Fault] = &[
     ("a placeholder although no node was lost", Promise::Authenticity, |answer| {
         answer.traces.push(Trace { trace_id: "unknown-0123456789abcdef".into(), ..Trace::default() });
     }),
+    ("a placeholder although no node ever answered", Promise::Authenticity, |answer| {
+        (answer.summary.status, answer.exit_code) = (Status::Partial, 3);
+        for node in &mut answer.summary.coverage.nodes {
+            (node.status, node.reason) = (NodeStatus::Missing, Some("unreachable".into()));
+            node.gaps = std::mem::take(&mut node.ranges);
+        }
+        answer.traces = vec![Trace { trace_id: "unknown-0123456789abcdef".into(), ..Trace::default() }];
+    }),
     ("swapped traces", Promise::Order, |answer| answer.traces.swap(0, 1)),
     ("a reversed timeline", Promise::Order, |answer| answer.traces[0].events.reverse()),
     ("timelines sorted by timestamp", Promise::Order, |answer| {

@@ -5,7 +5,7 @@ use super::journal::{Journal, TickState};
 use super::record::{RecordedAnswer, RecordedLine};
 use super::schedule::Event;
 use super::{Probe, Record, Report, Schedule};
-use crate::answer::Status;
+use crate::answer::{NodeStatus, Status};
 use crate::time::Micros;
 use anyhow::Result;
 use serde::Serialize;
@@ -115,9 +115,9 @@ impl Case<'_> {
         self.was_on_disk_before(event) && self.claims[event.node as usize].covers(event.time)
     }
 
-    /// Whether the event rules out that its trace lay wholly on lost nodes.
-    pub fn is_covered(&self, event: &Event) -> bool {
-        self.is_required(event) || self.answer.summary.status == Status::Complete
+    /// A node that is lost after it has answered a round is partial.
+    pub fn is_on_partial_node(&self, event: &Event) -> bool {
+        self.claims[event.node as usize].0.status == NodeStatus::Partial
     }
 
     /// A count that claims to be exact includes the events of every node, whatever the coverage says.

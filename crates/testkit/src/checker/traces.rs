@@ -108,29 +108,53 @@ impl Case<'_> {
             self.check_certainty(&matcher, trace, &events, report)?;
         }
 
+        max_match_time = max_match_time.min(self.check_placeholders(&matcher, &placeholders, &returned)?);
+        report.placeholder_count += placeholders.len() as u64;
+
         let cutoff = if self.is_cut_off() { max_match_time } else { Micros::MIN };
-        let (mut required_count, mut allowed_count, mut lost_count) = (0, 0, 0);
+        let (mut required_count, mut allowed_count) = (0, 0);
         for number in schedule.get_traces_near(&request.window) {
             let events = schedule.get_trace(number);
             let is_due = self.find_required_match(&matcher, &events, Case::is_required) > Some(cutoff);
             require!(!is_due || returned.contains(&number), Completeness, "lacks trace {number}: {events:?}");
             required_count +=
                 self.find_required_match(&matcher, &events, Case::is_required_in_count).iter().count();
-            if self.find_allowed_match(&matcher, &events).is_some() {
-                allowed_count += 1;
-                lost_count += usize::from(
-                    !returned.contains(&number) && !events.iter().any(|event| self.is_covered(event)),
-                );
-            }
+            allowed_count += self.find_allowed_match(&matcher, &events).iter().count();
         }
-        let placeholder_count = placeholders.len();
-        require!(
-            placeholder_count <= lost_count,
-            Authenticity,
-            "{placeholder_count} traces without an ID, but {lost_count} matches lie wholly on lost nodes"
-        );
-        report.placeholder_count += placeholder_count as u64;
         self.check_count(required_count, allowed_count)
+    }
+
+    /// Each placeholder must stand for another match that nodes reported before they were lost, and of which no
+    /// event had to be fetched. Returns an upper bound on the match time of the oldest one.
+    fn check_placeholders(
+        &self,
+        matcher: &Matcher,
+        placeholders: &[&RecordedTrace],
+        returned: &HashSet<u64>,
+    ) -> Result<Micros, Violation> {
+        let Some(last_index) = placeholders.len().checked_sub(1) else { return Ok(Micros::MAX) };
+        let ids: HashSet<_> = placeholders.iter().map(|trace| &trace.number).collect();
+        require!(ids.len() == placeholders.len(), Authenticity, "a trace without an ID is returned twice");
+        let schedule = &self.evidence.schedule;
+        let find_lost_match = |number| {
+            let mut events = schedule.get_trace(number);
+            if returned.contains(&number) || events.iter().any(|event| self.is_required(event)) {
+                return None;
+            }
+            events.retain(|event| self.is_on_partial_node(event));
+            self.find_allowed_match(matcher, &events)
+        };
+        let mut match_times: Vec<Micros> =
+            schedule.get_traces_near(&self.record.request.window).filter_map(find_lost_match).collect();
+        require!(
+            placeholders.len() <= match_times.len(),
+            Authenticity,
+            "{} traces without an ID, but {} matches lie wholly on lost nodes",
+            placeholders.len(),
+            match_times.len()
+        );
+        match_times.sort_unstable_by(|left, right| right.cmp(left));
+        Ok(match_times[last_index])
     }
 
     /// The earliest match time of a trace that every right answer counts.
