@@ -1,7 +1,6 @@
 //! An agent's settings and counters.
 
 use insitu_query::Micros;
-use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -19,8 +18,7 @@ pub struct AgentConfig {
 }
 
 /// The query limits of the `[limits]` table.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Limits {
     /// A coordinator starts no query while its node takes part in this many.
     pub max_queries: usize,

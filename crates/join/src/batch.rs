@@ -15,6 +15,7 @@
 use crate::{DecodeError, scale_hash};
 use insitu_query::pattern::StepMask;
 use insitu_query::store::{MAX_RUN_TUPLES, Tuple, TupleRun};
+use insitu_query::varint::{read_varint, write_varint};
 use insitu_query::{Micros, Resolution};
 
 /// The slots of the table that finds repeated tuples. A trace's events are near each other in a file.
@@ -171,24 +172,15 @@ impl OpenBatch {
             self.bytes.push(slice);
         }
         self.push_tuple(tuple, true);
-        self.push_integer(u64::from(tuple.steps) << 1 | u64::from(has_run));
+        write_varint(&mut self.bytes, u64::from(tuple.steps) << 1 | u64::from(has_run));
         if has_run {
             let group = run.groups.get(index).and_then(Option::as_deref);
-            self.push_integer(run.stream.into());
-            self.push_integer(run.position + index as u64);
-            self.push_integer(tuple.resolution as u64);
-            self.push_integer(group.map_or(0, |value| value.len() as u64 + 1));
+            write_varint(&mut self.bytes, run.stream.into());
+            write_varint(&mut self.bytes, run.position + index as u64);
+            write_varint(&mut self.bytes, tuple.resolution as u64);
+            write_varint(&mut self.bytes, group.map_or(0, |value| value.len() as u64 + 1));
             self.bytes.extend_from_slice(group.unwrap_or_default());
         }
-    }
-
-    #[inline]
-    fn push_integer(&mut self, mut value: u64) {
-        while value >= 0x80 {
-            self.bytes.push(value as u8 | 0x80);
-            value >>= 7;
-        }
-        self.bytes.push(value as u8);
     }
 }
 
@@ -262,13 +254,5 @@ fn read_run<'a>(bytes: &mut &'a [u8]) -> Result<Run<'a>, DecodeError> {
 
 #[inline]
 fn read_integer(bytes: &mut &[u8]) -> Result<u64, DecodeError> {
-    let mut value = 0;
-    for shift in (0..64).step_by(7) {
-        let byte = *bytes.split_off_first().ok_or(MALFORMED)?;
-        value |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Ok(value);
-        }
-    }
-    Err(MALFORMED)
+    read_varint(bytes).ok_or(MALFORMED)
 }

@@ -3,7 +3,7 @@
 //! - **Language.** [`syntax`] parses text into a [`filter`], which tests one event, or a [`pattern`], which tests
 //!   one trace. [`words`] and [`number`] define what a word and a number are, for filters and the index alike.
 //! - **Contracts.** A client sends a [`request`], and gets back [`record`]s that end with their [`coverage`].
-//!   [`store`] is what the cluster asks of one node's logs.
+//!   [`store`] is what the cluster asks of one node's logs. [`varint`] encodes integers for the index and the join.
 //! - **Results.** [`timeline`] stitches a trace's lines, and [`aggregate`] merges counts and percentiles.
 //!   [`ndjson`] writes and reads records, and [`display`] extracts an event's readable text.
 
@@ -20,6 +20,7 @@ pub mod store;
 pub mod syntax;
 pub mod time;
 pub mod timeline;
+pub mod varint;
 pub mod words;
 
 pub use insitu_formats::{Level, Micros, Resolution, fingerprint_trace_id, normalize_trace_id};

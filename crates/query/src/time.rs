@@ -38,6 +38,16 @@ impl Window {
         self.since < other.until && other.since < self.until
     }
 
+    /// The smallest window that contains both.
+    pub fn unite(self, other: Window) -> Window {
+        Window { since: self.since.min(other.since), until: self.until.max(other.until) }
+    }
+
+    /// The times in both windows. Unless they overlap, `until` is not after `since`.
+    pub fn intersect(self, other: Window) -> Window {
+        Window { since: self.since.max(other.since), until: self.until.min(other.until) }
+    }
+
     /// Moves each bound outward. `Micros::MAX` as a distance removes the bound.
     pub fn widen(self, before: Micros, after: Micros) -> Window {
         Window {

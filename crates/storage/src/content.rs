@@ -9,17 +9,12 @@ use serde::{Deserialize, Serialize};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 /// Fits the L2 cache, so that the parser reads what the kernel has just copied.
 pub const READ_BYTES: usize = 256 << 10;
 const CACHE_LINE_BYTES: usize = 64;
 /// How long a file must be idle before its unterminated last line counts as an event.
 const SETTLE_TIME: Micros = SECOND;
-
-pub fn get_current_time() -> Micros {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_micros() as Micros)
-}
 
 /// A frame boundary from which parsing can resume.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

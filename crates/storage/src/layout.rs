@@ -1,7 +1,7 @@
 //! A listing put in order: each stream's generations from oldest to newest, and each split into the parts
 //! that the index covers and the parts that must be scanned.
 
-use crate::content::{Content, Continuation, Cursor, EventStream, Stage, get_current_time};
+use crate::content::{Content, Continuation, Cursor, EventStream, Stage};
 use crate::index::segment::Segment;
 use crate::index::{ExtentRef, SegmentSet};
 use crate::scan_cache::{HEAD_BYTES, Head, ScanCache};
@@ -11,7 +11,7 @@ use insitu_formats::Micros;
 use insitu_logfiles::{Generation, Listing, ReadError, Stream};
 use insitu_query::filter::SourceFields;
 use insitu_query::store::Work;
-use insitu_query::time::Window;
+use insitu_query::time::{Window, get_current_time};
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -63,10 +63,6 @@ pub struct SegmentUse {
     pub window: Window,
 }
 
-fn unite_windows(left: Window, right: Window) -> Window {
-    Window { since: left.since.min(right.since), until: left.until.max(right.until) }
-}
-
 impl LogFile {
     fn get_stream(&self) -> &Stream {
         &self.listing.streams[self.stream_index as usize]
@@ -100,15 +96,13 @@ impl LogFile {
         let mut window = Window { since, until: first_time.saturating_add(1) };
         for part in &self.parts {
             match part {
-                Part::Indexed(extent) => {
-                    window = unite_windows(window, extent.chunk.times.to_window(modified))
-                }
+                Part::Indexed(extent) => window = window.unite(extent.chunk.times.to_window(modified)),
                 Part::Unindexed { start, end } => {
                     let chunks = scan_cache.get_chunks(&self.content, start.offset, *end);
                     window = chunks
                         .iter()
                         .map(|chunk| chunk.times.to_window(modified))
-                        .fold(window, unite_windows);
+                        .fold(window, Window::unite);
                 }
             }
         }
@@ -181,7 +175,7 @@ impl Layout {
                     || SegmentUse { segment: extent.segment.clone(), extents: Vec::new(), window };
                 let used = uses.entry(extent.segment.id).or_insert_with(create_use);
                 used.extents.push((file_index, extent.clone()));
-                used.window = unite_windows(used.window, window);
+                used.window = used.window.unite(window);
             }
         }
         let mut uses: Vec<SegmentUse> = uses.into_values().collect();

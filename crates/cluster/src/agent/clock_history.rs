@@ -7,6 +7,7 @@ use crate::protocol::{decode, encode};
 use insitu_join::ClockOffset;
 use insitu_query::Micros;
 use insitu_query::time::{SECOND, Window};
+use insitu_trust::{TrustError, Visibility, write_atomically};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -64,10 +65,7 @@ impl ClockHistory {
         Some(ClockOffset {
             low: peer_offset.low.saturating_add(own.low).saturating_sub(DRIFT_MARGIN),
             high: peer_offset.high.saturating_add(own.high).saturating_add(DRIFT_MARGIN),
-            window: Window {
-                since: own.window.since.max(peer_offset.window.since),
-                until: own.window.until.min(peer_offset.window.until),
-            },
+            window: own.window.intersect(peer_offset.window),
         })
     }
 
@@ -79,17 +77,15 @@ impl ClockHistory {
         decode(content).ok().filter(|_| is_intact).unwrap_or_default()
     }
 
-    pub fn save(&self, directory: &Path) -> std::io::Result<()> {
+    pub fn save(&self, directory: &Path) -> Result<(), TrustError> {
         let content = encode(self);
-        let temporary_path = directory.join(FILE_NAME).with_extension("tmp");
-        std::fs::write(&temporary_path, [&crc32fast::hash(&content).to_le_bytes(), &content[..]].concat())?;
-        std::fs::rename(temporary_path, directory.join(FILE_NAME))
+        let bytes = [&crc32fast::hash(&content).to_le_bytes(), &content[..]].concat();
+        write_atomically(&directory.join(FILE_NAME), &bytes, Visibility::Public, false)
     }
 }
 
 fn get_hull(first: &ClockOffset, second: &ClockOffset) -> ClockOffset {
-    let since = first.window.since.min(second.window.since);
-    let window = Window { since, until: first.window.until.max(second.window.until) };
+    let window = first.window.unite(second.window);
     ClockOffset { low: first.low.min(second.low), high: first.high.max(second.high), window }
 }
 

@@ -223,7 +223,7 @@ impl Ledger {
         let mut ranges = Vec::new();
         if let Some((reason, round)) = state.loss {
             let lifetime = if reason == GapReason::Retired { get_lifetime(node) } else { Window::ALL };
-            let lost_window = intersect(bounded_window, lifetime).unwrap_or(bounded_window);
+            let lost_window = find_overlap(bounded_window, lifetime).unwrap_or(bounded_window);
             gaps.insert(0, Gap { round, ..build_gap(lost_window, reason) });
         } else if !state.is_excluded {
             let snapshot_time = state.snapshot_time.unwrap_or(bounded_window.until);
@@ -341,7 +341,7 @@ fn is_harmless(gap: &Gap) -> bool {
 
 /// That logs do not reach back into the lookback or the margin is not worth a gap.
 fn clip_harmless_gap(gap: &Gap, window: Window) -> Option<Gap> {
-    let window = if is_harmless(gap) { intersect(gap.window, window)? } else { gap.window };
+    let window = if is_harmless(gap) { find_overlap(gap.window, window)? } else { gap.window };
     Some(Gap { window, ..gap.clone() })
 }
 
@@ -350,9 +350,8 @@ fn bound_window(window: Window, now: Micros) -> Window {
     Window { until: if window.until == Micros::MAX { now.max(window.since) } else { window.until }, ..window }
 }
 
-fn intersect(first: Window, second: Window) -> Option<Window> {
-    let window = Window { since: first.since.max(second.since), until: first.until.min(second.until) };
-    (window.since < window.until).then_some(window)
+fn find_overlap(first: Window, second: Window) -> Option<Window> {
+    Some(first.intersect(second)).filter(|window| window.since < window.until)
 }
 
 fn get_lifetime(node: &Node) -> Window {

@@ -19,6 +19,18 @@ pub enum WordKind {
     Infix,
 }
 
+impl WordKind {
+    /// `has_start` and `has_end` say at which ends of the text the value's word is known to end too.
+    pub fn from_boundaries(has_start: bool, has_end: bool) -> WordKind {
+        match (has_start, has_end) {
+            (true, true) => WordKind::Whole,
+            (true, false) => WordKind::Prefix,
+            (false, true) => WordKind::Suffix,
+            (false, false) => WordKind::Infix,
+        }
+    }
+}
+
 impl RequiredWord {
     /// Whether `folded_word`, one case-folded word of a value, satisfies the requirement.
     pub fn matches(&self, folded_word: &[u8]) -> bool {
@@ -51,12 +63,7 @@ impl Segments {
             for range in find_words(segment) {
                 let has_start = index == 0 || range.start > 0;
                 let has_end = index + 1 == self.0.len() || range.end < segment.len();
-                let kind = match (has_start, has_end) {
-                    (true, true) => WordKind::Whole,
-                    (true, false) => WordKind::Prefix,
-                    (false, true) => WordKind::Suffix,
-                    (false, false) => WordKind::Infix,
-                };
+                let kind = WordKind::from_boundaries(has_start, has_end);
                 words.push(RequiredWord { text: segment[range].to_vec(), kind });
             }
         }

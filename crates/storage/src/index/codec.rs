@@ -1,6 +1,7 @@
 //! Variable-length integers, bit-packed columns and bit streams.
 
 use bitpacking::{BitPacker, BitPacker4x};
+use insitu_query::varint::{read_varint, write_varint};
 
 /// An index file cannot be read, or is not what was written.
 #[derive(Debug, thiserror::Error)]
@@ -18,15 +19,6 @@ pub fn ensure(condition: bool, subject: &'static str) -> Result<()> {
 }
 
 const GROUP_LENGTH: usize = BitPacker4x::BLOCK_LEN;
-
-#[inline]
-pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    output.push(value as u8);
-}
 
 #[inline]
 pub fn write_signed(output: &mut Vec<u8>, value: i64) {
@@ -97,15 +89,7 @@ impl<'a> Decoder<'a> {
 
     #[inline]
     pub fn read_varint(&mut self) -> Result<u64> {
-        let mut value = 0;
-        for (index, &byte) in self.0.iter().take(10).enumerate() {
-            value |= u64::from(byte & 0x7f) << (7 * index);
-            if byte < 0x80 {
-                self.0 = &self.0[index + 1..];
-                return Ok(value);
-            }
-        }
-        Err(IndexError::Corrupt("integer"))
+        read_varint(&mut self.0).ok_or(IndexError::Corrupt("integer"))
     }
 
     #[inline]

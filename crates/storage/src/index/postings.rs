@@ -2,9 +2,10 @@
 //! list of their own, so that a query for it reads a few contiguous bytes and not every block.
 
 use super::block::{Block, Rows};
-use super::codec::{Decoder, Result, ensure, write_fixed_column, write_varint};
+use super::codec::{Decoder, Result, ensure, write_fixed_column};
 use super::decimal::Decimal;
 use super::dictionary::{Dictionary, Shape};
+use insitu_query::varint::write_varint;
 
 /// Block numbers as differences, each followed by its payload.
 #[derive(Clone, Default)]

@@ -241,12 +241,7 @@ impl Word {
 /// The words of a lower-case substring of a value. Those at its ends may be longer in the value.
 fn split_literal(literal: &[u8]) -> Vec<RequiredWord> {
     let create_word = |range: std::ops::Range<usize>| {
-        let kind = match (range.start > 0, range.end < literal.len()) {
-            (true, true) => WordKind::Whole,
-            (true, false) => WordKind::Prefix,
-            (false, true) => WordKind::Suffix,
-            (false, false) => WordKind::Infix,
-        };
+        let kind = WordKind::from_boundaries(range.start > 0, range.end < literal.len());
         RequiredWord { text: literal[range].to_vec(), kind }
     };
     find_words(literal).map(create_word).collect()

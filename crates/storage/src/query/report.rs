@@ -9,11 +9,11 @@ use insitu_logfiles::{Problem, ReadError};
 use insitu_query::Micros;
 use insitu_query::coverage::{Gap, GapReason};
 use insitu_query::store::SnapshotReport;
-use insitu_query::time::{SECOND, Window};
+use insitu_query::time::{HOUR, Window};
 use std::collections::BTreeSet;
 
 /// How much later than a file's modification time its timestamps can be: a zone's largest offset from UTC.
-const MAX_TIMESTAMP_LEAD: Micros = 14 * 3_600 * SECOND;
+const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
 
 /// What a snapshot's calls have met so far.
 #[derive(Default)]
@@ -52,9 +52,7 @@ impl Findings {
             ReadError::Gone => GapReason::Gone,
         };
         match self.gaps.iter_mut().find(|gap| gap.reason == reason && gap.path == path) {
-            Some(Gap { window: known, .. }) => {
-                *known = Window { since: known.since.min(window.since), until: known.until.max(window.until) }
-            }
+            Some(Gap { window: known, .. }) => *known = known.unite(window),
             None => {
                 self.gaps.push(Gap { window, reason, path, round: None, detail: Some(error.to_string()) })
             }
@@ -118,10 +116,7 @@ impl NodeSnapshot {
         }
         gaps.retain(|gap| gap.window.overlaps(window));
         for gap in &mut gaps {
-            gap.window = Window {
-                since: gap.window.since.max(window.since),
-                until: gap.window.until.min(window.until),
-            };
+            gap.window = gap.window.intersect(window);
         }
         let notice = untimed_paths.first().map(|path| {
             let others = match untimed_paths.len() - 1 {

@@ -1,11 +1,12 @@
 //! Encodes the columns of a block. The functions that decode them describe their formats.
 
 use super::{Block, Column, Rows};
-use crate::index::codec::{Result, write_column, write_signed, write_varint};
+use crate::index::codec::{Result, write_column, write_signed};
 use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::Shape;
 use crate::index::section::SectionWriter;
 use insitu_formats::Micros;
+use insitu_query::varint::write_varint;
 use std::io::Write;
 
 /// Encodes blocks, and keeps its buffers between them.
