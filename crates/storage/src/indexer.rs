@@ -170,7 +170,7 @@ impl Indexer {
         self.jobs.update(&layout, &self.disk);
         let result = match &self.write_error {
             Some(_) => Ok(interval),
-            None => self.disk.check_free_space(0).and_then(|()| self.do_work(&layout, &uses, interval)),
+            None => self.disk.check_free_space(0).and_then(|()| self.run_next_job(&layout, &uses, interval)),
         };
         let delay = result.unwrap_or_else(|error| {
             tracing::warn!(%error, "indexing is paused");
@@ -184,7 +184,7 @@ impl Indexer {
         delay
     }
 
-    fn do_work(
+    fn run_next_job(
         &mut self,
         layout: &Layout,
         uses: &[SegmentUse],

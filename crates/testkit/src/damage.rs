@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-/// Deletes, truncates, zeroes a page of, flips a bit of, or spares each file below `directory`, in place.
+/// Deletes, truncates, zeroes a page of, flips a bit of, or keeps each file below `directory`, in place.
 /// A file that its owner deletes meanwhile is skipped.
 pub fn damage_files(directory: &Path, seed: u64) -> anyhow::Result<()> {
     let mut random = SmallRng::seed_from_u64(seed);

@@ -39,7 +39,7 @@ impl ClockHistory {
                 (last.low, last.high) = (last.low.max(low), last.high.min(high));
                 last.window.until = last.window.until.max(window.until);
             }
-            // A jump of the clock must be recorded however vague the sample is.
+            // A jump of the clock must be recorded however imprecise the sample is.
             Some(last) if last.window.overlaps(window) => segments.push(ClockOffset { low, high, window }),
             _ if received.saturating_sub(sent) <= MAX_FIRST_ROUND_TRIP => {
                 segments.push(ClockOffset { low, high, window })
@@ -120,7 +120,8 @@ mod tests {
     #[test]
     fn clock_step_widens_only_the_windows_around_it() {
         let history = build_history((0..100).map(|index| (index * 15, if index < 50 { 0 } else { 400_000 })));
-        let get_bounds = |since, until| get_offset(&history, since, until).map(|it| (it.low, it.high));
+        let get_bounds =
+            |since, until| get_offset(&history, since, until).map(|offset| (offset.low, offset.high));
         assert_eq!(get_bounds(100, 600), Some((-300, 300)));
         assert_eq!(get_bounds(600, 900), Some((-300, 400_300)));
         assert_eq!(get_bounds(900, 1400), Some((399_700, 400_300)));

@@ -115,7 +115,7 @@ async fn exchange_ping(agent: &Agent, peer: NodeIndex, wire: &mut Option<Wire>) 
 pub(super) async fn answer_pings(agent: &Agent, peer: &str, mut wire: Wire) {
     // A peer that has restarted, or that has a newer inventory, is pinged back at once.
     let request_ping =
-        || find_node(&agent.verifier.get_inventory(), peer).map(|it| agent.peers.request_ping(it));
+        || find_node(&agent.verifier.get_inventory(), peer).map(|node| agent.peers.request_ping(node));
     request_ping();
     while let Ok(ping) = wire.reader.receive::<Ping>().await {
         let inventory = agent.verifier.get_inventory();

@@ -144,7 +144,7 @@ impl Session {
         *self.last_contact.lock() = Instant::now();
     }
 
-    /// A node that may itself be cut off must not blame others for their silence.
+    /// A node that may itself be cut off must not report silent peers as stalled.
     pub fn is_connected(&self) -> bool {
         self.last_contact.lock().elapsed() <= MAX_HEDGE_DELAY
     }

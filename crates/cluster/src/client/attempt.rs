@@ -57,7 +57,9 @@ impl Attempt {
         };
         let messages = stream::once(connect).flat_map(|connection| match connection {
             Ok(connection) => stream::iter([Ok(None)])
-                .chain(stream::unfold(connection, async |mut it| Some((it.receive().await, it))))
+                .chain(stream::unfold(connection, async |mut connection| {
+                    Some((connection.receive().await, connection))
+                }))
                 .boxed(),
             Err(error) => stream::iter([Err(error)]).boxed(),
         });

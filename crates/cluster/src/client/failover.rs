@@ -90,7 +90,7 @@ impl Failover {
         Statement::parse(&self.request.operation).map_err(|error| ClientError(error.to_string()))?;
         let mut ticker = Ticker::new(MAX_HEDGE_DELAY / TICKS_PER_HEDGE_DELAY);
         loop {
-            self.hedge()?;
+            self.hedge_silent_attempts()?;
             let next_message = select_all(self.attempts.iter_mut().map(|attempt| attempt.messages.next()));
             let (message, index) = tokio::select! {
                 biased;
@@ -123,7 +123,7 @@ impl Failover {
     }
 
     /// Starts another attempt if all running ones are silent.
-    fn hedge(&mut self) -> Result<(), ClientError> {
+    fn hedge_silent_attempts(&mut self) -> Result<(), ClientError> {
         let silence = self.attempts.iter().map(|attempt| attempt.silence).min().unwrap_or(Duration::MAX);
         let min_delay = if self.attempts.len() > 1 { MAX_HEDGE_DELAY / 2 } else { MAX_HEDGE_DELAY };
         // A hedge repeats all work so far, so a query that has run for long waits longer.
@@ -131,8 +131,9 @@ impl Failover {
             (self.started.0.elapsed() / HEDGE_DELAY_DIVISOR).clamp(min_delay, MAX_LATE_HEDGE_DELAY);
         let options = &self.request.options;
         let max_silence = MAX_SILENCE.min(to_duration(options.timeout) + 2 * MAX_HEDGE_DELAY);
-        let is_overdue =
-            |it: &Attempt| it.silence >= if it.is_connected { hedge_delay } else { CONNECT_HEDGE_DELAY };
+        let is_overdue = |attempt: &Attempt| {
+            attempt.silence >= if attempt.is_connected { hedge_delay } else { CONNECT_HEDGE_DELAY }
+        };
         if self.attempts.iter().all(is_overdue)
             && self.attempts.len() < MAX_CONCURRENT_ATTEMPTS
             && let Some(coordinator_index) = self.candidates.pop_front()
@@ -165,8 +166,9 @@ impl Failover {
         let query =
             Query { id: client.runtime.get_random(), request, resume: self.resume.clone().map(Box::new) };
         let expiry = client.runtime.get_time() + REQUEST_LIFETIME;
-        let get_silence =
-            |it: &Attempt| (client.coordinators[it.coordinator_index].0.clone(), to_micros(it.silence));
+        let get_silence = |attempt: &Attempt| {
+            (client.coordinators[attempt.coordinator_index].0.clone(), to_micros(attempt.silence))
+        };
         Hello::Query {
             signed_query: client.signer.sign_request(&encode(&query), expiry).into(),
             silent_coordinators: self
@@ -259,7 +261,7 @@ impl Failover {
             }
         };
         let result_count =
-            records.iter().filter(|it| !matches!(it, Record::Line(line) if line.is_context)).count();
+            records.iter().filter(|record| !matches!(record, Record::Line(line) if line.is_context)).count();
         let previous = self.resume.take();
         let returned_count =
             previous.as_ref().map_or(0, |resume| resume.returned_count) + result_count as u64;

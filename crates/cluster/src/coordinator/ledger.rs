@@ -153,7 +153,7 @@ impl Ledger {
     /// The time before which, as far as the reports tell, no node has logs.
     pub fn get_oldest_log_time(&self) -> Micros {
         let get_oldest = |state: &NodeState| {
-            state.gaps.iter().filter(|gap| is_harmless(gap)).map(|gap| gap.window.until).min()
+            state.gaps.iter().filter(|gap| is_retention_gap(gap)).map(|gap| gap.window.until).min()
         };
         self.nodes.iter().filter_map(get_oldest).min().unwrap_or(Micros::MIN)
     }
@@ -175,7 +175,7 @@ impl Ledger {
         let is_resumed = self.session.query.resume.is_some();
         let is_covered = |state: &NodeState| {
             state.loss.is_none_or(|(_, round)| round == Some(Round::Fetch) && !is_resumed)
-                && state.gaps.iter().all(|gap| is_harmless(gap) || gap.round == Some(Round::Fetch))
+                && state.gaps.iter().all(|gap| is_retention_gap(gap) || gap.round == Some(Round::Fetch))
         };
         self.is_whole_window_searched() && self.nodes.iter().all(is_covered)
     }
@@ -219,7 +219,8 @@ impl Ledger {
 
     fn build_node_coverage(&self, node: &Node, state: &NodeState) -> NodeCoverage {
         let (window, bounded_window) = (self.session.get_request().window, self.get_bounded_window());
-        let mut gaps: Vec<Gap> = state.gaps.iter().filter_map(|gap| clip_harmless_gap(gap, window)).collect();
+        let mut gaps: Vec<Gap> =
+            state.gaps.iter().filter_map(|gap| clip_retention_gap(gap, window)).collect();
         let mut ranges = Vec::new();
         if let Some((reason, round)) = state.loss {
             let lifetime = if reason == GapReason::Retired { get_lifetime(node) } else { Window::ALL };
@@ -237,7 +238,7 @@ impl Ledger {
                 gaps.push(build_gap(Window { until: self.covered_since, ..window }, GapReason::Budget));
             }
         }
-        let reason = gaps.iter().find(|gap| !is_harmless(gap)).map(|gap| gap.reason);
+        let reason = gaps.iter().find(|gap| !is_retention_gap(gap)).map(|gap| gap.reason);
         let status = match (state.loss, reason) {
             _ if state.is_excluded => NodeStatus::Excluded,
             (Some((_, None)), _) => NodeStatus::Missing,
@@ -288,7 +289,7 @@ impl NodeState {
     }
 
     fn is_complete(&self) -> bool {
-        self.loss.is_none() && self.gaps.iter().all(is_harmless)
+        self.loss.is_none() && self.gaps.iter().all(is_retention_gap)
     }
 }
 
@@ -335,13 +336,13 @@ fn build_gap(window: Window, reason: GapReason) -> Gap {
     Gap { window, reason, path: None, round: None, detail: None }
 }
 
-fn is_harmless(gap: &Gap) -> bool {
+fn is_retention_gap(gap: &Gap) -> bool {
     gap.reason == GapReason::BeforeOldestLog
 }
 
 /// That logs do not reach back into the lookback or the margin is not worth a gap.
-fn clip_harmless_gap(gap: &Gap, window: Window) -> Option<Gap> {
-    let window = if is_harmless(gap) { find_overlap(gap.window, window)? } else { gap.window };
+fn clip_retention_gap(gap: &Gap, window: Window) -> Option<Gap> {
+    let window = if is_retention_gap(gap) { find_overlap(gap.window, window)? } else { gap.window };
     Some(Gap { window, ..gap.clone() })
 }
 

@@ -119,7 +119,7 @@ impl Coordinator<'_> {
     async fn refill_key_buffers(&mut self, buffers: &mut BTreeMap<NodeIndex, KeyBuffer>) {
         let mut pages = Vec::new();
         for (&node, buffer) in
-            buffers.iter_mut().filter(|(_, it)| it.keys.len() <= it.page_length as usize / 2)
+            buffers.iter_mut().filter(|(_, buffer)| buffer.keys.len() <= buffer.page_length as usize / 2)
         {
             if let Some(last_key) = buffer.last_key.take() {
                 let before = last_key.expand(self.session.get_nodes());

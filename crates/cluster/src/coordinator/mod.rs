@@ -223,7 +223,8 @@ impl<'a> Coordinator<'a> {
 
     /// Whether another page of results may be started. If not, the result is marked truncated.
     fn check_deadline(&mut self) -> bool {
-        let is_due = self.is_interrupted() || self.get_deadline().is_some_and(|it| it <= Instant::now());
+        let is_due =
+            self.is_interrupted() || self.get_deadline().is_some_and(|deadline| deadline <= Instant::now());
         if is_due {
             self.truncate(self.describe_cut(GapReason::Deadline));
         }

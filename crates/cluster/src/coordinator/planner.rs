@@ -30,7 +30,7 @@ pub(super) struct Shuffle {
     pub pass_count: u32,
 }
 
-/// The tuples that may ride on one node's count reply.
+/// The tuples that may be sent with one node's count reply.
 pub(super) fn get_max_inline_tuples(overrides: &PlanOverrides, node_count: usize) -> u64 {
     let is_forced =
         overrides.owner_count.is_some_and(|count| count > 1) || get_forced_filter(overrides).is_some();

@@ -39,7 +39,8 @@ impl Selections {
     }
 
     fn count_steps(&self, step_count: usize) -> Vec<u64> {
-        let count_step = |step: usize| self.by_node.values().filter_map(|it| it.step_counts.get(step)).sum();
+        let count_step =
+            |step: usize| self.by_node.values().filter_map(|tuples| tuples.step_counts.get(step)).sum();
         (0..step_count).map(count_step).collect()
     }
 }
@@ -96,7 +97,8 @@ impl Coordinator<'_> {
         source_count: u64,
     ) {
         let (overrides, total) = (&self.request.options.plan, selections.count_tuples());
-        let sources = selections.list_nodes(|it| !it.is_inline && count_step_tuples(it, source_steps) > 0);
+        let sources =
+            selections.list_nodes(|tuples| !tuples.is_inline && count_step_tuples(tuples, source_steps) > 0);
         let source = Source { tuple_count: source_count, is_inline: sources.is_empty() };
         let targets = selections.list_nodes(|tuples| {
             let other_count = count_step_tuples(tuples, !source_steps).min(tuples.tuple_count);

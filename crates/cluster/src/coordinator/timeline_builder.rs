@@ -101,7 +101,7 @@ impl TimelineBuilder {
         let has_collision = by_id.len() > 1;
         for mut lines in by_id.into_values() {
             let get_event = |line: &Line| {
-                get_trace_event(self.node_indexes.get(&line.key.node).map_or(0, |&it| it), line)
+                get_trace_event(self.node_indexes.get(&line.key.node).map_or(0, |&index| index), line)
             };
             let events: Vec<TraceEvent> = lines.iter().map(get_event).collect();
             let found = match &self.sampled_match {

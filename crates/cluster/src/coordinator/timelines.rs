@@ -146,7 +146,7 @@ impl Coordinator<'_> {
                 let found = leaf
                     .statement
                     .get_pattern()
-                    .and_then(|it| find_match(matcher.get_context(it), &step_events));
+                    .and_then(|pattern| find_match(matcher.get_context(pattern), &step_events));
                 (step_events, found)
             };
             (events, found) =

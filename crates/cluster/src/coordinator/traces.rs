@@ -73,8 +73,11 @@ impl Coordinator<'_> {
 
     /// The fields that all partitions and pages share.
     fn build_join_task(&mut self, selections: &Selections) -> JoinTask {
-        let clock_offsets: Vec<_> =
-            selections.by_node.values().filter_map(|it| Some((it.node, it.clock_offset?))).collect();
+        let clock_offsets: Vec<_> = selections
+            .by_node
+            .values()
+            .filter_map(|tuples| Some((tuples.node, tuples.clock_offset?)))
+            .collect();
         for (node, offset) in &clock_offsets {
             self.check_clock_offset(*node, 0.min(offset.high).max(offset.low));
         }

@@ -45,12 +45,17 @@ pub(crate) async fn race_attempts<'a>(
     loop {
         // A first hedge is rarely silent by chance, so the next one follows sooner.
         let hedge_delay = session.timing.hedge_delay / if candidates.len() > 1 { 2 } else { 1 };
-        let are_all_silent =
-            |delay| candidates.iter().all(|it| it.has_failed || it.silence.get_duration() >= delay);
+        let are_all_silent = |delay| {
+            candidates
+                .iter()
+                .all(|candidate| candidate.has_failed || candidate.silence.get_duration() >= delay)
+        };
         if run_locally.is_some() && are_all_silent(hedge_delay) {
             session.agent.config.metrics.hedge_count.fetch_add(u64::from(!candidates.is_empty()), Relaxed);
             let silent = candidates.iter().filter(|candidate| !candidate.has_failed);
-            call.silences.extend(silent.map(|it| (it.node, to_micros(it.silence.get_duration()))));
+            call.silences.extend(
+                silent.map(|candidate| (candidate.node, to_micros(candidate.silence.get_duration()))),
+            );
             let attempt = match links.next() {
                 Some(link) => {
                     let silence = Arc::new(Silence::default());

@@ -146,7 +146,7 @@ pub(crate) enum ToCallee {
     /// Asks for the reply to the current call now, with the unfinished nodes as lost.
     Stop,
     Inventory(Bytes),
-    /// The query is over. `stalled` are the nodes that it waited for in vain.
+    /// The query is over. `stalled` are the nodes that reached the stall timeout.
     End {
         stalled: Vec<NodeIndex>,
     },

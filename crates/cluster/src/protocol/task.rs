@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Task {
-    /// Selects the node's tuples for the later calls and counts them. At most `max_inline_tuples` ride on
+    /// Selects the node's tuples for the later calls and counts them. At most `max_inline_tuples` come with
     /// the reply. With `filter`, the selection is reduced by a semi-join.
     SelectTuples {
         since: Micros,

@@ -46,7 +46,7 @@ fn list_keys(logs: &[&Logs], request: &Request, filter: &str) -> BTreeSet<LineKe
 
 fn check_line_count(fleet: &Fleet, request: &Request, filter: &str, answer: &Answer) {
     let [min_count, max_count] = [COVERED, CONTRIBUTING]
-        .map(|it| list_keys(&list_logs(fleet, answer, it), request, filter).len() as u64);
+        .map(|nodes| list_keys(&list_logs(fleet, answer, nodes), request, filter).len() as u64);
     let count = answer.summary.count;
     assert!((min_count..=max_count).contains(&count.total), "{count:?} is outside {min_count}..={max_count}");
     assert!(!count.exact || count.total == max_count);
@@ -113,7 +113,9 @@ fn list_matches(
     };
     let found = traces.iter().filter_map(|(&trace, events)| Some((trace, find_match(context, events)?)));
     let mut matches: Vec<_> = found
-        .map(|(trace, it)| (it.match_time, format_trace_id(trace), it.verdict.get_certainty(is_covered)))
+        .map(|(trace, found)| {
+            (found.match_time, format_trace_id(trace), found.verdict.get_certainty(is_covered))
+        })
         .collect();
     matches.sort_by(|left, right| right.cmp(left));
     matches
@@ -123,7 +125,7 @@ fn check_matches(fleet: &Fleet, request: &Request, pattern: &str, answer: &Answe
     let summary = &answer.summary;
     let [covered, contributing] = [COVERED, CONTRIBUTING].map(|statuses| list_logs(fleet, answer, statuses));
     let [least, most] = [&covered, &contributing]
-        .map(|it| list_matches(it, request, pattern, covered.len() == fleet.nodes.len()));
+        .map(|logs| list_matches(logs, request, pattern, covered.len() == fleet.nodes.len()));
     let traces = answer.list_traces();
     assert!(!summary.count.exact || summary.count.total == most.len() as u64);
     if summary.status == Status::Truncated {
@@ -133,7 +135,7 @@ fn check_matches(fleet: &Fleet, request: &Request, pattern: &str, answer: &Answe
         let certain_count = most.iter().filter(|entry| entry.2 == Certainty::Certain).count();
         assert_eq!((summary.count.total, summary.count.certain), (most.len() as u64, certain_count as u64));
         let actual: Vec<_> =
-            traces.iter().map(|it| (it.match_time, it.trace_id.clone(), it.certainty)).collect();
+            traces.iter().map(|trace| (trace.match_time, trace.trace_id.clone(), trace.certainty)).collect();
         assert_eq!(actual, most[..most.len().min(request.options.limit.unwrap_or(u64::MAX) as usize)]);
         assert!(traces.iter().all(|trace| trace.events.iter().any(|line| line.is_matched)));
     } else if !pattern.contains("not") {

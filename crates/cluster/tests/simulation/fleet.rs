@@ -280,14 +280,14 @@ impl Answer {
     pub fn list_lines(&self) -> Vec<&Line> {
         self.records
             .iter()
-            .filter_map(|it| if let Record::Line(line) = it { Some(line) } else { None })
+            .filter_map(|record| if let Record::Line(line) = record { Some(line) } else { None })
             .collect()
     }
 
     pub fn list_traces(&self) -> Vec<&Trace> {
         self.records
             .iter()
-            .filter_map(|it| if let Record::Trace(trace) = it { Some(trace) } else { None })
+            .filter_map(|record| if let Record::Trace(trace) = record { Some(trace) } else { None })
             .collect()
     }
 

@@ -38,9 +38,8 @@ fn overload_refuses_whole_queries_and_admits_a_new_user() {
         );
         assert!(answers.iter().skip(99).step_by(100).all(|answer| answer.summary.status == Status::Complete));
         assert!(
-            answers
-                .iter()
-                .all(|it| (it.summary.status == Status::Refused) == it.summary.retry_after_ms.is_some())
+            answers.iter().all(|answer| (answer.summary.status == Status::Refused)
+                == answer.summary.retry_after_ms.is_some())
         );
     });
 }

@@ -57,7 +57,7 @@ impl Logs {
         steps
             .iter()
             .enumerate()
-            .map(|(index, it)| u16::from(self.matches(event, &it.filter, it.window)) << index)
+            .map(|(index, step)| u16::from(self.matches(event, &step.filter, step.window)) << index)
             .sum()
     }
 
@@ -113,7 +113,11 @@ struct StoreSnapshot {
 impl Snapshot for StoreSnapshot {
     fn count_steps(&self, steps: &[StepScan]) -> Vec<u64> {
         let count = |step: &StepScan| {
-            self.logs.events.iter().filter(|it| self.logs.matches(it, &step.filter, step.window)).count()
+            self.logs
+                .events
+                .iter()
+                .filter(|event| self.logs.matches(event, &step.filter, step.window))
+                .count()
         };
         steps.iter().map(|step| count(step) as u64).collect()
     }
@@ -125,12 +129,14 @@ impl Snapshot for StoreSnapshot {
         emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
     ) {
         for (index, events) in self.logs.events.chunks(RUN_LENGTH).enumerate().rev() {
-            let matching =
-                events.iter().map(|event| (event, self.logs.get_steps(event, steps))).filter(|it| it.1 != 0);
+            let matching = events
+                .iter()
+                .map(|event| (event, self.logs.get_steps(event, steps)))
+                .filter(|entry| entry.1 != 0);
             let resolution = Resolution::Microsecond;
-            let tuples = matching.map(|(it, steps)| Tuple {
-                fingerprint: get_fingerprint(it),
-                time: it.time,
+            let tuples = matching.map(|(event, steps)| Tuple {
+                fingerprint: get_fingerprint(event),
+                time: event.time,
                 steps,
                 resolution,
             });
@@ -154,10 +160,10 @@ impl Snapshot for StoreSnapshot {
     ) {
         let events = self.logs.events.iter().enumerate().filter(|(_, event)| window.contains(event.time));
         let found = events
-            .map(|(index, it)| (get_fingerprint(it), index, it))
-            .filter(|it| fingerprints.contains(&it.0));
-        let lines = found.map(|(id, index, it)| {
-            (id, Line { steps: self.logs.get_steps(it, steps), ..self.logs.get_line(index) })
+            .map(|(index, event)| (get_fingerprint(event), index, event))
+            .filter(|entry| fingerprints.contains(&entry.0));
+        let lines = found.map(|(id, index, event)| {
+            (id, Line { steps: self.logs.get_steps(event, steps), ..self.logs.get_line(index) })
         });
         assert!(emit(lines.collect()).is_continue());
     }

@@ -187,7 +187,7 @@ impl Jobs {
             self.checkpointed.insert(generation.id, generation.file_size);
             // Damage shows in the next listing.
             let _ = generation.build_checkpoints();
-            self.charge(generation.length.unwrap_or(0));
+            self.consume_rate_limit(generation.length.unwrap_or(0));
         }
         let slices = self.create_slices(takes_backlog, work);
         let outputs = pool.map(&slices, Cost::MAX, |slice| self.build_slice(slice, shared, work));
@@ -199,7 +199,7 @@ impl Jobs {
             previous_end = output.end;
             self.adapt_slice_bytes(slice, output.log_bytes);
             if slice.jobs.iter().any(|job| !job.is_live) {
-                self.charge(output.log_bytes);
+                self.consume_rate_limit(output.log_bytes);
                 has_progress |= output.log_bytes > 0;
             }
             for (generation, error) in
@@ -223,7 +223,7 @@ impl Jobs {
         Ok(if has_progress || !takes_backlog { delay } else { Duration::MAX })
     }
 
-    fn charge(&mut self, log_bytes: u64) {
+    fn consume_rate_limit(&mut self, log_bytes: u64) {
         if let Some(rate) = self.bytes_per_second {
             let earliest = Instant::now().checked_sub(Duration::from_secs(1)).unwrap_or(self.resume_time);
             self.resume_time = self.resume_time.max(earliest)

@@ -122,7 +122,7 @@ fn lines_appended_just_before_compression_are_found() {
 }
 
 #[test]
-fn very_long_line_matches_anywhere_and_spares_its_neighbours() {
+fn very_long_line_matches_anywhere_and_keeps_its_neighbours() {
     let long_line =
         format!("2027-01-07T10:01:00Z WARN payload {} needle", "0123456789 abcde ".repeat(200_000));
     let pieces = [&[&generate_filler(0)[..], long_line.as_bytes(), b"\n"].concat()[..], &generate_filler(2)];

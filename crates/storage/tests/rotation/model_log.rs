@@ -93,7 +93,7 @@ impl ModelLog {
     pub fn continue_event(&mut self) {
         self.complete_fragment();
         if let Some(event) = self.files[0].events.last_mut() {
-            let frame = "\tat com.freight.Gateway.charge(Gateway.java:41)";
+            let frame = "\tat com.freight.Gateway.consume_rate_limit(Gateway.java:41)";
             event.text += &format!("\n{frame}");
             append(&self.path, format!("{frame}\n").as_bytes());
         }

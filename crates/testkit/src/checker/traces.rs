@@ -204,12 +204,18 @@ impl Case<'_> {
             |event| event.true_time,
         );
         let is_certain = trace.certainty == Certainty::Certain;
-        let truth = matcher.evaluate(&in_true_time, self.evidence.clock_tolerance);
-        require!(!is_certain || truth.is_some(), Certainty, "certain, but no match in true time: {events:?}");
+        let true_certainty = matcher.evaluate(&in_true_time, self.evidence.clock_tolerance);
+        require!(
+            !is_certain || true_certainty.is_some(),
+            Certainty,
+            "certain, but no match in true time: {events:?}"
+        );
 
         let request = &self.record.request;
         let is_measured = request.probe == Probe::FLAGSHIP && request.clock_skew.is_none();
-        if is_measured && self.answer.summary.status == Status::Complete && truth == Some(Certainty::Certain)
+        if is_measured
+            && self.answer.summary.status == Status::Complete
+            && true_certainty == Some(Certainty::Certain)
         {
             report.true_flagship_count += 1;
             report.certain_flagship_count += u64::from(is_certain);
