@@ -37,7 +37,7 @@ fn create_variants(line: &str, random: &mut StdRng) -> Vec<u8> {
     format!("{line}\n").repeat(200).bytes().map(mutate_byte).collect()
 }
 
-/// For each value of `event`, filters that ask for all of it.
+/// For each value of `event`, filters that ask for all of it and for its second half.
 fn list_filters(event: &Event<'_>) -> Vec<String> {
     let source = SourceFields::default();
     let canonical =
@@ -51,6 +51,8 @@ fn list_filters(event: &Event<'_>) -> Vec<String> {
         let (name, value) = (quote_value(&name), String::from_utf8_lossy(value));
         let (phrase, regex) = (quote_value(&value), quote_value(&regex::escape(&value)));
         filters.extend([format!("{name}:{phrase}"), format!("{name}~{regex}"), phrase]);
+        let half = quote_value(&value[value.ceil_char_boundary(value.len() / 2)..]);
+        filters.extend([format!("*{half}*"), format!("not {name}:*{half}")]);
     }
     filters
 }
