@@ -114,13 +114,13 @@ impl Manifest {
         let path = log_directory.join(Manifest::FILE_NAME);
         std::fs::read(&path)
             .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
-            .map_err(GeneratorError::at(&path))
+            .map_err(GeneratorError::with_path(&path))
     }
 
     pub(crate) fn save(&self, log_directory: &Path) -> Result<(), GeneratorError> {
         let path = log_directory.join(Manifest::FILE_NAME);
         std::fs::File::create(&path)
             .and_then(|file| Ok(serde_json::to_writer_pretty(file, self)?))
-            .map_err(GeneratorError::at(&path))
+            .map_err(GeneratorError::with_path(&path))
     }
 }

@@ -62,7 +62,7 @@ impl<'a> LogWriter<'a> {
         self.validate(&window)?;
         for node in &self.fleet.nodes[self.nodes.clone()] {
             let node_directory = self.directory.join(&node.name);
-            fs::create_dir_all(&node_directory).map_err(GeneratorError::at(&node_directory))?;
+            fs::create_dir_all(&node_directory).map_err(GeneratorError::with_path(&node_directory))?;
         }
         let periods = self.get_period(window.start)..=self.get_period(window.end - 1);
         let files: Vec<(usize, i64)> = self
@@ -85,7 +85,7 @@ impl<'a> LogWriter<'a> {
         self.validate(&(since - 1..since))?;
         let open_stream = |stream| {
             let path = self.get_path(stream, None, false);
-            let file = File::options().append(true).open(&path).map_err(GeneratorError::at(&path))?;
+            let file = File::options().append(true).open(&path).map_err(GeneratorError::with_path(&path))?;
             Ok(LiveStream {
                 stream,
                 cursor: StreamCursor::new(self.fleet, stream, since),
@@ -185,7 +185,8 @@ impl<'a> LogWriter<'a> {
             }
             Ok(())
         };
-        self.create_file(&path, is_compressed, until, write_events).map_err(GeneratorError::at(&path))?;
+        self.create_file(&path, is_compressed, until, write_events)
+            .map_err(GeneratorError::with_path(&path))?;
         Ok(byte_count)
     }
 
@@ -237,13 +238,13 @@ impl<'a> LogWriter<'a> {
         let plain_path = self.get_path(stream, Some(period), false);
         let mut plain_file = match File::open(&plain_path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            result => result.map_err(GeneratorError::at(&plain_path))?,
+            result => result.map_err(GeneratorError::with_path(&plain_path))?,
         };
         let path = self.get_path(stream, Some(period), true);
         self.create_file(&path, true, self.get_period_start(period + 1), |output| {
             io::copy(&mut plain_file, output).map(drop)
         })
-        .map_err(GeneratorError::at(&path))?;
-        fs::remove_file(&plain_path).map_err(GeneratorError::at(&plain_path))
+        .map_err(GeneratorError::with_path(&path))?;
+        fs::remove_file(&plain_path).map_err(GeneratorError::with_path(&plain_path))
     }
 }

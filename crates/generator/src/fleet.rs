@@ -2,7 +2,7 @@
 
 use crate::pool::{Assignment, Pool, build_pools};
 use crate::request::{Batch, Timing};
-use crate::topology::place_replicas;
+use crate::topology::assign_replicas;
 use crate::workload::build_flows;
 use crate::{FleetConfig, Flow, GeneratorError, Micros, Node, Request, SECOND, Stream, Value};
 use std::ops::Range;
@@ -37,7 +37,7 @@ impl Fleet {
     pub fn new(config: FleetConfig) -> Result<Fleet, GeneratorError> {
         config.validate()?;
         let flows = build_flows(&config);
-        let (nodes, streams) = place_replicas(&config, &flows);
+        let (nodes, streams) = assign_replicas(&config, &flows);
         let pools = build_pools(config.seed, &nodes, &streams);
         let mut order_offsets = vec![0];
         for (index, flow) in flows.iter().enumerate() {

@@ -66,7 +66,7 @@ pub enum GeneratorError {
 }
 
 impl GeneratorError {
-    fn at(path: &std::path::Path) -> impl Fn(std::io::Error) -> GeneratorError {
+    fn with_path(path: &std::path::Path) -> impl Fn(std::io::Error) -> GeneratorError {
         move |cause| GeneratorError::Io { path: path.to_owned(), cause }
     }
 }

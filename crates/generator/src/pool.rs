@@ -4,7 +4,7 @@
 //! the span's pool takes one contiguous range of the shuffled positions.
 
 use crate::catalog::SERVICES;
-use crate::random::{mix, scale_to_range, scale_to_signed_unit};
+use crate::random::{mix_hash, scale_to_range, scale_to_signed_unit};
 use crate::{Node, Stream};
 
 const MAX_NODE_GROUP_COUNT: usize = 300;
@@ -62,7 +62,7 @@ impl Pool {
         let mut total_weight = 0;
         let mut bounds = vec![0];
         for &stream in &streams {
-            total_weight += (1_000.0 + 100.0 * scale_to_signed_unit(mix(!seed, stream as u64))) as u64;
+            total_weight += (1_000.0 + 100.0 * scale_to_signed_unit(mix_hash(!seed, stream as u64))) as u64;
             bounds.push(total_weight);
         }
         for bound in &mut bounds[1..] {
@@ -87,17 +87,17 @@ impl Assignment<'_> {
     /// `request_count` is from 1 to 2^31.
     pub fn new(pool: &Pool, key: u64, request_count: u32) -> Assignment<'_> {
         let request_count = u64::from(request_count);
-        let (multiplier, inverse) = (scale_to_range(mix(key, 0), request_count)..)
+        let (multiplier, inverse) = (scale_to_range(mix_hash(key, 0), request_count)..)
             .find_map(|multiplier| Some((multiplier, invert_modulo(multiplier, request_count)?)))
             .expect("1 is invertible");
-        let increment = scale_to_range(mix(key, 1), request_count);
+        let increment = scale_to_range(mix_hash(key, 1), request_count);
         Assignment {
             pool,
             request_count,
             multiplier,
             inverse,
             increment,
-            phase: mix(key, 2) >> (64 - SHARE_BITS),
+            phase: mix_hash(key, 2) >> (64 - SHARE_BITS),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Stateless pseudo-random numbers.
 
 /// A hash of `key` and `salt`, from the SplitMix64 finalizer. For one `key`, distinct salts never collide.
-pub fn mix(key: u64, salt: u64) -> u64 {
+pub fn mix_hash(key: u64, salt: u64) -> u64 {
     let mut state = key.wrapping_add(salt.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     state = (state ^ (state >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     state = (state ^ (state >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -1,7 +1,7 @@
 //! The requests of a flow, and their attributes.
 
 use crate::flow::{Flow, Line, Schedule, Tracing};
-use crate::random::{mix, scale_to_range, scale_to_signed_unit};
+use crate::random::{mix_hash, scale_to_range, scale_to_signed_unit};
 use crate::{Micros, SECOND};
 use std::sync::LazyLock;
 
@@ -56,14 +56,14 @@ pub(crate) struct Batch {
 
 impl Batch {
     pub fn new(seed: u64, flow: usize, schedule: Schedule, second: i64) -> Batch {
-        let flow_key = mix(mix(seed, 0), flow as u64);
-        let key = mix(flow_key, second as u64);
+        let flow_key = mix_hash(mix_hash(seed, 0), flow as u64);
+        let key = mix_hash(flow_key, second as u64);
         let vary = |per_second: f64| {
-            let by_minute = scale_to_signed_unit(mix(!flow_key, second.div_euclid(60) as u64));
-            let by_second = scale_to_signed_unit(mix(!key, 0));
+            let by_minute = scale_to_signed_unit(mix_hash(!flow_key, second.div_euclid(60) as u64));
+            let by_second = scale_to_signed_unit(mix_hash(!key, 0));
             let mean =
                 per_second * (1.0 + MINUTE_VARIATION * by_minute) * (1.0 + SECOND_VARIATION * by_second);
-            (mean + 0.5 + 0.5 * scale_to_signed_unit(mix(!key, 1))) as u32
+            (mean + 0.5 + 0.5 * scale_to_signed_unit(mix_hash(!key, 1))) as u32
         };
         let request_count = match schedule {
             Schedule::Steady { per_second } => vary(per_second),
@@ -80,7 +80,7 @@ impl Batch {
     }
 
     pub fn get_assignment_key(&self, span: usize) -> u64 {
-        mix(!self.key, 2 + span as u64)
+        mix_hash(!self.key, 2 + span as u64)
     }
 
     pub fn get_request(&self, index: u32) -> Request {
@@ -89,7 +89,7 @@ impl Batch {
             second: self.second,
             index,
             batch_size: self.request_count,
-            key: mix(self.key, u64::from(index)),
+            key: mix_hash(self.key, u64::from(index)),
             flow_key: self.flow_key,
         }
     }
@@ -138,7 +138,7 @@ pub(crate) struct Timing {
 
 impl Request {
     pub(crate) fn draw(&self, attribute: Attribute) -> u64 {
-        mix(self.key, attribute as u64)
+        mix_hash(self.key, attribute as u64)
     }
 
     /// The number in the tenant's name.
@@ -153,13 +153,13 @@ impl Request {
             Tracing::Untraced => return None,
         };
         Some(
-            u128::from(mix(key, Attribute::TraceHigh as u64)) << 64
-                | u128::from(mix(key, Attribute::TraceLow as u64)),
+            u128::from(mix_hash(key, Attribute::TraceHigh as u64)) << 64
+                | u128::from(mix_hash(key, Attribute::TraceLow as u64)),
         )
     }
 
     pub(crate) fn get_span_id(&self, span: usize) -> u64 {
-        mix(self.draw(Attribute::Span), span as u64)
+        mix_hash(self.draw(Attribute::Span), span as u64)
     }
 
     /// One request in 64 has a heavy-tailed processing time.
@@ -183,7 +183,7 @@ impl Timing {
     /// The time of one line by a clock without offset.
     pub fn get_true_time(&self, flow: &Flow, line_index: usize) -> Micros {
         let line = &flow.lines[line_index];
-        let jitter = scale_to_range(mix(!self.line_key, line_index as u64), MAX_JITTER as u64) as Micros;
+        let jitter = scale_to_range(mix_hash(!self.line_key, line_index as u64), MAX_JITTER as u64) as Micros;
         self.start + line.work * self.slowdown / SLOWDOWN_UNIT + line.backoff_count * self.backoff + jitter
     }
 }

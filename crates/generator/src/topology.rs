@@ -3,7 +3,7 @@
 use crate::catalog::{CORE_SERVICE_COUNT, INVENTORY, SERVICES};
 use crate::flow::{Flow, Schedule, has_all_services};
 use crate::pool::PoolId;
-use crate::random::{mix, scale_to_signed_unit};
+use crate::random::{mix_hash, scale_to_signed_unit};
 use crate::{FleetConfig, Micros, Variant};
 
 #[derive(Clone, Debug)]
@@ -57,7 +57,7 @@ impl LogFormat {
 }
 
 /// Gives each node about the same load. From about 500 nodes on, each runs one service.
-pub fn place_replicas(config: &FleetConfig, flows: &[Flow]) -> (Vec<Node>, Vec<Stream>) {
+pub fn assign_replicas(config: &FleetConfig, flows: &[Flow]) -> (Vec<Node>, Vec<Stream>) {
     let loads = compute_service_loads(config, flows);
     let replica_counts = count_replicas(config, &loads);
     let get_replica_load = |service: usize| loads[service] / replica_counts[service] as f64;
@@ -88,7 +88,7 @@ pub fn place_replicas(config: &FleetConfig, flows: &[Flow]) -> (Vec<Node>, Vec<S
 
 /// Most clocks are close to the true time, and a few are near the bound.
 fn create_node(config: &FleetConfig, index: usize) -> Node {
-    let deviation = scale_to_signed_unit(mix(mix(config.seed, u64::MAX), index as u64));
+    let deviation = scale_to_signed_unit(mix_hash(mix_hash(config.seed, u64::MAX), index as u64));
     let clock_offset =
         (deviation * deviation * deviation * f64::from(config.clock_skew_ms) * 500.0) as Micros;
     Node { name: String::new(), clock_offset, streams: Vec::new() }

@@ -1,6 +1,6 @@
 //! The text of a line's variable parts.
 
-use crate::random::{mix, scale_to_range};
+use crate::random::{mix_hash, scale_to_range};
 use crate::request::Attribute;
 use crate::{Event, Fleet, INCIDENT_PROVIDER, Value};
 
@@ -61,7 +61,7 @@ pub fn append_texts<const N: usize>(texts: [&str; N], output: &mut Vec<u8>) {
 pub fn append_value(fleet: &Fleet, event: &Event, value: Value, output: &mut Vec<u8>) {
     let request = &event.request;
     let draw_for_line =
-        |salt: u32| mix(request.draw(Attribute::Line), u64::from(event.line) << 32 | u64::from(salt));
+        |salt: u32| mix_hash(request.draw(Attribute::Line), u64::from(event.line) << 32 | u64::from(salt));
     match value {
         Value::Order => {
             output.extend_from_slice(b"o-");
@@ -101,7 +101,7 @@ pub fn append_value(fleet: &Fleet, event: &Event, value: Value, output: &mut Vec
             let end = output.len() + PAYLOAD_LENGTH;
             let mut hash = draw_for_line(0);
             while output.len() < end {
-                hash = mix(hash, 0);
+                hash = mix_hash(hash, 0);
                 append_sentence(hash, output);
                 output.extend_from_slice(b"; ");
             }

@@ -1,4 +1,4 @@
-//! Judges a stage's answers and prints its figures.
+//! Checks a stage's answers and prints its figures.
 
 use super::mix::QueryClass;
 use crate::model::{Model, ModelQuery};
@@ -42,7 +42,7 @@ enum Verdict {
     Wrong,
 }
 
-struct JudgedOutcome {
+struct CheckedOutcome {
     outcome: Outcome,
     verdict: Verdict,
     cause: Option<String>,
@@ -51,10 +51,10 @@ struct JudgedOutcome {
 pub struct StageReport {
     user_count: usize,
     duration: Duration,
-    outcomes: Vec<JudgedOutcome>,
+    outcomes: Vec<CheckedOutcome>,
 }
 
-fn judge(model: &Model, faulty_nodes: &[String], outcome: Outcome) -> JudgedOutcome {
+fn check_outcome(model: &Model, faulty_nodes: &[String], outcome: Outcome) -> CheckedOutcome {
     let (verdict, cause) = match &outcome.result {
         Err(error) => (Verdict::Failed, Some(format!("{error:#}"))),
         Ok(observation) if observation.status == Status::Refused => {
@@ -74,10 +74,10 @@ fn judge(model: &Model, faulty_nodes: &[String], outcome: Outcome) -> JudgedOutc
             }
         }
     };
-    JudgedOutcome { outcome, verdict, cause }
+    CheckedOutcome { outcome, verdict, cause }
 }
 
-impl JudgedOutcome {
+impl CheckedOutcome {
     fn get_observation(&self) -> Option<&Observation> {
         self.outcome.result.as_ref().ok()
     }
@@ -100,26 +100,27 @@ impl StageReport {
         duration: Duration,
         outcomes: Vec<Outcome>,
     ) -> StageReport {
-        let outcomes = outcomes.into_par_iter().map(|outcome| judge(model, faulty_nodes, outcome)).collect();
+        let outcomes =
+            outcomes.into_par_iter().map(|outcome| check_outcome(model, faulty_nodes, outcome)).collect();
         StageReport { user_count, duration, outcomes }
     }
 
     pub fn count_wrong_answers(&self) -> usize {
-        self.outcomes.iter().filter(|judged| judged.verdict == Verdict::Wrong).count()
+        self.outcomes.iter().filter(|checked| checked.verdict == Verdict::Wrong).count()
     }
 
     /// Right answers per second, over the stage and the time that its last right answer took beyond it.
     fn get_throughput(&self) -> f64 {
-        let right = self.outcomes.iter().filter(|judged| judged.verdict == Verdict::Right);
+        let right = self.outcomes.iter().filter(|checked| checked.verdict == Verdict::Right);
         let ends: Vec<Duration> = right
-            .filter_map(|judged| Some(judged.outcome.offset + judged.get_observation()?.elapsed))
+            .filter_map(|checked| Some(checked.outcome.offset + checked.get_observation()?.elapsed))
             .collect();
         ends.len() as f64 / ends.iter().fold(self.duration, |latest, &end| latest.max(end)).as_secs_f64()
     }
 
     pub fn print(&self) {
-        let start = self.outcomes.first().map(|judged| judged.outcome.due_time - judged.outcome.offset);
-        let observations = self.outcomes.iter().filter_map(JudgedOutcome::get_observation);
+        let start = self.outcomes.first().map(|checked| checked.outcome.due_time - checked.outcome.offset);
+        let observations = self.outcomes.iter().filter_map(CheckedOutcome::get_observation);
         println!(
             "== {} users from {:.3}: {:.2} queries/s offered, {:.2} right answers/s, {} reported in all",
             self.user_count,
@@ -128,9 +129,9 @@ impl StageReport {
             self.get_throughput(),
             format_bytes(observations.map(|observation| observation.network_bytes as f64).sum())
         );
-        let mut classes: BTreeMap<QueryClass, Vec<&JudgedOutcome>> = BTreeMap::new();
-        for judged in &self.outcomes {
-            classes.entry(judged.outcome.class).or_default().push(judged);
+        let mut classes: BTreeMap<QueryClass, Vec<&CheckedOutcome>> = BTreeMap::new();
+        for checked in &self.outcomes {
+            classes.entry(checked.outcome.class).or_default().push(checked);
         }
         for (class, outcomes) in classes {
             print_class(class, &outcomes);
@@ -140,15 +141,16 @@ impl StageReport {
 
     fn print_uncovered_nodes(&self) {
         let mut offsets_by_node: BTreeMap<String, Vec<f64>> = BTreeMap::new();
-        for judged in self.outcomes.iter().filter(|judged| judged.verdict != Verdict::Refused) {
-            for node in judged.get_observation().iter().flat_map(|observation| &observation.uncovered_nodes) {
+        for checked in self.outcomes.iter().filter(|checked| checked.verdict != Verdict::Refused) {
+            for node in checked.get_observation().iter().flat_map(|observation| &observation.uncovered_nodes)
+            {
                 let label = format!(
                     "{} {:?} ({})",
                     node.name,
                     node.status,
                     node.reason.as_deref().unwrap_or("no reason")
                 );
-                offsets_by_node.entry(label).or_default().push(judged.outcome.offset.as_secs_f64());
+                offsets_by_node.entry(label).or_default().push(checked.outcome.offset.as_secs_f64());
             }
         }
         let mut nodes: Vec<_> = offsets_by_node.into_iter().collect();
@@ -167,17 +169,17 @@ impl StageReport {
     }
 
     pub fn write_records(&self, output: &mut impl Write) -> Result<()> {
-        for judged in &self.outcomes {
+        for checked in &self.outcomes {
             let record = serde_json::json!({
                 "users": self.user_count,
-                "user": judged.outcome.user,
-                "class": judged.outcome.class,
-                "due_time": judged.outcome.due_time.to_string(),
-                "query": judged.outcome.query.query.to_string(),
-                "elapsed_ms": judged.get_elapsed_ms(),
-                "verdict": judged.verdict,
-                "cause": judged.cause,
-                "answer": judged.get_observation(),
+                "user": checked.outcome.user,
+                "class": checked.outcome.class,
+                "due_time": checked.outcome.due_time.to_string(),
+                "query": checked.outcome.query.query.to_string(),
+                "elapsed_ms": checked.get_elapsed_ms(),
+                "verdict": checked.verdict,
+                "cause": checked.cause,
+                "answer": checked.get_observation(),
             });
             output.write_all(format!("{record}\n").as_bytes())?;
         }
@@ -185,23 +187,23 @@ impl StageReport {
     }
 }
 
-fn print_class(class: QueryClass, outcomes: &[&JudgedOutcome]) {
+fn print_class(class: QueryClass, outcomes: &[&CheckedOutcome]) {
     let mut verdict_counts: BTreeMap<Verdict, usize> = BTreeMap::new();
-    for judged in outcomes {
-        *verdict_counts.entry(judged.verdict).or_default() += 1;
+    for checked in outcomes {
+        *verdict_counts.entry(checked.verdict).or_default() += 1;
     }
-    let latencies: Sample = outcomes.iter().map(|judged| judged.get_effective_latency()).collect();
+    let latencies: Sample = outcomes.iter().map(|checked| checked.get_effective_latency()).collect();
     println!("{class:?} {verdict_counts:?}: {}", latencies.format_latencies());
     for &verdict in verdict_counts.keys().filter(|_| latencies.get_max().is_infinite()) {
-        let same_verdict = outcomes.iter().filter(|judged| judged.verdict == verdict);
-        let elapsed: Sample = same_verdict.clone().filter_map(|judged| judged.get_elapsed_ms()).collect();
+        let same_verdict = outcomes.iter().filter(|checked| checked.verdict == verdict);
+        let elapsed: Sample = same_verdict.clone().filter_map(|checked| checked.get_elapsed_ms()).collect();
         println!("  {verdict:?} alone: {}", elapsed.format_latencies());
-        let mut causes: Vec<&String> = same_verdict.filter_map(|judged| judged.cause.as_ref()).collect();
+        let mut causes: Vec<&String> = same_verdict.filter_map(|checked| checked.cause.as_ref()).collect();
         causes.dedup();
         causes.iter().take(MAX_LISTED_CAUSES).for_each(|cause| println!("    {cause:.700}"));
     }
-    let right = outcomes.iter().filter(|judged| judged.verdict == Verdict::Right);
-    let observations: Vec<&Observation> = right.filter_map(|judged| judged.get_observation()).collect();
+    let right = outcomes.iter().filter(|checked| checked.verdict == Verdict::Right);
+    let observations: Vec<&Observation> = right.filter_map(|checked| checked.get_observation()).collect();
     if let Some(last) = observations.last() {
         println!("  {}", format_traffic(&observations));
         println!("  last: {} matches; {:.200}", last.count, last.plan.as_deref().unwrap_or("no plan"));
