@@ -91,6 +91,7 @@ fn cluster_changes_under_query_load_give_no_wrong_answer() {
     assert!(installation.fetch_monitoring("b", "/health").contains("503"));
     installation.stop_agent("b");
     wait_for_coverage(&installation, &["a", "c", "d"]);
+    assert_output(&installation.admin.run(&["status"]).unwrap(), 0, "complete: 3/3 nodes\n");
 
     let old_expiry = installation.read_metric("a", "insitu_certificate_expiry_seconds");
     assert_output(
