@@ -67,13 +67,20 @@ struct OpenBatch {
     state: TupleState,
 }
 
-/// What is sent only when it changes.
+/// What is sent only when it changes, in one word: the writer's `run_count`, the resolution and the steps.
+/// It is 0 in an empty batch.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct TupleState {
-    /// The writer's `run_count`, or 0 in an empty batch.
-    run_number: u64,
-    steps: StepMask,
-    resolution: Resolution,
+struct TupleState(u64);
+
+impl TupleState {
+    #[inline]
+    fn new(run_number: u64, tuple: &Tuple) -> TupleState {
+        TupleState((run_number << 8 | tuple.resolution as u64) << StepMask::BITS | u64::from(tuple.steps))
+    }
+
+    fn has_same_run(self, other: TupleState) -> bool {
+        (self.0 ^ other.0) >> StepMask::BITS == 0
+    }
 }
 
 impl BatchWriter {
@@ -90,26 +97,21 @@ impl BatchWriter {
     pub fn push_run(&mut self, run: &TupleRun, is_included: impl Fn(&Tuple) -> bool) -> u64 {
         self.run_count += 1;
         let is_redundant = self.find_redundant_tuples(run);
+        let (partition_count, slice_count, run_number) =
+            (self.partition_count, self.slice_count, self.run_count);
+        let (batches, has_groups) = (&mut self.batches[..], !run.groups.is_empty());
         let mut tuple_count = 0;
         for (index, tuple) in run.tuples.iter().enumerate() {
             if is_redundant.get(index) != Some(&true) && is_included(tuple) {
-                let slice = get_hash_range(tuple.fingerprint, self.slice_count);
-                let batch = &mut self.batches
-                    [get_partition(tuple.fingerprint, self.partition_count) * self.slice_count + slice];
-                let state = TupleState {
-                    run_number: self.run_count,
-                    steps: tuple.steps,
-                    resolution: tuple.resolution,
-                };
-                if batch.state == state && run.groups.is_empty() {
+                let slice = get_hash_range(tuple.fingerprint, slice_count);
+                let batch =
+                    &mut batches[get_partition(tuple.fingerprint, partition_count) * slice_count + slice];
+                let state = TupleState::new(run_number, tuple);
+                if batch.state == state && !has_groups {
                     batch.push_tuple(tuple, false);
                 } else {
-                    batch.push_changed_tuple(
-                        run,
-                        index,
-                        state,
-                        if self.slice_count == 1 { ALL_SLICES } else { slice as u8 },
-                    );
+                    let slice = if slice_count == 1 { ALL_SLICES } else { slice as u8 };
+                    batch.push_changed_tuple(run, index, state, slice);
                 }
                 tuple_count += 1;
             }
@@ -166,8 +168,7 @@ impl OpenBatch {
     #[inline(never)]
     fn push_changed_tuple(&mut self, run: &TupleRun, index: usize, state: TupleState, slice: u8) {
         let (tuple, previous) = (&run.tuples[index], std::mem::replace(&mut self.state, state));
-        let has_run = (previous.run_number, previous.resolution) != (state.run_number, state.resolution)
-            || !run.groups.is_empty();
+        let has_run = !previous.has_same_run(state) || !run.groups.is_empty();
         if self.bytes.is_empty() {
             self.bytes.push(slice);
         }

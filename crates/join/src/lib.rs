@@ -17,6 +17,7 @@ mod pruning;
 mod slack;
 mod small_search;
 mod steps;
+mod trace_table;
 
 pub use batch::{BatchWriter, get_partition};
 pub use clocks::{ClockOffset, Clocks, TraceEvent};

@@ -6,7 +6,8 @@
 use crate::batch::{Run, SLICE_COUNT, get_hash_range, get_slice, read_batch};
 use crate::clocks::TraceEvent;
 use crate::evaluator::{Evaluator, MatchContext, Outcome, Verdict};
-use crate::steps::could_match;
+use crate::steps::{could_match, get_required_steps};
+use crate::trace_table::{Record, TraceTable};
 use crate::{DecodeError, small_search};
 use insitu_query::Micros;
 use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
@@ -21,8 +22,9 @@ use std::sync::atomic::Ordering::Relaxed;
 /// once per hash range.
 const PASS_BYTES: usize = 16 << 20;
 const MIN_SLICED_RATIO: usize = 4;
-const BUCKET_BYTES: usize = 64 << 10;
+const BUCKET_BYTES: usize = 32 << 10;
 const MIN_TUPLE_BYTES: usize = 10;
+const MAX_TIME_COUNTS: usize = 1 << 12;
 
 pub struct JoinRequest<'a> {
     pub context: MatchContext<'a>,
@@ -116,6 +118,7 @@ pub fn join_batches(request: &JoinRequest<'_>, batches: &[(u32, &[u8])]) -> Resu
     let mut runs = Vec::new();
     let mut table = TraceTable::default();
     let mut collector = Collector::new(request);
+    let required_steps = get_required_steps(&request.context.pattern.root);
     for pass in 0..pass_count {
         runs.clear();
         let is_in_pass = |slice| !is_by_slice || slice == pass * SLICE_COUNT / pass_count;
@@ -142,79 +145,19 @@ pub fn join_batches(request: &JoinRequest<'_>, batches: &[(u32, &[u8])]) -> Resu
             if request.work.is_cancelled.load(Relaxed) {
                 return Ok(JoinResult::default());
             }
-            table.group_records(bucket);
-            for trace in &table.traces {
-                if could_match(&request.context.pattern.root, trace.steps) {
-                    collector.add_trace(table.get_records(bucket, trace), &runs);
+            table.group_records(bucket, required_steps);
+            for (steps, records) in table.iterate_traces(bucket) {
+                if could_match(&request.context.pattern.root, steps) {
+                    collector.add_trace(records, &runs);
                 }
             }
             bucket.clear();
             request.work.progress.fetch_add(1, Relaxed);
         }
     }
+    collector.flush_time_counts();
     collector.result.truncate_winners(request.limit);
     Ok(collector.result)
-}
-
-/// A decoded tuple, in 24 bytes.
-struct Record {
-    fingerprint: u64,
-    time: Micros,
-    run: u32,
-    index_in_run: u16,
-    steps: StepMask,
-}
-
-const NONE: u32 = u32::MAX;
-
-/// Links the records of one bucket by trace.
-#[derive(Default)]
-struct TraceTable {
-    /// Open addressing. Holds indexes into `traces`.
-    slots: Vec<u32>,
-    traces: Vec<TraceHead>,
-    /// By record: the previous record of the same trace.
-    previous: Vec<u32>,
-}
-
-struct TraceHead {
-    fingerprint: u64,
-    last_record: u32,
-    steps: StepMask,
-}
-
-impl TraceTable {
-    fn group_records(&mut self, records: &[Record]) {
-        let slot_mask = (records.len() * 2).next_power_of_two() - 1;
-        self.slots.clear();
-        self.slots.resize(slot_mask + 1, NONE);
-        self.traces.clear();
-        self.previous.clear();
-        for (index, record) in records.iter().enumerate() {
-            let mut slot = record.fingerprint as usize & slot_mask;
-            while self.slots[slot] != NONE
-                && self.traces[self.slots[slot] as usize].fingerprint != record.fingerprint
-            {
-                slot = (slot + 1) & slot_mask;
-            }
-            if self.slots[slot] == NONE {
-                self.slots[slot] = self.traces.len() as u32;
-                self.traces.push(TraceHead { fingerprint: record.fingerprint, last_record: NONE, steps: 0 });
-            }
-            let trace = &mut self.traces[self.slots[slot] as usize];
-            self.previous.push(std::mem::replace(&mut trace.last_record, index as u32));
-            trace.steps |= record.steps;
-        }
-    }
-
-    fn get_records<'a>(
-        &'a self,
-        records: &'a [Record],
-        trace: &TraceHead,
-    ) -> impl Iterator<Item = &'a Record> + Clone {
-        let get_previous = |&index: &u32| Some(self.previous[index as usize]).filter(|&index| index != NONE);
-        std::iter::successors(Some(trace.last_record), get_previous).map(|index| &records[index as usize])
-    }
 }
 
 /// Evaluates traces one by one and keeps the result.
@@ -223,6 +166,8 @@ struct Collector<'a> {
     evaluator: Evaluator<'a>,
     events: Vec<TraceEvent>,
     result: JoinResult,
+    /// The matches that an aggregate without groups has yet to get: by time bucket, their count and oldest time.
+    time_counts: foldhash::HashMap<Micros, (u64, Micros)>,
     min_match_time: Micros,
     /// The number of winners at which they are truncated again.
     winner_capacity: usize,
@@ -235,6 +180,7 @@ impl<'a> Collector<'a> {
             evaluator: Evaluator::new(request.context),
             events: Vec::new(),
             result: JoinResult::default(),
+            time_counts: foldhash::HashMap::default(),
             min_match_time: Micros::MIN,
             winner_capacity: request.limit,
         }
@@ -248,8 +194,12 @@ impl<'a> Collector<'a> {
             fingerprint = record.fingerprint;
             self.events.push(get_event(record, runs));
         }
-        if self.events.len() <= small_search::MAX_EVENTS {
-            self.events.sort_unstable_by_key(|event| event.steps);
+        match &mut self.events[..] {
+            [first, second] if first.steps > second.steps => std::mem::swap(first, second),
+            events if (3..=small_search::MAX_EVENTS).contains(&events.len()) => {
+                events.sort_unstable_by_key(|event| event.steps)
+            }
+            _ => {}
         }
         let Some((outcome, match_time)) = self.evaluator.evaluate(&mut self.events) else { return };
         let (verdict, result) = (outcome.get_verdict(), &mut self.result);
@@ -257,20 +207,40 @@ impl<'a> Collector<'a> {
         result.undecided_count += u64::from(outcome == Outcome::Undecided);
         result.first_match_time =
             Some(result.first_match_time.map_or(match_time, |first| first.min(match_time)));
-        if let Some(spec) = self.request.aggregate {
-            let positive_records = records.filter(|record| record.steps & self.evaluator.positive_steps != 0);
-            let groups = positive_records
-                .filter_map(|record| Some((get_event(record, runs), runs[record.run as usize].1.group?)));
-            let key = [groups.max().map(|(_, group)| group)];
-            let key_length = usize::from(spec.by != GroupBy::Nothing);
-            result.aggregate.add(spec, match_time, &key[..key_length], 1, None);
+        match self.request.aggregate {
+            None => {}
+            Some(spec) if matches!(spec.by, GroupBy::Nothing) => self.add_time_count(spec, match_time),
+            Some(spec) => {
+                let positive_records =
+                    records.filter(|record| record.steps & self.evaluator.positive_steps != 0);
+                let groups = positive_records
+                    .filter_map(|record| Some((get_event(record, runs), runs[record.run as usize].1.group?)));
+                result.aggregate.add(spec, match_time, &[groups.max().map(|(_, group)| group)], 1, None);
+            }
         }
         if (self.min_match_time..=self.request.max_match_time).contains(&match_time) {
+            let result = &mut self.result;
             result.winners.push(Winner { match_time, fingerprint, verdict });
             if result.winners.len() > self.winner_capacity {
                 self.min_match_time = result.truncate_winners(self.request.limit);
                 self.winner_capacity = 2 * result.winners.len();
             }
+        }
+    }
+
+    #[inline]
+    fn add_time_count(&mut self, spec: &AggregateSpec, time: Micros) {
+        let entry = self.time_counts.entry(spec.get_bucket(time).unwrap_or(0)).or_insert((0, time));
+        *entry = (entry.0 + 1, entry.1.min(time));
+        if self.time_counts.len() >= MAX_TIME_COUNTS {
+            self.flush_time_counts();
+        }
+    }
+
+    fn flush_time_counts(&mut self) {
+        let Some(spec) = self.request.aggregate else { return };
+        for (_, (count, time)) in self.time_counts.drain() {
+            self.result.aggregate.add(spec, time, &[], count, None);
         }
     }
 }

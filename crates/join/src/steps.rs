@@ -51,6 +51,12 @@ pub fn get_existence_steps(expression: &Expression) -> StepMask {
     }
 }
 
+/// The steps of which every match has an event.
+pub(crate) fn get_required_steps(expression: &Expression) -> StepMask {
+    let is_required = |step: &u32| !could_match(expression, !(1 << step));
+    (0..StepMask::BITS).filter(is_required).map(|step| 1 << step).sum()
+}
+
 /// Whether a trace with events of exactly these steps could match.
 pub(crate) fn could_match(expression: &Expression, steps: StepMask) -> bool {
     match expression {

@@ -16,8 +16,6 @@ use crate::index::postings::decode_stored_rows;
 use insitu_query::pattern::StepMask;
 use std::ops::ControlFlow;
 
-/// A batch is flushed after the block that brings it to this size.
-const BATCH_TUPLES: usize = 2 << 10;
 const MEMO_COUNT: usize = 1 << 10;
 
 /// A row, and the steps that it matches.
@@ -89,7 +87,7 @@ impl NodeSnapshot {
                     }
                 }
             }
-            if output.batch.tuples.len() >= BATCH_TUPLES {
+            if output.batch.tuples.len() >= sink.get_batch_length() {
                 output.batch.flush(task.file, sink)?;
             }
         }

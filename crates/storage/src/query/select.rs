@@ -69,6 +69,11 @@ pub trait Sink: Sync {
     fn get_demand(&self, _window: Window) -> Demand {
         Demand::Matches
     }
+
+    /// A batch is flushed after the block that brings it to this many matches.
+    fn get_batch_length(&self) -> usize {
+        2 << 10
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

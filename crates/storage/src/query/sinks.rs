@@ -72,6 +72,11 @@ impl Sink for TupleSink<'_> {
         batch.tuples = run.tuples;
         flow
     }
+
+    /// Each run costs a header in every hash partition.
+    fn get_batch_length(&self) -> usize {
+        16 << 10
+    }
 }
 
 /// Counts matches and keeps the keys of the newest.
