@@ -21,10 +21,15 @@ use insitu_query::{Micros, Resolution};
 /// The slots of the table that finds repeated tuples. A trace's events are near each other in a file.
 const RECENT_TRACE_SLOTS: usize = 1 << 12;
 
-/// The head states its own length, so that neither side branches on it as LEB128 would.
+/// The head states its own length, so that neither side branches on the usual ones as LEB128 would.
 #[inline]
 fn get_head_length(length_code: u64) -> usize {
-    0x8432 >> (4 * length_code) & 15
+    if length_code < 3 {
+        length_code as usize + 2
+    } else {
+        std::hint::cold_path();
+        8
+    }
 }
 
 /// A writer with many tuples splits each partition by hash into this many slices, with batches of their own.
@@ -62,6 +67,8 @@ pub struct BatchWriter {
 #[derive(Clone, Default)]
 struct OpenBatch {
     bytes: Vec<u8>,
+    /// The tuples of the current run. This buffer stays in the CPU's cache, and the end of `bytes` does not.
+    run_bytes: Vec<u8>,
     /// Of the last tuple.
     time: Micros,
     state: TupleState,
@@ -110,11 +117,17 @@ impl BatchWriter {
                 if batch.state == state && !has_groups {
                     batch.push_tuple(tuple, false);
                 } else {
-                    let slice = if slice_count == 1 { ALL_SLICES } else { slice as u8 };
-                    batch.push_changed_tuple(run, index, state, slice);
+                    batch.push_changed_tuple(run, index, state);
                 }
                 tuple_count += 1;
             }
+        }
+        for (index, batch) in batches.iter_mut().enumerate().filter(|(_, batch)| !batch.run_bytes.is_empty())
+        {
+            if batch.bytes.is_empty() {
+                batch.bytes.push(if slice_count == 1 { ALL_SLICES } else { (index % slice_count) as u8 });
+            }
+            batch.bytes.append(&mut batch.run_bytes);
         }
         tuple_count
     }
@@ -124,7 +137,7 @@ impl BatchWriter {
         let batches = self.batches.iter_mut().enumerate();
         batches
             .filter(|(_, batch)| batch.bytes.len() >= min_bytes.max(1))
-            .map(|(index, batch)| (index / self.slice_count, std::mem::take(batch).bytes))
+            .map(|(index, batch)| (index / self.slice_count, batch.take_bytes(min_bytes + min_bytes / 8)))
             .collect()
     }
 
@@ -151,36 +164,39 @@ impl BatchWriter {
 }
 
 impl OpenBatch {
+    /// Ends the batch, and starts one with a capacity of `next_capacity` bytes.
+    fn take_bytes(&mut self, next_capacity: usize) -> Vec<u8> {
+        (self.time, self.state) = (0, TupleState::default());
+        std::mem::replace(&mut self.bytes, Vec::with_capacity(next_capacity))
+    }
+
     #[inline(always)]
     fn push_tuple(&mut self, tuple: &Tuple, has_change: bool) {
         let delta = tuple.time.wrapping_sub(self.time);
         let head = ((delta << 1) ^ (delta >> 63)).cast_unsigned() << 3 | u64::from(has_change) << 2;
         let length_code =
             u64::from(head >= 1 << 16) + u64::from(head >= 1 << 24) + u64::from(head >= 1 << 32);
-        let end = self.bytes.len() + 8 + get_head_length(length_code);
-        self.bytes.extend_from_slice(
+        let end = self.run_bytes.len() + 8 + get_head_length(length_code);
+        self.run_bytes.extend_from_slice(
             &(u128::from(head | length_code) << 64 | u128::from(tuple.fingerprint)).to_le_bytes(),
         );
-        self.bytes.truncate(end);
+        self.run_bytes.truncate(end);
         self.time = tuple.time;
     }
 
     #[inline(never)]
-    fn push_changed_tuple(&mut self, run: &TupleRun, index: usize, state: TupleState, slice: u8) {
+    fn push_changed_tuple(&mut self, run: &TupleRun, index: usize, state: TupleState) {
         let (tuple, previous) = (&run.tuples[index], std::mem::replace(&mut self.state, state));
         let has_run = !previous.has_same_run(state) || !run.groups.is_empty();
-        if self.bytes.is_empty() {
-            self.bytes.push(slice);
-        }
         self.push_tuple(tuple, true);
-        write_varint(&mut self.bytes, u64::from(tuple.steps) << 1 | u64::from(has_run));
+        write_varint(&mut self.run_bytes, u64::from(tuple.steps) << 1 | u64::from(has_run));
         if has_run {
             let group = run.groups.get(index).and_then(Option::as_deref);
-            write_varint(&mut self.bytes, run.stream.into());
-            write_varint(&mut self.bytes, run.position + index as u64);
-            write_varint(&mut self.bytes, tuple.resolution as u64);
-            write_varint(&mut self.bytes, group.map_or(0, |value| value.len() as u64 + 1));
-            self.bytes.extend_from_slice(group.unwrap_or_default());
+            write_varint(&mut self.run_bytes, run.stream.into());
+            write_varint(&mut self.run_bytes, run.position + index as u64);
+            write_varint(&mut self.run_bytes, tuple.resolution as u64);
+            write_varint(&mut self.run_bytes, group.map_or(0, |value| value.len() as u64 + 1));
+            self.run_bytes.extend_from_slice(group.unwrap_or_default());
         }
     }
 }
@@ -216,18 +232,23 @@ pub(crate) fn read_batch<'a>(
     let mut index_in_run = MAX_RUN_TUPLES;
     let (mut time, mut steps): (Micros, StepMask) = (0, 0);
     while !bytes.is_empty() {
-        let word = u128::from_le_bytes(bytes.first_chunk().copied().unwrap_or_else(|| pad_with_zeros(bytes)));
-        let (fingerprint, padded_head) = (word as u64, (word >> 64) as u64);
+        let (fingerprint, rest) = bytes.split_first_chunk().ok_or(MALFORMED)?;
+        let fingerprint = u64::from_le_bytes(*fingerprint);
+        let padded_head =
+            rest.first_chunk().map_or_else(|| read_short_word(rest), |word| u64::from_le_bytes(*word));
         let head_length = get_head_length(padded_head & 3);
-        bytes = bytes.get(8 + head_length..).ok_or(MALFORMED)?;
+        bytes = rest.get(head_length..).ok_or(MALFORMED)?;
         let head = padded_head & u64::MAX >> (64 - 8 * head_length);
         time = time.wrapping_add((head >> 4).cast_signed() ^ -(head >> 3 & 1).cast_signed());
         if head >> 2 & 1 == 1 {
-            let change = read_integer(&mut bytes)?;
+            // With a copy, `bytes` itself can stay in registers.
+            let mut rest = bytes;
+            let change = read_integer(&mut rest)?;
             steps = StepMask::try_from(change >> 1).map_err(|_| MALFORMED)?;
             if change & 1 == 1 {
-                (run, index_in_run) = (read_run(&mut bytes)?, 0);
+                (run, index_in_run) = (read_run(&mut rest)?, 0);
             }
+            bytes = rest;
         }
         let index = u16::try_from(index_in_run).map_err(|_| MALFORMED)?;
         visit(&run, DecodedTuple { fingerprint, time, steps, index_in_run: index });
@@ -237,8 +258,8 @@ pub(crate) fn read_batch<'a>(
 }
 
 #[cold]
-fn pad_with_zeros(bytes: &[u8]) -> [u8; 16] {
-    std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0))
+fn read_short_word(bytes: &[u8]) -> u64 {
+    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
 fn read_run<'a>(bytes: &mut &'a [u8]) -> Result<Run<'a>, DecodeError> {

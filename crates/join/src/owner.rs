@@ -3,12 +3,12 @@
 //! Batches stay encoded until all have arrived. They are then decoded into buckets that fit the CPU cache,
 //! and each bucket is grouped with a small hash table.
 
+use crate::DecodeError;
 use crate::batch::{Run, SLICE_COUNT, get_hash_range, get_slice, read_batch};
 use crate::clocks::TraceEvent;
 use crate::evaluator::{Evaluator, MatchContext, Outcome, Verdict};
 use crate::steps::{could_match, get_required_steps};
 use crate::trace_table::{Record, TraceTable};
-use crate::{DecodeError, small_search};
 use insitu_query::Micros;
 use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_query::pattern::StepMask;
@@ -118,7 +118,9 @@ pub fn join_batches(request: &JoinRequest<'_>, batches: &[(u32, &[u8])]) -> Resu
     let mut runs = Vec::new();
     let mut table = TraceTable::default();
     let mut collector = Collector::new(request);
-    let required_steps = get_required_steps(&request.context.pattern.root);
+    let root = &request.context.pattern.root;
+    let required_steps = get_required_steps(root);
+    let has_alternatives = !could_match(root, required_steps);
     for pass in 0..pass_count {
         runs.clear();
         let is_in_pass = |slice| !is_by_slice || slice == pass * SLICE_COUNT / pass_count;
@@ -146,11 +148,11 @@ pub fn join_batches(request: &JoinRequest<'_>, batches: &[(u32, &[u8])]) -> Resu
                 return Ok(JoinResult::default());
             }
             table.group_records(bucket, required_steps);
-            for (steps, records) in table.iterate_traces(bucket) {
-                if could_match(&request.context.pattern.root, steps) {
+            table.visit_traces(bucket, |steps, records| {
+                if !has_alternatives || could_match(root, steps) {
                     collector.add_trace(records, &runs);
                 }
-            }
+            });
             bucket.clear();
             request.work.progress.fetch_add(1, Relaxed);
         }
@@ -187,20 +189,9 @@ impl<'a> Collector<'a> {
     }
 
     #[inline]
-    fn add_trace<'r>(&mut self, records: impl Iterator<Item = &'r Record> + Clone, runs: &[(u32, Run<'_>)]) {
-        let mut fingerprint = 0;
+    fn add_trace(&mut self, records: &[&Record], runs: &[(u32, Run<'_>)]) {
         self.events.clear();
-        for record in records.clone() {
-            fingerprint = record.fingerprint;
-            self.events.push(get_event(record, runs));
-        }
-        match &mut self.events[..] {
-            [first, second] if first.steps > second.steps => std::mem::swap(first, second),
-            events if (3..=small_search::MAX_EVENTS).contains(&events.len()) => {
-                events.sort_unstable_by_key(|event| event.steps)
-            }
-            _ => {}
-        }
+        self.events.extend(records.iter().map(|record| get_event(record, runs)));
         let Some((outcome, match_time)) = self.evaluator.evaluate(&mut self.events) else { return };
         let (verdict, result) = (outcome.get_verdict(), &mut self.result);
         result.match_counts[verdict as usize] += 1;
@@ -212,7 +203,7 @@ impl<'a> Collector<'a> {
             Some(spec) if matches!(spec.by, GroupBy::Nothing) => self.add_time_count(spec, match_time),
             Some(spec) => {
                 let positive_records =
-                    records.filter(|record| record.steps & self.evaluator.positive_steps != 0);
+                    records.iter().filter(|record| record.steps & self.evaluator.positive_steps != 0);
                 let groups = positive_records
                     .filter_map(|record| Some((get_event(record, runs), runs[record.run as usize].1.group?)));
                 result.aggregate.add(spec, match_time, &[groups.max().map(|(_, group)| group)], 1, None);
@@ -220,7 +211,7 @@ impl<'a> Collector<'a> {
         }
         if (self.min_match_time..=self.request.max_match_time).contains(&match_time) {
             let result = &mut self.result;
-            result.winners.push(Winner { match_time, fingerprint, verdict });
+            result.winners.push(Winner { match_time, fingerprint: records[0].fingerprint, verdict });
             if result.winners.len() > self.winner_capacity {
                 self.min_match_time = result.truncate_winners(self.request.limit);
                 self.winner_capacity = 2 * result.winners.len();

@@ -3,8 +3,10 @@
 //! Whether a record starts a trace, and whether a trace has the required steps, cannot be predicted, so neither
 //! is a branch. Only a collision is, and the table is sparse enough to have few.
 
+use crate::small_search::MAX_EVENTS;
 use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
+use std::iter::successors;
 
 const SLOTS_PER_RECORD: usize = 4;
 const EMPTY_SLOT: u32 = u32::MAX;
@@ -53,18 +55,25 @@ impl TraceTable {
         self.last_records.truncate(trace_count);
     }
 
-    /// The steps and the records of each trace that [`Self::group_records`] kept for `records`.
+    /// Visits the steps and the records of each trace that [`Self::group_records`] kept for `records`. Up to
+    /// [`MAX_EVENTS`] records are in the order of their steps, which the search tries first.
     #[inline]
-    pub fn iterate_traces<'a>(
-        &'a self,
-        records: &'a [Record],
-    ) -> impl Iterator<Item = (StepMask, impl Iterator<Item = &'a Record> + Clone)> {
+    pub fn visit_traces(&self, records: &[Record], mut visit: impl FnMut(StepMask, &[&Record])) {
         let get_previous =
             |&index: &u32| Some(self.links[index as usize].previous).filter(|&previous| previous != index);
-        self.last_records.iter().map(move |&last| {
-            let indexes = std::iter::successors(Some(last), get_previous);
-            (self.links[last as usize].trace_steps, indexes.map(|index| &records[index as usize]))
-        })
+        let mut trace: Vec<&Record> = Vec::new();
+        for &last in &self.last_records {
+            trace.clear();
+            for record in successors(Some(last), get_previous).map(|index| &records[index as usize]) {
+                let mut index = trace.len();
+                trace.push(record);
+                while (1..MAX_EVENTS).contains(&index) && trace[index - 1].steps > record.steps {
+                    trace.swap(index - 1, index);
+                    index -= 1;
+                }
+            }
+            visit(self.links[last as usize].trace_steps, &trace);
+        }
     }
 }
 

@@ -25,7 +25,8 @@ pub(crate) const ENCODED_TUPLE_BYTES: u64 = 11;
 const MAX_HELD_TUPLES: u64 = 1 << 17;
 /// How long a pull waits for the memory to encode its whole pass, before each pull scans for itself.
 const PASS_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
-const BATCH_BYTES: usize = 128 << 10;
+/// A batch usually fits one frame of the transport, which then need not reassemble it.
+const BATCH_BYTES: usize = 28 << 10;
 
 /// The tuples that a node contributes to the join.
 pub(super) struct Selection {
