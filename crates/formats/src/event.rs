@@ -18,8 +18,13 @@ pub enum Resolution {
 }
 
 impl Resolution {
+    #[inline]
     pub fn as_micros(self) -> Micros {
-        [1, 1_000, 1_000_000][self as usize]
+        match self {
+            Resolution::Microsecond => 1,
+            Resolution::Millisecond => 1_000,
+            Resolution::Second => 1_000_000,
+        }
     }
 }
 

@@ -145,7 +145,7 @@ impl<'a> Evaluator<'a> {
     }
 
     /// The outcome and the match time, if the trace is a result. May sort `events`.
-    #[inline]
+    #[inline(always)]
     pub fn evaluate(&mut self, events: &mut [TraceEvent]) -> Option<(Outcome, Micros)> {
         let match_time = events
             .iter()
@@ -164,7 +164,24 @@ impl<'a> Evaluator<'a> {
     }
 
     /// Appends the events of a match to the witness. Without a match, what it appends is to be discarded.
+    #[inline(always)]
     fn evaluate_expression(
+        &mut self,
+        expression: &Expression,
+        events: &[TraceEvent],
+        is_settled: bool,
+    ) -> Option<Outcome> {
+        match expression {
+            Expression::Sequence(sequence) if small_search::has_one_assignment(sequence, events) => {
+                let outcome = small_search::test_assignment(sequence, events, self.context.clocks)?;
+                (0..events.len() as u32).for_each(|index| self.witness.push(index));
+                Some(outcome)
+            }
+            _ => self.search_expression(expression, events, is_settled),
+        }
+    }
+
+    fn search_expression(
         &mut self,
         expression: &Expression,
         events: &[TraceEvent],

@@ -19,7 +19,6 @@ struct Search<'a> {
 }
 
 /// Finds the most certain match in at most [`MAX_EVENTS`] events, and appends it to `witness`.
-#[inline]
 pub(crate) fn find(
     sequence: &Sequence,
     events: &[TraceEvent],
@@ -27,34 +26,43 @@ pub(crate) fn find(
     witness: &mut Vec<u32>,
 ) -> Option<Outcome> {
     let mut search = Search { sequence, events, clocks, chosen_by_group: [0; MAX_STEPS], best: None };
-    if search.has_one_assignment() {
-        let test_event = |outcome, group| search.test_only_event(group, outcome);
-        let outcome = (0..events.len()).try_fold(Outcome::Certain, test_event)?;
-        witness.extend(0..events.len() as u32);
-        return Some(outcome);
-    }
     search.extend(0, 0, 0, Outcome::Certain);
     let (outcome, chosen) = search.best?;
     witness.extend(iterate_events(chosen));
     Some(outcome)
 }
 
+/// Whether event `i` can only be the one event of group `i`, as in most traces of a broad join.
+#[inline]
+pub(crate) fn has_one_assignment(sequence: &Sequence, events: &[TraceEvent]) -> bool {
+    let mut pairs = events.iter().zip(&sequence.groups);
+    events.len() == sequence.groups.len()
+        && pairs.all(|(event, group)| group.count == 1 && event.steps == 1 << group.step)
+}
+
+/// Tests the match that has event `i` in group `i`.
+#[inline(always)]
+pub(crate) fn test_assignment(
+    sequence: &Sequence,
+    events: &[TraceEvent],
+    clocks: &Clocks,
+) -> Option<Outcome> {
+    let mut outcome = Outcome::Certain;
+    for last in 1..events.len() {
+        if clocks.test_order(&events[last - 1], &events[last])? == Certainty::Possible {
+            outcome = Outcome::UncertainPair(last as u32 - 1, last as u32);
+        }
+    }
+    for limit in sequence.limits.iter().filter(|limit| limit.first_group < limit.last_group) {
+        let (first, last) = (limit.first_group, limit.last_group);
+        if clocks.test_distance(&events[first], &events[last], limit.duration)? == Certainty::Possible {
+            outcome = Outcome::UncertainPair(first as u32, last as u32);
+        }
+    }
+    Some(outcome)
+}
+
 impl Search<'_> {
-    /// Whether event `i` can only be the one event of group `i`, as in most traces of a broad join.
-    #[inline]
-    fn has_one_assignment(&self) -> bool {
-        let mut pairs = self.events.iter().zip(&self.sequence.groups);
-        self.events.len() == self.sequence.groups.len()
-            && pairs.all(|(event, group)| group.count == 1 && event.steps == 1 << group.step)
-    }
-
-    #[inline]
-    fn test_only_event(&mut self, group: usize, outcome: Outcome) -> Option<Outcome> {
-        let outcome = self.test_event(group, group as u32, outcome);
-        self.chosen_by_group[group] = 1 << group;
-        outcome
-    }
-
     /// Tries each event from `start` on as the next one of `group`. Returns true once a match is certain.
     fn extend(&mut self, group: usize, start: usize, chosen: EventSet, outcome: Outcome) -> bool {
         let spec = self.sequence.groups[group];
