@@ -13,6 +13,8 @@ pub struct AgentConfig {
     pub simulated_clock_offset: Micros,
     /// Where the history of clock offsets is kept.
     pub state_directory: Option<PathBuf>,
+    /// The threads that one join of a partition may use.
+    pub join_thread_count: usize,
     pub limits: Limits,
     pub metrics: Arc<Metrics>,
 }

@@ -7,13 +7,14 @@ use crate::agent::session::Session;
 use crate::fanout::{CallControl, Tree};
 use crate::protocol::{Batch, Call, JoinTask, Reply, Task};
 use crate::runtime::{JobKind, run_blocking};
-use insitu_join::{Clocks, JoinRequest, JoinResult, MatchContext, join_batches};
+use insitu_join::{Clocks, JoinRequest, JoinResult, MatchContext, count_useful_threads, join_passes};
 use insitu_query::Micros;
 use insitu_query::coverage::GapReason;
 use insitu_query::pattern::Pattern;
 use insitu_query::request::Operation;
 use insitu_query::time::Window;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 /// The winners beyond a task's limit that are kept because they tie with the last one.
 pub(crate) const MAX_TIED_WINNERS: usize = 100_000;
@@ -53,11 +54,14 @@ pub(crate) async fn join_locally(
     task: JoinTask,
     batches: Vec<Batch>,
 ) -> Result<JoinResult, GapReason> {
+    let thread_count =
+        count_useful_threads(&borrow_batches(&batches)).min(session.agent.config.join_thread_count).max(1);
     let (leaf, matcher) = (session.leaf.clone(), Matcher::new(session, &task));
-    let join = move || {
+    let (limit, next_pass) = (task.limit as usize, AtomicUsize::new(0));
+    let join = Arc::new(move || {
         let request = JoinRequest {
             context: matcher.get_context(leaf.statement.get_pattern()?),
-            limit: task.limit as usize,
+            limit,
             max_match_time: task.max_match_time,
             aggregate: match &leaf.request.operation {
                 Operation::Traces { aggregate, .. } => aggregate.as_ref(),
@@ -65,11 +69,18 @@ pub(crate) async fn join_locally(
             },
             work: &leaf.work,
         };
-        let mut result = join_batches(&request, &borrow_batches(&batches)).ok()?;
-        result.winners.truncate(request.limit.saturating_add(MAX_TIED_WINNERS));
+        let result = join_passes(&request, &borrow_batches(&batches), &next_pass).ok()?;
         leaf.check_cancellation().ok().map(|()| result)
-    };
-    run_blocking(&*session.agent.runtime, JobKind::Compute, join).await?.ok_or(GapReason::Failed)
+    });
+    let jobs: Vec<_> = std::iter::repeat_n(join, thread_count)
+        .map(|join| run_blocking(&*session.agent.runtime, JobKind::Compute, move || join()))
+        .collect();
+    let mut result = JoinResult::default();
+    for job in jobs {
+        result.merge(job.await?.ok_or(GapReason::Failed)?, limit);
+        result.winners.truncate(limit.saturating_add(MAX_TIED_WINNERS));
+    }
+    Ok(result)
 }
 
 pub(crate) fn borrow_batches(batches: &[Batch]) -> Vec<(u32, &[u8])> {

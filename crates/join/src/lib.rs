@@ -23,7 +23,9 @@ pub use batch::{BatchWriter, get_partition};
 pub use clocks::{ClockOffset, Clocks, TraceEvent};
 pub use evaluator::{Match, MatchContext, Verdict, find_match};
 pub use id_filter::IdFilter;
-pub use owner::{JoinRequest, JoinResult, Winner, join_batches, read_fingerprints};
+pub use owner::{
+    JoinRequest, JoinResult, Winner, count_useful_threads, join_batches, join_passes, read_fingerprints,
+};
 pub use steps::{choose_source_steps, get_existence_steps, get_negated_window, get_step_scans};
 
 /// A batch or filter that its encoder cannot have produced.

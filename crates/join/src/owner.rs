@@ -16,11 +16,14 @@ use insitu_query::record::Count;
 use insitu_query::store::Work;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// The encoded bytes that one pass decodes, which bounds its memory to about 40 MB. Larger inputs are read
 /// once per hash range.
 const PASS_BYTES: usize = 16 << 20;
+const MIN_THREAD_BYTES: usize = 512 << 10;
+const MAX_THREADS: usize = 4;
 const MIN_SLICED_RATIO: usize = 4;
 const BUCKET_BYTES: usize = 32 << 10;
 const MIN_TUPLE_BYTES: usize = 10;
@@ -103,13 +106,39 @@ pub fn read_fingerprints(batches: &[(u32, &[u8])], steps: StepMask) -> Result<Ve
     Ok(fingerprints)
 }
 
+/// The number of threads that [`join_passes`] can use on `batches`. Together they decode at most `PASS_BYTES`
+/// at a time, which takes passes by slice.
+pub fn count_useful_threads(batches: &[(u32, &[u8])]) -> usize {
+    if !is_by_slice(batches) {
+        return 1;
+    }
+    let byte_count = count_bytes(batches);
+    (byte_count / MIN_THREAD_BYTES).min(SLICE_COUNT * PASS_BYTES / byte_count).clamp(1, MAX_THREADS)
+}
+
+fn count_bytes<'a>(batches: impl IntoIterator<Item = &'a (u32, &'a [u8])>) -> usize {
+    batches.into_iter().map(|(_, batch)| batch.len()).sum()
+}
+
+/// Every pass decodes the batches that have no slice, so passes by slice pay only if those are few.
+fn is_by_slice(batches: &[(u32, &[u8])]) -> bool {
+    let sliced_byte_count = count_bytes(batches.iter().filter(|(_, batch)| get_slice(batch).is_some()));
+    sliced_byte_count > (count_bytes(batches) - sliced_byte_count) * MIN_SLICED_RATIO
+}
+
 /// Evaluates the pattern on `batches`, each with the index of its node. No tuple may occur twice.
 pub fn join_batches(request: &JoinRequest<'_>, batches: &[(u32, &[u8])]) -> Result<JoinResult, DecodeError> {
-    let byte_count: usize = batches.iter().map(|(_, batch)| batch.len()).sum();
-    let sliced_batches = batches.iter().filter(|(_, batch)| get_slice(batch).is_some());
-    let sliced_byte_count: usize = sliced_batches.map(|(_, batch)| batch.len()).sum();
-    // Every pass decodes the batches that have no slice, so passes by slice pay only if those are few.
-    let is_by_slice = sliced_byte_count > (byte_count - sliced_byte_count) * MIN_SLICED_RATIO;
+    join_passes(request, batches, &AtomicUsize::new(0))
+}
+
+/// One thread's share of [`join_batches`]. The threads share `next_pass`, which starts at 0, and their results
+/// are to be merged.
+pub fn join_passes(
+    request: &JoinRequest<'_>,
+    batches: &[(u32, &[u8])],
+    next_pass: &AtomicUsize,
+) -> Result<JoinResult, DecodeError> {
+    let (byte_count, is_by_slice) = (count_bytes(batches), is_by_slice(batches));
     let pass_count =
         byte_count.div_ceil(PASS_BYTES).next_multiple_of(if is_by_slice { SLICE_COUNT } else { 1 });
     let bucket_count = byte_count.div_ceil(pass_count.max(1) * BUCKET_BYTES);
@@ -121,7 +150,9 @@ pub fn join_batches(request: &JoinRequest<'_>, batches: &[(u32, &[u8])]) -> Resu
     let root = &request.context.pattern.root;
     let required_steps = get_required_steps(root);
     let has_alternatives = !could_match(root, required_steps);
-    for pass in 0..pass_count {
+    while let pass = next_pass.fetch_add(1, Relaxed)
+        && pass < pass_count
+    {
         runs.clear();
         let is_in_pass = |slice| !is_by_slice || slice == pass * SLICE_COUNT / pass_count;
         for &(node, batch) in batches.iter().filter(|(_, batch)| get_slice(batch).is_none_or(is_in_pass)) {

@@ -153,6 +153,7 @@ impl Fleet {
         let process = Process::new(self.rng.lock().random(), self.epoch, node.clock_offset);
         let config = AgentConfig {
             node: node.logs.node.clone(),
+            join_thread_count: 2,
             clock_skew: CLOCK_SKEW,
             simulated_clock_offset: 0,
             state_directory: None,

@@ -129,6 +129,7 @@ fn build_store_config(config: &AgentFile, node: &Node, fingerprint_seed: u64) ->
 fn build_agent_config(config: &AgentFile, node: &Node) -> AgentConfig {
     AgentConfig {
         node: node.name.clone(),
+        join_thread_count: config.limits.scan_threads.get(),
         clock_skew: config.clock_skew.0,
         simulated_clock_offset: config.simulated_clock_offset.0,
         state_directory: Some(config.state_directory.clone()),

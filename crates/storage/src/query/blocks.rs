@@ -101,14 +101,18 @@ impl NodeSnapshot {
 /// a row.
 #[inline]
 pub fn select_rows(shapes: &[u32], matches: &mut Vec<RowMatch>, get_steps: impl Fn(usize) -> StepMask) {
-    matches.resize(shapes.len(), RowMatch::default());
-    let mut count = 0;
-    for (row, &shape) in shapes.iter().enumerate() {
-        let steps = get_steps(shape as usize);
-        matches[count] = RowMatch { row: row as u32, steps };
-        count += usize::from(steps != 0);
+    const CHUNK_ROWS: usize = 256;
+    let mut selected = [RowMatch::default(); CHUNK_ROWS];
+    matches.clear();
+    for (first_row, chunk) in (0..).step_by(CHUNK_ROWS).zip(shapes.chunks(CHUNK_ROWS)) {
+        let mut count = 0;
+        for (row, &shape) in (first_row..).zip(chunk) {
+            let steps = get_steps(shape as usize);
+            selected[count % CHUNK_ROWS] = RowMatch { row, steps };
+            count += usize::from(steps != 0);
+        }
+        matches.extend_from_slice(&selected[..count]);
     }
-    matches.truncate(count);
 }
 
 impl BlockView<'_> {

@@ -182,7 +182,7 @@ fn decode_traces(mut decoder: Decoder<'_>, row_count: usize, rows: &mut Rows) ->
     let mut seen_count = 0u32;
     for slot in &mut rows.traces {
         let code = *slot;
-        *slot = if code == 0 { 0 } else { (seen_count + 2).wrapping_sub(code) };
+        *slot = std::hint::select_unpredictable(code == 0, 0, (seen_count + 2).wrapping_sub(code));
         seen_count += u32::from(code == 1);
     }
     ensure(
