@@ -34,9 +34,9 @@ fn get_head_length(length_code: u64) -> usize {
 
 /// A writer with many tuples splits each partition by hash into this many slices, with batches of their own.
 /// The owner can then join one slice at a time, in memory that stays in the CPU's cache.
-pub(crate) const SLICE_COUNT: usize = 16;
+pub(crate) const SLICE_COUNT: usize = 32;
 const ALL_SLICES: u8 = u8::MAX;
-const MIN_SLICE_TUPLES: u64 = 1_000;
+const MIN_SLICE_TUPLES: u64 = 500;
 
 /// Splits a partition evenly into `range_count` ranges, by the bits that [`get_partition`] does not use.
 pub(crate) fn get_hash_range(fingerprint: u64, range_count: usize) -> usize {

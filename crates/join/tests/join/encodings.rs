@@ -1,7 +1,7 @@
 use crate::{SKEW, create_context};
 use insitu_join::{
     BatchWriter, Clocks, IdFilter, JoinRequest, JoinResult, TraceEvent, Winner, find_match,
-    get_existence_steps, join_batches, read_fingerprints,
+    get_existence_steps, join_batches, join_passes, read_fingerprints,
 };
 use insitu_query::Resolution;
 use insitu_query::store::{Tuple, TupleRun, Work};
@@ -11,6 +11,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
 
 fn generate_runs(random: &mut StdRng, trace_count: usize, run_count: u64) -> Vec<(u32, TupleRun)> {
     let fingerprints: Vec<u64> = (0..trace_count).map(|_| random.random()).collect();
@@ -69,7 +70,12 @@ fn check_join(
     for partition in &mut partitions {
         partition.shuffle(random);
         let batches: Vec<_> = partition.iter().map(|(node, batch)| (*node, &batch[..])).collect();
-        actual.merge(join_batches(&request, &batches).unwrap(), limit);
+        let next_pass = AtomicUsize::new(0);
+        std::thread::scope(|scope| {
+            let spawn_join = |_| scope.spawn(|| join_passes(&request, &batches, &next_pass).unwrap());
+            let threads: Vec<_> = (0..1 + runs[0].1.tuples.len() % 3).map(spawn_join).collect();
+            threads.into_iter().for_each(|thread| actual.merge(thread.join().unwrap(), limit));
+        });
     }
 
     let matches =
