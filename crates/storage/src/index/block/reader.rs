@@ -124,6 +124,18 @@ fn scatter_column(values: &[u64], template: u32, shapes: &[Shape], rows: &mut Ro
     }
 }
 
+/// The `multiversion` functions below pass named functions and contain no closure. A closure inherits their
+/// target features, so an iterator adapter that lacks those cannot inline it, and calls it for every value.
+fn truncate_value(value: i64) -> u32 {
+    value as u32
+}
+
+#[inline]
+fn are_all_below(values: &[u32], limit: usize) -> bool {
+    // Vectorizes without an instruction for the unsigned maximum.
+    values.iter().fold(true, |is_below, &value| is_below & (value < limit as u32))
+}
+
 #[multiversion(targets("x86_64+avx2"))]
 fn decode_shapes(
     mut decoder: Decoder<'_>,
@@ -131,17 +143,15 @@ fn decode_shapes(
     shapes: &[Shape],
     rows: &mut Rows,
 ) -> Result<()> {
-    decoder.read_column(row_count, &mut rows.shapes, |shape| shape as u32)?;
-    // Vectorizes without an instruction for the unsigned maximum.
-    let is_valid = rows.shapes.iter().fold(true, |is_valid, &shape| is_valid & (shape < shapes.len() as u32));
-    ensure(is_valid, "shape ID")
+    decoder.read_column(row_count, &mut rows.shapes, truncate_value)?;
+    ensure(are_all_below(&rows.shapes, shapes.len()), "shape ID")
 }
 
 /// The column has the first start, and then each length minus the minimum of the row's shape.
 #[multiversion(targets("x86_64+avx2"))]
 fn decode_starts(mut decoder: Decoder<'_>, block: &Block, shapes: &[Shape], rows: &mut Rows) -> Result<()> {
     let mut start = decoder.read_varint()? & u64::from(u32::MAX);
-    decoder.read_column(rows.shapes.len() - 1, &mut rows.starts, |excess| excess as u32)?;
+    decoder.read_column(rows.shapes.len() - 1, &mut rows.starts, truncate_value)?;
     for (slot, &shape) in rows.starts.iter_mut().zip(&rows.shapes) {
         let length = slot.wrapping_add(shapes[shape as usize].min_length);
         *slot = start as u32;
@@ -156,7 +166,7 @@ fn decode_starts(mut decoder: Decoder<'_>, block: &Block, shapes: &[Shape], rows
 fn decode_times(mut decoder: Decoder<'_>, row_count: usize, rows: &mut Rows) -> Result<()> {
     let (mut time, unit) = (decoder.read_signed()?, decoder.read_signed()?);
     rows.times.push(time);
-    decoder.read_column(row_count - 1, &mut rows.times, |difference| difference)?;
+    decoder.read_column(row_count - 1, &mut rows.times, std::convert::identity)?;
     for slot in &mut rows.times[1..] {
         time = time.wrapping_add(slot.wrapping_mul(unit));
         *slot = time;
@@ -170,23 +180,14 @@ fn decode_times(mut decoder: Decoder<'_>, row_count: usize, rows: &mut Rows) -> 
 fn decode_traces(mut decoder: Decoder<'_>, row_count: usize, rows: &mut Rows) -> Result<()> {
     let count = decoder.read_varint()? as usize;
     rows.fingerprints.push(0);
-    rows.fingerprints.extend(
-        decoder
-            .read_bytes(count.saturating_mul(8))?
-            .as_chunks()
-            .0
-            .iter()
-            .map(|bytes| u64::from_le_bytes(*bytes)),
-    );
-    decoder.read_column(row_count, &mut rows.traces, |code| code as u32)?;
+    let (fingerprints, _) = decoder.read_bytes(count.saturating_mul(8))?.as_chunks();
+    rows.fingerprints.extend(fingerprints.iter().copied().map(u64::from_le_bytes));
+    decoder.read_column(row_count, &mut rows.traces, truncate_value)?;
     let mut seen_count = 0u32;
     for slot in &mut rows.traces {
         let code = *slot;
         *slot = std::hint::select_unpredictable(code == 0, 0, (seen_count + 2).wrapping_sub(code));
         seen_count += u32::from(code == 1);
     }
-    ensure(
-        rows.traces.iter().fold(true, |is_valid, &index| is_valid & (index <= count as u32)),
-        "trace index",
-    )
+    ensure(are_all_below(&rows.traces, rows.fingerprints.len()), "trace index")
 }
