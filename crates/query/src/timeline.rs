@@ -17,8 +17,21 @@ pub fn stitch_timeline(mut lines: Vec<Line>) -> (Vec<Line>, Vec<Span>) {
     let tree = SpanTree::build(&lines);
     let order = merge::merge_streams(&lines, &tree);
     let spans = tree.list_spans(&lines, &order);
-    let mut lines: Vec<Option<Line>> = lines.into_iter().map(Some).collect();
-    (order.into_iter().filter_map(|index| lines[index].take()).collect(), spans)
+    permute_lines(&mut lines, order);
+    (lines, spans)
+}
+
+/// Moves the line at `order[i]` to index `i`, in place, since a large trace's lines take tens of megabytes.
+fn permute_lines(lines: &mut [Line], mut order: Vec<usize>) {
+    for start in 0..order.len() {
+        let mut index = start;
+        while order[index] != start {
+            let source = std::mem::replace(&mut order[index], index);
+            lines.swap(index, source);
+            index = source;
+        }
+        order[index] = index;
+    }
 }
 
 fn get_file_position(line: &Line) -> impl Ord + '_ {

@@ -40,10 +40,7 @@ pub(super) struct TimelineBuilder {
 
 /// Splits `page` into chunks of about `line_count` lines.
 pub(super) fn split_page(page: &[Winner], lines: Vec<([u8; 8], Line)>, line_count: usize) -> Vec<Chunk> {
-    let mut by_fingerprint: HashMap<u64, Vec<Line>> = HashMap::default();
-    for (fingerprint, line) in lines {
-        by_fingerprint.entry(u64::from_le_bytes(fingerprint)).or_default().push(line);
-    }
+    let mut by_fingerprint = group_by_fingerprint(lines);
     let (mut chunks, mut chunk) = (Vec::new(), Chunk::default());
     for ties in page.chunk_by(|left, right| left.match_time == right.match_time) {
         if chunk.line_count >= line_count {
@@ -145,6 +142,18 @@ impl TimelineBuilder {
         let (events, spans) = stitch_timeline(lines);
         Trace { trace_id, certainty, reason, match_time: winner.match_time, is_truncated, spans, events }
     }
+}
+
+/// Counts first, so that each line is moved once and no vector has spare capacity.
+fn group_by_fingerprint(lines: Vec<([u8; 8], Line)>) -> HashMap<u64, Vec<Line>> {
+    let mut line_counts: HashMap<[u8; 8], usize> = HashMap::default();
+    lines.iter().for_each(|(fingerprint, _)| *line_counts.entry(*fingerprint).or_default() += 1);
+    let mut groups: HashMap<u64, Vec<Line>> = HashMap::default();
+    for (fingerprint, line) in lines {
+        let create_group = || Vec::with_capacity(line_counts[&fingerprint]);
+        groups.entry(u64::from_le_bytes(fingerprint)).or_insert_with(create_group).push(line);
+    }
+    groups
 }
 
 /// By normalized ID.

@@ -119,7 +119,7 @@ impl Link {
                     reply.received_bytes.extend([(self.node, sent), (self.session.own_node, received)]);
                     reply.received_bytes.extend(self.forwarder.map(|node| (node, sent + received)));
                     reply.output.batches.append(&mut batches);
-                    reply.output.trace_lines.append(&mut trace_lines);
+                    reply.output.add_trace_lines(trace_lines);
                     return Ok(*reply);
                 }
             }

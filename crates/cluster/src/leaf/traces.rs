@@ -51,7 +51,8 @@ impl Leaf {
                 return;
             }
             output.trace_bytes += TraceSize::measure_line(&line);
-            oldest.insert((line.key.time, line.stream, line.position), (fingerprint.to_le_bytes(), line));
+            // Ascending keys leave the tree's nodes half empty, so the lines are boxed.
+            oldest.insert((line.key.time, line.stream, line.position), (fingerprint, Box::new(line)));
             while (oldest.len() > max_count || (output.trace_bytes > 2 * max_bytes && oldest.len() > 1))
                 && let Some((_, (_, newest))) = oldest.pop_last()
             {
@@ -59,7 +60,9 @@ impl Leaf {
             }
         };
         let (mut output, oldest) = self.fold_lines(fingerprints, add_line);
-        output.trace_lines.extend(oldest.into_values());
+        output
+            .trace_lines
+            .extend(oldest.into_values().map(|(fingerprint, line)| (fingerprint.to_le_bytes(), *line)));
         output
     }
 

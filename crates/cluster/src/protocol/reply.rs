@@ -151,7 +151,7 @@ impl Output {
         self.tuples.extend(other.tuples);
         self.batches.extend(other.batches);
         self.join_result = self.join_result.take().or(other.join_result);
-        self.trace_lines.extend(other.trace_lines);
+        self.add_trace_lines(other.trace_lines);
         self.trace_bytes += other.trace_bytes;
         for (fingerprint, size) in other.trace_sizes {
             let total = self.trace_sizes.entry(fingerprint).or_default();
@@ -178,6 +178,14 @@ impl Output {
             }
             _ => {}
         }
+    }
+
+    /// The order of trace lines is free, so only the shorter list is copied.
+    pub fn add_trace_lines(&mut self, mut lines: Vec<([u8; 8], Line)>) {
+        if lines.len() > self.trace_lines.len() {
+            std::mem::swap(&mut self.trace_lines, &mut lines);
+        }
+        self.trace_lines.append(&mut lines);
     }
 
     /// Replaces the trace lines by their sizes if they exceed `max_bytes`, or if others already did.
