@@ -21,7 +21,8 @@ use std::sync::Arc;
 /// Includes a share for a read from the disk, so that a search of many segments overlaps its reads.
 const SEGMENT_COST: Cost = 40_000;
 const KEY_COST: Cost = 1_000;
-const BLOCK_COST: Cost = 30_000;
+/// Decoding the columns of a block, and reading and parsing about a dozen of its lines.
+const BLOCK_COST: Cost = 120_000;
 const FILTER_LENGTH: usize = 1 << 13;
 /// Lines are emitted when they have this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
