@@ -46,3 +46,26 @@ It costs 0.3 bytes per tuple, since the time deltas are 16 times larger. Kept: a
 With the page faults gone, the profile was flat and bound by instructions. Three small changes were measured together, alternately, three times:
 a direct test when a trace has exactly one event per step, the rare "state changed" path moved out of the encoder's loop, and the head's length
 from a shifted constant instead of a table. Two-step join: 40, 47, 38 ns became 36, 42, 33. Encoding: 15, 17, 16 became 13, 14, 13.
+
+## The broad join, end to end
+
+A two-step `within` pattern with 8.6 million tuples from 4 senders, on 8 agents that share 8 cores, took about 200 ms and 1,200 ms of CPU.
+Samples by thread in 10 ms intervals showed three phases that do not overlap: scanning and encoding (75 ms, all cores busy), transfer
+(40 ms, 5 cores) and joining (65 ms, with a tail on 2 to 5 cores). Each row compares two builds alternately, three times, as medians of 7 queries.
+Other work shared the cores, so CPU time is the better figure, and rows cannot be compared with each other.
+
+| Change | Wall ms, before | After | CPU ms, before | After |
+| --- | --- | --- | --- | --- |
+| Grouping without branches, histogram counts in a map of integers, runs of 16,000 instead of 2,000 tuples | 197, 203, 218 | 177, 186, 199 | 1213, 1204, 1286 | 1061, 1091, 1141 |
+| A cached buffer per batch for the current run, 28 kB batches, a decoder that stays in registers | 206, 208, 176 | 204, 189, 179 | 1104, 1093, 1010 | 1030, 1037, 1006 |
+| Slices joined on 2 threads, the one-assignment test inlined, rows selected in chunks (before: with 4 scan threads) | 184, 289, 197 | 165, 235, 220 | 1041, 1171, 1070 | 987, 1004, 1087 |
+| 32 slices instead of 16, so that a decoded slice fits the 1 MB L2 cache | 169, 221, 181 | 148, 171, 178 | 967, 1027, 1061 | 899, 991, 1017 |
+| Not kept: 4 scan threads per local agent instead of 2 | 216, 200, 208 | 215, 220, 221 | 1079, 1073, 1133 | 1160, 1194, 1201 |
+| Not kept: 2 network threads per local agent instead of 1 | 161, 174, 168 | 157, 167, 165 | 981, 1031, 990 | 957, 1009, 994 |
+
+The changes within a row were not timed apart. The profiles attribute them, in ms of CPU per query: the histogram and the sort of a trace's
+events left the profile (about 100), longer runs took the encoder from 197 to 129, and the buffer per run took it to 92 plus its copy. Grouping,
+decoding and evaluation gained less than I expected: what remains is flat, with the store into a bucket and the outcome's branch on top.
+
+I guessed that the gateways' encoding left cores idle, but the senders were balanced and more threads only cost CPU. Still open: the transfer takes
+a fifth of the CPU (copies, wake-ups, and only an eighth of it AES), and starts only when a sender has encoded its whole pass.
