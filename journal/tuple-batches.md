@@ -69,3 +69,6 @@ decoding and evaluation gained less than I expected: what remains is flat, with 
 
 I guessed that the gateways' encoding left cores idle, but the senders were balanced and more threads only cost CPU. Still open: the transfer takes
 a fifth of the CPU (copies, wake-ups, and only an eighth of it AES), and starts only when a sender has encoded its whole pass.
+
+All kept changes together: 181, 193, 213 ms became 158, 160, 160, and in another series 193, 194, 235 became 141, 141, 209. The target of 140 ms
+is not met. Five other broad patterns gave the same output in 4 to 18% less time.

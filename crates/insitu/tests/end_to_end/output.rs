@@ -56,8 +56,8 @@ fn text_output_leads_from_a_match_to_its_surroundings() {
     let mut cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
 
     let (timeline, output) = run(&cluster, &["traces", "{retrying} then {level:error}"]);
-    assert_contains(&timeline, &[TRACE_ID, "*!    250.0", "retrying provider=north", "first seen"]);
     assert_contains(&output.stderr, &["showing 1 of 1 trace", "2/2 nodes"]);
+    assert_contains(&timeline, &[TRACE_ID, "*!    250.0", "retrying provider=north", "first seen"]);
     assert!(output.stderr.lines().count() <= 3);
 
     let (nearby, _) = run(&cluster, &["trace", TRACE_ID, "--nearby"]);
