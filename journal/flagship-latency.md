@@ -1,7 +1,7 @@
 # The flagship's latency
 
 **Problem.** On 8 agents that share 8 cores, the flagship took 18 to 20 ms against a target of 11 ms, and a trace by ID 2.3 ms against
-1.1 ms. One trace of 500,000 events could take an agent past 256 MB. Both latency targets are still missed.
+1.1 ms. One trace of 500,000 events could take an agent past 256 MB. The memory case is fixed; the latency hardly moved.
 
 **Method.** `insitu-bench classes --only flagship,trace --no-reference` on 8 nodes with one full-size hour each, pinned to 8 cores of a
 shared 32-core VM at a load average of 13 to 30. The variants ran in turn, and a figure is the median of the runs' medians. Runs of one
@@ -32,6 +32,11 @@ in the 8 signature checks. Reading the index and the logs is a small part of the
 | 200 lines per message to the client instead of 500 | 21.1 to 21.4 ms, and 22.3 to 21.3 ms. With the first change, 22.0 ms | No |
 | Keep one zstd context per thread, and decompress into the message | With compression forced on loopback, zstd took 4.9, 4.4 and 5.1 ms of CPU, against 4.5, 4.8 and 5.1 ms with new contexts. Not measured with hundreds of nodes | No |
 | No closures in the `multiversion` column decoders | Nothing in a release build: see the wrong guess below | Yes |
+
+At a load average of about 10, in 11 runs each, the kept changes together took the flagship from 16.2 to 15.7 ms and its CPU from 46 to
+48 ms, and a trace by ID from 1.22 to 1.13 ms. So the second thread buys less than the table suggests. A build that also had the join on
+several threads took 16.5 ms and 52 ms of CPU. In three alternating runs of `main-job`, that build took 19.6, 21.7 and 19.2 ms, and the
+original 17.7, 21.5 and 21.2 ms.
 
 Peak RSS of the worse of two agents on 32 cores, after `trace` and then `traces`, in MiB:
 
