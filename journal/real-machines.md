@@ -13,7 +13,7 @@ round itself hardly changed (55 to 50 ms), so it is bound by the coordinator's C
 ## A field that the index did not cover
 
 `{service:gateway tenant:t-1}` took 50 s on one core over gzip files, and healthy nodes were named stalled, because scattered reads
-of a gzip file reported no progress. On a 32-core machine with plain files the same query took 0.3 s, so nobody had noticed. With columns
+of a gzip file reported no progress. On a 32-core machine with plain files, a search on that field took 0.3 s. With columns
 for such fields, and progress reports inside reads, it takes 0.5 s.
 
 ## Plans, on 200 machines
