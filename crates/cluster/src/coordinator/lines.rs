@@ -73,7 +73,7 @@ impl Coordinator<'_> {
     pub(super) async fn read_context(&mut self, key: &LineKey, context: u32) {
         let node = find_node(&self.session.inventory, &key.node);
         for other in (0..self.session.start.parameters.node_count).filter(|&other| Some(other) != node) {
-            self.ledger.exclude(other);
+            self.coverage.exclude(other);
         }
         let cursor = if let Some(Cursor::Line(key)) = self.get_cursor() { Some(key.clone()) } else { None };
         let mut merger = LineMerger { context, cursor, ..LineMerger::default() };
@@ -93,12 +93,12 @@ impl Coordinator<'_> {
             nodes
                 .filter(move |(_, node)| filter.is_some_and(|filter| is_ruled_out(filter, node, uses_labels)))
         };
-        list_ruled_out(false).for_each(|(node, _)| self.ledger.exclude(node));
+        list_ruled_out(false).for_each(|(node, _)| self.coverage.exclude(node));
         let output = self.gather_from_all(Round::Count, task).await;
         let matching_nodes: BTreeSet<NodeIndex> = output.line_counts.iter().map(|entry| entry.0).collect();
         for (node, _) in list_ruled_out(true) {
-            if self.ledger.is_node_complete(node) && !matching_nodes.contains(&node) {
-                self.ledger.exclude(node);
+            if self.coverage.is_node_complete(node) && !matching_nodes.contains(&node) {
+                self.coverage.exclude(node);
             }
         }
         self.set_total(output.line_counts.iter().map(|entry| entry.1).sum());

@@ -1,7 +1,7 @@
 //! Runs one query from its first call to its summary.
 
 mod connection;
-mod ledger;
+mod coverage;
 mod lines;
 mod planner;
 mod selection;
@@ -9,6 +9,7 @@ mod simple_operations;
 mod timeline_builder;
 mod timelines;
 mod traces;
+mod usage;
 
 pub(crate) use connection::serve_client;
 
@@ -19,17 +20,18 @@ use crate::fanout::{CallControl, Tree};
 use crate::protocol::{Call, Cursor, NodeIndex, Output, Reply, Task, ToClient};
 use crate::runtime::to_duration;
 use crate::timing::{run_until, run_with};
+use coverage::CoverageTracker;
 use insitu_query::Micros;
 use insitu_query::coverage::{GapReason, Round};
 use insitu_query::record::{Count, Plan, Progress, Record, Stats, Status, Summary};
 use insitu_query::request::{Operation, Request};
 use insitu_trust::Inventory;
-use ledger::Ledger;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
+use usage::QueryUsage;
 
 /// After the deadline or an interrupt, each remaining call gets this long to return what is covered so far.
 const LATE_CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -46,7 +48,8 @@ struct Coordinator<'a> {
     activity: &'a Activity,
     started: Instant,
     tree: Tree,
-    ledger: Ledger,
+    coverage: CoverageTracker,
+    usage: QueryUsage,
     call_count: u32,
     /// What the client has waited for other coordinators. Only the first call carries it.
     silences: Vec<(NodeIndex, Micros)>,
@@ -117,7 +120,8 @@ impl<'a> Coordinator<'a> {
             activity,
             started,
             tree: Tree::new(session, is_flat),
-            ledger: Ledger::new(session),
+            coverage: CoverageTracker::new(session),
+            usage: QueryUsage::new(session.own_node),
             call_count: 0,
             silences,
             announced_lost_count: 0,
@@ -145,12 +149,12 @@ impl<'a> Coordinator<'a> {
 
     /// Has those of `targets` that are not lost run `task`. `targets` are in increasing order.
     async fn gather(&mut self, round: Round, task: Task, mut targets: Vec<NodeIndex>) -> Output {
-        targets.retain(|&node| self.ledger.is_live(node));
+        targets.retain(|&node| self.coverage.is_live(node));
         let control = self.start_call(round, targets.len() as u32);
         let call =
             Call { number: self.call_count, task, targets, silences: std::mem::take(&mut self.silences) };
         let (lost, started, stopper) =
-            (self.ledger.list_lost_nodes(), Instant::now(), self.stop_when_due(&control));
+            (self.coverage.list_lost_nodes(), Instant::now(), self.stop_when_due(&control));
         let reply = run_call(self.session, self.tree.gather(&call, &control, &lost), stopper).await;
         self.finish_call(round, started, reply)
     }
@@ -171,7 +175,8 @@ impl<'a> Coordinator<'a> {
             self.session.agent.peers.add_suspect(node, self.session.timing.stall_timeout);
         }
         let output = std::mem::take(&mut reply.output);
-        self.ledger.add_reply(round, self.call_count == 0, started.elapsed(), reply);
+        self.usage.add_reply(round, started.elapsed(), &reply);
+        self.coverage.add_reply(round, self.call_count == 0, reply);
         self.call_count += 1;
         output
     }
@@ -255,7 +260,7 @@ impl<'a> Coordinator<'a> {
 
     /// Waits while the client is behind.
     async fn emit(&mut self, records: Vec<Record>) {
-        let lost = self.ledger.list_losses();
+        let lost = self.coverage.list_losses();
         if std::mem::replace(&mut self.announced_lost_count, lost.len()) != lost.len() {
             self.output.send(ToClient::Lost(lost)).await.ok();
         }
@@ -267,7 +272,7 @@ impl<'a> Coordinator<'a> {
     }
 
     fn build_summary(&mut self) -> Summary {
-        if let Some(reason) = self.ledger.find_cut() {
+        if let Some(reason) = self.coverage.find_cut() {
             self.truncate(self.describe_cut(reason));
         }
         let mut findings = std::mem::take(&mut self.findings);
@@ -277,21 +282,24 @@ impl<'a> Coordinator<'a> {
         }
         let status = match findings.truncation {
             Some(_) => Status::Truncated,
-            None if self.ledger.is_complete() => Status::Complete,
+            None if self.coverage.is_complete() => Status::Complete,
             None => Status::Partial,
         };
-        let plan = Plan { description: findings.plan_description, rounds: self.ledger.list_round_stats() };
+        let plan = Plan { description: findings.plan_description, rounds: self.usage.list_round_stats() };
         Summary {
             status,
             reason: findings.truncation,
             retry_after_ms: None,
-            count: Count { exact: findings.count.exact && self.ledger.is_count_covered(), ..findings.count },
+            count: Count {
+                exact: findings.count.exact && self.coverage.is_count_covered(),
+                ..findings.count
+            },
             returned: findings.returned_count,
-            notices: [findings.notices, self.ledger.list_notices()].concat(),
+            notices: [findings.notices, self.coverage.list_notices()].concat(),
             step_counts: findings.step_counts,
             first_seen: findings.first_seen,
-            coverage: self.ledger.build_coverage(),
-            stats: self.ledger.get_total_stats(self.started.elapsed()),
+            coverage: self.coverage.build_coverage(),
+            stats: self.usage.get_total_stats(self.started.elapsed()),
             plan: self.request.options.explain.then_some(plan),
         }
     }
@@ -299,7 +307,8 @@ impl<'a> Coordinator<'a> {
 
 impl Drop for Coordinator<'_> {
     fn drop(&mut self) {
-        let stalled = self.ledger.list_losses().into_iter().filter(|loss| loss.reason == GapReason::Stalled);
+        let stalled =
+            self.coverage.list_losses().into_iter().filter(|loss| loss.reason == GapReason::Stalled);
         self.session.end(stalled.map(|loss| loss.node).collect());
     }
 }
@@ -331,7 +340,7 @@ fn build_refusal(agent: &Agent, request: &Request, reason: String) -> Record {
         notices: Vec::new(),
         step_counts: Vec::new(),
         first_seen: None,
-        coverage: ledger::build_refused_coverage(&inventory, request.window, agent.runtime.get_time()),
+        coverage: coverage::build_refused_coverage(&inventory, request.window, agent.runtime.get_time()),
         stats: Stats::default(),
         plan: None,
     }))

@@ -56,10 +56,10 @@ impl Coordinator<'_> {
             if tuple_count <= max_count || until <= selections.since {
                 break;
             }
-            let since = selections.since.max(self.ledger.get_oldest_log_time()).min(until - 1);
+            let since = selections.since.max(self.coverage.get_oldest_log_time()).min(until - 1);
             let length = until.saturating_sub(since) as f64 * 0.9 * max_count as f64 / tuple_count as f64;
             let since = until - (length as Micros).max(1);
-            self.ledger.move_since(since);
+            self.coverage.move_since(since);
             self.truncate(format!(
                 "the steps match over {max_count} events, so only the end of the window is searched"
             ));
@@ -75,7 +75,7 @@ impl Coordinator<'_> {
             get_max_inline_tuples(&self.request.options.plan, self.session.get_nodes().len());
         let task = Task::SelectTuples { since, filter: None, max_inline_tuples };
         selections.add(self.gather_from_all(Round::Count, task).await);
-        selections.by_node.retain(|&node, _| self.ledger.is_live(node));
+        selections.by_node.retain(|&node, _| self.coverage.is_live(node));
         self.findings.step_counts = selections.count_steps(pattern.steps.len());
         self.findings.plan_description =
             format!("{} tuples on {} nodes", selections.count_tuples(), selections.by_node.len());

@@ -26,7 +26,7 @@ impl Coordinator<'_> {
                 "too many groups: small ones are left out, and a count may be {count_error} too low"
             ));
         }
-        let (spec, coverage) = (spec.clone(), self.ledger.build_coverage());
+        let (spec, coverage) = (spec.clone(), self.coverage.build_coverage());
         let build_rows = move || aggregate.into_rows(&spec, &coverage).into_iter().map(Record::Row).collect();
         match run_blocking(&*self.session.agent.runtime, JobKind::Compute, build_rows).await {
             Ok(rows) => self.emit(rows).await,
@@ -36,7 +36,7 @@ impl Coordinator<'_> {
 
     pub(super) async fn report_status(&mut self) {
         let output = self.gather_from_all(Round::Count, Task::GetStatus).await;
-        let losses = self.ledger.list_losses().into_iter().map(|loss| (loss.node, Err(loss.reason)));
+        let losses = self.coverage.list_losses().into_iter().map(|loss| (loss.node, Err(loss.reason)));
         let answers = output.health.into_iter().map(|(node, health)| (node, Ok(health)));
         let mut reports: BTreeMap<_, _> = losses.chain(answers).collect();
         let mut records = Vec::new();
@@ -60,7 +60,7 @@ impl Coordinator<'_> {
             let notice = format!(
                 "clock is {offset_ms:+} ms from that of {coordinator}, beyond the {bound_ms} ms bound"
             );
-            self.ledger.add_notice(node, notice);
+            self.coverage.add_notice(node, notice);
         }
     }
 

@@ -184,7 +184,7 @@ impl Coordinator<'_> {
         let builder = &Arc::new(TimelineBuilder::new(
             session,
             subject.clone(),
-            self.ledger.is_complete(),
+            self.coverage.is_complete(),
             sampled_match,
         ));
         let build_chunk = async |chunk: Chunk| {
@@ -197,7 +197,7 @@ impl Coordinator<'_> {
         let chunks = split_page(page, output.trace_lines, LINES_PER_MESSAGE);
         let mut results = stream::iter(chunks).map(build_chunk).buffered(MAX_CONCURRENT_CHUNKS);
         while let Some(result) = results.next().await {
-            self.ledger.add_elapsed(Round::Fetch, started.elapsed());
+            self.usage.add_elapsed(Round::Fetch, started.elapsed());
             let Ok(traces) = result else { return self.truncate(self.describe_cut(GapReason::Failed)) };
             if let Subject::Id(_) = subject {
                 self.set_total(traces.len() as u64);

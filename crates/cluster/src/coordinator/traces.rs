@@ -56,7 +56,7 @@ impl Coordinator<'_> {
             let next_page = self.join_tuples(&mut selections, &task).await;
             (winners, min_match_time) = (next_page.result.winners, next_page.min_match_time);
         }
-        self.findings.count = page.result.get_count(self.ledger.is_complete());
+        self.findings.count = page.result.get_count(self.coverage.is_complete());
         self.findings.first_seen = page.result.first_match_time;
         if page.result.undecided_count > 0 {
             let count = page.result.undecided_count;
@@ -87,7 +87,7 @@ impl Coordinator<'_> {
             lost: Vec::new(),
             expected_bytes: 0,
             since: selections.since,
-            has_gaps: !self.ledger.is_complete(),
+            has_gaps: !self.coverage.is_complete(),
             clock_skew: self.request.options.clock_skew.unwrap_or(self.session.agent.config.clock_skew),
             clock_offsets,
             limit: 0,
@@ -100,13 +100,13 @@ impl Coordinator<'_> {
 
     async fn join_tuples(&mut self, selections: &mut Selections, task: &JoinTask) -> JoinPage {
         let mut page = JoinPage { result: JoinResult::default(), min_match_time: None };
-        selections.by_node.retain(|&node, tuples| tuples.is_inline || self.ledger.is_live(node));
+        selections.by_node.retain(|&node, tuples| tuples.is_inline || self.coverage.is_live(node));
         if selections.by_node.is_empty() {
             return page;
         }
         let tuple_counts: Vec<u64> = selections.by_node.values().map(|tuples| tuples.tuple_count).collect();
         let shuffle =
-            plan_shuffle(&self.request.options.plan, &tuple_counts, self.ledger.list_live_nodes().len());
+            plan_shuffle(&self.request.options.plan, &tuple_counts, self.coverage.list_live_nodes().len());
         let partition_count =
             shuffle.map_or(1, |shuffle| u64::from(shuffle.owner_count * shuffle.pass_count));
         let task = JoinTask {
@@ -138,7 +138,7 @@ impl Coordinator<'_> {
                     page.add_partition(result, task.limit);
                 }
                 Err(reason) => {
-                    self.ledger.add_gaps(&selections.list_nodes(|_| true), reason, Round::Join);
+                    self.coverage.add_gaps(&selections.list_nodes(|_| true), reason, Round::Join);
                     self.truncate(self.describe_cut(reason));
                 }
             }
@@ -158,7 +158,7 @@ impl Coordinator<'_> {
         batches.extend(selections.batches.iter().cloned());
         let started = Instant::now();
         let result = join_locally(self.session, task.clone(), batches).await;
-        self.ledger.add_elapsed(Round::Join, started.elapsed());
+        self.usage.add_elapsed(Round::Join, started.elapsed());
         result
     }
 
@@ -175,11 +175,11 @@ impl Coordinator<'_> {
                 results.push(Err(GapReason::Deadline));
                 break;
             }
-            let senders = selections.list_nodes(|tuples| self.ledger.is_live(tuples.node));
-            let task = JoinTask { senders, lost: self.ledger.list_lost_nodes(), ..task.clone() };
+            let senders = selections.list_nodes(|tuples| self.coverage.is_live(tuples.node));
+            let task = JoinTask { senders, lost: self.coverage.list_lost_nodes(), ..task.clone() };
             let (number, control) = (self.call_count, self.start_call(Round::Join, owner_count));
             let (session, live_nodes, started) =
-                (self.session, self.ledger.list_live_nodes(), Instant::now());
+                (self.session, self.coverage.list_live_nodes(), Instant::now());
             let call_pass_owner = |owner: u32| {
                 let (index, count) = (pass * owner_count + owner, pass_count * owner_count);
                 let partition = Partition { index, count, count_per_pass: owner_count };

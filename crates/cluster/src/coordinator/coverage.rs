@@ -1,4 +1,4 @@
-//! Accounts for every node of a query: what it covered, where it was lost, and the bytes that it received.
+//! Tracks for every node of a query what it covered, and in which round it was lost.
 
 use crate::agent::session::Session;
 use crate::leaf::{get_searched_window, get_timeline_window};
@@ -6,23 +6,20 @@ use crate::protocol::{Loss, NodeIndex, Reply};
 use crate::statement::is_administrative;
 use insitu_query::Micros;
 use insitu_query::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
-use insitu_query::record::{RoundStats, Stats};
 use insitu_query::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use std::collections::BTreeMap;
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 const MAX_NOTICES: usize = 20;
 
-pub(super) struct Ledger {
+pub(super) struct CoverageTracker {
     session: Arc<Session>,
     nodes: Vec<NodeState>,
     /// The nodes of each notice.
     notices: BTreeMap<String, Vec<NodeIndex>>,
-    rounds: Vec<(Round, Usage)>,
     /// Later than the request's if a budget moved it.
     covered_since: Micros,
 }
@@ -36,16 +33,8 @@ struct NodeState {
     gaps: Vec<Gap>,
 }
 
-#[derive(Clone, Default)]
-struct Usage {
-    elapsed: Duration,
-    received_bytes: BTreeMap<NodeIndex, u64>,
-    log_bytes_read: u64,
-    index_bytes_read: u64,
-}
-
-impl Ledger {
-    pub fn new(session: &Arc<Session>) -> Ledger {
+impl CoverageTracker {
+    pub fn new(session: &Arc<Session>) -> CoverageTracker {
         let request = session.get_request();
         let window = get_searched_window(request, &session.leaf.statement);
         let get_initial_state = |node: &Node| match node.retired {
@@ -62,13 +51,7 @@ impl Ledger {
             }
         }
         let covered_since = request.window.since;
-        Ledger {
-            session: session.clone(),
-            nodes,
-            notices: BTreeMap::new(),
-            rounds: Vec::new(),
-            covered_since,
-        }
+        CoverageTracker { session: session.clone(), nodes, notices: BTreeMap::new(), covered_since }
     }
 
     /// Declares that `node` has no match, whether or not it answers.
@@ -100,7 +83,7 @@ impl Ledger {
         self.list_losses().into_iter().map(|loss| loss.node).collect()
     }
 
-    pub fn add_reply(&mut self, round: Round, is_first_call: bool, elapsed: Duration, reply: Reply) {
+    pub fn add_reply(&mut self, round: Round, is_first_call: bool, reply: Reply) {
         let later_round = (!is_first_call).then_some(round);
         // The records from an earlier coordinator may hold the node's lines.
         let loss_round = later_round.or(self.session.query.resume.as_ref().map(|_| Round::Fetch));
@@ -117,8 +100,6 @@ impl Ledger {
                 self.add_notice(node, notice);
             }
         }
-        let usage = self.get_usage(round);
-        usage.add(elapsed, reply.received_bytes, reply.log_bytes_read, reply.index_bytes_read);
     }
 
     pub fn add_notice(&mut self, node: NodeIndex, notice: String) {
@@ -126,19 +107,6 @@ impl Ledger {
         if !nodes.contains(&node) {
             nodes.push(node);
         }
-    }
-
-    /// Counts the coordinator's own work towards `round`.
-    pub fn add_elapsed(&mut self, round: Round, elapsed: Duration) {
-        self.get_usage(round).elapsed += elapsed;
-    }
-
-    fn get_usage(&mut self, round: Round) -> &mut Usage {
-        let index = self.rounds.iter().position(|entry| entry.0 == round).unwrap_or_else(|| {
-            self.rounds.push((round, Usage::default()));
-            self.rounds.len() - 1
-        });
-        &mut self.rounds[index].1
     }
 
     /// Records that `nodes` still answer, but that some of their data is not in the result.
@@ -248,27 +216,6 @@ impl Ledger {
         let reason = reason.or(node.retired.map(|_| GapReason::Retired));
         NodeCoverage { node: node.name.clone(), status, reason, ranges, gaps }
     }
-
-    pub fn list_round_stats(&self) -> Vec<RoundStats> {
-        let own_node = self.session.own_node;
-        self.rounds
-            .iter()
-            .map(|(round, usage)| RoundStats { round: *round, stats: usage.get_stats(own_node) })
-            .collect()
-    }
-
-    pub fn get_total_stats(&self, elapsed: Duration) -> Stats {
-        let mut total = Usage { elapsed, ..Usage::default() };
-        for (_, usage) in &self.rounds {
-            total.add(
-                Duration::ZERO,
-                usage.received_bytes.clone(),
-                usage.log_bytes_read,
-                usage.index_bytes_read,
-            );
-        }
-        total.get_stats(self.session.own_node)
-    }
 }
 
 impl NodeState {
@@ -290,34 +237,6 @@ impl NodeState {
 
     fn is_complete(&self) -> bool {
         self.loss.is_none() && self.gaps.iter().all(is_retention_gap)
-    }
-}
-
-impl Usage {
-    fn add(
-        &mut self,
-        elapsed: Duration,
-        received_bytes: impl IntoIterator<Item = (NodeIndex, u64)>,
-        log_bytes_read: u64,
-        index_bytes_read: u64,
-    ) {
-        self.elapsed += elapsed;
-        for (node, byte_count) in received_bytes {
-            *self.received_bytes.entry(node).or_default() += byte_count;
-        }
-        self.log_bytes_read += log_bytes_read;
-        self.index_bytes_read += index_bytes_read;
-    }
-
-    fn get_stats(&self, coordinator: NodeIndex) -> Stats {
-        Stats {
-            elapsed_ms: self.elapsed.as_secs_f64() * 1e3,
-            network_bytes: self.received_bytes.values().sum(),
-            coordinator_bytes: self.received_bytes.get(&coordinator).copied().unwrap_or(0),
-            max_node_bytes: self.received_bytes.values().copied().max().unwrap_or(0),
-            log_bytes_read: self.log_bytes_read,
-            index_bytes_read: self.index_bytes_read,
-        }
     }
 }
 
