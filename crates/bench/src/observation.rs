@@ -61,8 +61,8 @@ impl Observation {
         let (mut lines, mut traces, mut summary) = (Vec::new(), Vec::new(), None);
         let mut returned_bytes = 0;
         let mut digest = |line: &Line| {
-            returned_bytes += line.text.len() as u64;
-            digest_line(&line.key.node, &line.text)
+            returned_bytes += line.content.get_text().len() as u64;
+            digest_line(&line.key.node, line.content.get_text())
         };
         for record in records {
             match record {

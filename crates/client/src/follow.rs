@@ -169,7 +169,7 @@ impl Follower<'_> {
     /// `lines` is newest first.
     async fn send_new_lines(&mut self, mut lines: Vec<Line>) -> Result<(), Stop> {
         lines.retain(|Line { key, .. }| {
-            self.returned_lines.insert((key.node.clone(), key.id), key.time).is_none()
+            self.returned_lines.insert((key.node.to_string(), key.id), key.time).is_none()
         });
         self.returned_count += lines.len() as u64;
         self.runner.send(lines.into_iter().rev().map(Record::Line).collect()).await

@@ -22,8 +22,11 @@ pub struct EventText {
 impl EventText {
     /// Removes the trace and span IDs from the message, since a timeline shows them once.
     pub fn remove_ids(&mut self, line: &Line) {
-        for id in [&line.trace_id, &line.span_id, &line.parent_span_id].into_iter().flatten() {
-            let Some((before, after)) = self.message.split_once(id.as_str()) else { continue };
+        for id in [line.content.get_trace_id(), line.content.get_span_id(), line.content.get_parent_span_id()]
+            .into_iter()
+            .flatten()
+        {
+            let Some((before, after)) = self.message.split_once(id) else { continue };
             if let Some((before, after)) = strip_label(before, after).or(strip_brackets(before, after)) {
                 self.message = [before, after.trim_start_matches(' ')].concat().trim_end().to_owned();
             }
@@ -66,7 +69,7 @@ impl EventParser {
         }
         let (mut text, mut event_count) = (None, 0);
         if let Some(reader) = &mut self.reader {
-            reader.read(&line.text, true, |event| {
+            reader.read(line.content.get_text(), true, |event| {
                 event_count += 1;
                 text = Some(describe_event(event, line));
                 ControlFlow::Continue(())
@@ -74,7 +77,10 @@ impl EventParser {
         }
         let text =
             text.filter(|text| event_count == 1 && !(text.message.is_empty() && text.fields.is_empty()));
-        text.unwrap_or_else(|| EventText { message: format_message(&line.text), ..EventText::default() })
+        text.unwrap_or_else(|| EventText {
+            message: format_message(line.content.get_text()),
+            ..EventText::default()
+        })
     }
 }
 

@@ -1,10 +1,15 @@
 //! The records of a result, in the form that agents exchange.
 
+mod content;
+
+pub use content::{ContentFields, LineContent};
+
 use crate::aggregate::Row;
 use crate::coverage::{Coverage, GapReason, Round};
 use crate::pattern::StepMask;
 use crate::store::StoreStatus;
 use crate::{Level, Micros, Resolution};
+use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
 /// A result is a stream of records that ends with one `Summary`.
@@ -31,7 +36,7 @@ pub struct EventId {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LineKey {
     pub time: Micros,
-    pub node: String,
+    pub node: CompactString,
     pub id: EventId,
 }
 
@@ -43,15 +48,8 @@ pub struct Line {
     /// Increases in file order across the stream's generations, within one snapshot.
     pub position: u64,
     pub resolution: Resolution,
-    pub service: String,
-    pub path: String,
     pub level: Option<Level>,
-    pub trace_id: Option<String>,
-    pub span_id: Option<String>,
-    pub parent_span_id: Option<String>,
-    /// The exact bytes, without the final newline.
-    #[serde(with = "serde_bytes")]
-    pub text: Vec<u8>,
+    pub content: LineContent,
     /// Empty unless the event's lines are not adjacent.
     pub parts: Vec<Part>,
     pub is_unterminated: bool,
@@ -100,10 +98,10 @@ impl Trace {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Span {
-    pub span_id: Option<String>,
-    pub parent_span_id: Option<String>,
-    pub service: String,
-    pub node: String,
+    pub span_id: Option<CompactString>,
+    pub parent_span_id: Option<CompactString>,
+    pub service: CompactString,
+    pub node: CompactString,
     pub depth: u32,
     pub start: Micros,
     pub end: Micros,

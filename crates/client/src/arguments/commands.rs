@@ -227,7 +227,8 @@ impl BuildQuery for ContextArguments {
         let (node, id) = parse_line_id(&self.query).ok_or_else(invalid_id)?;
         let invalid_time = |cause| ArgumentError::Time { flag: "time", text: self.time.clone(), cause };
         let time = parse_time(&self.time, now).map_err(invalid_time)?;
-        let operation = Operation::Context { key: LineKey { time, node, id }, count: self.context };
+        let operation =
+            Operation::Context { key: LineKey { time, node: node.into(), id }, count: self.context };
         let mut request = self.common.build_request(operation, now)?;
         request.window = Window { since: time, until: time + 1 };
         Ok(Query { request, extension: None })

@@ -198,7 +198,7 @@ impl LineMerger {
         });
         for line in lines.iter().filter(|_| self.context > 0) {
             let min_position =
-                self.min_positions.entry((line.key.node.clone(), line.stream)).or_insert(u64::MAX);
+                self.min_positions.entry((line.key.node.to_string(), line.stream)).or_insert(u64::MAX);
             *min_position = line.position.min(*min_position);
         }
         self.last_key = min_key;
@@ -206,7 +206,7 @@ impl LineMerger {
     }
 
     fn is_repeat(&self, line: &Line) -> bool {
-        let get_min_position = || self.min_positions.get(&(line.key.node.clone(), line.stream));
+        let get_min_position = || self.min_positions.get(&(line.key.node.to_string(), line.stream));
         self.last_key.as_ref().is_some_and(|last_key| line.key >= *last_key)
             && get_min_position().is_some_and(|&min_position| line.position >= min_position)
     }

@@ -7,7 +7,7 @@ use crate::protocol::{NodeIndex, TraceSize};
 use foldhash::HashMap;
 use insitu_join::{Match, TraceEvent, Winner, find_match};
 use insitu_query::normalize_trace_id;
-use insitu_query::record::{Certainty, Line, Trace};
+use insitu_query::record::{Certainty, ContentFields, Line, Trace};
 use insitu_query::timeline::stitch_timeline;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -98,7 +98,7 @@ impl TimelineBuilder {
         let has_collision = by_id.len() > 1;
         for mut lines in by_id.into_values() {
             let get_event = |line: &Line| {
-                get_trace_event(self.node_indexes.get(&line.key.node).map_or(0, |&index| index), line)
+                get_trace_event(self.node_indexes.get(line.key.node.as_str()).map_or(0, |&index| index), line)
             };
             let events: Vec<TraceEvent> = lines.iter().map(get_event).collect();
             let found = match &self.sampled_match {
@@ -132,8 +132,8 @@ impl TimelineBuilder {
             lines.sort_by(|left, right| (right.is_matched, &left.key).cmp(&(left.is_matched, &right.key)));
             lines.truncate(max_events.max(lines.partition_point(|line| line.is_matched)));
         }
-        for line in lines.iter_mut().filter(|line| line.trace_id.as_ref() != Some(&trace_id)) {
-            line.trace_id = Some(trace_id.clone());
+        for line in lines.iter_mut().filter(|line| line.content.get_trace_id() != Some(&trace_id)) {
+            line.content = ContentFields { trace_id: Some(&trace_id), ..line.content.get_fields() }.into();
         }
         let certainty = winner.verdict.get_certainty(self.is_covered);
         let reason = (certainty == Certainty::Possible).then(|| {
@@ -159,10 +159,10 @@ fn group_by_fingerprint(lines: Vec<([u8; 8], Line)>) -> HashMap<u64, Vec<Line>> 
 /// By normalized ID.
 fn group_by_trace_id(lines: Vec<Line>) -> BTreeMap<Vec<u8>, Vec<Line>> {
     let normalize = |line: &Line| {
-        line.trace_id.as_ref().and_then(|id| normalize_trace_id(id.as_bytes())).unwrap_or_default()
+        line.content.get_trace_id().and_then(|id| normalize_trace_id(id.as_bytes())).unwrap_or_default()
     };
     if let Some(first) = lines.first()
-        && lines.iter().all(|line| line.trace_id == first.trace_id)
+        && lines.iter().all(|line| line.content.get_trace_id() == first.content.get_trace_id())
     {
         return BTreeMap::from([(normalize(first), lines)]);
     }

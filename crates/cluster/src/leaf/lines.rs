@@ -35,7 +35,8 @@ impl Leaf {
 
     pub(super) fn read_lines(&self, keys: &[CompactKey], context: u32, max_bytes_per_key: u64) -> Output {
         let max_bytes = max_bytes_per_key.saturating_mul(keys.len() as u64);
-        let expand = |key: &CompactKey| LineKey { time: key.time, node: self.name.clone(), id: key.id };
+        let expand =
+            |key: &CompactKey| LineKey { time: key.time, node: self.name.as_str().into(), id: key.id };
         let (mut output, mut byte_count, mut read_count) = (Output::default(), 0, 0);
         let mut chunk_length = FIRST_READ_EVENTS.div_ceil(2 * context as usize + 1);
         while read_count < keys.len() && byte_count <= max_bytes {

@@ -94,12 +94,11 @@ pub(crate) struct TraceSize {
 impl TraceSize {
     /// About the memory that `line` takes.
     pub fn measure_line(line: &Line) -> u64 {
-        const ID_BYTES: usize = 96;
-        (size_of::<Line>() + ID_BYTES + line.text.len() + line.path.len()) as u64
+        (size_of::<Line>() + line.content.get_size_bytes()) as u64
     }
 
     pub fn add_line(&mut self, line: &Line) {
-        self.add(line.trace_id.as_deref().unwrap_or_default(), 1, Self::measure_line(line));
+        self.add(line.content.get_trace_id().unwrap_or_default(), 1, Self::measure_line(line));
     }
 
     /// Keeps W3C's spelling of the ID, or else the longest, and of those the least, whatever the order of

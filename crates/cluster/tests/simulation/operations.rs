@@ -99,7 +99,7 @@ fn truncated_timeline_keeps_the_events_of_a_match() {
             (Status::Truncated, true, 50)
         );
         let matched: Vec<_> =
-            trace.events.iter().filter(|line| line.is_matched).map(|line| &line.text[..]).collect();
+            trace.events.iter().filter(|line| line.is_matched).map(|line| line.content.get_text()).collect();
         assert_eq!(matched, [b"retry", b"retry", b"error"]);
         assert!(answer.summary.count.exact);
     });

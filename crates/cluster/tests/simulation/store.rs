@@ -3,7 +3,7 @@
 use crate::runtime::START_TIME;
 use insitu_query::aggregate::{Aggregate, AggregateSpec};
 use insitu_query::filter::{Filter, Predicate, Target};
-use insitu_query::record::{EventId, Line, LineKey};
+use insitu_query::record::{ContentFields, EventId, Line, LineKey};
 use insitu_query::store::*;
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution, fingerprint_trace_id};
@@ -63,7 +63,7 @@ impl Logs {
 
     pub fn get_key(&self, index: usize) -> LineKey {
         let id = EventId { generation: 0x0123_4567_89ab_cdef, offset: index as u64 };
-        LineKey { time: self.events[index].time, node: self.node.clone(), id }
+        LineKey { time: self.events[index].time, node: self.node.as_str().into(), id }
     }
 
     pub fn list_keys(&self, filter: &Filter, window: Window) -> impl Iterator<Item = LineKey> {
@@ -78,13 +78,15 @@ impl Logs {
             stream: 0,
             position: index as u64,
             resolution: Resolution::Microsecond,
-            service: "app".into(),
-            path: "/var/log/app.log".into(),
             level: None,
-            trace_id: Some(format_trace_id(self.events[index].trace)),
-            span_id: None,
-            parent_span_id: None,
-            text: [self.events[index].word.as_bytes(), &vec![b' '; self.padding.load(Relaxed)]].concat(),
+            content: ContentFields {
+                trace_id: Some(&format_trace_id(self.events[index].trace)),
+                service: "app",
+                path: "/var/log/app.log",
+                text: &[self.events[index].word.as_bytes(), &vec![b' '; self.padding.load(Relaxed)]].concat(),
+                ..ContentFields::default()
+            }
+            .into(),
             parts: Vec::new(),
             is_unterminated: false,
             steps: 0,

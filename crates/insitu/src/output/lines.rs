@@ -28,7 +28,7 @@ pub struct LineWriter {
 
 /// The node, preceded by the service unless the node is named after it.
 pub fn format_source(line: &Line) -> String {
-    let (service, node) = (escape_text(&line.service), escape_text(&line.key.node));
+    let (service, node) = (escape_text(line.content.get_service()), escape_text(&line.key.node));
     let is_replica = node.strip_prefix(&*service).is_some_and(|suffix| !suffix.contains(char::is_alphabetic));
     if is_replica { node.into_owned() } else { [&*service, "@", &*node].concat() }
 }
@@ -110,7 +110,7 @@ impl LineWriter {
             output.write_all(b" ")?;
             self.write_text(output, terminal, style, part)?;
         }
-        if let Some(id) = line.trace_id.as_ref().filter(|id| !first_line.contains(*id)) {
+        if let Some(id) = line.content.get_trace_id().filter(|id| !first_line.contains(*id)) {
             write!(output, " {}", terminal.paint(DIM, format_args!("trace_id={}", escape_text(id))))?;
         }
         for continuation in lines {
@@ -133,7 +133,11 @@ impl LineWriter {
         let mut blocks: Vec<&[Line]> = lines.chunk_by(is_adjacent).collect();
         blocks.sort_by_cached_key(|block| std::cmp::Reverse(block.iter().map(|line| &line.key).max()));
         for block in blocks {
-            let heading = format!("-- {} {}", escape_text(&block[0].key.node), escape_text(&block[0].path));
+            let heading = format!(
+                "-- {} {}",
+                escape_text(&block[0].key.node),
+                escape_text(block[0].content.get_path())
+            );
             writeln!(output, "{}", terminal.paint(ACCENT, heading))?;
             for line in block {
                 self.write_line(output, terminal, line, if line.is_context { "  " } else { "> " })?;
@@ -155,7 +159,7 @@ impl LineWriter {
         let mut indexes = foldhash::HashMap::default();
         let mut rows: Vec<(&Line, u64)> = Vec::new();
         for (line, text) in lines.iter().zip(&texts).rev() {
-            let kind = (&line.service, line.level, extract_template(&text.message));
+            let kind = (line.content.get_service(), line.level, extract_template(&text.message));
             let index = *indexes.entry(kind).or_insert(rows.len());
             match rows.get_mut(index).filter(|_| is_folded) {
                 Some((_, count)) => *count += 1,
@@ -173,7 +177,7 @@ impl LineWriter {
 }
 
 fn is_adjacent(previous: &Line, next: &Line) -> bool {
-    let previous_end = previous.key.id.offset.saturating_add(previous.text.len() as u64);
+    let previous_end = previous.key.id.offset.saturating_add(previous.content.get_text().len() as u64);
     (&previous.key.node, previous.key.id.generation) == (&next.key.node, next.key.id.generation)
         && next.key.id.offset.saturating_sub(previous_end) <= MAX_BLOCK_GAP_BYTES
 }

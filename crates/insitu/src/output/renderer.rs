@@ -114,9 +114,11 @@ impl Renderer {
         let output = &mut self.chunk.stdout;
         match (self.format, &self.request.operation) {
             (Format::Raw, _) if self.terminal.width.is_some() => {
-                writeln!(output, "{}", escape_lines(&line.text))
+                writeln!(output, "{}", escape_lines(line.content.get_text()))
             }
-            (Format::Raw, _) => output.write_all(&line.text).and_then(|()| output.write_all(b"\n")),
+            (Format::Raw, _) => {
+                output.write_all(line.content.get_text()).and_then(|()| output.write_all(b"\n"))
+            }
             (_, Operation::Search { context: 0, .. }) => {
                 self.line_writer.write_line(output, &self.terminal, &line, "")
             }

@@ -108,7 +108,7 @@ fn fold_timeline(events: &[Event<'_>], max_rows: usize) -> Vec<Entry> {
     let pinned_events = events.iter().filter(|event| event.is_pinned());
     let pinned_spans: HashSet<_> = pinned_events.map(|event| SpanKey::from_line(event.line)).collect();
     let candidates = events.iter().map(|event| Candidate {
-        service: &event.line.service,
+        service: event.line.content.get_service(),
         level: event.line.level,
         message: event.text.message.lines().next().unwrap_or(&event.text.fields),
         depth: event.get_depth(),
@@ -124,7 +124,7 @@ fn count_nodes<'a>(lines: impl Iterator<Item = &'a Line>) -> usize {
 
 /// `86 events from 13 services on 7 nodes`.
 fn describe_events<'a>(lines: impl ExactSizeIterator<Item = &'a Line> + Clone) -> String {
-    let services: BTreeSet<&str> = lines.clone().map(|line| line.service.as_str()).collect();
+    let services: BTreeSet<&str> = lines.clone().map(|line| line.content.get_service()).collect();
     let services = match services.len() {
         ..=MAX_NAMED_SERVICES => escape_text(&Vec::from_iter(services).join(", ")).into_owned(),
         count => format_quantity(count, "service"),
@@ -138,7 +138,7 @@ fn describe_repeats(lines: &[&Line]) -> String {
     if lines.len() == 1 {
         return String::new();
     }
-    let service_count = lines.iter().map(|line| &line.service).collect::<HashSet<_>>().len();
+    let service_count = lines.iter().map(|line| line.content.get_service()).collect::<HashSet<_>>().len();
     let parts = [
         ("×", lines.len(), ""),
         ("in ", service_count, " services"),

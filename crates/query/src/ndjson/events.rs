@@ -3,10 +3,11 @@
 use super::{JsonTime, is_false};
 use crate::display::EventParser;
 use crate::pattern::{MAX_STEPS, StepMask};
-use crate::record::{Certainty, EventId, Line, LineKey, Part, Span, Trace};
+use crate::record::{Certainty, ContentFields, EventId, Line, LineKey, Part, Span, Trace};
 use crate::{Level, Resolution};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use compact_str::CompactString;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt::Display;
 
@@ -58,15 +59,15 @@ impl TryFrom<String> for Base64 {
 #[derive(Serialize, Deserialize)]
 pub(super) struct JsonLine {
     id: JsonLineId,
-    node: String,
-    service: String,
+    node: CompactString,
+    service: CompactString,
     path: String,
     offset: u64,
     time: JsonTime,
     level: Option<Level>,
     trace_id: Option<String>,
-    span_id: Option<String>,
-    parent_span_id: Option<String>,
+    span_id: Option<CompactString>,
+    parent_span_id: Option<CompactString>,
     #[serde(skip_serializing_if = "Option::is_none")]
     text: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -93,21 +94,23 @@ impl JsonLine {
     pub fn new(line: Line, parser: Option<&mut EventParser>) -> JsonLine {
         let (message, fields) =
             parser.map(|parser| parser.parse_line(&line)).map(|text| (text.message, text.fields)).unzip();
-        let (text, text_base64) = match String::from_utf8(line.text) {
+        let ContentFields { span_id, parent_span_id, trace_id, service, path, text } =
+            line.content.get_fields();
+        let (text, text_base64) = match String::from_utf8(text.to_vec()) {
             Ok(text) => (Some(text), None),
             Err(error) => (None, Some(Base64(error.into_bytes()))),
         };
         JsonLine {
-            id: JsonLineId(line.key.node.clone(), line.key.id),
+            id: JsonLineId(line.key.node.to_string(), line.key.id),
             node: line.key.node,
-            service: line.service,
-            path: line.path,
+            service: service.into(),
+            path: path.into(),
             offset: line.key.id.offset,
             time: JsonTime(line.key.time),
             level: line.level,
-            trace_id: line.trace_id,
-            span_id: line.span_id,
-            parent_span_id: line.parent_span_id,
+            trace_id: trace_id.map(Into::into),
+            span_id: span_id.map(Into::into),
+            parent_span_id: parent_span_id.map(Into::into),
             text,
             text_base64,
             parts: line.parts,
@@ -124,22 +127,22 @@ impl JsonLine {
 impl From<JsonLine> for Line {
     fn from(line: JsonLine) -> Line {
         let steps = (0..MAX_STEPS).filter(|step| line.steps.contains(step));
+        let text = line.text.map(String::into_bytes).or(line.text_base64.map(|text| text.0));
+        let content = ContentFields {
+            span_id: line.span_id.as_deref(),
+            parent_span_id: line.parent_span_id.as_deref(),
+            trace_id: line.trace_id.as_deref(),
+            service: &line.service,
+            path: &line.path,
+            text: &text.unwrap_or_default(),
+        };
         Line {
-            key: LineKey { time: line.time.0, node: line.id.0, id: line.id.1 },
+            key: LineKey { time: line.time.0, node: line.id.0.into(), id: line.id.1 },
             stream: 0,
             position: 0,
             resolution: Resolution::default(),
-            service: line.service,
-            path: line.path,
             level: line.level,
-            trace_id: line.trace_id,
-            span_id: line.span_id,
-            parent_span_id: line.parent_span_id,
-            text: line
-                .text
-                .map(String::into_bytes)
-                .or(line.text_base64.map(|text| text.0))
-                .unwrap_or_default(),
+            content: content.into(),
             parts: line.parts,
             is_unterminated: line.unterminated,
             steps: steps.map(|step| 1 << step).sum::<StepMask>(),
@@ -151,10 +154,10 @@ impl From<JsonLine> for Line {
 
 #[derive(Serialize, Deserialize)]
 struct JsonSpan {
-    span_id: Option<String>,
-    parent_span_id: Option<String>,
-    service: String,
-    node: String,
+    span_id: Option<CompactString>,
+    parent_span_id: Option<CompactString>,
+    service: CompactString,
+    node: CompactString,
     depth: u32,
     start: JsonTime,
     end: JsonTime,

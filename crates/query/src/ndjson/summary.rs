@@ -216,7 +216,7 @@ impl JsonQuery {
         let (text, context) = (self.text, self.context.unwrap_or(0));
         let operation = match self.command {
             JsonCommand::Context if let Some((node, id)) = parse_line_id(&text) => {
-                Operation::Context { key: LineKey { time: 0, node, id }, count: context }
+                Operation::Context { key: LineKey { time: 0, node: node.into(), id }, count: context }
             }
             JsonCommand::Search | JsonCommand::Context => Operation::Search { filter: text, context },
             JsonCommand::Traces => {

@@ -17,8 +17,8 @@ pub enum SpanKey<'a> {
 
 impl<'a> SpanKey<'a> {
     pub fn from_line(line: &'a Line) -> SpanKey<'a> {
-        let unnamed = SpanKey::Unnamed { node: &line.key.node, service: &line.service };
-        line.span_id.as_deref().map_or(unnamed, SpanKey::Logged)
+        let get_unnamed = || SpanKey::Unnamed { node: &line.key.node, service: line.content.get_service() };
+        line.content.get_span_id().map_or_else(get_unnamed, SpanKey::Logged)
     }
 
     pub fn from_span(span: &'a Span) -> SpanKey<'a> {
@@ -45,7 +45,7 @@ impl<'a> SpanTree<'a> {
                 logged_parents.push(None);
                 logged_parents.len() - 1
             });
-            logged_parents[index] = logged_parents[index].or(line.parent_span_id.as_deref());
+            logged_parents[index] = logged_parents[index].or_else(|| line.content.get_parent_span_id());
             line_spans.push(index);
         }
         let find_parent = |id: &Option<&'a str>| indexes.get(&SpanKey::Logged((*id)?)).copied();
@@ -64,9 +64,9 @@ impl<'a> SpanTree<'a> {
             let span = spans[index].get_or_insert_with(|| {
                 self.parents[index].map_or(&mut roots, |parent| &mut children[parent]).push(index);
                 Span {
-                    span_id: line.span_id.clone(),
-                    parent_span_id: self.logged_parents[index].map(str::to_owned),
-                    service: line.service.clone(),
+                    span_id: line.content.get_span_id().map(Into::into),
+                    parent_span_id: self.logged_parents[index].map(Into::into),
+                    service: line.content.get_service().into(),
                     node: line.key.node.clone(),
                     depth: 0,
                     start: line.key.time,

@@ -8,21 +8,25 @@ mod time;
 mod timeline;
 
 use insitu_query::Resolution;
-use insitu_query::record::{EventId, Line, LineKey};
+use insitu_query::record::{ContentFields, EventId, Line, LineKey};
+
+const CONTENT: ContentFields<'_> = ContentFields {
+    span_id: None,
+    parent_span_id: None,
+    trace_id: None,
+    service: "api",
+    path: "/var/log/api.log",
+    text: b"text",
+};
 
 fn build_line(node: &str, position: u64, time: i64) -> Line {
     Line {
-        key: LineKey { time, node: node.to_owned(), id: EventId { generation: 7, offset: position } },
+        key: LineKey { time, node: node.into(), id: EventId { generation: 7, offset: position } },
         stream: 0,
         position,
         resolution: Resolution::default(),
-        service: "api".to_owned(),
-        path: "/var/log/api.log".to_owned(),
         level: None,
-        trace_id: None,
-        span_id: None,
-        parent_span_id: None,
-        text: b"text".to_vec(),
+        content: CONTENT.into(),
         parts: Vec::new(),
         is_unterminated: false,
         steps: 0,

@@ -2,7 +2,9 @@ use crate::build_line;
 use insitu_query::aggregate::{AggregateSpec, GroupBy, Row};
 use insitu_query::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use insitu_query::ndjson::{ResultReader, format_line_id, parse_line_id, write_record};
-use insitu_query::record::{Certainty, Count, EventId, Line, Record, Stats, Status, Summary, Trace};
+use insitu_query::record::{
+    Certainty, ContentFields, Count, EventId, Line, Record, Stats, Status, Summary, Trace,
+};
 use insitu_query::request::{Operation, Options, Request};
 use insitu_query::time::{MINUTE, SECOND, Window};
 use insitu_query::timeline::stitch_timeline;
@@ -49,7 +51,11 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
         plan: None,
     };
     let records = vec![
-        Record::Line(Line { text: b"\xff\r".to_vec(), is_unterminated: true, ..build_line("a", 0, 8_813) }),
+        Record::Line(Line {
+            content: ContentFields { text: b"\xff\r", ..crate::CONTENT }.into(),
+            is_unterminated: true,
+            ..build_line("a", 0, 8_813)
+        }),
         Record::Trace(trace),
         Record::Row(Row { time: Some(0), group: vec![None], count: 1, value: None, is_partial: true }),
         Record::Summary(Box::new(summary)),

@@ -1,15 +1,19 @@
 use crate::build_line;
-use insitu_query::record::Line;
+use insitu_query::record::{ContentFields, Line, LineContent};
 use insitu_query::timeline::stitch_timeline;
 use rand::prelude::*;
 use std::collections::HashMap;
 
-/// `events` holds the node, time, span and parent of each line in file order. An empty ID is absent.
+/// An empty ID is absent.
+fn build_content(span_id: &str, parent_span_id: &str) -> LineContent {
+    let [span_id, parent_span_id] = [span_id, parent_span_id].map(|id| Some(id).filter(|id| !id.is_empty()));
+    ContentFields { span_id, parent_span_id, ..crate::CONTENT }.into()
+}
+
+/// `events` holds the node, time, span and parent of each line in file order.
 fn build_lines(events: &[(&str, i64, &str, &str)]) -> Vec<Line> {
-    let to_id = |id: &str| (!id.is_empty()).then(|| id.to_owned());
     let lines = events.iter().zip(0..).map(|((node, time, span, parent), position)| Line {
-        span_id: to_id(span),
-        parent_span_id: to_id(parent),
+        content: build_content(span, parent),
         ..build_line(node, position, *time)
     });
     lines.collect::<Vec<_>>().into_iter().rev().collect()
@@ -78,7 +82,7 @@ fn large_and_deep_traces_keep_both_orders() {
             let node = random.random_range(0..offsets.len());
             let parent = span.saturating_sub(random.random_range(1..=max_parent_distance));
             let line = build_line(&node.to_string(), span, span as i64 + offsets[node]);
-            Line { span_id: Some(span.to_string()), parent_span_id: Some(parent.to_string()), ..line }
+            Line { content: build_content(&span.to_string(), &parent.to_string()), ..line }
         });
         let (lines, spans) = stitch_timeline(lines.collect());
         assert_eq!((lines.len(), spans.len()), (100_000, 100_000));
@@ -86,8 +90,14 @@ fn large_and_deep_traces_keep_both_orders() {
         assert!(
             lines.iter().all(|line| positions.insert(&line.key.node, line.position) < Some(line.position))
         );
-        let event_ids = lines.iter().map(|line| (&line.span_id, &line.parent_span_id)).collect::<Vec<_>>();
-        for ids in [event_ids, spans.iter().map(|span| (&span.span_id, &span.parent_span_id)).collect()] {
+        let event_ids = lines
+            .iter()
+            .map(|line| (line.content.get_span_id(), line.content.get_parent_span_id()))
+            .collect::<Vec<_>>();
+        for ids in [
+            event_ids,
+            spans.iter().map(|span| (span.span_id.as_deref(), span.parent_span_id.as_deref())).collect(),
+        ] {
             let indexes: HashMap<_, _> =
                 ids.iter().enumerate().map(|(index, (span, _))| (span, index)).collect();
             assert!(ids.iter().enumerate().all(|(index, (_, parent))| indexes.get(parent) < Some(&index)));

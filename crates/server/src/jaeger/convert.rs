@@ -23,7 +23,8 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
     let mut spans = Vec::new();
     for (index, span) in trace.spans.iter().enumerate() {
         let events = events_by_span.remove(&SpanKey::from_span(span)).unwrap_or_default();
-        let span_id = span.span_id.clone().unwrap_or_else(|| format!("{:016x}", index + 1));
+        let span_id =
+            span.span_id.as_ref().map_or_else(|| format!("{:016x}", index + 1), ToString::to_string);
         let process_id = format!("{}@{}", span.service, span.node);
         processes.insert(
             process_id.clone(),
@@ -92,8 +93,10 @@ fn get_operation_name(event: &Line, parser: &mut EventParser) -> String {
 }
 
 fn convert_event(event: &Line) -> Value {
-    let mut fields =
-        vec![create_tag("line", String::from_utf8_lossy(&event.text)), create_tag("path", &event.path)];
+    let mut fields = vec![
+        create_tag("line", String::from_utf8_lossy(event.content.get_text())),
+        create_tag("path", event.content.get_path()),
+    ];
     fields.extend(event.level.map(|level| create_tag("level", level)));
     json!({ "timestamp": event.key.time, "fields": fields })
 }

@@ -10,7 +10,7 @@ use crate::index::segment::Segment;
 use crate::layout::LogFile;
 use foldhash::HashMap;
 use insitu_logfiles::ReadError;
-use insitu_query::record::{self, EventId, Line, LineKey};
+use insitu_query::record::{self, ContentFields, EventId, Line, LineKey};
 use insitu_query::time::Window;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -104,9 +104,20 @@ fn get_window(locators: &[Locator]) -> Window {
 
 pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Line {
     let (event, locator, source) = (located.event, &located.locator, file.get_fields());
-    let to_text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+    let [span_id, parent_span_id, trace_id, service] =
+        [event.span_id, event.parent_span_id, event.trace_id, event.service]
+            .map(|bytes| bytes.map(String::from_utf8_lossy));
+    let content = ContentFields {
+        span_id: span_id.as_deref(),
+        parent_span_id: parent_span_id.as_deref(),
+        trace_id: trace_id.as_deref(),
+        service: service.as_deref().unwrap_or(&source.service),
+        path: &source.path,
+        text: event.raw,
+    };
     let mut parts = Vec::new();
-    for range in event.parts {
+    // Most events have one part, which the line does not list.
+    for range in event.parts.iter().filter(|_| event.parts.len() > 1 || file.content.continuation.is_some()) {
         add_parts(
             file,
             located.buffer_offset + range.start as u64..located.buffer_offset + range.end as u64,
@@ -117,19 +128,14 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
     Line {
         key: LineKey {
             time: locator.time,
-            node: source.node.clone(),
+            node: source.node.as_str().into(),
             id: EventId { generation: file.content.generation.id, offset: locator.offset },
         },
         stream: file.get_ordered_stream(),
         position: file.get_position(locator.offset),
         resolution: locator.resolution,
-        service: event.service.map_or_else(|| source.service.clone(), to_text),
-        path: source.path.clone(),
         level: event.level,
-        trace_id: event.trace_id.map(to_text),
-        span_id: event.span_id.map(to_text),
-        parent_span_id: event.parent_span_id.map(to_text),
-        text: event.raw.to_vec(),
+        content: content.into(),
         parts: if parts.len() > 1 { parts } else { Vec::new() },
         is_unterminated: end == located.buffer.len(),
         steps: 0,

@@ -99,9 +99,7 @@ impl<'a> NewestSink<'a> {
         let newest = self.newest.into_inner().into_sorted_vec().into_iter();
         FoundLines {
             count: if self.search.needs_count { self.count.into_inner() } else { 0 },
-            keys: newest
-                .map(|Reverse((time, id))| LineKey { time, node: self.node.to_owned(), id })
-                .collect(),
+            keys: newest.map(|Reverse((time, id))| LineKey { time, node: self.node.into(), id }).collect(),
         }
     }
 }
@@ -114,7 +112,7 @@ impl Sink for NewestSink<'_> {
         for (tuple, &offset) in batch.tuples.iter().zip(&batch.offsets).rev() {
             let (time, id) = (tuple.time, EventId { generation: file.content.generation.id, offset });
             let is_on_page =
-                |before: &LineKey| (time, self.node, id) < (before.time, &before.node, before.id);
+                |before: &LineKey| (time, self.node, id) < (before.time, before.node.as_str(), before.id);
             if time < min_time || !self.search.before.is_none_or(is_on_page) {
                 continue;
             }

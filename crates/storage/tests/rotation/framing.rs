@@ -65,7 +65,14 @@ fn search_pieces(pieces: &[&[u8]], boundary: Boundary, filter: &str) -> Vec<Line
     let summarize = |lines: &[Line]| -> Vec<_> {
         lines
             .iter()
-            .map(|line| (line.key.time, line.key.id.offset, line.trace_id.clone(), line.text.clone()))
+            .map(|line| {
+                (
+                    line.key.time,
+                    line.key.id.offset,
+                    line.content.get_trace_id().map(str::to_owned),
+                    line.content.get_text().to_vec(),
+                )
+            })
             .collect()
     };
     assert!(answers.iter().all(|lines| summarize(lines) == summarize(&answers[0])), "{filter}, {boundary:?}");
@@ -74,9 +81,11 @@ fn search_pieces(pieces: &[&[u8]], boundary: Boundary, filter: &str) -> Vec<Line
 
 #[track_caller]
 fn assert_one_event(lines: &[Line], expected_text: &[u8]) {
-    let texts: Vec<_> =
-        lines.iter().map(|line| format!("{:.300}", line.text.escape_ascii().to_string())).collect();
-    assert!(lines.len() == 1 && lines[0].text == expected_text, "{texts:#?}");
+    let texts: Vec<_> = lines
+        .iter()
+        .map(|line| format!("{:.300}", line.content.get_text().escape_ascii().to_string()))
+        .collect();
+    assert!(lines.len() == 1 && lines[0].content.get_text() == expected_text, "{texts:#?}");
 }
 
 #[test]
@@ -167,7 +176,7 @@ fn stack_trace_is_one_event_across_segments_and_files() {
         for filter in ["SocketTimeoutException", "Pool level:error", "not filler"] {
             let lines = search_pieces(&pieces, boundary, filter);
             assert_one_event(&lines, record.concat().trim_end().as_bytes());
-            assert_eq!(lines[0].trace_id.as_deref(), Some(TRACE_ID));
+            assert_eq!(lines[0].content.get_trace_id(), Some(TRACE_ID));
             assert_eq!(lines[0].parts.len(), if boundary == Boundary::Append { 0 } else { 3 });
         }
     }
@@ -185,7 +194,7 @@ fn cri_pieces_join_around_a_line_of_the_other_output() {
     for boundary in ALL_BOUNDARIES {
         let lines = search_pieces(&pieces, boundary, "\"connection reset\" level:error");
         assert_one_event(&lines, (first_piece.to_owned() + &last_piece).as_bytes());
-        assert_eq!((lines[0].trace_id.as_deref(), lines[0].parts.len()), (Some(TRACE_ID), 2));
+        assert_eq!((lines[0].content.get_trace_id(), lines[0].parts.len()), (Some(TRACE_ID), 2));
         assert_one_event(&search_pieces(&pieces, boundary, "unrelated"), between.trim_end().as_bytes());
     }
 }

@@ -210,7 +210,7 @@ impl Run {
                 );
                 continue;
             };
-            assert_eq!(String::from_utf8_lossy(&line.text), event.text);
+            assert_eq!(String::from_utf8_lossy(line.content.get_text()), event.text);
             assert_eq!(*self.ids.entry(line.key.time).or_insert(line.key.id), line.key.id, "{event:?}");
             assert!(
                 last_positions.insert(line.stream, line.position) < Some(line.position),

@@ -101,7 +101,8 @@ fn a_scan_equals_a_direct_parse() {
             let snapshot = store.open_snapshot(Default::default());
             let (count, keys) = find_lines(&*snapshot, &query.filters[0], window, 50);
             assert_eq!(count, expected.len() as u64, "seed {seed}, {}", query.filters[0]);
-            let texts = snapshot.read_lines(&keys, 0).into_iter().map(|line| line.text);
+            let texts =
+                snapshot.read_lines(&keys, 0).into_iter().map(|line| line.content.get_text().to_vec());
             assert!(
                 texts.eq(expected.into_iter().take(50).map(|(_, _, raw)| raw)),
                 "seed {seed}, {}",

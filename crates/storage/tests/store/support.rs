@@ -2,6 +2,7 @@
 
 use insitu_formats::FormatConfig;
 use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
+use insitu_query::record::ContentFields;
 use insitu_query::record::{Line, LineKey};
 use insitu_query::store::{LineSearch, LogStore, Snapshot, StepScan, Work};
 use insitu_query::syntax::parse_filter;
@@ -157,9 +158,10 @@ fn read_tuples(snapshot: &dyn Snapshot, steps: &[StepScan], group_by: Option<&st
 
 /// Paths are cut to file names without `.gz`, so that answers from different directories compare equal.
 fn normalize_paths(line: &mut Line) {
-    for path in [&mut line.path].into_iter().chain(line.parts.iter_mut().map(|part| &mut part.path)) {
-        *path = path.rsplit('/').next().unwrap().trim_end_matches(".gz").to_owned();
-    }
+    let normalize = |path: &str| path.rsplit('/').next().unwrap().trim_end_matches(".gz").to_owned();
+    line.content =
+        ContentFields { path: &normalize(line.content.get_path()), ..line.content.get_fields() }.into();
+    line.parts.iter_mut().for_each(|part| part.path = normalize(&part.path));
 }
 
 pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
