@@ -73,6 +73,7 @@ pub enum LineFormat {
     #[default]
     Json,
     Logfmt,
+    Ltsv,
     Text,
     Syslog,
     Access,

@@ -5,8 +5,8 @@ use crate::fields::names::{Meaning, priority};
 use crate::fields::record::Record;
 use crate::format::{Syntax, find_canonical_role};
 use crate::framing::line::remove_carriage_returns;
-use crate::structured::{json, logfmt, otlp};
-use crate::text::labels;
+use crate::structured::{json, logfmt, ltsv, otlp};
+use crate::text::{embedded_time, labels};
 use crate::{Level, LineFormat, Role, text};
 use regex::bytes::Regex;
 
@@ -26,7 +26,9 @@ pub fn add_fields<'a>(record: &mut Record<'a>, syntax: &'a Syntax, text: &'a [u8
         Syntax::Text => false,
         Syntax::Regex(regex) if add_groups(record, regex, line).is_some() => true,
         Syntax::Regex(_) if add_json(record, text).is_some() => return,
-        Syntax::Regex(_) | Syntax::Auto => add_logfmt(record, line).is_some(),
+        Syntax::Regex(_) | Syntax::Auto => {
+            add_logfmt(record, line).or_else(|| ltsv::add_columns(record, line)).is_some()
+        }
     };
     if is_structured {
         join_date_and_time(record);
@@ -34,6 +36,9 @@ pub fn add_fields<'a>(record: &mut Record<'a>, syntax: &'a Syntax, text: &'a [u8
         labels::add_message_ids(record);
     } else {
         text::add_fields(record, text, line.len());
+    }
+    if record.canonical.timestamp.is_none() {
+        embedded_time::add_time(record, line);
     }
 }
 

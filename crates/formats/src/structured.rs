@@ -3,4 +3,5 @@
 pub mod json;
 pub mod json_scanner;
 pub mod logfmt;
+pub mod ltsv;
 pub mod otlp;

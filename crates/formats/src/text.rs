@@ -5,6 +5,7 @@
 
 mod access;
 mod column;
+pub mod embedded_time;
 pub mod header;
 pub mod labels;
 mod syslog;
@@ -42,6 +43,9 @@ pub fn add_fields<'a>(record: &mut Record<'a>, text: &'a [u8], line_length: usiz
         return;
     }
     labels::add_pairs_and_ids(record, &text[..time.start]);
+    if header.syslog.is_some() && syslog::add_escaped_lines(record, &text[time.end..]) {
+        return;
+    }
     match find_trailing_object(line).filter(|&start| start >= time.end) {
         Some(start) => {
             labels::add_pairs_and_ids(record, &text[time.end..start]);

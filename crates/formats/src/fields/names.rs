@@ -157,6 +157,7 @@ fn match_other_name(folded: &str) -> Option<Meaning> {
         | "timelocal"
         | "timeiso8601"
         | "timemillis"
+        | "msec"
         | "instantepochsecond"
         | "timestampseconds"
         | "realtimetimestamp"
@@ -177,17 +178,17 @@ fn match_other_name(folded: &str) -> Option<Meaning> {
         "instantnanoofsecond" | "timestampnanos" => {
             return Some(Meaning::new(Role::Time, ALTERNATIVE).with(Encoding::Nanoseconds));
         }
-        "level" | "loglevel" | "severity" | "severitytext" | "levelname" | "@l" | "@level" => {
-            (Role::Level, USUAL)
-        }
+        // Beside it, `Severity` is a number on OpenTelemetry's own scale.
+        "severitytext" => (Role::Level, HEADER),
+        "level" | "loglevel" | "severity" | "levelname" | "@l" | "@level" => (Role::Level, USUAL),
         "lvl" | "sev" | "errorseverity" | "recordlevelname" => (Role::Level, ALTERNATIVE),
         "s" | "l" | "priority" => return Some(Meaning::new(Role::Level, FALLBACK).with(Encoding::LevelName)),
         "severitynumber" => return Some(Meaning::new(Role::Level, FALLBACK).with(Encoding::SeverityNumber)),
         "message" | "msg" | "@m" | "@message" => (Role::Message, USUAL),
-        "@mt" | "fieldsmessage" | "shortmessage" | "renderedmessage" | "textpayload"
+        "@mt" | "fieldsmessage" | "shortmessage" | "renderedmessage" | "formattedmessage" | "textpayload"
         | "jsonpayloadmessage" | "recordmessage" | "logmessage" => (Role::Message, ALTERNATIVE),
         "event" | "messagetemplate" => (Role::Message, NESTED),
-        "body" | "log" | "text" => (Role::Message, FALLBACK),
+        "body" | "log" | "text" | "m" => (Role::Message, FALLBACK),
         "service" | "servicename" => (Role::Service, USUAL),
         "ddservice"
         | "servicecontextservice"

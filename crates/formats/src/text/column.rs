@@ -114,11 +114,13 @@ impl<'a> Column<'a> {
         let start = text.iter().rposition(|byte| !byte.is_ascii_alphabetic())? + 1;
         let name = &text[start..];
         let is_marked = match text[start - 1] {
-            b':' => self.is_bracketed,
-            b'.' | b'/' | b' ' => name.iter().all(u8::is_ascii_uppercase),
+            b':' if self.is_bracketed => true,
+            b':' | b'.' | b'/' | b' ' => name.iter().all(u8::is_ascii_uppercase),
             _ => false,
         };
-        let level = Level::parse(name).filter(|_| is_marked && !is_common_word(name))?;
+        let level = Level::parse(name).filter(|_| is_marked && !is_common_word(name));
+        // Postgres on RDS writes `host(port):user@database:[pid]:LOG:`.
+        let level = level.or(text.ends_with(b"]:LOG").then_some(Level::Info))?;
         Some(LevelColumn { level, name, end: self.end, is_marked })
     }
 

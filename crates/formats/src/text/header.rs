@@ -44,6 +44,7 @@ impl<'a> Header<'a> {
         (header.priority_level, header.message_start) = (priority.map(|priority| priority.level), start);
         if is_rfc5424 && line[start..].starts_with(b"- ") {
             header.syslog = SyslogHeader::parse_rfc5424(line, start + 1);
+            header.is_level_leading = header.syslog.is_some();
         } else {
             header.find_time(line);
         }
@@ -57,6 +58,7 @@ impl<'a> Header<'a> {
         }
         if let Some(syslog) = &header.syslog {
             (header.message_start, header.service) = (syslog.end, Some(syslog.tag));
+            header.priority_level = header.priority_level.or(syslog.level);
         }
         header.scan_columns(line);
         if header.message_start > 0 {
@@ -65,18 +67,16 @@ impl<'a> Header<'a> {
         header
     }
 
-    /// `I0507 12:04:17.597069  1 file.go:169] text`
+    /// `I0507 12:04:17.597069  1 file.go:169] text`, or Tornado's `[I 240507 12:04:17 web:169] text`.
     #[inline]
     fn parse_klog(&mut self, line: &'a [u8]) -> Option<()> {
-        let [letter @ b'A'..=b'Z', b'0'..=b'9', ..] = line else { return None };
-        let level = Level::from_letter(*letter)?;
-        let (timestamp, length) = Timestamp::parse_prefix(&line[1..])?;
+        let (level, timestamp, time_end) = parse_klog_prefix(line)?;
         // The range includes the letter, because it is part of the word `I0507`.
-        self.time = Some((timestamp, 0..1 + length));
+        self.time = Some((timestamp, 0..time_end));
         (self.level, self.is_time_leading) = (Some((level, &line[..0])), true);
         self.is_level_leading = true;
-        let bracket = find_any(line, length, [b']']);
-        let end = if bracket < line.len() { bracket + 1 } else { 1 + length };
+        let bracket = find_any(line, time_end, [b']']);
+        let end = if bracket < line.len() { bracket + 1 } else { time_end };
         self.message_start = skip_while(line, end, is_blank);
         Some(())
     }
@@ -127,7 +127,10 @@ impl<'a> Header<'a> {
     fn scan_columns(&mut self, line: &'a [u8]) {
         // A colon may join the level to the timestamp.
         let mut index = self.message_start + usize::from(line[self.message_start..].starts_with(b":"));
-        let mut word_count = 0;
+        if self.level.is_none() && self.take_inner_level(&line[index..]) {
+            return;
+        }
+        let (mut word_count, mut is_first_word) = (0, true);
         let mut previous = None;
         for column_index in 0..MAX_COLUMN_COUNT {
             index = skip_separators(line, index);
@@ -136,13 +139,19 @@ impl<'a> Header<'a> {
             }
             let column = Column::parse(line, index);
             index = column.end;
-            if self.level.is_none() && self.take_level(&column, column_index == 0, word_count == 0) {
+            let is_padded = line[index..].starts_with(b"  ") || column.is_delimited;
+            if self.level.is_none()
+                && ((word_count == 0 && self.take_letter_level(&column, column_index > 0 || is_padded))
+                    || self.take_level(&column, is_first_word, word_count == 0))
+            {
                 if self.message_start != column.end {
                     return;
                 }
                 previous = None;
                 continue;
             }
+            // PHP puts its own name before the level.
+            is_first_word &= column.is_bracketed || column.text == b"PHP";
             match &line[column.start.saturating_sub(1)..column.end] {
                 // The columns between the level and a separator are header, unless they may be a sentence.
                 separator @ (b" -" | b" :" | b" --") if self.level.is_some() && word_count == 0 => {
@@ -172,16 +181,30 @@ impl<'a> Header<'a> {
         }
     }
 
+    /// Takes the level of `rest`, which follows the header, if it is a klog line or the rest of a Postgres CSV row.
+    #[inline]
+    fn take_inner_level(&mut self, rest: &'a [u8]) -> bool {
+        self.level = match rest {
+            [b' ', line @ ..] if self.syslog.is_some() => {
+                parse_klog_prefix(line).map(|(level, ..)| (level, &line[..0]))
+            }
+            [b',', ..] => find_csv_level(rest),
+            _ => None,
+        };
+        self.level.is_some()
+    }
+
+    /// Android and others write the level as one letter. `is_set_apart` tells it from the word `I`.
+    fn take_letter_level(&mut self, column: &Column<'a>, is_set_apart: bool) -> bool {
+        let [letter] = column.text else { return false };
+        let is_header = self.time.is_some() && self.syslog.is_none() && (column.is_bracketed || is_set_apart);
+        let Some(level) = Level::from_letter(*letter).filter(|_| is_header) else { return false };
+        (self.level, self.message_start) = (Some((level, column.text)), column.end);
+        self.is_level_leading = true;
+        true
+    }
+
     fn take_level(&mut self, column: &Column<'a>, is_first: bool, is_leading: bool) -> bool {
-        // Android and others write the level as one letter.
-        if let ([letter], true) = (column.text, is_leading && self.time.is_some() && self.syslog.is_none())
-            && (column.is_bracketed || !is_first)
-            && let Some(level) = Level::from_letter(*letter)
-        {
-            (self.level, self.message_start) = (Some((level, column.text)), column.end);
-            self.is_level_leading = true;
-            return true;
-        }
         let Some(found) = column.find_level(is_first) else { return false };
         self.level = Some((found.level, found.name));
         // `Error: text` is an exception's first line more often than a log line.
@@ -194,12 +217,36 @@ impl<'a> Header<'a> {
     }
 }
 
+/// The level, the timestamp and the end of the timestamp.
+#[inline]
+fn parse_klog_prefix(line: &[u8]) -> Option<(Level, Timestamp, usize)> {
+    let (letter, start) = match line {
+        [letter @ b'A'..=b'Z', b'0'..=b'9', ..] => (letter, 1),
+        [b'[', letter @ b'A'..=b'Z', b' ', b'0'..=b'9', ..] => (letter, 3),
+        _ => return None,
+    };
+    let level = Level::from_letter(*letter)?;
+    let (timestamp, length) = Timestamp::parse_prefix(&line[start..])?;
+    Some((level, timestamp, start + length))
+}
+
+/// In Postgres's CSV log, the level precedes the five characters of the SQLSTATE code.
+fn find_csv_level(row: &[u8]) -> Option<(Level, &[u8])> {
+    let cells = row.split(|&byte| byte == b',');
+    let is_code = |cell: &[u8]| cell.len() == 5 && cell.iter().all(u8::is_ascii_alphanumeric);
+    let mut candidates = cells.clone().zip(cells.skip(1)).filter(|(_, next)| is_code(next));
+    candidates.find_map(|(name, _)| Some((Level::parse(name)?, name)))
+}
+
 /// A time of day counts only in the first columns, and a number since the epoch only in the first.
 #[inline]
 fn parse_timestamp_column(text: &[u8], column_index: usize) -> Option<(Timestamp, usize)> {
     Timestamp::parse_prefix(text)
         .filter(|(timestamp, _)| timestamp.date != Date::Absent || column_index < 3)
-        .or_else(|| Timestamp::parse_epoch(text).filter(|_| column_index == 0))
+        .or_else(|| {
+            let text = Some(text).filter(|_| column_index == 0)?;
+            Timestamp::parse_epoch(text).or_else(|| Timestamp::parse_rare_epoch(text))
+        })
         .filter(|&(_, length)| !text.get(length).is_some_and(|&byte| is_word_byte(byte)))
 }
 

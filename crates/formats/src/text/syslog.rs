@@ -1,9 +1,13 @@
 //! The syslog headers of RFC 3164 and RFC 5424.
 
-use crate::Level;
+use crate::fields::record::Record;
 use crate::scan::{find_any, find_closing_quote, parse_decimal, skip_alphanumeric, skip_while};
+use crate::text::labels;
 use crate::time::timestamp::{Date, Timestamp, Zone};
+use crate::{Level, Resolution};
 use std::ops::Range;
+
+const RSYSLOG_TIME_LENGTH: usize = "2024-03-05T10:00:00.123456+01:00".len();
 
 /// The `<PRI>` that a line may start with.
 #[derive(Clone, Copy)]
@@ -31,6 +35,8 @@ pub struct SyslogHeader<'a> {
     pub tag: &'a [u8],
     pub process_id: &'a [u8],
     pub message_id: &'a [u8],
+    /// The severity in BusyBox's `facility.severity` column.
+    pub level: Option<Level>,
     /// Where the message starts.
     pub end: usize,
 }
@@ -46,34 +52,72 @@ impl<'a> SyslogHeader<'a> {
     #[inline]
     pub fn parse(line: &'a [u8], timestamp: &Timestamp, time: Range<usize>) -> Option<Self> {
         let (host, index) = take_word(line, time.end)?;
-
-        if !host[0].is_ascii_alphanumeric() || Level::parse(host.strip_suffix(b":").unwrap_or(host)).is_some()
+        if !(host[0].is_ascii_alphanumeric() || host.starts_with(b"::"))
+            || Level::parse(host.strip_suffix(b":").unwrap_or(host)).is_some()
         {
             return None;
         }
         let is_traditional =
             matches!(timestamp.date, Date::WithoutYear { .. }) && line[time.start].is_ascii_alphabetic();
-        if let Some(header) =
-            parse_tag(host, index).filter(|header| is_traditional || !header.process_id.is_empty())
+        if let Some(header) = parse_tag(host, index)
+            .filter(|header| host.ends_with(b":") && (is_traditional || !header.process_id.is_empty()))
         {
             return Some(header);
         }
-        let (word, end) = take_word(line, index)?;
+        let (mut word, mut end) = take_word(line, index)?;
+        let level = parse_selector(word).filter(|_| is_traditional);
+        if level.is_some() {
+            (word, end) = take_word(line, end)?;
+        }
         let Some(header) = parse_tag(word, end) else {
-            let is_process_id = |id: &[u8]| id.iter().all(u8::is_ascii_digit) && Level::parse(word).is_none();
-            return parse_rfc5424_columns(line, host, index)
-                .filter(|header| timestamp.zone != Zone::Absent && is_process_id(header.process_id));
+            let is_plausible = |header: &SyslogHeader<'_>| {
+                timestamp.zone != Zone::Absent
+                    && header.process_id.iter().all(u8::is_ascii_digit)
+                    && Level::parse(word).is_none()
+                    && Level::parse(header.message_id).is_none()
+            };
+            return parse_rfc5424_columns(line, host, index).filter(is_plausible);
         };
         // `connection failed: timeout` has the form of a host and a tag too. So without a process ID, the
-        // timestamp must be one that syslog daemons write, and the words must not read like a sentence.
+        // timestamp must be one that syslog daemons write, and the words must not read like a sentence unless
+        // it is exactly rsyslog's.
         let has_numeric_offset = timestamp.zone != Zone::Absent && line[time.end - 1].is_ascii_digit();
+        let is_rsyslog = time.len() == RSYSLOG_TIME_LENGTH
+            && line[time.start + "2024-03-05".len()] == b'T'
+            && timestamp.resolution == Resolution::Microsecond;
         let is_sentence = matches!(host, [b'A'..=b'Z', rest @ ..] if rest.iter().all(u8::is_ascii_lowercase))
             || header.tag.ends_with(b"ed")
             || header.tag.ends_with(b"ing");
-        let is_syslog =
-            is_traditional || !header.process_id.is_empty() || (has_numeric_offset && !is_sentence);
-        is_syslog.then_some(SyslogHeader { host, ..header })
+        let is_syslog = is_traditional
+            || (!header.process_id.is_empty() && word.ends_with(b":"))
+            || (has_numeric_offset && (is_rsyslog || !is_sentence));
+        is_syslog.then_some(SyslogHeader { host, level, ..header })
     }
+}
+
+/// rsyslog writes a message's tabs and line breaks as `#011`, `#012` and `#015`, which would join the words
+/// beside them. If `text` has such escapes, adds the parts between them with their pairs, and returns true.
+pub fn add_escaped_lines<'a>(record: &mut Record<'a>, text: &'a [u8]) -> bool {
+    const ESCAPE_LENGTH: usize = 4;
+    let is_escape = |&index: &usize| matches!(text[index + 1..], [b'0', b'1', b'1' | b'2' | b'5', ..]);
+    let mut escapes = memchr::memchr_iter(b'#', text).filter(is_escape);
+    let Some(mut previous) = escapes.next() else { return false };
+    labels::add_pairs_and_ids(record, &text[..previous]);
+    for end in escapes.chain([text.len()]) {
+        let part = &text[previous + ESCAPE_LENGTH..end];
+        if record.is_full() {
+            break;
+        }
+        record.add_column(part);
+        labels::add_pairs_and_ids(record, part);
+        previous = end;
+    }
+    true
+}
+
+/// The severity in `daemon.err`.
+fn parse_selector(word: &[u8]) -> Option<Level> {
+    Level::parse(word.get(find_any(word, 0, [b'.']) + 1..)?)
 }
 
 /// The word after the single space at `index`, and its end.
@@ -82,13 +126,16 @@ fn take_word(line: &[u8], index: usize) -> Option<(&[u8], usize)> {
     (line.get(index) == Some(&b' ') && end > index + 1).then(|| (&line[index + 1..end], end))
 }
 
-/// `tag:` or `tag[pid]:`
+/// `tag:`, `tag[pid]:`, or `tag[pid]`, which rsyslog writes for a sender that uses RFC 5424.
 fn parse_tag(word: &[u8], end: usize) -> Option<SyslogHeader<'_>> {
-    let word = word.strip_suffix(b":")?;
+    let word = word.strip_suffix(b":").or(word.ends_with(b"]").then_some(word))?;
     let (tag, rest) = word.split_at(find_any(word, 0, [b'[']));
     let process_id = match rest {
         [] => rest,
-        [b'[', digits @ .., b']'] if parse_decimal(digits).is_some() => digits,
+        // Heroku's process ID is a name such as `web.1`.
+        [b'[', id @ .., b'0'..=b'9', b']'] if skip_alphanumeric(id, 0, *b".") == id.len() => {
+            &rest[1..rest.len() - 1]
+        }
         _ => return None,
     };
     let is_name = !tag.is_empty() && skip_alphanumeric(tag, 0, *b"-_./()@") == tag.len();
@@ -108,7 +155,7 @@ fn parse_rfc5424_columns<'a>(line: &'a [u8], host: &'a [u8], index: usize) -> Op
     let end = match take_word(line, index)? {
         (b"-", end) => end,
         ([b'[', name @ ..], _)
-            if name.first().is_some_and(u8::is_ascii_alphabetic) && Level::parse(message_id).is_none() =>
+            if name.first().is_some_and(u8::is_ascii_alphabetic) || name.contains(&b'@') =>
         {
             // Elements that run past the header's size limit count as message.
             skip_structured_data(line, index + 1).unwrap_or(index)
@@ -118,7 +165,7 @@ fn parse_rfc5424_columns<'a>(line: &'a [u8], host: &'a [u8], index: usize) -> Op
     let [host, tag, process_id, message_id] =
         [host, tag, process_id, message_id].map(|value| if value == b"-" { &value[..0] } else { value });
     let bom_length = if line[end..].starts_with(b" \xef\xbb\xbf") { 4 } else { 0 };
-    Some(SyslogHeader { host, tag, process_id, message_id, end: end + bom_length })
+    Some(SyslogHeader { host, tag, process_id, message_id, level: None, end: end + bom_length })
 }
 
 fn skip_structured_data(line: &[u8], start: usize) -> Option<usize> {

@@ -2,7 +2,7 @@
 
 use crate::scan::skip_while;
 use crate::time::timestamp::{Date, MICROS_PER_SECOND, Timestamp, Zone, count_days, count_seconds};
-use crate::time::zone::parse_zone;
+use crate::time::zone::{parse_zone, parse_zone_name};
 use crate::{Micros, Resolution};
 
 const MONTHS: [&str; 12] = [
@@ -147,7 +147,9 @@ impl Cursor<'_> {
             seconds = seconds % 43_200 + if half | 0x20 == b'p' { 43_200 } else { 0 };
             self.index += 3;
         }
-        let (zone, length) = parse_zone(&self.text[self.index..]).unwrap_or((Zone::Absent, 0));
+        let rest = &self.text[self.index..];
+        let (zone, length) =
+            parse_zone(rest).or_else(|| parse_zone_name(rest, date, seconds)).unwrap_or((Zone::Absent, 0));
         self.index += length;
         Timestamp { date, time_of_day: Micros::from(seconds) * MICROS_PER_SECOND + micros, resolution, zone }
     }

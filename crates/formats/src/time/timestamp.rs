@@ -52,7 +52,7 @@ impl Timestamp {
         let (timestamp, _) = Timestamp::parse_epoch(value)
             .filter(|&(_, length)| length == value.len())
             .or_else(|| Timestamp::parse_prefix(value))
-            .or_else(|| parse_exponent_form(value))?;
+            .or_else(|| Timestamp::parse_rare_epoch(value))?;
         (timestamp.date != Date::Absent).then_some(timestamp)
     }
 
@@ -98,13 +98,33 @@ impl Timestamp {
         let date = Date::Days((seconds / 86_400) as i32);
         Some((Timestamp { date, time_of_day, resolution, zone: Zone::Offset(0) }, cursor.index))
     }
+
+    /// Parses a time since the epoch that is no plain decimal number, and returns its length too.
+    #[inline]
+    pub fn parse_rare_epoch(text: &[u8]) -> Option<(Timestamp, usize)> {
+        let (decimal, length) = match text {
+            [b'1'..=b'3', b'.', ..] => convert_exponent_form(text)?,
+            [b'@', b'4', ..] => convert_tai64n(text)?,
+            _ => return None,
+        };
+        Some((Timestamp::parse_epoch(decimal.as_bytes())?.0, length))
+    }
 }
 
-/// Parses epoch seconds such as `1.7e+09`, which older zap versions write.
-fn parse_exponent_form(value: &[u8]) -> Option<(Timestamp, usize)> {
-    let [b'1'..=b'3', b'.', ..] = value else { return None };
-    let seconds: f64 = str::from_utf8(value).ok()?.parse().ok()?;
-    Timestamp::parse_epoch(seconds.to_string().as_bytes())
+/// The decimal form and the length of epoch seconds such as `1.7e+09`, which older zap versions write.
+fn convert_exponent_form(text: &[u8]) -> Option<(String, usize)> {
+    let length = skip_while(text, 0, |byte| matches!(byte, b'0'..=b'9' | b'.' | b'e' | b'E' | b'+'));
+    let seconds: f64 = str::from_utf8(&text[..length]).ok()?.parse().ok()?;
+    Some((seconds.to_string(), length))
+}
+
+/// The decimal form and the length of a TAI64N label, which daemontools and runit write as Unix time plus 10 s.
+fn convert_tai64n(text: &[u8]) -> Option<(String, usize)> {
+    const LENGTH: usize = 25;
+    const EPOCH_LABEL: u64 = (1 << 62) + 10;
+    let label = u128::from_str_radix(str::from_utf8(text.get(1..LENGTH)?).ok()?, 16).ok()?;
+    let (seconds, nanoseconds) = (((label >> 32) as u64).checked_sub(EPOCH_LABEL)?, label as u32);
+    Some((format!("{seconds}.{nanoseconds:09}"), LENGTH))
 }
 
 /// Days since the epoch, or `None` if the date does not exist or is outside 1970 to 2199.

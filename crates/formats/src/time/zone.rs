@@ -1,7 +1,8 @@
-//! The zone at the end of a timestamp: `Z`, a numeric offset or an abbreviation.
+//! The zone at the end of a timestamp: `Z`, a numeric offset, an abbreviation or an IANA name.
 
-use crate::scan::{parse_decimal, skip_while};
-use crate::time::timestamp::Zone;
+use crate::scan::{parse_decimal, skip_alphanumeric, skip_while};
+use crate::time::timestamp::{Date, Zone};
+use jiff::tz::{Offset, TimeZone};
 
 /// Abbreviations with their usual offset in minutes. Where one has several meanings (CST, IST), the
 /// source's time zone decides if it uses that abbreviation.
@@ -20,6 +21,27 @@ pub const ABBREVIATIONS: [(&str, i32); 43] = [
 #[inline(always)]
 pub fn parse_zone(text: &[u8]) -> Option<(Zone, usize)> {
     if let [b'Z' | b'z', ..] = text { Some((Zone::Offset(0), 1)) } else { parse_offset_or_abbreviation(text) }
+}
+
+/// Parses a name such as ` Europe/Berlin`, which PHP writes, into its offset at `seconds` of the local `date`.
+#[inline(always)]
+pub fn parse_zone_name(text: &[u8], date: Date, seconds: u32) -> Option<(Zone, usize)> {
+    let ([b' ', b'A' | b'E' | b'I' | b'P', b'a'..=b'z', ..], Date::Days(days)) = (text, date) else {
+        return None;
+    };
+    look_up_zone(text, i64::from(days) * 86_400 + i64::from(seconds))
+}
+
+#[inline(never)]
+fn look_up_zone(text: &[u8], local_seconds: i64) -> Option<(Zone, usize)> {
+    const AREAS: [&str; 8] =
+        ["Africa", "America", "Asia", "Atlantic", "Australia", "Europe", "Indian", "Pacific"];
+    let end = skip_alphanumeric(text, 1, *b"/_-");
+    let name = str::from_utf8(&text[1..end]).ok()?;
+    name.split_once('/').filter(|(area, _)| AREAS.contains(area))?;
+    let zone = TimeZone::get(name).ok()?;
+    let local = Offset::UTC.to_datetime(jiff::Timestamp::from_second(local_seconds).ok()?);
+    Some((Zone::Offset((local_seconds - zone.to_timestamp(local).ok()?.as_second()) as i32), end))
 }
 
 fn parse_offset_or_abbreviation(text: &[u8]) -> Option<(Zone, usize)> {

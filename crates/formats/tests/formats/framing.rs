@@ -236,3 +236,14 @@ fn a_record_continues_across_a_rotation() {
     measure(None, "\tat a.B\nprose\n", next);
     measure(None, "", next);
 }
+
+#[test]
+fn a_syslog_line_without_a_timestamp_starts_an_event() {
+    check_events(&["<165>1 2024-03-05T10:00:00Z web1 shop 12 - - first", "<165>1 - web1 shop 12 - - second"]);
+}
+
+#[test]
+fn an_escaped_line_break_in_syslog_separates_words() {
+    let event = read_one("Mar  5 10:00:00 web1 shop[12]: failed#012java.lang.Error");
+    assert!(event.fields.iter().any(|field| !field.is_derived && field.value == "java.lang.Error"));
+}

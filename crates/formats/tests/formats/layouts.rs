@@ -35,6 +35,11 @@ fn syslog_and_access_logs() {
 }
 
 #[test]
+fn default_layouts_of_products() {
+    check_cases(include_str!("cases/products.txt"));
+}
+
+#[test]
 fn id_carriers() {
     check_cases(include_str!("cases/ids.txt"));
 }
