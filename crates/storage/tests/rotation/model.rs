@@ -225,13 +225,14 @@ impl Run {
     }
 }
 
-fn run_seeds(default_seeds: Range<u64>, is_indexed: bool) {
+fn run_seeds(default_seeds: Range<u64>, is_indexed: bool, load_thread_count: usize) {
     let parse_range = |text: String| {
         text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?))
     };
     let seeds = std::env::var("INSITU_MODEL_SEEDS").map_or(Some(default_seeds), parse_range);
     for seed in seeds.expect("INSITU_MODEL_SEEDS has the form 100..200") {
         let mut run = Run::new(seed, is_indexed);
+        run.node.load_thread_count = load_thread_count;
         for _ in 0..ACTION_COUNT {
             let action = WEIGHTED_ACTIONS.choose_weighted(&mut run.random, |(_, weight)| *weight).unwrap().0;
             run.apply(action);
@@ -241,10 +242,15 @@ fn run_seeds(default_seeds: Range<u64>, is_indexed: bool) {
 
 #[test]
 fn scans_equal_the_model() {
-    run_seeds(0..6, false);
+    run_seeds(0..6, false, 0);
 }
 
 #[test]
 fn indexed_answers_equal_the_model() {
-    run_seeds(6..12, true);
+    run_seeds(6..12, true, 0);
+}
+
+#[test]
+fn concurrent_queries_change_no_later_answer() {
+    run_seeds(12..14, true, 2);
 }

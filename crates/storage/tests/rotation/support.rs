@@ -3,7 +3,7 @@
 use insitu_formats::FormatConfig;
 use insitu_query::coverage::{Gap, GapReason};
 use insitu_query::record::Line;
-use insitu_query::store::{LineSearch, LogStore, Snapshot};
+use insitu_query::store::{LineSearch, LogStore, Snapshot, StepScan};
 use insitu_query::syntax::parse_filter;
 use insitu_query::time::Window;
 use insitu_storage::{IndexConfig, SourceConfig, SourcePaths, StoreConfig, open_store};
@@ -11,6 +11,8 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 use tempfile::TempDir;
 
@@ -18,14 +20,52 @@ pub const FINGERPRINT_SEED: u64 = 11;
 const INDEX_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Node {
+    load: Option<BackgroundLoad>,
     store: Option<Arc<dyn LogStore>>,
     directory: TempDir,
     is_indexed: bool,
+    /// The number of threads that query the store while it is open.
+    pub load_thread_count: usize,
+}
+
+/// Queries and indexer passes that see the files in every intermediate state. Their answers are not checked:
+/// what they leave in the caches and the index must not change later answers.
+struct BackgroundLoad {
+    is_stopped: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl BackgroundLoad {
+    fn start(store: &Arc<dyn LogStore>, thread_count: usize) -> BackgroundLoad {
+        let is_stopped = Arc::new(AtomicBool::new(false));
+        let start_thread = |index: usize| {
+            let (store, is_stopped) = (store.clone(), is_stopped.clone());
+            let steps = [StepScan { filter: parse_filter("retrying").unwrap(), window: Window::ALL }];
+            std::thread::spawn(move || {
+                while !is_stopped.load(Ordering::Relaxed) {
+                    match index % 2 {
+                        0 => drop(store.open_snapshot(Arc::default()).count_steps(&steps)),
+                        _ => drop(store.get_status()),
+                    }
+                }
+            })
+        };
+        let threads = (0..thread_count).map(start_thread).collect();
+        BackgroundLoad { is_stopped, threads }
+    }
+}
+
+impl Drop for BackgroundLoad {
+    fn drop(&mut self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+        self.threads.drain(..).for_each(|thread| thread.join().unwrap());
+    }
 }
 
 impl Node {
     pub fn new(is_indexed: bool) -> Node {
-        let node = Node { store: None, directory: tempfile::tempdir().unwrap(), is_indexed };
+        let directory = tempfile::tempdir().unwrap();
+        let node = Node { load: None, store: None, directory, is_indexed, load_thread_count: 0 };
         fs::create_dir(node.get_log_path("")).unwrap();
         node
     }
@@ -55,11 +95,13 @@ impl Node {
             }),
             scan_thread_count: 2,
         };
-        self.store.get_or_insert_with(|| open_store(config).unwrap()).clone()
+        let store = self.store.get_or_insert_with(|| open_store(config).unwrap());
+        self.load.get_or_insert_with(|| BackgroundLoad::start(store, self.load_thread_count));
+        store.clone()
     }
 
     pub fn close_store(&mut self) {
-        self.store = None;
+        (self.load, self.store) = (None, None);
     }
 
     pub fn open_snapshot(&mut self) -> Arc<dyn Snapshot> {
