@@ -6,10 +6,12 @@ pub mod codec;
 pub mod decimal;
 pub mod dictionary;
 pub mod directory;
+pub mod directory_merge;
 pub mod merge;
 pub mod postings;
 pub mod section;
 pub mod segment;
+pub mod trace_directory;
 pub mod words;
 
 use block::Block;
@@ -22,6 +24,7 @@ use segment::{Extent, Segment, ShapeTable};
 use std::any::{Any, TypeId};
 use std::ops::Deref;
 use std::sync::Arc;
+use trace_directory::TraceDirectory;
 
 /// The memory for decoded shape and block tables.
 const CACHE_BYTES: usize = 24 << 20;
@@ -30,6 +33,7 @@ const CACHE_BYTES: usize = 24 << 20;
 pub struct ExtentRef {
     pub segment: Arc<Segment>,
     pub index: usize,
+    pub traces: TraceDirectory,
 }
 
 impl Deref for ExtentRef {
@@ -51,12 +55,15 @@ pub struct SegmentSet {
 impl SegmentSet {
     pub fn new(segments: Vec<Arc<Segment>>) -> SegmentSet {
         let mut extents: HashMap<u64, Vec<ExtentRef>> = HashMap::default();
+        let directories = TraceDirectory::resolve_all(&segments);
         for segment in &segments {
+            let Some(traces) = directories.get(&segment.id) else { continue };
             for (index, extent) in segment.header.extents.iter().enumerate() {
-                extents
-                    .entry(extent.generation)
-                    .or_default()
-                    .push(ExtentRef { segment: segment.clone(), index });
+                extents.entry(extent.generation).or_default().push(ExtentRef {
+                    segment: segment.clone(),
+                    index,
+                    traces: traces.clone(),
+                });
             }
         }
         for list in extents.values_mut() {

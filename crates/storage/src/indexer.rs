@@ -11,6 +11,7 @@ use crate::config::{IndexConfig, OpenError};
 use crate::layout::{Layout, SegmentUse};
 use crate::pool::Pool;
 use crate::store::Shared;
+use compaction::Compaction;
 use disk::{Disk, WriteError};
 use foldhash::{HashMap, HashSet};
 use insitu_query::store::{StoreStatus, Work};
@@ -199,8 +200,8 @@ impl Indexer {
         };
         // Counting this as lag makes `status --wait-indexed` return only when queries are at full speed.
         self.control.report.lock().pending_bytes = u64::from(self.is_backfilling);
-        if let Some(inputs) = compaction::choose_inputs(uses, phase, self.disk.get_merge_quota()) {
-            self.merge(layout, &inputs)?;
+        if let Some(compaction) = compaction::choose_compaction(uses, phase, self.disk.get_merge_quota()) {
+            self.compact(layout, compaction)?;
             return Ok(Duration::ZERO);
         }
         if !has_backlog {
@@ -211,6 +212,18 @@ impl Indexer {
         Ok(if has_backlog { delay.min(INTERVAL) } else { interval })
     }
 
+    fn compact(&mut self, layout: &Layout, compaction: Compaction<'_>) -> Result<(), WriteError> {
+        let (result, inputs) = match compaction {
+            Compaction::Merge(inputs) => (self.merge(layout, &inputs), inputs),
+            Compaction::ShareTraceDirectory(members) => (self.disk.share_trace_directory(&members), members),
+            Compaction::DropTraceDirectory(used) => {
+                (self.disk.drop_trace_directory(&used.segment), vec![used])
+            }
+        };
+        // The next pass deletes a damaged input.
+        if inputs.iter().any(|used| used.segment.is_damaged()) { Ok(()) } else { result }
+    }
+
     fn merge(&mut self, layout: &Layout, inputs: &[&SegmentUse]) -> Result<(), WriteError> {
         let replaced_ids: Vec<u64> = inputs.iter().map(|used| used.segment.id).collect();
         if let Some(bytes) = compaction::rebuild(&self.shared, layout, inputs, &self.control.work)
@@ -218,15 +231,12 @@ impl Indexer {
         {
             return self.disk.add_segment(&bytes, &replaced_ids);
         }
-        match self.disk.merge_segments(inputs) {
-            // The next pass deletes the damaged input.
-            Err(_) if inputs.iter().any(|used| used.segment.is_damaged()) => Ok(()),
-            result => result,
-        }
+        self.disk.merge_segments(inputs)
     }
 
     fn delete_unused_segments(&mut self, layout: &Layout, uses: &[SegmentUse]) {
-        let used_ids: HashSet<u64> = uses.iter().map(|used| used.segment.id).collect();
+        let used_ids: HashSet<u64> =
+            uses.iter().flat_map(|used| [used.segment.id, used.get_trace_directory().file.id]).collect();
         let timeout = UNUSED_TIMEOUTS[usize::from(!layout.listing.problems.is_empty())];
         let (mut unused_since, mut deleted_ids) = (HashMap::default(), Vec::new());
         for segment in

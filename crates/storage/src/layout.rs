@@ -3,6 +3,7 @@
 
 use crate::content::{Content, Continuation, Cursor, EventStream, Stage};
 use crate::index::segment::Segment;
+use crate::index::trace_directory::TraceDirectory;
 use crate::index::{ExtentRef, SegmentSet};
 use crate::scan_cache::{HEAD_BYTES, Head, ScanCache};
 use crate::store::Shared;
@@ -61,6 +62,12 @@ pub struct SegmentUse {
     pub extents: Vec<(usize, ExtentRef)>,
     /// Contains all their events.
     pub window: Window,
+}
+
+impl SegmentUse {
+    pub fn get_trace_directory(&self) -> &TraceDirectory {
+        &self.extents[0].1.traces
+    }
 }
 
 impl LogFile {

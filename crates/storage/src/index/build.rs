@@ -173,7 +173,6 @@ impl SegmentBuilder {
         let mut writer = SegmentWriter::new(Vec::new(), dictionary);
         let shape_ids = shapes.shape_ids.iter().map(|&id| ids.shapes[id as usize]);
         let traces = self.write_blocks(&mut writer, shape_ids, &numbers)?;
-        let traces = write_directory(&mut writer.sections, traces, self.blocks.len())?;
 
         let tokens = std::mem::take(&mut self.collector.tokens);
         let (mut words, dropped_lengths) =
@@ -186,7 +185,9 @@ impl SegmentBuilder {
         // A discarded block can leave entries behind.
         words.retain(|entry| (entry.get_block() as usize) < self.blocks.len());
         let words = write_directory(&mut writer.sections, words, self.blocks.len())?;
-        writer.finish(self.fingerprint_seed, self.extents, traces, words)
+        writer.finish(self.fingerprint_seed, self.extents, words, |sections| {
+            write_directory(sections, traces, self.blocks.len())
+        })
     }
 
     /// Returns the entries of the trace directory.

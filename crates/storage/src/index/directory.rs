@@ -37,7 +37,7 @@ impl Entry {
 
 /// Each page has the keys with one prefix. A key is its distance from the previous key and its first block,
 /// and each further block is a set bit and a distance.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Directory {
     pub key_count: u64,
     pub entry_count: u64,
@@ -46,7 +46,7 @@ pub struct Directory {
     gap_order: u32,
     block_bits: u32,
     /// The file position of the first page.
-    start: u32,
+    pub start: u32,
     #[serde(with = "ascending")]
     page_ends: Vec<u32>,
 }
@@ -114,6 +114,19 @@ impl Directory {
             self.key_count += 1;
         }
         self.entry_count += entries.len() as u64;
+    }
+
+    /// Keeps only the counts, for a segment whose entries are in a shared directory.
+    pub fn without_pages(&self) -> Directory {
+        Directory { key_count: self.key_count, entry_count: self.entry_count, ..Directory::default() }
+    }
+
+    pub fn has_pages(&self) -> bool {
+        !self.page_ends.is_empty()
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.page_ends.last().map_or(0, |end| end.saturating_sub(self.start).into())
     }
 
     pub fn validate(&self) -> Result<()> {

@@ -5,14 +5,11 @@ use super::block::{BlockReader, Column, Rows};
 use super::codec::{IndexError, Result};
 use super::decimal::Decimal;
 use super::dictionary::{Dictionary, DictionaryBuilder};
-use super::directory::{Directory, Entry};
-use super::segment::{Extent, Header, Segment, SegmentWriter};
+use super::directory_merge::{Member, merge_trace_directories, merge_word_directories};
+use super::segment::{Extent, Segment, SegmentWriter};
 use crate::layout::SegmentUse;
 use insitu_query::store::Work;
 use std::io::Write;
-
-/// The most directory entries that are in memory at a time.
-const RANGE_ENTRIES: u64 = 1 << 17;
 
 struct Input<'a> {
     segment: &'a Segment,
@@ -89,9 +86,13 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], output: W) -> Result<W> {
             Extent { blocks: first_block..writer.get_block_count() as u32, ..Extent::clone(extent) },
         );
     }
-    let traces = merge_directories(&mut writer, &inputs, |header| &header.traces)?;
-    let words = merge_directories(&mut writer, &inputs, |header| &header.words)?;
-    writer.finish(uses[0].segment.header.fingerprint_seed, extents, traces, words)
+    let block_count = writer.get_block_count();
+    let members: Vec<Member<'_>> =
+        uses.iter().zip(inputs).map(|(used, input)| Member { used, block_ids: input.block_ids }).collect();
+    let words = merge_word_directories(&mut writer.sections, &members, block_count)?;
+    writer.finish(uses[0].segment.header.fingerprint_seed, extents, words, |sections| {
+        merge_trace_directories(sections, &members, block_count)
+    })
 }
 
 fn merge_dictionaries<'a>(uses: &[&'a SegmentUse], work: &Work) -> Result<(Dictionary, Vec<Input<'a>>)> {
@@ -139,27 +140,4 @@ fn append_extent(extents: &mut Vec<Extent>, extent: Extent) {
         }
         _ => extents.push(extent),
     }
-}
-
-fn merge_directories(
-    writer: &mut SegmentWriter<impl Write>,
-    inputs: &[Input<'_>],
-    get_directory: fn(&Header) -> &Directory,
-) -> Result<Directory> {
-    let directories = inputs.iter().map(|input| get_directory(&input.segment.header));
-    let key_count = directories.clone().map(|directory| directory.key_count).sum();
-    let entry_count: u64 = directories.map(|directory| directory.entry_count).sum();
-    let range_count = (entry_count / RANGE_ENTRIES).next_power_of_two() as u32;
-    let counts = (key_count, entry_count, writer.get_block_count());
-    Directory::write(&mut writer.sections, counts, range_count, |keys| {
-        let mut entries = Vec::new();
-        for Input { segment, block_ids, .. } in inputs {
-            let result =
-                get_directory(&segment.header).read_range(&segment.reader, keys.clone(), |key, block| {
-                    entries.extend(block_ids.get(block as usize).and_then(|&id| Some(Entry::new(key, id?))));
-                });
-            mark_if_damaged(segment, result)?;
-        }
-        Ok(entries)
-    })
 }

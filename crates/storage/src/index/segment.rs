@@ -1,9 +1,11 @@
 //! A segment: one immutable index file, which covers ranges of any number of generations.
 //!
 //! ```text
-//! blocks | trace directory | word directory | postings | stored lists
-//!        | shape table | block table | header | footer
+//! blocks | word directory | postings and stored lists | shape table | block table
+//!        | trace directory | header | footer
 //! ```
+//!
+//! A shared trace directory is a file of the same format with only the last three parts.
 
 use super::block::{Block, BlockWriter, Rows};
 use super::codec::{IndexError, Result, ensure};
@@ -15,7 +17,7 @@ use crate::scan_cache::{Chunk, Head};
 use insitu_query::store::Work;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
-use std::io::Write;
+use std::io::{Read, Seek, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -47,16 +49,54 @@ impl Extent {
 }
 
 /// What stays in memory.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Header {
     pub fingerprint_seed: u64,
     pub extents: Vec<Extent>,
+    /// Has no pages once a shared directory has its entries.
     pub traces: Directory,
+    /// For a shared directory: the ID of each member, and the numbers of its blocks in `traces`.
+    pub members: Vec<(u64, Range<u32>)>,
     pub words: Directory,
     /// The size of the serialized dictionary, which limits merging.
     pub dictionary_size: u64,
     shape_table: Section,
     block_table: Section,
+}
+
+impl Header {
+    pub fn for_shared_directory(
+        fingerprint_seed: u64,
+        traces: Directory,
+        members: Vec<(u64, Range<u32>)>,
+    ) -> Header {
+        Header { fingerprint_seed, traces, members, ..Header::default() }
+    }
+
+    /// Ends the file.
+    pub fn write<W: Write>(&self, mut sections: SectionWriter<W>) -> Result<W> {
+        let start = sections.write_value(self)?.start;
+        sections.output.write_all(&[&start.to_le_bytes()[..], &MAGIC].concat())?;
+        Ok(sections.output)
+    }
+
+    fn validate(&self) -> Result<()> {
+        if self.traces.has_pages() {
+            self.traces.validate()?;
+        }
+        if !self.extents.is_empty() {
+            self.words.validate()?;
+        }
+        let has_range = |Extent { chunk, .. }: &Extent| chunk.start.offset <= chunk.end.offset;
+        let extent_blocks = self.extents.iter().map(|extent| &extent.blocks);
+        ensure(are_consecutive(extent_blocks) && self.extents.iter().all(has_range), "extent")?;
+        ensure(are_consecutive(self.members.iter().map(|(_, blocks)| blocks)), "member")
+    }
+}
+
+/// Whether the first of `ranges` starts at 0, and each other where the previous one ends.
+fn are_consecutive<'a>(mut ranges: impl Iterator<Item = &'a Range<u32>>) -> bool {
+    ranges.try_fold(0, |end, range| (range.start == end && end <= range.end).then_some(range.end)).is_some()
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -88,16 +128,7 @@ impl Segment {
         let reader = SectionReader { file, length };
         let section = Section { start: u32::from_le_bytes([a, b, c, d]), end };
         let (header, _): (Header, _) = reader.read_value(section, &Work::default())?;
-        header.traces.validate()?;
-        header.words.validate()?;
-        let mut block_count = 0;
-        for Extent { blocks, chunk, .. } in &header.extents {
-            let is_valid = blocks.start == block_count
-                && blocks.start <= blocks.end
-                && chunk.start.offset <= chunk.end.offset;
-            ensure(is_valid, "extent")?;
-            block_count = blocks.end;
-        }
+        header.validate()?;
         Ok(Segment { id, path, header, reader, is_damaged: AtomicBool::new(false) })
     }
 
@@ -127,6 +158,20 @@ impl Segment {
         ensure(blocks.len() == self.get_block_count() && blocks.iter().all(has_range), "block table")?;
         let size = size_of_val(blocks.as_slice());
         Ok((blocks, size))
+    }
+
+    /// Writes a copy in which all other parts keep their positions.
+    pub fn copy_without_trace_directory(&self, output: &mut File) -> Result<()> {
+        let position = self.header.traces.start;
+        let mut input = &self.reader.file;
+        input.rewind()?;
+        if std::io::copy(&mut input.take(position.into()), output)? < u64::from(position) {
+            let error = IndexError::Corrupt("file length");
+            self.mark_damaged(&error);
+            return Err(error);
+        }
+        let header = Header { traces: self.header.traces.without_pages(), ..self.header.clone() };
+        header.write(SectionWriter { output, position }).map(drop)
     }
 
     /// Keeps later snapshots from using the segment, and makes the indexer replace it.
@@ -177,13 +222,13 @@ impl<W: Write> SegmentWriter<W> {
         Ok(())
     }
 
-    /// `traces` and `words` were written to `sections` after the last block.
+    /// `words` was written to `sections` after the last block.
     pub fn finish(
         mut self,
         fingerprint_seed: u64,
         extents: Vec<Extent>,
-        traces: Directory,
         words: Directory,
+        write_traces: impl FnOnce(&mut SectionWriter<W>) -> Result<Directory>,
     ) -> Result<W> {
         let lists = self
             .postings
@@ -193,14 +238,13 @@ impl<W: Write> SegmentWriter<W> {
         let header = Header {
             fingerprint_seed,
             extents,
-            traces,
+            members: Vec::new(),
             words,
             dictionary_size: self.dictionary.estimate_size() as u64,
             shape_table: self.sections.write_value(&ShapeTable { dictionary: self.dictionary, lists })?,
             block_table: self.sections.write_value(&self.blocks)?,
+            traces: write_traces(&mut self.sections)?,
         };
-        let start = self.sections.write_value(&header)?.start;
-        self.sections.output.write_all(&[&start.to_le_bytes()[..], &MAGIC].concat())?;
-        Ok(self.sections.output)
+        header.write(self.sections)
     }
 }

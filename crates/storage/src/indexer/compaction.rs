@@ -1,7 +1,9 @@
-//! Chooses the segments to merge, so that a query visits few segments and each byte is rewritten few times.
+//! Chooses the segments and trace directories to merge, so that a query visits few of them and each byte is
+//! rewritten few times.
 
 use crate::content::EventStream;
 use crate::index::build::{SegmentBuilder, Stop};
+use crate::index::trace_directory::group_by_directory;
 use crate::layout::{Layout, SegmentUse};
 use crate::store::Shared;
 use insitu_query::store::Work;
@@ -16,6 +18,11 @@ const TIER_LIMITS: [u64; 4] = [1 << 20, 12 << 20, 128 << 20, 1100 << 20];
 const FAN_IN: usize = 8;
 /// A backfill goes from the third tier to full segments in one merge.
 const BACKFILL_FAN_IN: usize = 96;
+/// About a day of a busy node. Live files are not indexed while its directory is written, which takes seconds.
+const MAX_SHARED_LOG_BYTES: u64 = 48 << 30;
+const MAX_SHARED_DIRECTORY_BYTES: u64 = 512 << 20;
+/// The newest shared directory is written again for every three full segments.
+const DIRECTORY_FAN_IN: usize = 4;
 /// Up to this size, the logs are parsed again, which gives full blocks and better templates.
 const MAX_REBUILD_BYTES: u64 = 32 << 20;
 
@@ -35,10 +42,33 @@ fn get_tier(used: &SegmentUse) -> usize {
     TIER_LIMITS.partition_point(|&limit| limit <= get_log_bytes(used))
 }
 
+/// What the indexer does next to the segments.
+pub enum Compaction<'a> {
+    Merge(Vec<&'a SegmentUse>),
+    ShareTraceDirectory(Vec<&'a SegmentUse>),
+    /// A shared directory has the segment's entries.
+    DropTraceDirectory(&'a SegmentUse),
+}
+
 /// `uses` is newest first, and the output may take about `quota` bytes.
-pub fn choose_inputs(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<Vec<&SegmentUse>> {
-    // The output can be a little larger than its inputs, whose shape IDs are narrower.
-    let max_index_bytes = MAX_INDEX_BYTES.min(quota - quota / 4);
+pub fn choose_compaction(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<Compaction<'_>> {
+    let has_redundant_directory = |used: &&SegmentUse| {
+        used.get_trace_directory().is_shared()
+            && used.segment.header.traces.has_pages()
+            && used.segment.reader.length <= quota
+    };
+    choose_merge_inputs(uses, phase, quota)
+        .map(Compaction::Merge)
+        .or_else(|| uses.iter().find(has_redundant_directory).map(Compaction::DropTraceDirectory))
+        .or_else(|| choose_directory_members(uses, phase, quota).map(Compaction::ShareTraceDirectory))
+}
+
+/// An output can be a little larger than its inputs, whose IDs are narrower.
+fn get_max_input_bytes(quota: u64) -> u64 {
+    quota - quota / 4
+}
+
+fn choose_merge_inputs(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<Vec<&SegmentUse>> {
     let is_mostly_unused = |used: &&SegmentUse| {
         let total_bytes: u64 =
             used.segment.header.extents.iter().map(|extent| extent.chunk.get_length()).sum();
@@ -61,21 +91,60 @@ pub fn choose_inputs(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<Ve
             // Segments that were built one after the other are adjacent, in whichever direction it goes.
             candidates.sort_by_key(|used| used.segment.id);
         }
-        let mut rest = candidates.as_slice();
-        while rest.len() >= 2 {
-            let count = count_fitting(rest, max_index_bytes);
-            // A run that a limit has cut short would never reach `min_count`.
-            if count >= min_count || count >= 2 && count < rest.len() {
-                return Some(rest[..count].to_vec());
-            }
-            rest = &rest[count.max(1)..];
-        }
-        None
+        find_run(&candidates, min_count, |run| count_fitting(run, quota)).map(<[_]>::to_vec)
     })
 }
 
+/// The first run of `candidates` that is worth a merge. `count_fitting` limits the length of a run.
+fn find_run<T>(
+    mut candidates: &[T],
+    min_count: usize,
+    count_fitting: impl Fn(&[T]) -> usize,
+) -> Option<&[T]> {
+    while candidates.len() >= 2 {
+        let count = count_fitting(candidates);
+        // A run that a limit has cut short would never reach `min_count`.
+        if count >= min_count || count >= 2 && count < candidates.len() {
+            return Some(&candidates[..count]);
+        }
+        candidates = &candidates[count.max(1)..];
+    }
+    None
+}
+
+/// Full segments of about the same age, with all other members of the directories that they share already.
+fn choose_directory_members(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<Vec<&SegmentUse>> {
+    let min_count = match phase {
+        Phase::Live => DIRECTORY_FAN_IN,
+        Phase::Backfill => return None,
+        Phase::AfterBackfill => 2,
+    };
+    let is_candidate = |used: &&SegmentUse| {
+        used.get_trace_directory().is_shared() || count_fitting(&[used, used], quota) < 2
+    };
+    let groups =
+        group_by_directory(uses.iter().rev().filter(is_candidate), |used| used.get_trace_directory());
+    let count_fitting = |groups: &[Vec<&SegmentUse>]| {
+        let (mut log_bytes, mut directory_bytes) = (0, 0);
+        let fits = |members: &&Vec<&SegmentUse>| {
+            log_bytes += members.iter().map(|used| get_log_bytes(used)).sum::<u64>();
+            directory_bytes += members[0].get_trace_directory().file.header.traces.get_size();
+            log_bytes <= MAX_SHARED_LOG_BYTES
+                && directory_bytes <= MAX_SHARED_DIRECTORY_BYTES.min(get_max_input_bytes(quota))
+        };
+        groups.iter().take_while(fits).count()
+    };
+    let is_mostly_unused = |members: &&Vec<&SegmentUse>| {
+        let file = &members[0].get_trace_directory().file;
+        2 * members.len() <= file.header.members.len() && file.reader.length <= quota
+    };
+    let rewritten = groups.iter().find(is_mostly_unused).cloned();
+    rewritten.or_else(|| find_run(&groups, min_count, count_fitting).map(<[_]>::concat))
+}
+
 /// The number of leading `uses` that fit in one segment.
-fn count_fitting(uses: &[&SegmentUse], max_index_bytes: u64) -> usize {
+fn count_fitting(uses: &[&SegmentUse], quota: u64) -> usize {
+    let max_index_bytes = MAX_INDEX_BYTES.min(get_max_input_bytes(quota));
     let (mut log_bytes, mut index_bytes, mut dictionary_bytes) = (0, 0, 0);
     let fits = |used: &&&SegmentUse| {
         log_bytes += get_log_bytes(used);

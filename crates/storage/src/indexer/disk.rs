@@ -2,6 +2,7 @@
 
 use crate::config::{IndexConfig, OpenError};
 use crate::index::codec::IndexError;
+use crate::index::directory_merge::write_shared_directory;
 use crate::index::merge::merge_segments;
 use crate::index::segment::Segment;
 use crate::layout::SegmentUse;
@@ -22,6 +23,7 @@ const CACHE_QUOTA_DIVISOR: u64 = 16;
 const MAX_CACHE_DIVISOR: u64 = 4;
 /// A smaller segment is rebuilt faster than it is synced, and its checksums expose a write that was lost.
 const MIN_SYNCED_BYTES: u64 = 8 << 20;
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum WriteError {
@@ -41,8 +43,9 @@ pub struct Disk {
     cache_quota: u64,
 }
 
+/// A shared directory is evicted after all segments.
 fn get_newest_time(segment: &Segment) -> Micros {
-    segment.header.extents.iter().map(|extent| extent.chunk.times.max).max().unwrap_or(Micros::MIN)
+    segment.header.extents.iter().map(|extent| extent.chunk.times.max).max().unwrap_or(Micros::MAX - 1)
 }
 
 impl Disk {
@@ -154,27 +157,53 @@ impl Disk {
     }
 
     pub fn add_segment(&mut self, bytes: &[u8], replaced_ids: &[u64]) -> Result<(), WriteError> {
-        self.write_segment(bytes.len() as u64, replaced_ids, |file| Ok(file.write_all(bytes)?))
+        let id = self.allocate_id();
+        self.write_segment(id, bytes.len() as u64, replaced_ids, |file| Ok(file.write_all(bytes)?))
     }
 
     pub fn merge_segments(&mut self, inputs: &[&SegmentUse]) -> Result<(), WriteError> {
         let replaced_ids: Vec<u64> = inputs.iter().map(|used| used.segment.id).collect();
-        let size = inputs.iter().map(|used| used.segment.reader.length).sum();
-        self.write_segment(size, &replaced_ids, |file| {
-            Ok(merge_segments(inputs, BufWriter::with_capacity(256 << 10, file))?.flush()?)
+        let (id, size) = (self.allocate_id(), inputs.iter().map(|used| used.segment.reader.length).sum());
+        self.write_segment(id, size, &replaced_ids, |file| {
+            Ok(merge_segments(inputs, BufWriter::with_capacity(WRITE_BUFFER_BYTES, file))?.flush()?)
         })
+    }
+
+    /// Replaces the shared directories of `members`, which has all their members that are in use.
+    pub fn share_trace_directory(&mut self, members: &[&SegmentUse]) -> Result<(), WriteError> {
+        let mut directories: Vec<_> = members.iter().map(|used| used.get_trace_directory()).collect();
+        directories.dedup_by_key(|directory| directory.file.id);
+        let shared_directories = directories.iter().filter(|directory| directory.is_shared());
+        let replaced_ids: Vec<u64> = shared_directories.map(|directory| directory.file.id).collect();
+        let size = directories.iter().map(|directory| directory.file.header.traces.get_size()).sum();
+        let id = self.allocate_id();
+        self.write_segment(id, size, &replaced_ids, |file| {
+            Ok(write_shared_directory(members, BufWriter::with_capacity(WRITE_BUFFER_BYTES, file))?
+                .flush()?)
+        })
+    }
+
+    /// The copy keeps the ID, by which the shared directory names it.
+    pub fn drop_trace_directory(&self, segment: &Segment) -> Result<(), WriteError> {
+        self.write_segment(segment.id, segment.reader.length, &[segment.id], |file| {
+            segment.copy_without_trace_directory(file)
+        })
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id - 1
     }
 
     /// `write` writes about `size` bytes.
     fn write_segment(
-        &mut self,
+        &self,
+        id: u64,
         size: u64,
         replaced_ids: &[u64],
         write: impl FnOnce(&mut File) -> Result<(), IndexError>,
     ) -> Result<(), WriteError> {
         self.check_free_space(size)?;
-        let id = self.next_id;
-        self.next_id += 1;
         let path = self.config.directory.join(format!("{id:012x}.{SEGMENT_EXTENSION}"));
         let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
         let write_file = || {
@@ -184,10 +213,10 @@ impl Disk {
                 file.sync_data()?;
             }
             fs::rename(&temporary_path, &path)?;
-            Segment::open(id, path.clone())
+            Segment::open(id, path.clone()).inspect_err(|_| remove_file(&path))
         };
         let segment = write_file().map_err(|cause| {
-            [&temporary_path, &path].into_iter().for_each(|path| remove_file(path));
+            remove_file(&temporary_path);
             self.wrap_error(cause)
         })?;
         self.replace_segments(replaced_ids, Some(segment));
@@ -202,9 +231,13 @@ impl Disk {
         let segments = self.shared.index.get_segments();
         let (removed, mut kept): (Vec<_>, Vec<_>) =
             segments.segments.iter().cloned().partition(|segment| removed_ids.contains(&segment.id));
+        let added_id = added.as_ref().map(|segment| segment.id);
         kept.extend(added.map(Arc::new));
         self.shared.index.publish(kept);
-        removed.iter().for_each(|segment| remove_file(&segment.path));
+        removed
+            .iter()
+            .filter(|segment| Some(segment.id) != added_id)
+            .for_each(|segment| remove_file(&segment.path));
     }
 }
 

@@ -90,7 +90,7 @@ impl<'a> SegmentPlan<'a> {
             groups: Vec::new(),
         };
         let extents = plan.find_candidate_extents(snapshot, used);
-        plan.add_tasks(snapshot, extents)?;
+        plan.add_tasks(snapshot, used, extents)?;
         if plan.tasks.is_empty() {
             return Ok(None);
         }
@@ -130,11 +130,16 @@ impl<'a> SegmentPlan<'a> {
     }
 
     /// Adds a task for each block of `extents` that the directories do not rule out.
-    fn add_tasks(&mut self, snapshot: &NodeSnapshot, extents: Vec<CandidateExtent<'a>>) -> Result<()> {
+    fn add_tasks(
+        &mut self,
+        snapshot: &NodeSnapshot,
+        used: &SegmentUse,
+        extents: Vec<CandidateExtent<'a>>,
+    ) -> Result<()> {
         let has_unknown =
             self.tables.iter().flat_map(|table| &table.verdicts).any(|verdict| verdict.unknown != 0);
         let probes = &self.decider.predicates.probes;
-        let found = has_unknown.then(|| run_probes(self.segment, probes, &snapshot.work)).transpose()?;
+        let found = has_unknown.then(|| run_probes(used, probes, &snapshot.work)).transpose()?;
         for CandidateExtent { file, table: file_table, blocks } in extents {
             let default_table = match found {
                 Some(_) => self.tables.find_block_table(&self.decider, file_table, Vec::new()),

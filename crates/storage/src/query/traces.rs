@@ -7,8 +7,9 @@ use super::select::{Projection, Selection};
 use crate::content::{LocatedEvent, Locator};
 use crate::index::block::{Block, BlockReader, Column, Rows};
 use crate::index::codec::Result;
-use crate::index::directory::get_key;
+use crate::index::directory::{Entry, get_key};
 use crate::index::segment::{Segment, ShapeTable};
+use crate::index::trace_directory::group_by_directory;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, TASK_COST};
 use foldhash::HashSet;
@@ -73,12 +74,13 @@ impl NodeSnapshot {
             selection: Selection::from_steps(steps, Projection::default()),
             emit,
         };
-        let segments: Vec<&SegmentUse> =
-            self.segments.iter().filter(|used| used.window.overlaps(window)).collect();
-        let cost = segments.len() as Cost * (SEGMENT_COST + keys.len() as Cost * KEY_COST);
-        let results = self.shared.pool.map(&segments, cost, |used| search.find_blocks(used, &keys));
-        let (mut groups, mut scan_tasks) = (Vec::new(), self.list_scan_tasks(window));
-        for (used, result) in segments.iter().zip(results) {
+        let mut scan_tasks = self.list_scan_tasks(window);
+        let segments = self.look_up_traces(&keys, window, &mut scan_tasks);
+        let cost = segments.len() as Cost * SEGMENT_COST;
+        let results =
+            self.shared.pool.map(&segments, cost, |(used, entries)| search.find_blocks(used, entries));
+        let mut groups = Vec::new();
+        for ((used, _), result) in segments.iter().zip(results) {
             match result {
                 Ok(segment_groups) => groups.extend(segment_groups),
                 Err(error) => scan_tasks.extend(self.replace_by_scans(used, window, &error)),
@@ -90,6 +92,34 @@ impl NodeSnapshot {
             let _ = self.shared.pool.run(&scan_tasks, cost, |task| search.scan(task));
         }
     }
+
+    /// The segments in `window` that have one of `keys`, each with its entries. Adds those whose directory
+    /// is damaged to `scan_tasks`.
+    fn look_up_traces<'a>(
+        &'a self,
+        keys: &[u32],
+        window: Window,
+        scan_tasks: &mut Vec<ScanTask<'a>>,
+    ) -> Vec<(&'a SegmentUse, Vec<Entry>)> {
+        let segments = self.segments.iter().filter(|used| used.window.overlaps(window));
+        let groups = group_by_directory(segments, |used| used.get_trace_directory());
+        let cost = groups.len() as Cost * (SEGMENT_COST + keys.len() as Cost * KEY_COST);
+        let results = self
+            .shared
+            .pool
+            .map(&groups, cost, |members| members[0].get_trace_directory().find_entries(keys, &self.work));
+        let mut found = Vec::new();
+        for (members, result) in groups.iter().zip(results) {
+            for &used in members {
+                match &result {
+                    Ok(entries) => found.push((used, used.get_trace_directory().select_entries(entries))),
+                    Err(error) => scan_tasks.extend(self.replace_by_scans(used, window, error)),
+                }
+            }
+        }
+        found.retain(|(_, entries)| !entries.is_empty());
+        found
+    }
 }
 
 impl BlockGroup<'_> {
@@ -100,16 +130,12 @@ impl BlockGroup<'_> {
 }
 
 impl<'a> TraceSearch<'a> {
-    fn find_blocks(&self, used: &'a SegmentUse, keys: &[u32]) -> Result<Vec<BlockGroup<'a>>> {
+    fn find_blocks(&self, used: &'a SegmentUse, entries: &[Entry]) -> Result<Vec<BlockGroup<'a>>> {
         let (NodeSnapshot { shared, work, files, .. }, segment) = (self.snapshot, &*used.segment);
-        let entries = segment.header.traces.find_entries(&segment.reader, keys, work)?;
-        let mut indexes: Vec<u32> = entries.into_iter().map(|entry| entry.get_block()).collect();
+        let mut indexes: Vec<u32> = entries.iter().map(|entry| entry.get_block()).collect();
         indexes.sort_unstable();
         indexes.dedup();
         let mut groups: Vec<BlockGroup<'a>> = Vec::new();
-        if indexes.is_empty() {
-            return Ok(groups);
-        }
         let (blocks, table) =
             (shared.index.load_block_table(segment, work)?, shared.index.load_shape_table(segment, work)?);
         for index in indexes {

@@ -5,8 +5,8 @@ use super::predicates::Probe;
 use crate::index::block::Rows;
 use crate::index::codec::Result;
 use crate::index::decimal::Decimal;
-use crate::index::directory::Directory;
-use crate::index::segment::Segment;
+use crate::index::directory::Entry;
+use crate::layout::SegmentUse;
 use foldhash::HashMap;
 use insitu_query::filter::SourceFields;
 use insitu_query::pattern::StepMask;
@@ -167,22 +167,25 @@ impl VerdictTables {
 }
 
 /// For each block that a probe finds, those probes in ascending order.
-pub fn run_probes(segment: &Segment, probes: &[Probe], work: &Work) -> Result<HashMap<usize, Vec<usize>>> {
+pub fn run_probes(used: &SegmentUse, probes: &[Probe], work: &Work) -> Result<HashMap<usize, Vec<usize>>> {
     let mut found: HashMap<usize, Vec<usize>> = HashMap::default();
-    let mut look_up = |directory: &Directory, get_key: fn(&Probe) -> Option<u32>| -> Result<()> {
+    let mut look_up = |get_key: fn(&Probe) -> Option<u32>,
+                       find_entries: &dyn Fn(&[u32]) -> Result<Vec<Entry>>|
+     -> Result<()> {
         let mut keyed: Vec<(u32, usize)> =
             probes.iter().enumerate().filter_map(|(index, probe)| Some((get_key(probe)?, index))).collect();
         keyed.sort_unstable();
         let keys: Vec<u32> = keyed.iter().map(|&(key, _)| key).collect();
-        for entry in directory.find_entries(&segment.reader, &keys, work)? {
+        for entry in find_entries(&keys)? {
             let matching = keyed[keys.partition_point(|&key| key < entry.get_key())..].iter();
             let indexes = matching.take_while(|(key, _)| *key == entry.get_key()).map(|&(_, index)| index);
             found.entry(entry.get_block() as usize).or_default().extend(indexes);
         }
         Ok(())
     };
-    look_up(&segment.header.words, |probe| probe.word_key)?;
-    look_up(&segment.header.traces, |probe| probe.trace_key)?;
+    let (segment, traces) = (&used.segment, used.get_trace_directory());
+    look_up(|probe| probe.word_key, &|keys| segment.header.words.find_entries(&segment.reader, keys, work))?;
+    look_up(|probe| probe.trace_key, &|keys| Ok(traces.select_entries(&traces.find_entries(keys, work)?)))?;
     found.values_mut().for_each(|indexes| indexes.sort_unstable());
     Ok(found)
 }

@@ -10,6 +10,10 @@ use std::io::Write;
 use std::path::PathBuf;
 use tempfile::TempDir;
 
+pub fn get_trace_id(line_number: u64) -> String {
+    format!("{:016x}", (line_number / 3 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
 /// About 150 bytes. One line in 50 is a retry.
 fn format_line(number: u64) -> String {
     let (level, message) = match number % 50 {
@@ -17,26 +21,25 @@ fn format_line(number: u64) -> String {
         _ => ("info", format!("charged order o-{}", 10_000_000 + number * 7)),
     };
     let tenant = number % 500;
-    let (time, trace) =
-        (1_700_000_000_000 + number * 10, (number / 3 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let (time, trace) = (1_700_000_000_000 + number * 10, get_trace_id(number));
     format!(
-        "{{\"ts\":{time},\"level\":\"{level}\",\"trace_id\":\"{trace:016x}\",\"msg\":\"{message}\",\"route\":\"/v2/pay\",\"tenant\":\"t-{tenant}\",\"wait\":{}}}\n",
+        "{{\"ts\":{time},\"level\":\"{level}\",\"trace_id\":\"{trace}\",\"msg\":\"{message}\",\"route\":\"/v2/pay\",\"tenant\":\"t-{tenant}\",\"wait\":{}}}\n",
         number % 1000
     )
 }
 
-fn create_content(numbers: std::ops::Range<u64>) -> Vec<u8> {
+pub fn create_content(numbers: std::ops::Range<u64>) -> Vec<u8> {
     numbers.map(format_line).collect::<String>().into_bytes()
 }
 
-struct Node {
+pub struct Node {
     _root: TempDir,
-    logs: PathBuf,
-    index: IndexConfig,
+    pub logs: PathBuf,
+    pub index: IndexConfig,
 }
 
 impl Node {
-    fn new(line_count: u64) -> Node {
+    pub fn new(line_count: u64) -> Node {
         let root = tempfile::tempdir().unwrap();
         let (logs, index) = (root.path().join("logs"), create_index_config(&root.path().join("index")));
         fs::create_dir(&logs).unwrap();
@@ -44,7 +47,7 @@ impl Node {
         Node { _root: root, logs, index }
     }
 
-    fn open(&self) -> std::sync::Arc<dyn LogStore> {
+    pub fn open(&self) -> std::sync::Arc<dyn LogStore> {
         open_indexed(&self.logs, self.index.clone())
     }
 

@@ -6,4 +6,5 @@ mod equivalence;
 mod indexer;
 mod layouts;
 mod random;
+mod shared_directories;
 mod support;
