@@ -1,6 +1,9 @@
-//! Variable-length integers, bit-packed columns and bit streams.
+//! Variable-length integers, columns and bit streams.
 
-use bitpacking::{BitPacker, BitPacker4x};
+mod packed;
+
+pub use packed::write_column;
+
 use insitu_query::varint::{read_varint, write_varint};
 
 /// An index file cannot be read, or is not what was written.
@@ -18,32 +21,9 @@ pub fn ensure(condition: bool, subject: &'static str) -> Result<()> {
     if condition { Ok(()) } else { Err(IndexError::Corrupt(subject)) }
 }
 
-const GROUP_LENGTH: usize = BitPacker4x::BLOCK_LEN;
-
 #[inline]
 pub fn write_signed(output: &mut Vec<u8>, value: i64) {
     write_varint(output, (value << 1 ^ value >> 63) as u64);
-}
-
-/// Each full group of 128 values is stored as its minimum and the bit-packed distances from it.
-#[multiversion::multiversion(targets("x86_64+avx2"))]
-pub fn write_column(output: &mut Vec<u8>, values: &[i64]) {
-    let packer = BitPacker4x::new();
-    let (groups, rest) = values.as_chunks::<GROUP_LENGTH>();
-    for group in groups {
-        let min = group.iter().copied().fold(i64::MAX, i64::min);
-        let union = group.iter().fold(0, |union, value| union | value.wrapping_sub(min) as u64);
-        let width = (u64::BITS - union.leading_zeros()) as u8;
-        write_signed(output, min);
-        output.push(width);
-        for shift in (0..width).step_by(32) {
-            let half: [u32; GROUP_LENGTH] = group.map(|value| (value.wrapping_sub(min) >> shift) as u32);
-            let (start, half_width) = (output.len(), (width - shift).min(32));
-            output.resize(start + BitPacker4x::compressed_block_size(half_width), 0);
-            packer.compress(&half, &mut output[start..], half_width);
-        }
-    }
-    rest.iter().for_each(|&value| write_signed(output, value));
 }
 
 /// A short column: the number of bytes per value, and then the values.
@@ -95,53 +75,6 @@ impl<'a> Decoder<'a> {
     #[inline]
     pub fn read_signed(&mut self) -> Result<i64> {
         self.read_varint().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
-    }
-
-    pub fn skip_column(&mut self, count: usize) -> Result<()> {
-        for _ in 0..count / GROUP_LENGTH {
-            self.read_signed()?;
-            let width = usize::from(self.read_bytes(1)?[0]);
-            self.read_bytes(width * GROUP_LENGTH / 8)?;
-        }
-        (0..count % GROUP_LENGTH).try_for_each(|_| self.read_signed().map(drop))
-    }
-
-    /// Appends `convert` applied to each of `count` values to `output`.
-    #[inline(always)]
-    pub fn read_column<T>(
-        &mut self,
-        count: usize,
-        output: &mut Vec<T>,
-        convert: impl Fn(i64) -> T,
-    ) -> Result<()> {
-        ensure(count / GROUP_LENGTH <= self.0.len(), "column length")?;
-        let packer = BitPacker4x::new();
-        let (mut low, mut high) = ([0; GROUP_LENGTH], [0; GROUP_LENGTH]);
-        output.reserve(count);
-        for _ in 0..count / GROUP_LENGTH {
-            let (min, width) = (self.read_signed()?, self.read_bytes(1)?[0]);
-            ensure(width <= 64, "column width")?;
-            let mut unpack = |half: &mut [u32], width| -> Result<usize> {
-                Ok(packer.decompress(
-                    self.read_bytes(BitPacker4x::compressed_block_size(width))?,
-                    half,
-                    width,
-                ))
-            };
-            unpack(&mut low, width.min(32))?;
-            if width <= 32 {
-                output.extend(low.iter().map(|&low| convert(min.wrapping_add(i64::from(low)))));
-            } else {
-                unpack(&mut high, width - 32)?;
-                let distances =
-                    low.iter().zip(&high).map(|(&low, &high)| i64::from(high) << 32 | i64::from(low));
-                output.extend(distances.map(|distance| convert(min.wrapping_add(distance))));
-            }
-        }
-        for _ in 0..count % GROUP_LENGTH {
-            output.push(convert(self.read_signed()?));
-        }
-        Ok(())
     }
 }
 
@@ -222,18 +155,6 @@ impl<'a> BitReader<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn columns_round_trip_at_every_width() {
-        for width in 0..64 {
-            let values: Vec<i64> =
-                (0..300i64).map(|index| index.wrapping_mul(0x1e37_79b9_7f4a_7c15) >> width).collect();
-            let (mut bytes, mut decoded) = (Vec::new(), Vec::new());
-            write_column(&mut bytes, &values);
-            Decoder(&bytes).read_column(values.len(), &mut decoded, |value| value).unwrap();
-            assert_eq!(decoded, values, "width {width}");
-        }
-    }
 
     #[test]
     fn golomb_codes_round_trip_and_end() {

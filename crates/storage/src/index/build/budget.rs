@@ -6,13 +6,13 @@
 use super::collect::Row;
 
 /// The target size of a segment, in ten-thousandths of its log's size. It leaves room for gzip checkpoints.
-const TARGET_SHARE: u64 = 370;
+const TARGET_SHARE: u64 = 350;
 /// Templates are compressed, and merged segments have each only once.
 const TEMPLATE_SHARE: u64 = 300;
 /// Estimates of what is always stored, in bits.
-const ROW_BITS: u64 = 28;
+const ROW_BITS: u64 = 24;
 const TRACE_BITS: u64 = 88;
-const MIN_OPTIONAL_ROW_BITS: u64 = 24;
+const MIN_OPTIONAL_ROW_BITS: u64 = 22;
 /// Added to each part, so that a small log is indexed in full detail.
 const BASE_BYTES: u64 = 16 << 10;
 /// The number of recent fingerprints that the estimate of distinct traces remembers.
