@@ -43,6 +43,7 @@ pub trait Verifier: Send + Sync {
 #[derive(Debug)]
 pub struct VerifiedRequest {
     pub user: String,
+    pub expiry: i64,
     pub payload: Vec<u8>,
 }
 

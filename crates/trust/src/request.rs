@@ -77,7 +77,7 @@ pub(crate) fn verify_request(
             "the request of user {user:?} expired at {expiry}, and the agent's clock reads {now}"
         )));
     }
-    Ok(VerifiedRequest { user: user.to_owned(), payload: request.payload.to_vec() })
+    Ok(VerifiedRequest { user: user.to_owned(), expiry: request.expiry, payload: request.payload.to_vec() })
 }
 
 #[cfg(test)]

@@ -88,7 +88,8 @@ async fn serve_session(attachment: Attachment, caller: &str, first_call: Call, w
     run_until(callee.serve_calls(first_call), session.ended.cancelled()).await;
     let has_replied = callee.has_replied;
     drop((callee, attachment));
-    if has_replied {
+    if has_replied && !session.ended.is_cancelled() {
+        session.agent.sessions.mark_used(&session);
         run_until(session.ended.cancelled(), sleep(LINGER_DURATION)).await;
     }
 }

@@ -7,6 +7,7 @@ mod peers;
 mod pings;
 pub(crate) mod session;
 pub(crate) mod sessions;
+mod used_queries;
 
 use crate::config::AgentConfig;
 use crate::coordinator::serve_client;

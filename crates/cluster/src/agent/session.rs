@@ -9,6 +9,7 @@ use crate::protocol::{NodeIndex, Query, Start, decode};
 use crate::runtime::{JobKind, to_duration};
 use crate::statement::Statement;
 use crate::timing::{MAX_HEDGE_DELAY, Timing};
+use insitu_query::Micros;
 use insitu_query::coverage::GapReason;
 use insitu_query::request::Request;
 use insitu_trust::{Inventory, Node};
@@ -22,6 +23,8 @@ pub(crate) struct Session {
     pub agent: Arc<Agent>,
     pub user: String,
     pub query: Query,
+    /// Of the user's signature.
+    pub expiry: Micros,
     /// What this node sends to its callees, so `clock_offset` is this node's.
     pub start: Start,
     pub inventory: Arc<Inventory>,
@@ -53,6 +56,7 @@ impl Refusal {
 pub(crate) struct VerifiedQuery {
     pub user: String,
     pub query: Query,
+    pub expiry: Micros,
     pub statement: Statement,
 }
 
@@ -64,14 +68,14 @@ impl VerifiedQuery {
             decode(&verified.payload).map_err(|error| Refusal::new(GapReason::Version, error))?;
         let statement = Statement::parse(&query.request.operation)
             .map_err(|error| Refusal::new(GapReason::Version, error))?;
-        Ok(VerifiedQuery { user: verified.user, query, statement })
+        Ok(VerifiedQuery { user: verified.user, query, expiry: verified.expiry, statement })
     }
 }
 
 impl Session {
     pub fn open(
         agent: &Arc<Agent>,
-        VerifiedQuery { user, query, statement }: VerifiedQuery,
+        VerifiedQuery { user, query, expiry, statement }: VerifiedQuery,
         start: Start,
         interrupt: Option<CancellationToken>,
     ) -> Result<Attachment, Refusal> {
@@ -94,6 +98,7 @@ impl Session {
             last_contact: Mutex::new(Instant::now()),
             user,
             query,
+            expiry,
             start,
             inventory,
             own_node,
@@ -153,6 +158,7 @@ impl Session {
     pub fn end(&self, stalled_nodes: Vec<NodeIndex>) {
         if self.stalled_nodes.set(stalled_nodes).is_ok() {
             self.leaf.work.is_cancelled.store(true, Relaxed);
+            self.agent.sessions.mark_used(self);
             self.agent.sessions.remove(self.query.id, true);
             self.ended.cancel();
         }

@@ -4,11 +4,12 @@
 //! fleet's load. A coordinator admits queries by it, and refuses the excess before it costs any other node.
 
 use super::session::Session;
+use super::used_queries::UsedQueries;
 use crate::config::{Limits, Metrics};
 use crate::protocol::NodeIndex;
 use insitu_query::coverage::GapReason;
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -16,8 +17,6 @@ use tokio::sync::{Notify, Semaphore};
 
 /// Coordinators that admit at the same moment overshoot `max_queries`, so a node accepts this many times more.
 const SESSION_LIMIT_FACTOR: usize = 8;
-/// The number of ended queries that are remembered, so that a relay that wakes up cannot start them again.
-const ENDED_QUERY_COUNT: usize = 256;
 
 pub(crate) struct Sessions {
     limits: Limits,
@@ -30,7 +29,7 @@ pub(crate) struct Sessions {
 #[derive(Default)]
 struct Table {
     entries: BTreeMap<u64, Entry>,
-    ended_ids: VecDeque<u64>,
+    used_queries: UsedQueries,
 }
 
 struct Entry {
@@ -100,7 +99,7 @@ impl Sessions {
         if let Some(attachment) = table.entries.get_mut(&session.query.id).and_then(Entry::attach) {
             return Ok(attachment);
         }
-        if table.ended_ids.contains(&session.query.id) {
+        if table.used_queries.contains(&session.user, (session.expiry, session.query.id)) {
             return Err(GapReason::Failed);
         }
         if table.entries.len() >= self.limits.max_queries.saturating_mul(SESSION_LIMIT_FACTOR) {
@@ -118,6 +117,12 @@ impl Sessions {
         Ok(Attachment { session: session.clone() })
     }
 
+    /// Refuses any later session of the same query, whether a relay resumes after a pause or a node replays it.
+    pub fn mark_used(&self, session: &Session) {
+        let (key, now) = ((session.expiry, session.query.id), session.agent.runtime.get_time());
+        self.table.lock().used_queries.insert(&session.user, key, now);
+    }
+
     /// Call when a session of `query_id` ends or is dropped.
     pub fn remove(&self, query_id: u64, is_ended: bool) {
         let mut table = self.table.lock();
@@ -126,8 +131,6 @@ impl Sessions {
             self.metrics.active_query_count.store(table.entries.len() as u64, Relaxed);
         }
         if is_ended {
-            table.ended_ids.truncate(ENDED_QUERY_COUNT - 1);
-            table.ended_ids.push_front(query_id);
             self.load_decreased.notify_one();
         }
     }

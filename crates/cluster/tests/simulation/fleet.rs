@@ -320,7 +320,7 @@ impl Verifier for Trust {
     fn verify_request(&self, signed_request: &[u8], _: i64) -> Result<VerifiedRequest, TrustError> {
         let (signature, payload) = signed_request.split_at(SIGNATURE_BYTES);
         let user = String::from_utf8_lossy(signature).trim_end().to_owned();
-        Ok(VerifiedRequest { user, payload: payload.to_vec() })
+        Ok(VerifiedRequest { user, expiry: Micros::MAX, payload: payload.to_vec() })
     }
 
     fn get_certificate_expiry(&self) -> i64 {

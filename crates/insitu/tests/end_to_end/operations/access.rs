@@ -174,10 +174,8 @@ async fn node_credential_cannot_start_a_query() {
     );
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn user_credential_cannot_act_as_a_node() {
-    // The test takes the place of node "b", to obtain a real message from one node to another.
-    let mut installation = Installation::start(&["a", "b"]);
+/// Replaces the agent of node "b", and returns its network and the call that "a" sends it for a search.
+async fn receive_call_as_node(installation: &mut Installation) -> (TlsNetwork, Vec<u8>) {
     installation.stop_agent("b");
     let trust = insitu_trust::TrustStore::open(insitu_trust::TrustPaths {
         credential: installation.get_path("b/credential.pem"),
@@ -189,13 +187,37 @@ async fn user_credential_cannot_act_as_a_node() {
     let network = TlsNetwork::for_node(trust.clone()).unwrap();
     let mut incoming = insitu_transport::Listener::start(socket, &network, trust).unwrap();
     installation.admin.run(&["search", "*", "--coordinator=a"]).unwrap();
-    let message = incoming.recv().await.unwrap().channel.receiver.receive().await.unwrap().unwrap();
+    loop {
+        let message = incoming.recv().await.unwrap().channel.receiver.receive().await.unwrap().unwrap();
+        // The other channels are for pings, and have no signed query.
+        if message.windows(5).any(|window| window == b"admin") {
+            return (network, message.into());
+        }
+    }
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_cannot_replay_a_query_that_has_ended() {
+    const LATER_QUERY_COUNT: usize = 300;
+    let mut installation = Installation::start(&["a", "b"]);
+    let (network, message) = receive_call_as_node(&mut installation).await;
+    for _ in 0..LATER_QUERY_COUNT {
+        installation.admin.run(&["search", "node:a", "--coordinator=a"]).unwrap();
+    }
+    let mut channel = network.open("a", &installation.read_setting("a", "address")).await.unwrap();
+    channel.sender.send(message.into()).await.unwrap();
+    installation.expect_audit_line("a", "refusals", "already ended");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn user_credential_cannot_act_as_a_node() {
+    let mut installation = Installation::start(&["a", "b"]);
+    let (_, message) = receive_call_as_node(&mut installation).await;
     let user =
         Credential::load(&installation.get_path("cluster/users/admin/credential.pem"), Role::User).unwrap();
     let user_network = TlsNetwork::for_user(user).unwrap();
     let mut channel = user_network.open("a", &installation.read_setting("a", "address")).await.unwrap();
-    channel.sender.send(message).await.unwrap();
+    channel.sender.send(message.into()).await.unwrap();
     installation.expect_audit_line("a", "refusals", "admin");
 
     std::fs::copy(
