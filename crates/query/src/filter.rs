@@ -117,7 +117,7 @@ impl Test {
     /// The words that all occur in every value that passes. Empty if nothing is known.
     pub fn get_required_words(&self) -> Vec<RequiredWord> {
         match self {
-            Test::Phrase(Phrase { segments }) | Test::Equals(Equals { segments }) => {
+            Test::Phrase(Phrase { segments }) | Test::Equals(Equals { segments, .. }) => {
                 segments.get_required_words()
             }
             _ => Vec::new(),

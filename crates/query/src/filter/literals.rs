@@ -57,7 +57,7 @@ fn get_predicate_literals(
     }
     let is_raw = *target == Target::Raw;
     match test {
-        Test::Phrase(super::Phrase { segments }) | Test::Equals(super::Equals { segments }) => {
+        Test::Phrase(super::Phrase { segments }) | Test::Equals(super::Equals { segments, .. }) => {
             segments.iter().flat_map(|segment| split_verbatim(segment, is_raw)).collect()
         }
         Test::Regex(regex) => {

@@ -114,12 +114,24 @@ impl Phrase {
 #[derive(Clone, Debug)]
 pub struct Equals {
     pub(super) segments: Segments,
+    /// The only segment is an integer, which a value may follow with a fraction of zeros.
+    is_integer: bool,
 }
 
 impl Equals {
     /// `segments` is the text between wildcards, and is not empty.
     pub(crate) fn new(segments: &[String]) -> Equals {
-        Equals { segments: Segments::new(segments) }
+        Equals { segments: Segments::new(segments), is_integer: false }
+    }
+
+    /// Matches `500` and `500.0` if `text` is either. `None` unless `text` is such a number: other fractions are
+    /// compared as text, because version `1.10` is not `1.1`.
+    pub(crate) fn from_integer(text: &str) -> Option<Equals> {
+        let integer = text.split_once('.').map_or(text, |(integer, _)| integer);
+        let digits = integer.strip_prefix('-').unwrap_or(integer);
+        let is_integer = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
+        (is_integer && is_zero_fraction(&text.as_bytes()[integer.len()..]))
+            .then(|| Equals { is_integer, ..Equals::new(&[integer.to_owned()]) })
     }
 
     /// The case-folded value, unless it has a wildcard.
@@ -139,10 +151,16 @@ impl Equals {
                 })
             })
             .is_some(),
+            [only] if self.is_integer => value.strip_prefix(only.needle()).is_some_and(is_zero_fraction),
             [only] if only.needle().is_ascii() => value.eq_ignore_ascii_case(only.needle()),
             _ => with_folded_case(value, |value| Some(value) == self.as_exact()),
         }
     }
+}
+
+/// Whether `text` is empty, `.0`, `.00` and so on.
+fn is_zero_fraction(text: &[u8]) -> bool {
+    matches!(text, [] | [b'.', b'0', ..]) && text.iter().skip(1).all(|&byte| byte == b'0')
 }
 
 /// The case-folded value, with `*` for each wildcard.

@@ -107,6 +107,7 @@ fn parse_value(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
             let logged = || build_filter(Target::Named("level".to_owned()), equals());
             return Ok(Level::parse(name.as_bytes()).map_or_else(logged, build_level_filter));
         }
+        (Target::Named(_), Some(text)) => Equals::from_integer(text).map_or_else(equals, Test::Equals),
         _ => equals(),
     };
     Ok(build_filter(target, test))

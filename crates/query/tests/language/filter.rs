@@ -6,7 +6,7 @@ use rand::prelude::*;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-const EVENT: &str = r#"{"ts":"2027-01-07T10:00:00Z","severity":"WARNING","msg":"Connection reset by peer_7: \"Größe\" NullPointerException","traceId":"0AF7651916CD43DD8448EB211C80319C","status":"503","http":{"route":"/v2/checkout"},"path":"/cart","tags":["a","b"],"id":9007199254740993,"zone":"own"}"#;
+const EVENT: &str = r#"{"ts":"2027-01-07T10:00:00Z","severity":"WARNING","msg":"Connection reset by peer_7: \"Größe\" NullPointerException","traceId":"0AF7651916CD43DD8448EB211C80319C","status":"503","http":{"route":"/v2/checkout"},"path":"/cart","tags":["a","b"],"id":9007199254740993,"zone":"own","price":20.00,"version":"1.10"}"#;
 
 fn build_source() -> SourceFields {
     let labels = [("region", "eu-west"), ("zone", "label")].map(|(name, value)| (name.into(), value.into()));
@@ -83,6 +83,14 @@ fn fields_compare_whole_values() {
             "status!=200",
         ],
         &["service:pay", "node:\"pay-*\"", "http.route:v2", "msg:connection", "absent:*", "status:5*03*3"],
+    );
+}
+
+#[test]
+fn integers_are_equal_with_a_fraction_of_zeros() {
+    check_filters(
+        &["price:20", "price:20.0", "price=\"20\"", "status:503.0", "version:1.10"],
+        &["price:2", "price:200", "price:20.", "price:020", "status:50.3", "version:1.1", "version:1"],
     );
 }
 

@@ -143,7 +143,7 @@ fn draw_event(rng: &mut StdRng, time: Micros, mut fields: Vec<(&'static str, Val
     let optional_fields = [
         (
             "status",
-            choose(rng, &[json!(200), json!(200), json!(404), json!(500), json!("503"), json!("none")]),
+            choose(rng, &[json!(200), json!(200.0), json!(404), json!(500), json!("503"), json!("none")]),
         ),
         ("duration_ms", choose(rng, &[json!(number), json!(f64::from(number) / 8.0), json!(-1)])),
         ("route", json!(choose(rng, &ROUTES))),

@@ -16,7 +16,7 @@ const WORDS: &[&str] = &[
 #[rustfmt::skip]
 const FIELD_TESTS: &[&str] = &[
     "level:error", "level:warn", "level=INFO", "level>=warn", "level<info", "status>=500", "status<404",
-    "status:200", "status=503", "status:*", "status:5*", "duration_ms>2", "duration_ms<=0.25", "duration_ms<0",
+    "status:200", "status=503.0", "duration_ms:1", "status:*", "status:5*", "duration_ms>2", "duration_ms<=0.25", "duration_ms<0",
     "http.method:post", "order:o-2", "order:o-1*", "route:/v2/*", "region:eu-west", "region:ap-*", "node:host-1",
     "node:host-1*", "service:pay*", "path:*.gz", "trace_id:*", "trace_id:a*", "parent_span_id:*", "absent:*",
     r#"message~"attempt \d$""#, r#"message~"^[Rr]e""#, r#"user~"^[A-Z]""#, r#"~"10\.0\.0\.\d{2}""#,

@@ -64,6 +64,12 @@ impl Operand {
         Ok(Regex::new(&format!("(?is)^{}$", self.to_regex_source()))?)
     }
 
+    /// An integer equals itself with a fraction of zeros. `None` for any other operand.
+    pub fn compile_integer(&self) -> Result<Option<Regex>> {
+        let captures = regex::Regex::new(r"^(-?[0-9]+)(\.0+)?$")?.captures(&self.text);
+        Ok(captures.map(|captures| Regex::new(&format!(r"^{}(\.0+)?$", &captures[1]))).transpose()?)
+    }
+
     pub fn parse_level(&self) -> Result<Level> {
         Level::parse(self.text.as_bytes()).with_context(|| format!("{:?} is not a level", self.text))
     }

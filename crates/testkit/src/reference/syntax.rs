@@ -214,6 +214,7 @@ fn compile_test(field: &str, operator: &str, operand: &Operand) -> Result<Test> 
         _ if !is_equality => Test::Number(orderings, operand.text.parse()?),
         "message" => Test::Text(operand.compile_phrase()?),
         "trace_id" if !operand.has_wildcard() => Test::TraceId(normalize_trace_id(operand.text.as_bytes())),
-        _ => Test::Text(operand.compile_equality()?),
+        "service" | "node" | "path" | "span_id" | "parent_span_id" => Test::Text(operand.compile_equality()?),
+        _ => Test::Text(operand.compile_integer()?.map_or_else(|| operand.compile_equality(), Ok)?),
     })
 }
