@@ -48,7 +48,8 @@ pub struct Clocks {
 
 /// Bounds on the true time from one event to another. 128 bits, so that no timestamp or bound overflows.
 struct Elapsed {
-    /// The range that a certain match must pass throughout.
+    /// The range that a certain match must pass throughout. The true time may lie up to 1 µs beyond either end,
+    /// because a timestamp stands for an interval, however short.
     worst: (i128, i128),
     /// The range that a possible match must pass somewhere in. It contains `worst`.
     best: (i128, i128),
@@ -62,7 +63,7 @@ impl Clocks {
             return (first.position < second.position).then_some(Certainty::Certain);
         }
         let Elapsed { worst, best } = self.get_elapsed(first, second);
-        classify_certainty(best.1 >= 0, worst.0 >= 0)
+        classify_certainty(best.1 >= 0, worst.0 > 0)
     }
 
     /// Whether the events are at most `duration` apart.
@@ -77,7 +78,7 @@ impl Clocks {
         let duration = i128::from(duration);
         classify_certainty(
             best.0 <= duration && best.1 >= -duration,
-            worst.0 >= -duration && worst.1 <= duration,
+            worst.0 > -duration && worst.1 < duration,
         )
     }
 

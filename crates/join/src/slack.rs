@@ -31,7 +31,7 @@ pub(crate) struct TraceSlack {
 impl TraceSlack {
     /// `events` are in time order.
     pub fn new(sequence: &Sequence, events: &[TraceEvent], max_skew: Micros) -> TraceSlack {
-        let resolution = events.iter().map(|event| event.resolution.as_micros() - 1).max().unwrap_or(0);
+        let resolution = events.iter().map(|event| event.resolution.as_micros()).max().unwrap_or(0);
         let disorder = measure_disorder(events);
         let create_slack = |distance: Micros| Slack { distance, order: distance.max(disorder) };
         let node_changes = sequence.limits.iter().map(|limit| {

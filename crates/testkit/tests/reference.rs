@@ -32,8 +32,8 @@ fn evaluate_pattern(pattern: &str, events: &[&str]) -> Option<Certainty> {
 #[test]
 fn patterns_follow_the_definition() {
     let cases: &[(&str, &[&str], Option<Certainty>)] = &[
-        ("{a} then {b}", &["x/1.log 20.000001 a", "y/1.log 20.500001 b"], Some(Certain)),
-        ("{a} then {b}", &["x/1.log 20.000001 a", "y/1.log 20.500000 b"], Some(Possible)),
+        ("{a} then {b}", &["x/1.log 20.000001 a", "y/1.log 20.500002 b"], Some(Certain)),
+        ("{a} then {b}", &["x/1.log 20.000001 a", "y/1.log 20.500001 b"], Some(Possible)),
         ("{a} then {b}", &["x/1.log 20.500001 a", "y/1.log 20.000001 b"], Some(Possible)),
         ("{a} then {b}", &["x/1.log 20.500002 a", "y/1.log 20.000001 b"], None),
         ("{a} then {b}", &["x/one.log 20.000002 a", "x/two.log 20.000001 b"], None),
@@ -41,7 +41,8 @@ fn patterns_follow_the_definition() {
         ("{a} then {b}", &["x/one.log 30.000001 a", "x/one.log 20.000001 b"], Some(Certain)),
         ("{a} then {b}", &["x/one.log.1 20 a", "x/one.log 20 b"], Some(Certain)),
         ("{a} then {a}", &["x/1.log 20.000001 a"], None),
-        ("{a} times 2 within 2s", &["x/1.log 20.000001 a", "x/1.log 22.000001 a"], Some(Certain)),
+        ("{a} times 2 within 2s", &["x/1.log 20.000001 a", "x/1.log 21.999999 a"], Some(Certain)),
+        ("{a} times 2 within 2s", &["x/1.log 20.000001 a", "x/1.log 22.000001 a"], Some(Possible)),
         ("{a} times 2 within 2s", &["x/1.log 20.000001 a", "x/1.log 22.000002 a"], None),
         ("{a} times 2 within 2s", &["x/1.log 20.000001 a", "y/1.log 22.000002 a"], Some(Possible)),
         ("{a} then {b} within 1s", &["x/1.log 20 a", "x/1.log 21 b"], Some(Possible)),

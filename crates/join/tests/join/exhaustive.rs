@@ -41,7 +41,7 @@ fn has_match(
             let (low, high) = get_elapsed(clocks, earlier, event, is_worst);
             let is_ordered = match (earlier.node, earlier.stream) == (event.node, event.stream) {
                 true => earlier.position < event.position,
-                false => (if is_worst { low } else { high }) >= 0,
+                false => (if is_worst { low } else { high }) >= i64::from(is_worst),
             };
             let mut limits = sequence
                 .limits
@@ -50,7 +50,7 @@ fn has_match(
             earlier_index != index
                 && (is_ordered || earlier_group + 1 != group)
                 && limits.all(|limit| match is_worst {
-                    true => low.abs().max(high.abs()) <= limit.duration,
+                    true => low.abs().max(high.abs()) < limit.duration,
                     false => 0.clamp(low, high).abs() <= limit.duration,
                 })
         };
@@ -141,6 +141,15 @@ fn a_possible_match_names_its_uncertain_pair() {
     let events = [create_event(0, 0, 0, 1), create_event(1, 0, 5 * MILLISECOND, 2)];
     let found = evaluate("{a} then {b}", &events).unwrap();
     assert_eq!(found.reason.as_deref(), Some("5 ms apart on two nodes, clocks within 500 ms"));
+}
+
+#[test]
+fn equal_microsecond_timestamps_on_two_streams_have_no_certain_order() {
+    let first = create_event(0, 0, 0, 1);
+    for (time, expected) in [(0, Verdict::Possible), (1, Verdict::Certain)] {
+        let second = TraceEvent { stream: 1, ..create_event(0, 1, time, 2) };
+        assert_eq!(evaluate("{a} then {b}", &[first, second]).unwrap().verdict, expected);
+    }
 }
 
 #[test]

@@ -36,7 +36,12 @@ fn evenly_spaced_events_match_exactly_up_to_their_rate() {
         events.push(create_event(1, 0, 1 << 40, 3));
         for count in [2, 3, 50] {
             let span = (count - 1) as f64 * spacing as f64 / 1e3;
-            check_verdict(&format!("{{a}} times {count} within {span}ms"), &events, Some(Verdict::Certain));
+            let limit = span + 0.001;
+            check_verdict(
+                &format!("{{a}} times {count} within {limit:.3}ms"),
+                &events,
+                Some(Verdict::Certain),
+            );
             check_verdict(
                 &format!("{{a}} times {count} within {:.3}ms then {{b}}", span - 0.001),
                 &events,
@@ -52,7 +57,7 @@ fn a_chain_with_a_limit_is_searched_near_each_start() {
         let events = create_events(spacing, 1, |index| 1 << (index % 3));
         let limit = 2 * spacing / 1_000;
         check_verdict(
-            &format!("{{a}} then {{b}} then {{c}} within {limit}ms"),
+            &format!("{{a}} then {{b}} then {{c}} within {limit}.001ms"),
             &events,
             Some(Verdict::Certain),
         );
@@ -109,5 +114,5 @@ fn a_failing_end_of_the_chain_is_searched_once() {
     let events = create_events(7_000, 1, |index| 1 << (index % 3));
     check_verdict("{a} then ({b} times 2 within 20ms)", &events, None);
     check_verdict("({a} times 2 within 1s) then ({b} then {c} within 6ms)", &events, None);
-    check_verdict("{a} then ({b} times 2 within 21ms)", &events, Some(Verdict::Certain));
+    check_verdict("{a} then ({b} times 2 within 21.001ms)", &events, Some(Verdict::Certain));
 }

@@ -150,18 +150,18 @@ impl Search<'_> {
     fn passes_tests(&self, earlier: Choice, later: Choice) -> bool {
         let (first, second) = (&self.events[earlier.event], &self.events[later.event]);
         let skew = if first.node == second.node { 0 } else { self.clock_skew };
-        // The bounds of the second event's true time minus the first one's.
-        let lowest = second.time - (first.time + first.resolution - 1) - skew;
-        let highest = (second.time + second.resolution - 1) - first.time + skew;
+        // The exclusive bounds of the second event's true time minus the first one's.
+        let lowest = second.time - (first.time + first.resolution) - skew;
+        let highest = (second.time + second.resolution) - first.time + skew;
         let is_ordered = match self.goal {
             _ if first.stream == second.stream => first.position < second.position,
             Certainty::Certain => lowest >= 0,
-            Certainty::Possible => highest >= 0,
+            Certainty::Possible => highest > 0,
         };
         let is_within = |limit: &Within| match self.goal {
             _ if (limit.first_group, limit.last_group) != (earlier.group, later.group) => true,
             Certainty::Certain => -limit.duration <= lowest && highest <= limit.duration,
-            Certainty::Possible => -limit.duration <= highest && lowest <= limit.duration,
+            Certainty::Possible => -limit.duration < highest && lowest < limit.duration,
         };
         earlier.event != later.event
             && (later.group != earlier.group + 1 || is_ordered)
