@@ -105,7 +105,7 @@ fn split_header(value: &[u8]) -> Option<Carrier<'_>> {
         let trace_id = value.rsplit(|&byte| byte == b'/').next()?;
         return Some(Carrier { trace_id, ..Carrier::default() });
     }
-    let mut parts = value.split(|byte| matches!(byte, b'-' | b':' | b'/'));
+    let mut parts = value.split(|byte| matches!(byte, b'-' | b':' | b'/' | b'%'));
     let (trace_id, span_id, parent_span_id) = match std::array::from_fn(|_| parts.next().unwrap_or(b"")) {
         // W3C: the span is the caller's.
         [[_, _], trace, caller, [_, _]] if is_hex_id(trace) && is_hex_id(caller) => {
@@ -114,6 +114,12 @@ fn split_header(value: &[u8]) -> Option<Carrier<'_>> {
         // Jaeger's clients may leave out leading zeros.
         [trace, span, parent, [_] | [_, _]]
             if value.get(trace.len()) == Some(&b':') && is_unpadded_id(trace) && is_unpadded_id(span) =>
+        {
+            (trace, Some(span), Some(parent))
+        }
+        // They URL-encode the colons in HTTP headers.
+        [trace, [b'3', b'A', span @ ..], [b'3', b'A', parent @ ..], [b'3', b'A', ..]]
+            if value.get(trace.len()) == Some(&b'%') && is_unpadded_id(trace) && is_unpadded_id(span) =>
         {
             (trace, Some(span), Some(parent))
         }

@@ -8,6 +8,8 @@ use crate::{Level, Micros, Resolution, Role};
 use bumpalo::Bump;
 
 const MIN_LONG_ID_BYTES: usize = 16;
+/// A 64-bit ID without a few leading zeros.
+const MIN_CARRIER_BYTES: usize = 13;
 
 /// The canonical values of an event.
 #[derive(Clone, Copy, Default)]
@@ -50,6 +52,7 @@ impl<'a> Canonical<'a> {
             Encoding::Decimal => parse_decimal(value).map_or(value, |number| arena.alloc(format_hex(number))),
             Encoding::LevelName => Some(value).filter(|value| parse_decimal(value).is_none())?,
             Encoding::LongId => Some(value).filter(|value| is_long_id(value))?,
+            Encoding::Carrier => Some(value).filter(|value| value.len() >= MIN_CARRIER_BYTES)?,
             _ => value,
         };
         match meaning.role {

@@ -16,6 +16,8 @@ pub enum Encoding {
     Decimal,
     /// A name that is also used for per-process counters, so only a long value is an ID.
     LongId,
+    /// A propagation header, which may hold only a sampling decision, as in `b3: 1`.
+    Carrier,
 }
 
 /// Among the fields that could supply one canonical field, the first with the highest priority does.
@@ -125,10 +127,10 @@ fn match_id_name(folded: &str) -> Option<Meaning> {
     let trace = |priority| Meaning::new(Role::TraceId, priority);
     Some(match folded {
         "traceid" | "@tr" | "oteltraceid" | "logginggoogleapiscom/trace" => trace(USUAL),
-        "xb3traceid" | "xtraceid" | "xraytraceid" | "awsxraytraceid" => trace(ALTERNATIVE),
+        "xb3traceid" | "httpxb3traceid" | "xtraceid" | "xraytraceid" | "awsxraytraceid" => trace(ALTERNATIVE),
         "ddtraceid" | "xdatadogtraceid" => trace(ALTERNATIVE).with(Encoding::Decimal),
-        "traceparent" | "httptraceparent" | "b3" | "xamzntraceid" | "httpxamzntraceid" | "ubertraceid"
-        | "xcloudtracecontext" => trace(CARRIER),
+        "traceparent" | "httptraceparent" | "b3" | "httpb3" | "xamzntraceid" | "httpxamzntraceid"
+        | "ubertraceid" | "xcloudtracecontext" => trace(CARRIER).with(Encoding::Carrier),
         "trace" => trace(CARRIER).with(Encoding::LongId),
         "requestid" | "xrequestid" | "httpxrequestid" | "httprequestid" | "correlationid"
         | "xcorrelationid" | "awsrequestid" => trace(FALLBACK),
