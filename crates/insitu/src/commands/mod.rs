@@ -8,7 +8,7 @@ mod generate;
 mod init;
 mod local;
 mod node;
-mod publish;
+mod operator;
 mod query;
 mod serve;
 mod show;
@@ -56,9 +56,9 @@ pub enum Command {
     /// Create or update a cluster's authority, credentials and configs from an inventory file
     Init(init::Arguments),
     /// Add or retire nodes, or renew their credentials
-    Node(node::Arguments),
+    Node(operator::Arguments<node::Action>),
     /// Issue or revoke users' credentials
-    User(user::Arguments),
+    User(operator::Arguments<user::Action>),
     /// Write the logs of a seeded synthetic fleet, or of some of its nodes
     Generate(generate::Arguments),
 }

@@ -1,6 +1,6 @@
 //! `insitu node`: adds and retires nodes, and renews their credentials.
 
-use super::publish::deliver_inventory;
+use super::operator::{Arguments, deliver_inventory};
 use crate::ExitStatus;
 use crate::config::{Name, merge_tables};
 use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment, NodeSettings};
@@ -8,20 +8,9 @@ use anyhow::{Context, ensure};
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
 use insitu_trust::{format_time, get_current_time};
-use std::path::PathBuf;
-
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// The directory that `insitu init` wrote
-    #[arg(long, value_name = "DIR", global = true, default_value = ".", env = "INSITU_DIR")]
-    dir: PathBuf,
-
-    #[command(subcommand)]
-    action: Action,
-}
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Write the files of a new node. It joins when its agent starts
     Add(NewNode),
     /// Take nodes out of the cluster for good, and refuse their credentials
@@ -42,7 +31,7 @@ enum Action {
 }
 
 #[derive(clap::Args)]
-struct NewNode {
+pub struct NewNode {
     name: Name,
     /// Where other nodes and clients reach it
     #[arg(long, value_name = "HOST:PORT")]
@@ -64,7 +53,7 @@ fn parse_label(text: &str) -> Result<(String, String), &'static str> {
     Ok((name.to_owned(), value.to_owned()))
 }
 
-pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
+pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
     let mut deployment = Deployment::open(&arguments.dir)?;
     match arguments.action {
         Action::Add(node) => add_node(&mut deployment, node),

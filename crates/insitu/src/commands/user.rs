@@ -1,6 +1,6 @@
 //! `insitu user`: issues and revokes the credentials that can query.
 
-use super::publish::deliver_inventory;
+use super::operator::{Arguments, deliver_inventory};
 use crate::ExitStatus;
 use crate::config::Name;
 use crate::deployment::Deployment;
@@ -8,23 +8,12 @@ use anyhow::ensure;
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
 use insitu_trust::{format_time, get_current_time};
-use std::path::PathBuf;
 
 /// Each request carries the name to every node.
 const MAX_USER_NAME_BYTES: usize = 64;
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// The directory that `insitu init` wrote
-    #[arg(long, value_name = "DIR", global = true, default_value = ".", env = "INSITU_DIR")]
-    dir: PathBuf,
-
-    #[command(subcommand)]
-    action: Action,
-}
-
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Write a client config with a new credential, for a new or an existing user
     Add {
         name: Name,
@@ -41,7 +30,7 @@ enum Action {
     },
 }
 
-pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
+pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
     let mut deployment = Deployment::open(&arguments.dir)?;
     match arguments.action {
         Action::Add { name: Name(name), lifetime } => {

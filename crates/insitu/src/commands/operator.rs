@@ -1,12 +1,23 @@
-//! Delivers the newest inventory to the agents, for `insitu node` and `insitu user`.
+//! What `insitu node` and `insitu user` share: their arguments, and the delivery of the inventory to the agents.
 
 use crate::deployment::Deployment;
 use crate::{ExitStatus, host};
 use futures::StreamExt;
 use insitu_transport::TlsNetwork;
 use insitu_trust::Node;
+use std::path::PathBuf;
 
 const MAX_CONCURRENT_DELIVERIES: usize = 256;
+
+#[derive(clap::Args)]
+pub struct Arguments<Action: clap::Subcommand> {
+    /// The directory that `insitu init` wrote
+    #[arg(long, value_name = "DIR", global = true, default_value = ".", env = "INSITU_DIR")]
+    pub dir: PathBuf,
+
+    #[command(subcommand)]
+    pub action: Action,
+}
 
 /// Publishes the changes in `deployment`, and names the active nodes that did not confirm them. The nodes in
 /// `retired_names` get the inventory too, so that they stop serving, but may be gone.
