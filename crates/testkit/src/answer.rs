@@ -65,6 +65,8 @@ pub struct Trace {
     #[serde(rename = "match", default)]
     pub certainty: Certainty,
     pub reason: Option<String>,
+    #[serde(with = "rfc3339")]
+    pub match_time: Micros,
     pub truncated: bool,
     pub spans: Vec<Span>,
     pub events: Vec<Line>,

@@ -1,16 +1,17 @@
-//! The promise checker on one machine, and proof that it notices a broken promise.
+//! The promise checker on one machine.
 //!
 //! `INSITU_TEST_SECONDS` and `INSITU_TEST_SEED` select a longer or another run with faults.
 
+mod planted_faults;
+
 use crate::support::{BINARY, read_variable, share_machine};
 use anyhow::Result;
-use insitu_testkit::answer::{Certainty, NodeStatus, Status, Trace};
+use insitu_testkit::LocalCluster;
+use insitu_testkit::answer::Status;
 use insitu_testkit::checker::{
-    Evidence, LoadOptions, Probe, Promise, Record, Report, Request, Schedule, WriterOptions, read_records,
-    run_load, run_writer,
+    Evidence, LoadOptions, Report, Schedule, WriterOptions, read_records, run_load, run_writer,
 };
 use insitu_testkit::time::{MILLISECOND, Micros, SECOND, format_duration, get_now, sleep_until};
-use insitu_testkit::{Answer, LocalCluster};
 use rand::prelude::*;
 use std::time::Duration;
 use std::{fs, thread};
@@ -133,94 +134,5 @@ fn overload_is_flagged_and_gives_no_wrong_answer() {
     let report = Run::start(4, 12 * SECOND, limits).run_under_faults(12, |_| Ok(()));
     for status in [Status::Complete, Status::Truncated, Status::Refused] {
         assert!(report.status_counts.contains_key(&status), "no answer is {status:?}");
-    }
-}
-
-/// Breaks one promise in a right answer.
-type Fault = (&'static str, Promise, fn(&mut Answer));
-
-const LINE_FAULTS: &[Fault] = &[
-    ("a dropped line", Promise::Completeness, |answer| {
-        answer.lines.remove(5);
-        answer.summary.count.total -= 1;
-    }),
-    ("a duplicate", Promise::Authenticity, |answer| answer.lines[5] = answer.lines[4].clone()),
-    ("a changed byte", Promise::Authenticity, |answer| answer.lines[5].text.as_mut().unwrap().push(' ')),
-    ("a count that is too high", Promise::Authenticity, |answer| answer.summary.count.total += 1),
-    ("oldest first", Promise::Order, |answer| answer.lines.reverse()),
-    ("an unnamed missing node", Promise::Completeness, |answer| {
-        answer.lines.retain(|line| line.node != "host-3");
-        answer.summary.count.total = answer.lines.len() as u64;
-    }),
-    ("an unlisted node", Promise::Coverage, |answer| answer.summary.coverage.nodes.truncate(8)),
-    ("a missing node in a complete result", Promise::Coverage, |answer| {
-        answer.summary.coverage.nodes[0].status = NodeStatus::Missing;
-    }),
-    ("an unflagged truncation", Promise::Completeness, |answer| answer.lines.truncate(10)),
-    ("a wrong exit code", Promise::Flags, |answer| answer.exit_code = 3),
-];
-
-const TRACE_FAULTS: &[Fault] = &[
-    ("a dropped trace", Promise::Completeness, |answer| {
-        answer.traces.remove(1);
-        answer.summary.count.total -= 1;
-    }),
-    ("a dropped event", Promise::Completeness, |answer| drop(answer.traces[1].events.pop())),
-    ("a repeated trace", Promise::Authenticity, |answer| answer.traces[1] = answer.traces[0].clone()),
-    ("a placeholder although no node was lost", Promise::Authenticity, |answer| {
-        answer.traces.push(Trace { trace_id: "unknown-0123456789abcdef".into(), ..Trace::default() });
-    }),
-    ("a placeholder although no node ever answered", Promise::Authenticity, |answer| {
-        (answer.summary.status, answer.exit_code) = (Status::Partial, 3);
-        for node in &mut answer.summary.coverage.nodes {
-            (node.status, node.reason) = (NodeStatus::Missing, Some("unreachable".into()));
-            node.gaps = std::mem::take(&mut node.ranges);
-        }
-        answer.traces = vec![Trace { trace_id: "unknown-0123456789abcdef".into(), ..Trace::default() }];
-    }),
-    ("swapped traces", Promise::Order, |answer| answer.traces.swap(0, 1)),
-    ("a reversed timeline", Promise::Order, |answer| answer.traces[0].events.reverse()),
-    ("timelines sorted by timestamp", Promise::Order, |answer| {
-        answer.traces.iter_mut().for_each(|trace| trace.events.sort_by_key(|event| event.time));
-    }),
-    ("children before parents", Promise::Order, |answer| answer.traces[0].spans.reverse()),
-    ("near misses called certain", Promise::Certainty, |answer| {
-        answer.traces.iter_mut().for_each(|trace| trace.certainty = Certainty::Certain);
-    }),
-];
-
-#[test]
-fn checker_catches_planted_faults() {
-    let _machine = share_machine();
-    let mut run = Run::start(3, 5 * SECOND, "");
-    run.run_under_faults(3, |_| Ok(()));
-    sleep_until(get_now() + SECOND / 10);
-    let (schedule, evidence) = (&run.schedule, run.load_evidence());
-    for (probe, faults) in [(Probe::EVERY_LINE, LINE_FAULTS), (Probe::FLAGSHIP, TRACE_FAULTS)] {
-        let request = Request {
-            probe,
-            window: schedule.start..get_now(),
-            limit: None,
-            clock_skew: None,
-            plan: Vec::new(),
-        };
-        let start = get_now();
-        let answer = run.cluster.client.run_query(&request.to_query(schedule)).unwrap();
-        let period = start..get_now();
-        let find_violation = |mut answer: Answer| {
-            answer.summary.returned = (answer.lines.len() + answer.traces.len()) as u64;
-            evidence.check_record(&Record::new(schedule, request.clone(), period.clone(), Ok(answer))).err()
-        };
-        assert!(find_violation(answer.clone()).is_none());
-        for (name, promise, plant_fault) in faults {
-            let mut faulty = answer.clone();
-            plant_fault(&mut faulty);
-            let violation = find_violation(faulty);
-            assert_eq!(
-                violation.as_ref().map(|violation| violation.promise),
-                Some(*promise),
-                "{name}: {violation:?}"
-            );
-        }
     }
 }

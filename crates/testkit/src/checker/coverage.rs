@@ -2,8 +2,9 @@
 
 use super::evidence::require;
 use super::record::RecordedAnswer;
+use super::schedule::{Event, LOG_NAMES};
 use super::{Evidence, Record, Schedule, Violation};
-use crate::answer::{NodeCoverage, NodeStatus, Status, TimeRange};
+use crate::answer::{Certainty, NodeCoverage, NodeStatus, Status, TimeRange};
 use crate::time::{Micros, SECOND};
 
 /// One node's entry of a summary's coverage.
@@ -14,16 +15,22 @@ impl NodeClaim<'_> {
         self.0.status == NodeStatus::Missing
     }
 
-    /// Whether the answer claims to include the node's matching events with the timestamp `time`.
-    pub fn covers(&self, time: Micros) -> bool {
+    /// Whether the answer claims to include the node's `event`, if that matches.
+    pub fn covers(&self, event: &Event) -> bool {
         match self.0.status {
             NodeStatus::Complete | NodeStatus::Excluded => true,
             NodeStatus::Missing => false,
             NodeStatus::Partial => {
-                self.0.ranges.iter().any(|range| range.contains(time))
-                    && !self.get_losses().any(|gap| gap.contains(time))
+                self.0.ranges.iter().any(|range| range.contains(event.time))
+                    && !self.get_losses().any(|gap| is_in_gap(event, gap))
             }
         }
+    }
+
+    /// Whether `event` may have been counted and then lost, with its node or its file.
+    pub fn is_lost_after_count(&self, event: &Event) -> bool {
+        self.0.status == NodeStatus::Partial
+            && self.get_losses().any(|gap| gap.round.is_some() || gap.path.is_some() && is_in_gap(event, gap))
     }
 
     fn get_losses(&self) -> impl Iterator<Item = &TimeRange> {
@@ -40,9 +47,16 @@ impl NodeClaim<'_> {
     }
 }
 
+/// A gap in a file of the node's other stream does not excuse `event`.
+fn is_in_gap(event: &Event, gap: &TimeRange) -> bool {
+    let other_name = LOG_NAMES[1 - event.get_log_index()];
+    let file_name = gap.path.as_deref().and_then(|path| path.rsplit('/').next());
+    gap.contains(event.time) && !file_name.is_some_and(|name| name.starts_with(other_name))
+}
+
 pub fn check_flags(answer: &RecordedAnswer) -> Result<(), Violation> {
     let summary = &answer.summary;
-    let (status, returned) = (summary.status, (answer.lines.len() + answer.traces.len()) as u64);
+    let (status, returned) = (summary.status, answer.count_records() as u64);
     require!(
         answer.exit_code == status.get_exit_code(),
         Flags,
@@ -59,12 +73,11 @@ pub fn check_flags(answer: &RecordedAnswer) -> Result<(), Violation> {
             "results or no retry_after_ms when refused"
         );
     }
-    let has_truncated_trace = answer.traces.iter().any(|trace| trace.is_truncated);
-    require!(
-        !has_truncated_trace || status == Status::Truncated,
-        Flags,
-        "a truncated timeline in {status:?}"
-    );
+    for trace in &answer.traces {
+        require!(!trace.is_truncated, Flags, "a timeline far below the limit is truncated: {trace:?}");
+        let is_possible = trace.certainty == Certainty::Possible;
+        require!(!is_possible || trace.has_reason, Flags, "a possible match has no reason: {trace:?}");
+    }
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use super::journal::{Journal, TickState};
 use super::record::{RecordedAnswer, RecordedLine};
 use super::schedule::Event;
 use super::{Probe, Record, Report, Schedule};
-use crate::answer::{NodeStatus, Status};
+use crate::answer::Status;
 use crate::time::Micros;
 use anyhow::Result;
 use serde::Serialize;
@@ -85,6 +85,7 @@ impl Evidence {
             Case { evidence: self, record, answer, claims: coverage::read_claims(self, record, answer)? };
         match record.request.probe {
             Probe::Filter(_) | Probe::Order(_) | Probe::Node(_) => case.check_search()?,
+            Probe::Stats(_) => case.check_stats()?,
             Probe::Pattern(_) => case.check_pattern(&mut report)?,
             Probe::Trace(number) => case.check_lookup(number)?,
         }
@@ -112,12 +113,15 @@ impl Case<'_> {
     }
 
     pub fn is_required(&self, event: &Event) -> bool {
-        self.was_on_disk_before(event) && self.claims[event.node as usize].covers(event.time)
+        self.was_on_disk_before(event) && self.claims[event.node as usize].covers(event)
     }
 
-    /// A node that is lost after it has answered a round is partial.
-    pub fn is_on_partial_node(&self, event: &Event) -> bool {
-        self.claims[event.node as usize].0.status == NodeStatus::Partial
+    pub fn is_lost_after_count(&self, event: &Event) -> bool {
+        self.claims[event.node as usize].is_lost_after_count(event)
+    }
+
+    pub fn has_missing_node(&self) -> bool {
+        self.claims.iter().any(NodeClaim::is_missing)
     }
 
     /// A count that claims to be exact includes the events of every node, whatever the coverage says.
@@ -125,15 +129,20 @@ impl Case<'_> {
         if self.answer.summary.count.exact { self.was_on_disk_before(event) } else { self.is_required(event) }
     }
 
+    /// No data of a missing node is in a result, not even in its count.
     pub fn is_allowed(&self, event: &Event) -> bool {
+        self.may_be_on_disk(event) && !self.claims[event.node as usize].is_missing()
+    }
+
+    fn may_be_on_disk(&self, event: &Event) -> bool {
         let (state, end) = self.get_tick_state(event);
         state != TickState::Skipped && end <= self.record.period.end + self.evidence.clock_tolerance
     }
 
     /// Whether the limit or a truncation may have cut off results after the last returned one.
     pub fn is_cut_off(&self) -> bool {
-        let returned = self.answer.lines.len() + self.answer.traces.len();
-        self.record.request.limit == Some(returned) || self.answer.summary.status == Status::Truncated
+        self.record.request.limit == Some(self.answer.count_records())
+            || self.answer.summary.status == Status::Truncated
     }
 
     /// The events of `lines`, which must be allowed and distinct.
@@ -146,7 +155,7 @@ impl Case<'_> {
                 RecordedLine::Unknown(_) => None,
             };
             require!(
-                event.is_some_and(|event| self.is_allowed(&event)),
+                event.is_some_and(|event| self.may_be_on_disk(&event)),
                 Authenticity,
                 "never written: {line:?}"
             );
@@ -178,7 +187,12 @@ impl Case<'_> {
                 "the count is {total}, expected at least {required_count}"
             );
         }
-        if summary.status == Status::Complete {
+        // A trace stays in the result when its nodes are lost after the count, but a line cannot.
+        let keeps_results = match self.record.request.probe {
+            Probe::Pattern(_) => summary.count.exact && summary.status != Status::Truncated,
+            _ => summary.status == Status::Complete,
+        };
+        if keeps_results {
             let expected = total.min(self.record.request.limit.unwrap_or(usize::MAX)) as u64;
             require!(
                 summary.returned == expected,

@@ -13,6 +13,7 @@ mod evidence;
 mod journal;
 mod lines;
 mod load;
+mod matcher;
 mod record;
 mod report;
 mod request;

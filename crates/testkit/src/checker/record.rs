@@ -4,7 +4,7 @@
 //! A records file is zstd-compressed JSON lines: the schedule, then one record per line.
 
 use super::{Request, Schedule};
-use crate::answer::{Answer, Certainty, Line, Span, Summary};
+use crate::answer::{Answer, Certainty, Line, Row, Span, Summary};
 use crate::time::Micros;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,14 @@ pub struct RecordedAnswer {
     pub summary: Summary,
     pub lines: Vec<RecordedLine>,
     pub traces: Vec<RecordedTrace>,
+    /// The node and the count of each row.
+    pub rows: Vec<(Option<String>, u64)>,
+}
+
+impl RecordedAnswer {
+    pub fn count_records(&self) -> usize {
+        self.lines.len() + self.traces.len() + self.rows.len()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +50,8 @@ pub struct RecordedTrace {
     /// The trace's number, or its ID if the schedule has no such trace.
     pub number: Result<u64, String>,
     pub certainty: Certainty,
+    pub has_reason: bool,
+    pub match_time: Micros,
     pub is_truncated: bool,
     pub spans: Vec<Span>,
     pub events: Vec<RecordedLine>,
@@ -65,10 +75,13 @@ impl Record {
             Some(number) => RecordedLine::Scheduled(number),
             None => RecordedLine::Unknown(Box::new(line)),
         };
+        let record_row = |mut row: Row| (row.group.remove("node").flatten(), row.count);
         let record_answer = |answer: Answer| {
             let traces = answer.traces.into_iter().map(|trace| RecordedTrace {
                 number: schedule.parse_trace_id(&trace.trace_id).ok_or(trace.trace_id),
                 certainty: trace.certainty,
+                has_reason: trace.reason.is_some(),
+                match_time: trace.match_time,
                 is_truncated: trace.truncated,
                 spans: trace.spans,
                 events: trace.events.into_iter().map(record_line).collect(),
@@ -77,6 +90,7 @@ impl Record {
                 exit_code: answer.exit_code,
                 summary: answer.summary,
                 traces: traces.collect(),
+                rows: answer.rows.into_iter().map(record_row).collect(),
                 lines: answer.lines.into_iter().map(record_line).collect(),
             }
         };

@@ -1,9 +1,9 @@
 //! The queries of the load, each with its meaning in terms of the schedule's events.
 
 use super::schedule::{Event, Kind, Schedule};
-use crate::Query;
 use crate::random::draw_plan;
 use crate::time::{HOUR, Micros, SECOND};
+use crate::{Grouping, Operation, Query};
 use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -36,6 +36,8 @@ const PATTERNS: [(&str, &[Kind]); 5] = [
 pub enum Probe {
     /// A search with the filter of this index.
     Filter(usize),
+    /// The counts by node for the filter of this index.
+    Stats(usize),
     /// A search for the order number of this trace, which occurs in one line.
     Order(u64),
     /// A search for all events of this node.
@@ -49,6 +51,7 @@ pub enum Probe {
 impl Probe {
     pub const EVERY_LINE: Probe = Probe::Filter(0);
     pub const FLAGSHIP: Probe = Probe::Pattern(0);
+    pub const ABSENCE: Probe = Probe::Pattern(3);
 
     pub(super) fn get_pattern(self) -> Option<(&'static str, &'static [Kind])> {
         if let Probe::Pattern(index) = self { Some(PATTERNS[index]) } else { None }
@@ -56,7 +59,7 @@ impl Probe {
 
     pub(super) fn matches_line(self, event: &Event) -> bool {
         match self {
-            Probe::Filter(index) => FILTERS[index].1.contains(&event.kind),
+            Probe::Filter(index) | Probe::Stats(index) => FILTERS[index].1.contains(&event.kind),
             Probe::Order(trace) => event.kind == Kind::Received && event.get_trace_number() == trace,
             Probe::Node(node) => event.node == node,
             Probe::Pattern(_) | Probe::Trace(_) => false,
@@ -88,12 +91,13 @@ impl Request {
         let window = end - length..if end == now { now + 5 * SECOND } else { end };
         let trace = schedule.get_first_trace(rng.random_range(window.start..end));
         let plan = if rng.random() { draw_plan(rng) } else { Vec::new() };
-        let probe = match rng.random_range(0..12) {
+        let probe = match rng.random_range(0..13) {
             0..3 => Probe::Filter(rng.random_range(0..FILTERS.len())),
             3 => Probe::Order(trace),
             4 => Probe::Node(rng.random_range(0..schedule.node_count)),
             5..7 => Probe::FLAGSHIP,
             7..10 => Probe::Pattern(rng.random_range(0..PATTERNS.len())),
+            10 => Probe::Stats(rng.random_range(0..FILTERS.len())),
             _ => {
                 let window = schedule.start - HOUR..now + HOUR;
                 return Request {
@@ -118,6 +122,10 @@ impl Request {
         let window = self.window.clone();
         let query = match self.probe {
             Probe::Filter(index) => Query::search(FILTERS[index].0, window),
+            Probe::Stats(index) => Query {
+                grouping: Grouping { by: vec!["node".into()], ..Grouping::default() },
+                ..Query::new(Operation::Stats { filter: FILTERS[index].0.into() }, window)
+            },
             Probe::Order(trace) => Query::search(&format!("o{trace}"), window),
             Probe::Node(node) => Query::search(&format!("node:{}", Schedule::get_node_name(node)), window),
             Probe::Pattern(index) => Query::traces(PATTERNS[index].0, window),

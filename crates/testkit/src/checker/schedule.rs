@@ -11,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub const TICK: Micros = 100 * MILLISECOND;
 pub const MAX_TRACE_DURATION: Micros = 8 * SECOND;
 pub const MAX_EVENTS_PER_TRACE: u64 = 100;
+/// The files of each node's two streams.
+pub const LOG_NAMES: [&str; 2] = ["app.log", "worker.log"];
 /// Two nodes' clocks differ by at most twice this, which is the default skew bound.
 const MAX_CLOCK_OFFSET: Micros = 250 * MILLISECOND;
 
@@ -60,8 +62,14 @@ impl Event {
         self.number / MAX_EVENTS_PER_TRACE
     }
 
+    /// An index into [`LOG_NAMES`].
+    pub fn get_log_index(&self) -> usize {
+        usize::from(self.kind == Kind::Work)
+    }
+
+    /// Unique in the cluster.
     pub fn get_stream(&self) -> u32 {
-        2 * self.node + u32::from(self.kind == Kind::Work)
+        2 * self.node + self.get_log_index() as u32
     }
 }
 

@@ -1,7 +1,7 @@
 //! One node's application: it writes its share of the schedule in real time, and rotates its logs.
 
 use super::journal::{Journal, TickState};
-use super::schedule::{Event, MAX_TRACE_DURATION, Schedule, TICK};
+use super::schedule::{Event, LOG_NAMES, MAX_TRACE_DURATION, Schedule, TICK};
 use crate::rotation::{RotatingLog, Scheme};
 use crate::time::{Micros, SECOND, get_now, parse_duration, sleep_until};
 use anyhow::Result;
@@ -33,10 +33,10 @@ pub fn run_writer(schedule: &Schedule, options: &WriterOptions) -> Result<()> {
     let clock_offset = if options.system_clock_is_offset { schedule.get_clock_offset(node) } else { 0 };
     std::fs::create_dir_all(&options.logs)?;
     let journal = Journal::open(&Journal::get_path(&options.journals, node), schedule.get_tick_count())?;
-    let open_log = |name: &str, index| {
-        RotatingLog::open(options.logs.join(name), Scheme::ALL[(node as usize + index) % 3])
+    let open_log = |index: usize| {
+        RotatingLog::open(options.logs.join(LOG_NAMES[index]), Scheme::ALL[(node as usize + index) % 3])
     };
-    let mut logs = [open_log("app.log", 0)?, open_log("worker.log", 1)?];
+    let mut logs = [open_log(0)?, open_log(1)?];
     let ticks_per_rotation = (options.rotation_interval / TICK).max(SECOND / TICK) as usize;
 
     let first_tick = schedule.get_tick(get_now() - clock_offset);
@@ -76,7 +76,7 @@ fn render_batches(schedule: &Schedule, mut events: Vec<Event>) -> [String; 2] {
     events.sort_by_key(|event| (event.true_time, event.number));
     let mut batches = [String::new(), String::new()];
     for event in events {
-        let batch = &mut batches[event.get_stream() as usize % 2];
+        let batch = &mut batches[event.get_log_index()];
         batch.extend(schedule.render_line(&event).text);
         batch.push('\n');
     }
