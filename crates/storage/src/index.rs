@@ -11,6 +11,7 @@ pub mod merge;
 pub mod postings;
 pub mod section;
 pub mod segment;
+pub mod stored_rows;
 pub mod trace_directory;
 pub mod words;
 

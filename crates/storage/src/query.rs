@@ -12,6 +12,7 @@ mod report;
 mod scan;
 mod select;
 mod sinks;
+mod stored;
 mod task;
 mod traces;
 mod verdicts;

@@ -42,6 +42,20 @@ fn load_word(bytes: &[u8]) -> u64 {
     }
 }
 
+/// What [`write_fixed_column`] wrote, and the bytes after it.
+pub struct FixedColumn<'a> {
+    bytes: &'a [u8],
+    width: usize,
+    mask: u64,
+}
+
+impl FixedColumn<'_> {
+    #[inline]
+    pub fn get(&self, index: usize) -> u64 {
+        load_word(&self.bytes[index * self.width..]) & self.mask
+    }
+}
+
 /// Reads what the `write_` functions wrote.
 pub struct Decoder<'a>(pub &'a [u8]);
 
@@ -51,20 +65,12 @@ impl<'a> Decoder<'a> {
         self.0.split_off(..length).ok_or(IndexError::Corrupt("length"))
     }
 
-    /// Appends `convert` applied to each of `count` values to `output`.
     #[inline]
-    pub fn read_fixed_column<T>(
-        &mut self,
-        count: usize,
-        output: &mut Vec<T>,
-        convert: impl Fn(u64) -> T,
-    ) -> Result<()> {
+    pub fn read_fixed_column(&mut self, count: usize) -> Result<FixedColumn<'a>> {
         let width = usize::from(self.read_bytes(1)?[0]);
         ensure(width <= 8, "column width")?;
-        let (bytes, mask) = (self.0, !u64::MAX.unbounded_shl(8 * width as u32));
-        self.read_bytes(count.saturating_mul(width))?;
-        output.extend((0..count).map(|index| convert(load_word(&bytes[index * width..]) & mask)));
-        Ok(())
+        let column = FixedColumn { bytes: self.0, width, mask: !u64::MAX.unbounded_shl(8 * width as u32) };
+        self.read_bytes(count.saturating_mul(width)).map(|_| column)
     }
 
     #[inline]

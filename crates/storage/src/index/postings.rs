@@ -2,10 +2,27 @@
 //! list of their own, so that a query for it reads a few contiguous bytes and not every block.
 
 use super::block::{Block, Rows};
-use super::codec::{Decoder, Result, ensure, write_fixed_column};
-use super::decimal::Decimal;
+use super::codec::{Decoder, Result, ensure};
 use super::dictionary::{Dictionary, Shape};
+use super::section::{Section, SectionWriter};
+use super::stored_rows::{encode_details, encode_keys};
 use insitu_query::varint::write_varint;
+use serde::{Deserialize, Serialize};
+use std::io::Write;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StoredList<T> {
+    pub keys: T,
+    pub details: T,
+}
+
+/// Where the lists of a segment are.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListSections {
+    /// By shape.
+    pub postings: Vec<Section>,
+    pub stored: Vec<StoredList<Section>>,
+}
 
 /// Block numbers as differences, each followed by its payload.
 #[derive(Clone, Default)]
@@ -19,11 +36,20 @@ impl List {
         write_varint(&mut self.bytes, (block - std::mem::replace(&mut self.last_block, block)).into());
         write_varint(&mut self.bytes, value as u64);
     }
+
+    /// Adds the bytes that `encode` writes to `buffer`, after their length.
+    fn add_payload(&mut self, block: u32, buffer: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
+        buffer.clear();
+        encode(buffer);
+        self.add_entry(block, buffer.len());
+        self.bytes.extend_from_slice(buffer);
+    }
 }
 
 pub struct PostingsWriter {
-    /// By shape, and then by stored list.
-    lists: Vec<List>,
+    /// By shape.
+    postings: Vec<List>,
+    stored_lists: Vec<StoredList<List>>,
     /// Of the current block: the rows of each shape, and the stored rows with their lists.
     row_counts: Vec<usize>,
     stored_rows: Vec<(u32, u32)>,
@@ -33,7 +59,8 @@ pub struct PostingsWriter {
 impl PostingsWriter {
     pub fn new(dictionary: &Dictionary) -> PostingsWriter {
         PostingsWriter {
-            lists: vec![List::default(); dictionary.shapes.len() + dictionary.stored_list_count as usize],
+            postings: vec![List::default(); dictionary.shapes.len()],
+            stored_lists: vec![StoredList::default(); dictionary.stored_list_count as usize],
             row_counts: vec![0; dictionary.shapes.len()],
             stored_rows: Vec::new(),
             buffer: Vec::new(),
@@ -48,50 +75,48 @@ impl PostingsWriter {
         }
         for &shape in &rows.shapes {
             if let row_count @ 1.. = std::mem::take(&mut self.row_counts[shape as usize]) {
-                self.lists[shape as usize].add_entry(block_index, row_count);
+                self.postings[shape as usize].add_entry(block_index, row_count);
             }
         }
         self.stored_rows.sort_unstable();
         for group in self.stored_rows.chunk_by(|left, right| left.0 == right.0) {
-            self.buffer.clear();
-            encode_rows(group.iter().map(|&(_, row)| row as usize), block, rows, shapes, &mut self.buffer);
-            let list = &mut self.lists[shapes.len() + group[0].0 as usize];
-            list.add_entry(block_index, self.buffer.len());
-            list.bytes.extend_from_slice(&self.buffer);
+            let selected: Vec<usize> = group.iter().map(|&(_, row)| row as usize).collect();
+            let StoredList { keys, details } = &mut self.stored_lists[group[0].0 as usize];
+            keys.add_payload(block_index, &mut self.buffer, |bytes| {
+                encode_keys(&selected, block, rows, bytes)
+            });
+            details.add_payload(block_index, &mut self.buffer, |bytes| {
+                encode_details(&selected, block, rows, shapes, bytes)
+            });
         }
     }
 
     pub fn get_size(&self) -> usize {
-        self.lists.iter().map(|list| list.bytes.len()).sum()
+        let stored_lists = self.stored_lists.iter().flat_map(|list| [&list.keys, &list.details]);
+        self.postings.iter().chain(stored_lists).map(|list| list.bytes.len()).sum()
     }
 
-    /// The postings of each shape, and then the stored lists.
-    pub fn into_lists(self) -> impl Iterator<Item = Vec<u8>> {
-        self.lists.into_iter().map(|list| list.bytes)
+    /// Keeps the postings of each rare message together, so that one read fetches them.
+    pub fn write_lists(
+        self,
+        writer: &mut SectionWriter<impl Write>,
+        shapes: &[Shape],
+    ) -> Result<ListSections> {
+        let mut shape_ids: Vec<usize> = (0..shapes.len()).collect();
+        shape_ids.sort_by_key(|&id| shapes[id].stored_list);
+        let mut postings = vec![Section::default(); shapes.len()];
+        for id in shape_ids {
+            postings[id] = writer.write_section(&self.postings[id].bytes)?;
+        }
+        let mut stored = vec![StoredList::default(); self.stored_lists.len()];
+        for (sections, list) in stored.iter_mut().zip(&self.stored_lists) {
+            sections.keys = writer.write_section(&list.keys.bytes)?;
+        }
+        for (sections, list) in stored.iter_mut().zip(&self.stored_lists) {
+            sections.details = writer.write_section(&list.details.bytes)?;
+        }
+        Ok(ListSections { postings, stored })
     }
-}
-
-fn encode_rows(
-    selected: impl ExactSizeIterator<Item = usize> + Clone,
-    block: &Block,
-    rows: &Rows,
-    shapes: &[Shape],
-    output: &mut Vec<u8>,
-) {
-    write_varint(output, selected.len() as u64);
-    write_fixed_column(output, selected.clone().map(|row| rows.shapes[row].into()));
-    write_fixed_column(output, selected.clone().map(|row| rows.starts[row].into()));
-    write_fixed_column(
-        output,
-        selected.clone().map(|row| (rows.get_end(row, block) - rows.starts[row]).into()),
-    );
-    write_fixed_column(
-        output,
-        selected.clone().map(|row| rows.times[row].wrapping_sub(block.times.min) as u64),
-    );
-    write_fixed_column(output, selected.clone().map(|row| rows.get_fingerprint(row)));
-    let numbers = selected.flat_map(|row| rows.get_numbers(row, &shapes[rows.shapes[row] as usize]));
-    write_fixed_column(output, numbers.map(|number| number.0));
 }
 
 /// Visits each block of a list, with the decoder after its block number.
@@ -118,64 +143,11 @@ pub fn read_postings(bytes: &[u8], block_count: usize, mut visit: impl FnMut(usi
     })
 }
 
-/// Visits each block of a stored list, with the position of its rows in `bytes`.
+/// Visits each block of a stored list's keys or details, with the position of its entry in `bytes`.
 pub fn read_stored_list(bytes: &[u8], block_count: usize, mut visit: impl FnMut(usize, usize)) -> Result<()> {
     read_list(bytes, block_count, |block, decoder| {
         let length = decoder.read_varint()? as usize;
         visit(block, bytes.len() - decoder.0.len());
         decoder.read_bytes(length).map(drop)
     })
-}
-
-/// Replaces `rows` with the stored rows of `block` that start each of `entries`, in file order.
-pub fn decode_stored_rows<'a>(
-    entries: impl Iterator<Item = &'a [u8]>,
-    block: &Block,
-    shapes: &[Shape],
-    rows: &mut Rows,
-) -> Result<()> {
-    rows.clear();
-    rows.fingerprints.push(0);
-    for mut decoder in entries.map(Decoder) {
-        let (first_row, count) = (rows.shapes.len(), decoder.read_varint()? as usize);
-        ensure(count <= block.row_count.min(block.length) as usize, "stored row count")?;
-        decoder.read_fixed_column(count, &mut rows.shapes, |shape| shape as u32)?;
-        decoder.read_fixed_column(count, &mut rows.starts, |start| start as u32)?;
-        decoder.read_fixed_column(count, &mut rows.ends, |length| length as u32)?;
-        decoder
-            .read_fixed_column(count, &mut rows.times, |time| block.times.min.wrapping_add(time as i64))?;
-        decoder.read_fixed_column(count, &mut rows.fingerprints, |fingerprint| fingerprint)?;
-        ensure(
-            rows.shapes[first_row..].iter().all(|&shape| (shape as usize) < shapes.len()),
-            "stored shape",
-        )?;
-        let number_count = rows.extend_first_numbers(shapes);
-        decoder.read_fixed_column(number_count, &mut rows.numbers, Decimal)?;
-    }
-    rows.ends.iter_mut().zip(&rows.starts).for_each(|(end, start)| *end = end.saturating_add(*start));
-    rows.traces.extend(1..=rows.shapes.len() as u32);
-    if !rows.starts.is_sorted() {
-        // The traces hold the permutation, since each row has its own fingerprint.
-        rows.traces.sort_by_key(|&trace| rows.starts[trace as usize - 1]);
-        for column in [&mut rows.shapes, &mut rows.starts, &mut rows.ends, &mut rows.first_numbers] {
-            permute(column, &rows.traces);
-        }
-        permute(&mut rows.times, &rows.traces);
-    }
-    let next_starts = rows.starts.iter().skip(1).chain([&block.length]);
-    ensure(
-        rows.starts
-            .iter()
-            .zip(&rows.ends)
-            .zip(next_starts)
-            .all(|((start, end), next)| start < end && end <= next),
-        "stored row",
-    )
-}
-
-/// `order` has the new sequence, counting from 1.
-fn permute<T: Copy>(column: &mut Vec<T>, order: &[u32]) {
-    let length = column.len();
-    order.iter().for_each(|&position| column.push(column[position as usize - 1]));
-    column.drain(..length);
 }

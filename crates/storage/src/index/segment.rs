@@ -11,7 +11,7 @@ use super::block::{Block, BlockWriter, Rows};
 use super::codec::{IndexError, Result, ensure};
 use super::dictionary::Dictionary;
 use super::directory::Directory;
-use super::postings::PostingsWriter;
+use super::postings::{ListSections, PostingsWriter};
 use super::section::{Section, SectionReader, SectionWriter};
 use crate::scan_cache::{Chunk, Head};
 use insitu_query::store::Work;
@@ -102,8 +102,7 @@ fn are_consecutive<'a>(mut ranges: impl Iterator<Item = &'a Range<u32>>) -> bool
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ShapeTable {
     pub dictionary: Dictionary,
-    /// The postings of each shape, and then the stored lists.
-    pub lists: Vec<Section>,
+    pub lists: ListSections,
 }
 
 pub struct Segment {
@@ -141,7 +140,8 @@ impl Segment {
         let (table, size): (ShapeTable, _) = self.reader.read_value(self.header.shape_table, work)?;
         table.dictionary.validate()?;
         ensure(
-            table.lists.len() == table.dictionary.shapes.len() + table.dictionary.stored_list_count as usize,
+            table.lists.postings.len() == table.dictionary.shapes.len()
+                && table.lists.stored.len() == table.dictionary.stored_list_count as usize,
             "shape table",
         )?;
         let choice_count: usize = table.dictionary.choices.iter().map(Vec::len).sum();
@@ -230,11 +230,7 @@ impl<W: Write> SegmentWriter<W> {
         words: Directory,
         write_traces: impl FnOnce(&mut SectionWriter<W>) -> Result<Directory>,
     ) -> Result<W> {
-        let lists = self
-            .postings
-            .into_lists()
-            .map(|list| self.sections.write_section(&list))
-            .collect::<Result<_>>()?;
+        let lists = self.postings.write_lists(&mut self.sections, &self.dictionary.shapes)?;
         let header = Header {
             fingerprint_seed,
             extents,

@@ -12,7 +12,7 @@ use super::verify::Verifier;
 use crate::index::block::{Block, BlockReader, Column, Rows};
 use crate::index::codec::Result;
 use crate::index::decimal::Decimal;
-use crate::index::postings::decode_stored_rows;
+use crate::index::stored_rows::decode_stored_rows;
 use insitu_query::pattern::StepMask;
 use std::ops::ControlFlow;
 
@@ -80,7 +80,11 @@ impl NodeSnapshot {
                 Demand::Groups if plan.is_grouped(task) && output.add_postings(&view) => {}
                 _ => {
                     self.report_progress()?;
-                    if let Err(error) = view.find_matches(&mut matches, &mut verifier, &mut output) {
+                    let result = match plan.has_tuple_keys(task) {
+                        true => plan.add_stored_tuples(task, &mut output.batch),
+                        false => view.find_matches(&mut matches, &mut verifier, &mut output),
+                    };
+                    if let Err(error) = result {
                         plan.segment.mark_damaged(&error);
                         output.batch.flush(task.file, sink)?;
                         self.select_by_scan(selection, &ScanTask::from_block(task.file, view.block), sink)?;
@@ -165,13 +169,7 @@ impl BlockView<'_> {
         {
             return 0;
         }
-        if self.task.overlapping_steps == self.task.containing_steps {
-            return self.task.containing_steps;
-        }
-        let steps = self.plan.decider.predicates.selection.steps.iter().enumerate();
-        steps.fold(0, |mask, (step, (_, window))| {
-            mask | StepMask::from(window.contains(rows.times[row])) << step
-        })
+        self.task.get_steps_at(rows.times[row], self.plan.decider.predicates.selection)
     }
 
     /// Adds the block's matches to `output`, or nothing if it returns an error.

@@ -168,7 +168,7 @@ impl<'a> Output<'a> {
     }
 
     fn add_projected(&mut self, view: &BlockView<'_>, matches: &[RowMatch]) {
-        if self.projection.get_width() == 0 && self.projection.aggregate.is_none() {
+        if self.projection.is_empty() {
             return self.push_tuples(view, matches);
         }
         let (rows, shapes) = (view.get_rows(), self.plan.decider.get_shapes());

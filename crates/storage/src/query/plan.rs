@@ -5,11 +5,12 @@ use super::decide::Decider;
 use super::predicates::Predicates;
 use super::scan::get_task_bytes;
 use super::select::{Demand, Sink};
+use super::stored::StoredEntries;
 use super::task::BlockTask;
 use super::verdicts::{VerdictTables, run_probes};
 use crate::index::block::Block;
 use crate::index::codec::Result;
-use crate::index::postings::{read_postings, read_stored_list};
+use crate::index::postings::{StoredList, read_postings};
 use crate::index::segment::Segment;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, TASK_COST};
@@ -19,6 +20,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+const STORED_KEY_COST: Cost = 4;
 const STORED_ROW_COST: Cost = 12;
 const COLUMN_ROW_COST: Cost = 5;
 const UNKNOWN_ROW_COST: Cost = 100;
@@ -55,9 +57,7 @@ pub struct SegmentPlan<'a> {
     pub counts: Vec<u64>,
     /// By task, and only for an aggregate.
     pub postings: Vec<TaskPosting>,
-    /// The index of each task that has stored rows, with their position in `stored_bytes`.
-    stored: Vec<(u32, usize)>,
-    stored_bytes: Vec<u8>,
+    pub stored: StoredList<StoredEntries>,
     /// The oldest match is before this time.
     first_match_bound: Micros,
     /// Newest first.
@@ -84,8 +84,7 @@ impl<'a> SegmentPlan<'a> {
             tasks: Vec::new(),
             counts: Vec::new(),
             postings: Vec::new(),
-            stored: Vec::new(),
-            stored_bytes: Vec::new(),
+            stored: StoredList::default(),
             first_match_bound: Micros::MAX,
             groups: Vec::new(),
         };
@@ -174,8 +173,9 @@ impl<'a> SegmentPlan<'a> {
         let (shapes, step_count) = (&table.dictionary.shapes, selection.steps.len());
         let used_tables = self.tables.iter().filter(|table| !table.visited_steps.is_empty());
         let may_match = |&id: &usize| used_tables.clone().any(|table| table.verdicts[id].get_possible() != 0);
-        let shape_ids: Vec<usize> = (0..shapes.len()).filter(may_match).collect();
-        let sections: Vec<_> = shape_ids.iter().map(|&id| table.lists[id]).collect();
+        let mut shape_ids: Vec<usize> = (0..shapes.len()).filter(may_match).collect();
+        shape_ids.sort_unstable_by_key(|&id| (table.lists.postings[id].start, table.lists.postings[id].end));
+        let sections: Vec<_> = shape_ids.iter().map(|&id| table.lists.postings[id]).collect();
         let mut list_ids = BTreeSet::new();
         self.counts = vec![0; self.tasks.len() * step_count];
         self.segment.reader.read_sections(&sections, work, |index, bytes| {
@@ -210,46 +210,8 @@ impl<'a> SegmentPlan<'a> {
         Ok(list_ids)
     }
 
-    /// Reads the stored lists `list_ids`, if that is less than the columns of the blocks that could use them.
-    fn add_stored_rows(
-        &mut self,
-        list_ids: &BTreeSet<u32>,
-        task_indexes: &[u32],
-        work: &Work,
-        sink: &dyn Sink,
-    ) -> Result<()> {
-        let table = &self.decider.table;
-        let sections: Vec<_> =
-            list_ids.iter().map(|&id| table.lists[table.dictionary.shapes.len() + id as usize]).collect();
-        let users = self.tasks.iter().filter(|task| !task.needs_columns && self.needs_rows(task, sink));
-        let column_bytes: u64 =
-            users.flat_map(|task| self.blocks[task.block].column_sizes).map(u64::from).sum();
-        if column_bytes
-            <= sections.iter().map(|section| u64::from(section.end.saturating_sub(section.start))).sum()
-        {
-            return Ok(());
-        }
-        let ranges = self.segment.reader.read_payloads(&sections, work, &mut self.stored_bytes)?;
-        for range in ranges {
-            read_stored_list(&self.stored_bytes[range.clone()], self.blocks.len(), |block, position| {
-                let is_used =
-                    self.tasks.get(task_indexes[block] as usize).is_some_and(|task| !task.needs_columns);
-                self.stored.extend(is_used.then_some((task_indexes[block], range.start + position)));
-            })?;
-        }
-        for (index, range) in group_by_task(&mut self.stored, |entry| entry.0) {
-            self.tasks[index].stored = range;
-        }
-        Ok(())
-    }
-
-    /// The bytes from the start of each entry of stored rows of `task`.
-    pub fn list_stored_rows(&self, task: &BlockTask<'_>) -> impl Iterator<Item = &[u8]> {
-        self.stored[task.stored.clone()].iter().map(|&(_, position)| &self.stored_bytes[position..])
-    }
-
     /// Whether `sink`, as it is now, needs more than the postings of `task`.
-    fn needs_rows(&self, task: &BlockTask<'_>, sink: &dyn Sink) -> bool {
+    pub fn needs_rows(&self, task: &BlockTask<'_>, sink: &dyn Sink) -> bool {
         task.row_count > 0
             && match sink.get_demand(task.window) {
                 Demand::Nothing => false,
@@ -270,6 +232,7 @@ impl<'a> SegmentPlan<'a> {
         }
         let row_cost = match task.stored.is_empty() {
             true => Cost::from(block.row_count) * COLUMN_ROW_COST,
+            false if self.has_tuple_keys(task) => Cost::from(task.row_count) * STORED_KEY_COST,
             false => Cost::from(task.row_count) * STORED_ROW_COST,
         };
         let inflates = task.unknown_count > 0 && task.file.content.generation.is_compressed;
@@ -309,7 +272,7 @@ impl<'a> SegmentPlan<'a> {
 }
 
 /// Sorts `entries` by task, and returns each task's index with its range of them.
-fn group_by_task<T>(entries: &mut [T], get_task: impl Fn(&T) -> u32) -> Vec<(usize, Range<usize>)> {
+pub fn group_by_task<T>(entries: &mut [T], get_task: impl Fn(&T) -> u32) -> Vec<(usize, Range<usize>)> {
     // The stable sort merges the ascending runs that the lists have left.
     entries.sort_by_key(&get_task);
     let mut end = 0;

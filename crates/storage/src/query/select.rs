@@ -125,6 +125,12 @@ impl<'a> Projection<'a> {
         self.aggregate.is_some_and(|spec| spec.by == GroupBy::FieldName)
     }
 
+    /// Whether a match is only its tuple.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.targets.is_empty() && self.aggregate.is_none()
+    }
+
     #[inline]
     pub fn get_width(&self) -> usize {
         self.targets.len() + usize::from(self.has_field_names())

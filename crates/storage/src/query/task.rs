@@ -6,6 +6,7 @@ use super::verdicts::VerdictTable;
 use crate::content::TimeRange;
 use crate::index::block::Block;
 use crate::layout::LogFile;
+use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use std::ops::Range;
@@ -88,6 +89,16 @@ impl<'a> BlockTask<'a> {
             }
         }
         Some(verdict.matched & self.containing_steps)
+    }
+
+    /// The steps whose windows contain `time`, which is that of one of the block's events.
+    #[inline]
+    pub fn get_steps_at(&self, time: Micros, selection: &Selection<'_>) -> StepMask {
+        if self.overlapping_steps == self.containing_steps {
+            return self.containing_steps;
+        }
+        let steps = selection.steps.iter().enumerate();
+        steps.fold(0, |mask, (step, (_, window))| mask | StepMask::from(window.contains(time)) << step)
     }
 
     /// Whether the postings give the number of matches of each step.
