@@ -31,13 +31,7 @@ pub(crate) async fn join_partition(
     let _reservation = session.reserve_memory(get_join_memory(task.expected_bytes)).await?;
     let is_direct =
         session.get_request().options.plan.direct_shuffle.unwrap_or(session.grid.is_fully_connected());
-    let pull = Call {
-        number: call.number,
-        task: Task::ReadPartition(task.partition),
-        targets: task.senders.clone(),
-
-        silences: call.silences.clone(),
-    };
+    let pull = call.replace_task(Task::ReadPartition(task.partition), task.senders.clone());
     let mut reply = Tree::new(session, is_direct).gather(&pull, control, &task.lost).await;
     let batches = std::mem::take(&mut reply.output.batches);
     reply.output.join_result = Some(Box::new(join_locally(session, task.clone(), batches).await?));

@@ -154,7 +154,7 @@ impl Callee<'_> {
                     if poll.is_heard {
                         session.confirm_contact();
                     }
-                    self.wire.writer.send(&ToCaller::Heartbeat(control.get_pending())).await.ok();
+                    self.wire.writer.send(&control.build_heartbeat()).await.ok();
                 }
                 ToCallee::Stop => control.stop.cancel(),
                 ToCallee::End { stalled } => return end_session(session, stalled),

@@ -1,7 +1,7 @@
 //! The grid peers of one agent, and which of them are suspects.
 //!
-//! A suspect is a peer that has been silent through a whole wait. It gets no role and only a short wait, and
-//! it is pinged until it answers.
+//! A suspect is a peer that has left a poll or a ping unanswered. It gets no role and only the rest of its
+//! stall timeout, and it is pinged until it answers.
 
 use crate::config::Metrics;
 use crate::protocol::NodeIndex;
@@ -50,11 +50,16 @@ impl Peers {
 
     /// Only a ping can clear a suspect, so a node that is not a peer just gets no role for a while.
     pub fn add_suspect(&self, node: NodeIndex, silence: Duration) {
-        let mut states = self.states.lock();
-        let Some(state) = states.get_mut(&node) else {
+        if !self.states.lock().contains_key(&node) {
             self.remote_stalls.lock().insert(node, Instant::now());
-            return;
-        };
+        }
+        self.add_silence(node, silence);
+    }
+
+    /// Records that `node` has been silent for at least `silence`, if it is a peer.
+    pub fn add_silence(&self, node: NodeIndex, silence: Duration) {
+        let mut states = self.states.lock();
+        let Some(state) = states.get_mut(&node) else { return };
         let previous_silence = state.silence;
         state.silence = previous_silence.max(silence);
         if previous_silence.is_zero() {

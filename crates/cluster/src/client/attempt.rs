@@ -18,6 +18,8 @@ pub(super) struct Attempt {
     pub messages: BoxStream<'static, Result<Option<ToClient>, WireError>>,
     pub is_connected: bool,
     pub silence: Duration,
+    /// The time from the connection to the last message.
+    pub active_time: Duration,
     pub lost: Vec<Loss>,
     /// The records that no cursor can resume after, which are held back until the summary.
     pub held_records: Vec<Record>,
@@ -69,6 +71,7 @@ impl Attempt {
             messages,
             is_connected: false,
             silence: Duration::ZERO,
+            active_time: Duration::ZERO,
             lost: Vec::new(),
             held_records: Vec::new(),
             held_events: Vec::new(),

@@ -126,13 +126,19 @@ impl Failover {
     fn hedge_silent_attempts(&mut self) -> Result<(), ClientError> {
         let silence = self.attempts.iter().map(|attempt| attempt.silence).min().unwrap_or(Duration::MAX);
         let min_delay = if self.attempts.len() > 1 { MAX_HEDGE_DELAY / 2 } else { MAX_HEDGE_DELAY };
-        // A hedge repeats all work so far, so a query that has run for long waits longer.
-        let hedge_delay =
-            (self.started.0.elapsed() / HEDGE_DELAY_DIVISOR).clamp(min_delay, MAX_LATE_HEDGE_DELAY);
+        // A hedge repeats all work of an attempt, so one that has run for long is awaited longer. The longest
+        // silence spaces the hedges out while no coordinator answers.
+        let max_attempt_silence =
+            self.attempts.iter().map(|attempt| attempt.silence).max().unwrap_or_default();
+        let get_hedge_delay = |attempt: &Attempt| {
+            (attempt.active_time.max(max_attempt_silence) / HEDGE_DELAY_DIVISOR)
+                .clamp(min_delay, MAX_LATE_HEDGE_DELAY)
+        };
         let options = &self.request.options;
         let max_silence = MAX_SILENCE.min(to_duration(options.timeout) + 2 * MAX_HEDGE_DELAY);
         let is_overdue = |attempt: &Attempt| {
-            attempt.silence >= if attempt.is_connected { hedge_delay } else { CONNECT_HEDGE_DELAY }
+            attempt.silence
+                >= if attempt.is_connected { get_hedge_delay(attempt) } else { CONNECT_HEDGE_DELAY }
         };
         if self.attempts.iter().all(is_overdue)
             && self.attempts.len() < MAX_CONCURRENT_ATTEMPTS
@@ -220,7 +226,7 @@ impl Failover {
     fn accept_message(&mut self, index: usize, message: Option<ToClient>) -> Vec<Record> {
         self.candidates.extend(self.attempts.drain(index + 1..).map(|attempt| attempt.coordinator_index));
         let attempt = &mut self.attempts[index];
-        attempt.silence = Duration::ZERO;
+        attempt.active_time += std::mem::take(&mut attempt.silence);
         self.client.preferred_coordinator.store(attempt.coordinator_index, Relaxed);
         match message {
             Some(ToClient::Progress(progress)) => return vec![Record::Progress(progress)],
@@ -278,16 +284,25 @@ impl Failover {
     }
 
     /// A trace that got a newer event between two coordinators' snapshots may have moved ahead of the cursor.
+    /// With a lost node the count cannot show that, so any window that can still get events is flagged.
     fn check_trace_count(&self, summary: &mut Summary) {
         let (Some(resume), Operation::Traces { .. }) = (&self.resume, &self.request.operation) else {
             return;
         };
         summary.returned = resume.returned_count;
         let expected_count = summary.count.total.min(self.request.options.limit.unwrap_or(u64::MAX));
-        if self.is_resumed && summary.returned < expected_count && summary.status == Status::Complete {
+        let may_lack_matches = match summary.status {
+            Status::Complete => summary.returned < expected_count,
+            Status::Partial => {
+                self.request.window.until > resume.started.saturating_sub(self.request.options.settle)
+            }
+            Status::Truncated | Status::Refused => false,
+        };
+        if self.is_resumed && may_lack_matches {
             summary.status = Status::Truncated;
-            summary.reason =
-                Some("the coordinator failed, and the matches changed before another took over".into());
+            summary.reason = Some(
+                "the coordinator failed, and the matches may have changed before another took over".into(),
+            );
         }
     }
 }

@@ -4,6 +4,7 @@ mod connection;
 mod coverage;
 mod lines;
 mod planner;
+mod probes;
 mod selection;
 mod simple_operations;
 mod timeline_builder;
@@ -53,6 +54,10 @@ struct Coordinator<'a> {
     call_count: u32,
     /// What the client has waited for other coordinators. Only the first call carries it.
     silences: Vec<(NodeIndex, Micros)>,
+    /// Collects the silences that probes find.
+    probe_control: Arc<CallControl>,
+    /// See [`Call::is_delayed`].
+    is_delayed: bool,
     /// The number of lost nodes that the client knows of.
     announced_lost_count: usize,
     findings: Findings,
@@ -111,19 +116,19 @@ impl<'a> Coordinator<'a> {
         silences: Vec<(NodeIndex, Micros)>,
     ) -> Coordinator<'a> {
         let (request, resume) = (session.get_request(), session.query.resume.as_deref());
-
-        let is_flat = request.options.plan.flat_fan_out.unwrap_or(session.grid.is_fully_connected());
         Coordinator {
             session,
             request,
             output,
             activity,
             started,
-            tree: Tree::new(session, is_flat),
+            tree: Tree::new(session, is_flat(session)),
             coverage: CoverageTracker::new(session),
             usage: QueryUsage::new(session.own_node),
             call_count: 0,
             silences,
+            probe_control: Arc::default(),
+            is_delayed: false,
             announced_lost_count: 0,
             findings: Findings {
                 count: Count { exact: true, ..Count::default() },
@@ -151,16 +156,22 @@ impl<'a> Coordinator<'a> {
     async fn gather(&mut self, round: Round, task: Task, mut targets: Vec<NodeIndex>) -> Output {
         targets.retain(|&node| self.coverage.is_live(node));
         let control = self.start_call(round, targets.len() as u32);
-        let call =
-            Call { number: self.call_count, task, targets, silences: std::mem::take(&mut self.silences) };
+        let call = self.build_call(task, targets);
         let (lost, started, stopper) =
-            (self.coverage.list_lost_nodes(), Instant::now(), self.stop_when_due(&control));
+            (self.coverage.list_lost_nodes(), Instant::now(), self.supervise_call(&control));
         let reply = run_call(self.session, self.tree.gather(&call, &control, &lost), stopper).await;
         self.finish_call(round, started, reply)
     }
 
     async fn gather_from_all(&mut self, round: Round, task: Task) -> Output {
         self.gather(round, task, (0..self.session.start.parameters.node_count).collect()).await
+    }
+
+    fn build_call(&mut self, task: Task, targets: Vec<NodeIndex>) -> Call {
+        let silences = [std::mem::take(&mut self.silences), self.probe_control.take_silences()].concat();
+        // An export is better slow than incomplete.
+        self.is_delayed = (self.is_delayed || !silences.is_empty()) && self.get_deadline().is_some();
+        Call { number: self.call_count, task, targets, silences, is_delayed: self.is_delayed }
     }
 
     fn start_call(&self, round: Round, target_count: u32) -> Arc<CallControl> {
@@ -173,6 +184,7 @@ impl<'a> Coordinator<'a> {
     fn finish_call(&mut self, round: Round, started: Instant, mut reply: Reply) -> Output {
         for &(node, _) in reply.lost.iter().filter(|(_, reason)| *reason == GapReason::Stalled) {
             self.session.agent.peers.add_suspect(node, self.session.timing.stall_timeout);
+            self.is_delayed |= started.elapsed() >= self.session.timing.stall_timeout / 2;
         }
         let output = std::mem::take(&mut reply.output);
         self.usage.add_reply(round, started.elapsed(), &reply);
@@ -184,6 +196,11 @@ impl<'a> Coordinator<'a> {
     /// An export has none, since each node's stall timeout bounds its time without progress.
     fn get_deadline(&self) -> Option<Instant> {
         self.request.options.limit.map(|_| self.started + to_duration(self.request.options.timeout))
+    }
+
+    /// Runs beside a call.
+    fn supervise_call(&self, control: &Arc<CallControl>) -> impl Future + use<> {
+        futures::future::join(self.stop_when_due(control), self.probe_while_silent(control))
     }
 
     fn stop_when_due(&self, control: &CallControl) -> impl Future<Output = ()> + use<> {
@@ -319,6 +336,10 @@ impl Drop for EndOnDrop<'_> {
             session.end(Vec::new());
         }
     }
+}
+
+fn is_flat(session: &Session) -> bool {
+    session.get_request().options.plan.flat_fan_out.unwrap_or(session.grid.is_fully_connected())
 }
 
 async fn run_call<T>(session: &Session, call: impl Future<Output = T>, stopper: impl Future) -> T {

@@ -177,18 +177,19 @@ impl Coordinator<'_> {
             }
             let senders = selections.list_nodes(|tuples| self.coverage.is_live(tuples.node));
             let task = JoinTask { senders, lost: self.coverage.list_lost_nodes(), ..task.clone() };
-            let (number, control) = (self.call_count, self.start_call(Round::Join, owner_count));
+            let pass_call = self.build_call(Task::Join(Box::new(task.clone())), Vec::new());
+            let control = self.start_call(Round::Join, owner_count);
             let (session, live_nodes, started) =
                 (self.session, self.coverage.list_live_nodes(), Instant::now());
             let call_pass_owner = |owner: u32| {
                 let (index, count) = (pass * owner_count + owner, pass_count * owner_count);
                 let partition = Partition { index, count, count_per_pass: owner_count };
-                call_owner(session, number, JoinTask { partition, ..task.clone() }, &live_nodes, &control)
+                call_owner(session, &pass_call, JoinTask { partition, ..task.clone() }, &live_nodes, &control)
             };
             let replies =
                 (0..owner_count).map(call_pass_owner).collect::<FuturesUnordered<_>>().collect::<Vec<_>>();
             let mut merged = Reply::default();
-            for reply in run_call(session, replies, self.stop_when_due(&control)).await {
+            for reply in run_call(session, replies, self.supervise_call(&control)).await {
                 results.push(reply.and_then(|mut reply| {
                     let result = reply.output.join_result.take();
                     merged.merge_bookkeeping(reply);
@@ -205,7 +206,7 @@ impl Coordinator<'_> {
 /// varies by query.
 async fn call_owner(
     session: &Arc<Session>,
-    number: u32,
+    pass_call: &Call,
     task: JoinTask,
     live_nodes: &[NodeIndex],
     control: &CallControl,
@@ -216,11 +217,13 @@ async fn call_owner(
         session.query.id as u32 as usize + owner_index as usize * node_count / count_per_pass as usize;
     let candidates = (first..first + node_count).map(|index| live_nodes[index % node_count]);
     let remote_candidates = candidates.take_while(|&node| node != session.own_node);
+    let unfit: Vec<_> =
+        pass_call.silences.iter().map(|entry| entry.0).chain(task.lost.iter().copied()).collect();
     let links =
-        remote_candidates.filter_map(|node| Link::route(session, node, &task.lost)).take(MAX_OWNER_ATTEMPTS);
+        remote_candidates.filter_map(|node| Link::route(session, node, &unfit)).take(MAX_OWNER_ATTEMPTS);
     let targets = vec![owner_index];
     control.start_branch(&targets);
-    let call = Call { number, task: Task::Join(Box::new(task.clone())), targets, silences: Vec::new() };
+    let call = pass_call.replace_task(Task::Join(Box::new(task.clone())), targets);
     let task = &task;
     let join_here = |call: Call| {
         let join = async move {

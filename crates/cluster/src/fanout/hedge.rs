@@ -24,8 +24,22 @@ pub(crate) type Attempt<'a> = BoxFuture<'a, Result<(Reply, Links), GapReason>>;
 
 struct Candidate {
     node: NodeIndex,
+    is_forwarded: bool,
     silence: Arc<Silence>,
     has_failed: bool,
+}
+
+impl Candidate {
+    fn add_silence(&self, session: &Session, control: &CallControl, elapsed: Duration) {
+        self.silence.add(elapsed);
+        let silence = self.silence.get_duration();
+        if !self.has_failed && silence >= session.timing.hedge_delay && session.is_connected() {
+            control.report_silence(self.node, silence);
+            if !self.is_forwarded {
+                session.agent.peers.add_silence(self.node, session.timing.hedge_delay);
+            }
+        }
+    }
 }
 
 /// Makes `call` on each of `links` in turn. The last resort is `run_locally`, where this node takes the role.
@@ -43,8 +57,8 @@ pub(crate) async fn race_attempts<'a>(
     let mut ticker = Ticker::new(session.timing.tick_period);
     let (mut time_since_stop, mut local_result) = (Duration::ZERO, None);
     loop {
-        // A first hedge is rarely silent by chance, so the next one follows sooner.
-        let hedge_delay = session.timing.hedge_delay / if candidates.len() > 1 { 2 } else { 1 };
+        // After one silent node, another is rarely silent by chance.
+        let hedge_delay = session.timing.hedge_delay / if call.is_delayed { 2 } else { 1 };
         let are_all_silent = |delay| {
             candidates
                 .iter()
@@ -56,11 +70,13 @@ pub(crate) async fn race_attempts<'a>(
             call.silences.extend(
                 silent.map(|candidate| (candidate.node, to_micros(candidate.silence.get_duration()))),
             );
+            call.is_delayed |= !call.silences.is_empty();
             let attempt = match links.next() {
                 Some(link) => {
                     let silence = Arc::new(Silence::default());
                     candidates.push(Candidate {
                         node: link.node,
+                        is_forwarded: link.forwarder.is_some(),
                         silence: silence.clone(),
                         has_failed: false,
                     });
@@ -83,7 +99,7 @@ pub(crate) async fn race_attempts<'a>(
                 (Err(reason), None) => local_result = Some(reason),
             },
             elapsed = ticker.tick() => {
-                candidates.iter().for_each(|candidate| candidate.silence.add(elapsed));
+                candidates.iter().for_each(|candidate| candidate.add_silence(session, control, elapsed));
                 time_since_stop += if control.stop.is_cancelled() { elapsed } else { Duration::ZERO };
                 if time_since_stop > session.timing.hedge_delay {
                     return Err(GapReason::Deadline);

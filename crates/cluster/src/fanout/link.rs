@@ -1,10 +1,13 @@
 //! The calling end of a channel to another agent's session.
 
 use super::CallControl;
+use super::stall::{get_earlier_wait, wait_for_stall};
 use crate::agent::session::Session;
-use crate::protocol::{Batch, Call, Hello, NodeIndex, Open, Poll, Reply, ToCallee, ToCaller, Wire};
+use crate::protocol::{
+    Batch, Call, Hello, NodeIndex, Open, Poll, Reply, ToCallee, ToCaller, Wire, WireError,
+};
 use crate::runtime::to_duration;
-use crate::timing::{SUSPECT_TIMEOUT, Silence, Ticker, Timing, run_until};
+use crate::timing::{Silence, Ticker, Timing, run_until};
 use insitu_query::coverage::GapReason;
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,7 +56,7 @@ impl Link {
             biased;
             result = self.call(call, control, &silence, session.timing.get_leaf_poll_period()) => result,
             () = control.stop.cancelled() => Err(GapReason::Deadline),
-            () = wait_for_stall(&session, node, &silence) => Err(GapReason::Stalled),
+            () = wait_for_stall(&session, control, node, &silence) => Err(GapReason::Stalled),
         }
     }
 
@@ -65,47 +68,23 @@ impl Link {
         silence: &Silence,
         poll_period: Duration,
     ) -> Result<Reply, GapReason> {
-        let first_target = call.targets[0];
-        let wire = match &mut self.wire {
-            Some(wire) => {
-                wire.writer.send(&ToCallee::Call(call)).await?;
-                wire
-            }
-            None => {
-                let first_hop = self.forwarder.unwrap_or(self.node);
-                let wire = self.session.agent.open_wire(&self.session.inventory, first_hop).await?;
-                let wire = self.wire.insert(wire);
-                let start = (call.number == 0).then(|| self.session.start.clone());
-                let forward_to = self.forwarder.map(|_| self.node);
-                let open = Open { query_id: self.session.query.id, forward_to, start, call };
-                wire.writer.send(&Hello::Open(Box::new(open))).await?;
-                wire
-            }
-        };
+        let (session, node, first_target) = (self.session.clone(), self.node, call.targets[0]);
+        let wire = self.send_call(call).await?;
+        let mut poller = Poller::new(control, silence, poll_period, session.timing);
         let (mut batches, mut trace_lines) = (Vec::new(), Vec::new());
-        let (mut is_stop_sent, mut poll_ticker) = (false, Ticker::new(poll_period));
         loop {
-            let message = tokio::select! {
-                            biased;
-                            message = wire.reader.receive_part() => message?,
-                            () = control.stop.cancelled(), if !is_stop_sent => {
-                                is_stop_sent = true;
-                                wire.writer.send(&ToCallee::Stop).await.ok();
-                                continue;
-                            }
-                            _ = poll_ticker.tick() => {
-                                let is_heard = silence.get_duration() < self.session.timing.hedge_delay;
-            wire.writer.send(&ToCallee::Poll(Poll { is_heard })).await.ok();
-                                continue;
-                            }
-                        };
-            silence.reset();
-            self.session.agent.peers.clear_suspect(self.node);
+            let message = poller.receive_part(wire).await?;
+            session.agent.peers.clear_suspect(node);
             match message {
                 None => {}
-                Some(ToCaller::Heartbeat(pending)) => control.update_branch(first_target, pending),
+                Some(ToCaller::Heartbeat { pending, silences }) => {
+                    control.update_branch(first_target, pending);
+                    silences
+                        .into_iter()
+                        .for_each(|(node, silence)| control.report_silence(node, to_duration(silence)));
+                }
                 Some(ToCaller::NeedInventory) => {
-                    let signed_inventory = self.session.agent.verifier.export_inventory().into();
+                    let signed_inventory = session.agent.verifier.export_inventory().into();
                     wire.writer.send(&ToCallee::Inventory(signed_inventory)).await?;
                 }
                 Some(ToCaller::Batch(node)) => {
@@ -114,15 +93,73 @@ impl Link {
                 Some(ToCaller::TraceLines(lines)) => trace_lines.extend(lines),
                 Some(ToCaller::Refusal(reason)) => return Err(reason),
                 Some(ToCaller::Reply(mut reply)) => {
-                    let sent = std::mem::take(&mut wire.writer.byte_count);
-                    let received = std::mem::take(&mut wire.reader.byte_count);
-                    reply.received_bytes.extend([(self.node, sent), (self.session.own_node, received)]);
-                    reply.received_bytes.extend(self.forwarder.map(|node| (node, sent + received)));
                     reply.output.batches.append(&mut batches);
                     reply.output.add_trace_lines(trace_lines);
+                    self.move_byte_counts(&mut reply);
                     return Ok(*reply);
                 }
             }
+        }
+    }
+
+    async fn send_call(&mut self, call: Call) -> Result<&mut Wire, GapReason> {
+        let session = &self.session;
+        match &mut self.wire {
+            Some(wire) => {
+                wire.writer.send(&ToCallee::Call(call)).await?;
+                Ok(wire)
+            }
+            no_wire @ None => {
+                let first_hop = self.forwarder.unwrap_or(self.node);
+                let wire = no_wire.insert(session.agent.open_wire(&session.inventory, first_hop).await?);
+                let start = (call.number == 0).then(|| session.start.clone());
+                let forward_to = self.forwarder.map(|_| self.node);
+                let open = Open { query_id: session.query.id, forward_to, start, call };
+                wire.writer.send(&Hello::Open(Box::new(open))).await?;
+                Ok(wire)
+            }
+        }
+    }
+
+    /// Adds the bytes that have crossed this link since its last reply to `reply`.
+    fn move_byte_counts(&mut self, reply: &mut Reply) {
+        let Some(wire) = &mut self.wire else { return };
+        let sent = std::mem::take(&mut wire.writer.byte_count);
+        let received = std::mem::take(&mut wire.reader.byte_count);
+        reply.received_bytes.extend([(self.node, sent), (self.session.own_node, received)]);
+        reply.received_bytes.extend(self.forwarder.map(|node| (node, sent + received)));
+    }
+}
+
+/// Sends the polls and the stop of one call while its caller waits for a message.
+struct Poller<'a> {
+    control: &'a CallControl,
+    silence: &'a Silence,
+    ticker: Ticker,
+    timing: Timing,
+    is_stop_sent: bool,
+}
+
+impl<'a> Poller<'a> {
+    fn new(control: &'a CallControl, silence: &'a Silence, period: Duration, timing: Timing) -> Poller<'a> {
+        Poller { control, silence, ticker: Ticker::new(period), timing, is_stop_sent: false }
+    }
+
+    async fn receive_part(&mut self, wire: &mut Wire) -> Result<Option<ToCaller>, WireError> {
+        loop {
+            let request = tokio::select! {
+                biased;
+                message = wire.reader.receive_part() => return message.inspect(|_| self.silence.reset()),
+                () = self.control.stop.cancelled(), if !self.is_stop_sent => {
+                    self.is_stop_sent = true;
+                    ToCallee::Stop
+                }
+                _ = self.ticker.tick() => {
+                    ToCallee::Poll(Poll { is_heard: self.silence.get_duration() < self.timing.hedge_delay })
+                }
+            };
+            // A callee that has closed the channel may have sent its reply before.
+            wire.writer.send(&request).await.ok();
         }
     }
 }
@@ -136,30 +173,4 @@ impl Drop for Link {
             });
         }
     }
-}
-
-/// The part of the stall timeout of `node` that earlier callers have used up.
-fn get_earlier_wait(call: &Call, node: NodeIndex, timing: Timing) -> Duration {
-    let waits = call.silences.iter().filter(|entry| entry.0 == node).map(|entry| to_duration(entry.1));
-    // After several hedges, every node gets less time, so that the query as a whole stays within a second.
-    let min_wait = if call.silences.len() > 1 { timing.hedge_delay } else { Duration::ZERO };
-    // The earlier callers may have had a broken path, so the node keeps time for two polls.
-    waits.fold(min_wait, Duration::max).min(timing.stall_timeout * 3 / 5)
-}
-
-async fn wait_for_stall(session: &Session, node: NodeIndex, silence: &Silence) {
-    let (peers, timing) = (&session.agent.peers, session.timing);
-    let mut ticker =
-        Ticker::new(if peers.is_suspect(node) { SUSPECT_TIMEOUT / 2 } else { timing.tick_period });
-    let mut own_wait = Duration::ZERO;
-    while own_wait < SUSPECT_TIMEOUT
-        || silence.get_duration() + peers.get_silence(node) < timing.stall_timeout
-    {
-        let elapsed = ticker.tick().await;
-        if session.is_connected() {
-            own_wait += elapsed;
-            silence.add(elapsed);
-        }
-    }
-    peers.add_suspect(node, timing.stall_timeout);
 }

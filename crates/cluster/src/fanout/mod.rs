@@ -5,18 +5,25 @@
 
 mod hedge;
 mod link;
+mod stall;
 mod tree;
 
 pub(crate) use hedge::{Links, race_attempts};
 pub(crate) use link::Link;
 pub(crate) use tree::Tree;
 
-use crate::protocol::{NodeIndex, Pending};
+use crate::protocol::{NodeIndex, Pending, ToCaller};
+use crate::runtime::to_micros;
+use insitu_query::Micros;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 const MAX_NAMED_PENDING_NODES: usize = 5;
+/// Each later call carries the reported silences to every node.
+const MAX_REPORTED_SILENCES: usize = 32;
 
 /// Lets the holder observe and stop a call that is running.
 #[derive(Default)]
@@ -25,6 +32,9 @@ pub(crate) struct CallControl {
     pub stop: CancellationToken,
     /// By the first target of each unfinished branch.
     pending: Mutex<BTreeMap<NodeIndex, Pending>>,
+    /// The nodes that have left a poll unanswered since the last [`Self::take_silences`].
+    silences: Mutex<BTreeMap<NodeIndex, Micros>>,
+    silence_reported: Notify,
 }
 
 impl CallControl {
@@ -43,6 +53,23 @@ impl CallControl {
     pub fn start_branch(&self, targets: &[NodeIndex]) {
         let nodes = targets.iter().take(MAX_NAMED_PENDING_NODES).copied().collect();
         self.pending.lock().insert(targets[0], Pending { node_count: targets.len() as u32, nodes });
+    }
+
+    pub fn build_heartbeat(&self) -> ToCaller {
+        ToCaller::Heartbeat { pending: self.get_pending(), silences: self.take_silences() }
+    }
+
+    pub fn take_silences(&self) -> Vec<(NodeIndex, Micros)> {
+        std::mem::take(&mut *self.silences.lock()).into_iter().take(MAX_REPORTED_SILENCES).collect()
+    }
+
+    pub async fn wait_for_silence(&self) {
+        self.silence_reported.notified().await;
+    }
+
+    fn report_silence(&self, node: NodeIndex, silence: Duration) {
+        self.silences.lock().insert(node, to_micros(silence));
+        self.silence_reported.notify_one();
     }
 
     fn update_branch(&self, first_target: NodeIndex, pending: Pending) {

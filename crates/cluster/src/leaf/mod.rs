@@ -55,6 +55,7 @@ pub(crate) async fn run_task(session: &Session, call: Call) -> Result<Reply, Gap
             run_scan(session, call).await
         }
         Task::ReadPartition(partition) => tuples::read_partition(session, call.number, partition).await,
+        Task::Probe => Ok(Reply::default()),
         Task::GetStatus => get_status(session).await,
         Task::ListQueries => Ok(list_queries(session, None)),
         Task::CancelQuery { query_id } => Ok(list_queries(session, Some(query_id))),

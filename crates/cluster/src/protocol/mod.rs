@@ -126,16 +126,21 @@ pub(crate) struct Call {
     pub task: Task,
     /// In increasing order.
     pub targets: Vec<NodeIndex>,
-
     /// How long callers have already waited for these nodes.
     pub silences: Vec<(NodeIndex, Micros)>,
+    /// The query has already waited for a silent node. To bound its total time, hedges then start sooner, and
+    /// each leaf's stall timeout is one hedge delay shorter.
+    pub is_delayed: bool,
 }
 
 impl Call {
     /// The share of this call for `targets`, which are in increasing order.
     pub fn restrict(&self, targets: Vec<NodeIndex>) -> Call {
-        let task = self.task.restrict(&targets);
-        Call { number: self.number, task, targets, silences: self.silences.clone() }
+        self.replace_task(self.task.restrict(&targets), targets)
+    }
+
+    pub fn replace_task(&self, task: Task, targets: Vec<NodeIndex>) -> Call {
+        Call { task, targets, silences: self.silences.clone(), ..*self }
     }
 }
 
@@ -154,7 +159,11 @@ pub(crate) enum ToCallee {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ToCaller {
-    Heartbeat(Pending),
+    Heartbeat {
+        pending: Pending,
+        /// The nodes below the callee that do not answer their polls.
+        silences: Vec<(NodeIndex, Micros)>,
+    },
     NeedInventory,
     /// The next frame is a tuple batch of this node, and belongs to the reply that follows.
     Batch(NodeIndex),

@@ -45,6 +45,8 @@ pub(crate) enum Task {
         max_bytes_per_key: u64,
     },
     Aggregate,
+    /// Does nothing, and so finds the targets that are silent.
+    Probe,
     GetStatus,
     ListQueries,
     CancelQuery {
@@ -77,6 +79,7 @@ impl Task {
                 | Task::FetchTraces { .. },
             )
             | (Operation::Stats { .. }, Task::Aggregate)
+            | (_, Task::Probe)
             | (Operation::Status, Task::GetStatus)
             | (Operation::ListQueries, Task::ListQueries) => true,
             _ => false,

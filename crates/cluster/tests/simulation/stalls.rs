@@ -2,12 +2,12 @@
 
 use crate::checker::check_answer;
 use crate::fleet::*;
-use futures::future::join;
+use futures::future::{join, join_all};
 use insitu_query::coverage::GapReason;
 use insitu_query::record::{Record, Status};
 use insitu_query::request::Request;
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -81,6 +81,60 @@ fn node_that_stalls_in_any_round_costs_one_wait() {
             );
         });
     }
+}
+
+/// Pauses `stalled_count` of 100 nodes, each at its own time within `spread_ms` of a random point of a query.
+/// Returns how much longer than a healthy query it takes.
+async fn measure_staggered_stalls(
+    seed: u64,
+    stalled_count: usize,
+    spread_ms: u64,
+    request: &Request,
+) -> Duration {
+    const NODE_COUNT: usize = 100;
+    let (fleet, mut rng) = (&Fleet::start(seed, NODE_COUNT, 500).await, StdRng::seed_from_u64(seed));
+    (0..NODE_COUNT).for_each(|node| fleet.slow_down_scans(node, Duration::from_millis(40)));
+    let healthy_time = fleet.run_query(0, request).await.elapsed;
+    let stalled = rand::seq::index::sample(&mut rng, NODE_COUNT, stalled_count).into_vec();
+    let coordinator = if seed.is_multiple_of(4) { stalled[0] } else { rng.random_range(0..NODE_COUNT) };
+    let first_delay = healthy_time.mul_f64(rng.random());
+    let pauses = stalled.iter().map(|&node| {
+        let delay = first_delay + Duration::from_millis(rng.random_range(0..=spread_ms));
+        async move {
+            sleep(delay).await;
+            fleet.set_fault(node, Fault::Pause, true);
+        }
+    });
+    let (answer, _) = join(fleet.run_query(coordinator, request), join_all(pauses)).await;
+    check_answer(fleet, request, &answer);
+    let losses = answer.list_losses();
+    assert!(losses.iter().all(|(node, _)| stalled.contains(node)), "seed {seed} lost {losses:?}");
+    answer.elapsed.saturating_sub(healthy_time)
+}
+
+#[test]
+#[ignore = "prints the table of docs/protocol.md"]
+fn print_stall_costs() {
+    let mut semi_join_request = build_traces_request(FLAGSHIP);
+    semi_join_request.options.plan.semi_join = Some(insitu_query::request::SemiJoin::SortedSet);
+    std::thread::scope(|scope| {
+        for (plan, request) in [("semi-join", &semi_join_request), ("8 owners", &build_shuffle_request())] {
+            for (stalled_count, spread_ms) in [(1, 0), (10, 0), (10, 200), (10, 600)] {
+                let request = request.clone();
+                scope.spawn(move || {
+                    let measure = |seed| {
+                        (simulate(measure_staggered_stalls(seed, stalled_count, spread_ms, &request)), seed)
+                    };
+                    let mut costs: Vec<_> = (0..100).map(measure).collect();
+                    costs.sort_unstable();
+                    println!(
+                        "{plan}, {stalled_count} nodes within {spread_ms} ms: p50 {:?}, p90 {:?}, max {:?}",
+                        costs[49], costs[89], costs[99]
+                    );
+                });
+            }
+        }
+    });
 }
 
 #[test]
