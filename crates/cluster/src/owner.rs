@@ -93,9 +93,9 @@ impl Matcher {
     pub fn new(session: &Session, task: &JoinTask) -> Matcher {
         let mut offsets =
             vec![None; if task.clock_offsets.is_empty() { 0 } else { session.get_nodes().len() }];
-        for &(node, offset) in &task.clock_offsets {
-            if let Some(entry) = offsets.get_mut(node as usize) {
-                *entry = Some(offset);
+        for (node, offset) in &task.clock_offsets {
+            if let Some(entry) = offsets.get_mut(*node as usize) {
+                *entry = Some(offset.clone());
             }
         }
         let request = session.get_request();

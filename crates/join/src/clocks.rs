@@ -30,12 +30,21 @@ impl TraceEvent {
     }
 }
 
-/// A node's clock minus the query's reference clock was within `low..=high` throughout `window`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A node's clock minus the query's reference clock was within `low..=high` throughout `window`, except
+/// in `interruptions`, for which there is no measurement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockOffset {
     pub low: Micros,
     pub high: Micros,
     pub window: Window,
+    pub interruptions: Vec<Window>,
+}
+
+impl ClockOffset {
+    #[inline]
+    pub fn covers(&self, time: Micros) -> bool {
+        self.window.contains(time) && !self.interruptions.iter().any(|window| window.contains(time))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -110,7 +119,7 @@ impl Clocks {
 
     #[inline]
     pub(crate) fn get_offset(&self, event: &TraceEvent) -> Option<&ClockOffset> {
-        self.offsets.get(event.node as usize)?.as_ref().filter(|offset| offset.window.contains(event.time))
+        self.offsets.get(event.node as usize)?.as_ref().filter(|offset| offset.covers(event.time))
     }
 }
 

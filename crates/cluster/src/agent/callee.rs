@@ -26,7 +26,7 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) async fn serve_caller(agent: &Arc<Agent>, caller: &str, mut open: Open, mut wire: Wire) {
     if let Some(start) = &mut open.start {
-        start.clock_offset = agent.compose_offset(caller, start.clock_offset);
+        start.clock_offset = agent.compose_offset(caller, start.clock_offset.take());
     }
     if let Some(callee) = open.forward_to.take() {
         forward_link(agent, callee, open, wire).await.ok();

@@ -19,11 +19,21 @@ const DRIFT_MARGIN: Micros = 200;
 const MAX_SEGMENTS_PER_PEER: usize = 128;
 /// A history does not start with a slower ping, whose interval could be wider than the configured bound.
 const MAX_FIRST_ROUND_TRIP: Micros = 100_000;
+/// Every node's reply carries its interruptions.
+const MAX_INTERRUPTIONS: usize = 4;
 const FILE_NAME: &str = "clock-offsets-v1";
 
 /// By peer, in time order: this node's clock minus the peer's.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ClockHistory(BTreeMap<String, Vec<ClockOffset>>);
+pub(crate) struct ClockHistory(BTreeMap<String, Vec<Segment>>);
+
+/// The offset was within `low..=high` throughout `window`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Segment {
+    low: Micros,
+    high: Micros,
+    window: Window,
+}
 
 impl ClockHistory {
     /// Records that the peer's clock showed `peer_time` between `sent` and `received` on this node's clock.
@@ -40,9 +50,9 @@ impl ClockHistory {
                 last.window.until = last.window.until.max(window.until);
             }
             // A jump of the clock must be recorded however imprecise the sample is.
-            Some(last) if last.window.overlaps(window) => segments.push(ClockOffset { low, high, window }),
+            Some(last) if last.window.overlaps(window) => segments.push(Segment { low, high, window }),
             _ if received.saturating_sub(sent) <= MAX_FIRST_ROUND_TRIP => {
-                segments.push(ClockOffset { low, high, window })
+                segments.push(Segment { low, high, window })
             }
             _ => {}
         }
@@ -51,21 +61,24 @@ impl ClockHistory {
         }
     }
 
-    /// Turns the peer's offset to some reference clock into this node's. The result holds for the latest
-    /// part of the given offset's window that the history covers without interruption.
-    pub fn compose(&self, peer: &str, peer_offset: ClockOffset) -> Option<ClockOffset> {
-        let segments = self.0.get(peer)?.iter().rev();
+    /// Turns the peer's offset to some reference clock into this node's. The result holds wherever both the
+    /// given offset and this history do.
+    pub fn compose(&self, peer: &str, peer_offset: &ClockOffset) -> Option<ClockOffset> {
+        let segments = self.0.get(peer)?.iter();
         let mut relevant = segments.filter(|segment| segment.window.overlaps(peer_offset.window));
-        let mut own = *relevant.next()?;
+        let (mut own, mut interruptions) = (*relevant.next()?, peer_offset.interruptions.clone());
         for segment in relevant {
-            if segment.window.overlaps(own.window) {
-                own = get_hull(&own, segment);
-            }
+            let earlier = Window { since: segment.window.until, until: own.window.since };
+            let later = Window { since: own.window.until, until: segment.window.since };
+            interruptions.extend([earlier, later].into_iter().filter(|window| window.since < window.until));
+            own = get_hull(&own, segment);
         }
+        limit_interruptions(&mut interruptions);
         Some(ClockOffset {
             low: peer_offset.low.saturating_add(own.low).saturating_sub(DRIFT_MARGIN),
             high: peer_offset.high.saturating_add(own.high).saturating_add(DRIFT_MARGIN),
             window: own.window.intersect(peer_offset.window),
+            interruptions,
         })
     }
 
@@ -84,13 +97,13 @@ impl ClockHistory {
     }
 }
 
-fn get_hull(first: &ClockOffset, second: &ClockOffset) -> ClockOffset {
+fn get_hull(first: &Segment, second: &Segment) -> Segment {
     let window = first.window.unite(second.window);
-    ClockOffset { low: first.low.min(second.low), high: first.high.max(second.high), window }
+    Segment { low: first.low.min(second.low), high: first.high.max(second.high), window }
 }
 
 /// Merges the two adjacent segments that give the narrowest interval, or else drops the oldest segment.
-fn shrink_segments(segments: &mut Vec<ClockOffset>) {
+fn shrink_segments(segments: &mut Vec<Segment>) {
     let pairs = segments.array_windows().enumerate().filter(|(_, [a, b])| a.window.overlaps(b.window));
     let hulls = pairs.map(|(index, [first, second])| (index, get_hull(first, second)));
     let narrowest = hulls.min_by_key(|(_, hull)| hull.high.saturating_sub(hull.low));
@@ -98,6 +111,18 @@ fn shrink_segments(segments: &mut Vec<ClockOffset>) {
         segments[index + 1] = hull;
     }
     segments.remove(narrowest.map_or(0, |(index, _)| index));
+}
+
+/// Merges the closest of `interruptions` until at most [`MAX_INTERRUPTIONS`] are left.
+fn limit_interruptions(interruptions: &mut Vec<Window>) {
+    interruptions.sort_by_key(|window| window.since);
+    while interruptions.len() > MAX_INTERRUPTIONS {
+        let get_distance =
+            |&index: &usize| interruptions[index].since.saturating_sub(interruptions[index - 1].until);
+        let index = (1..interruptions.len()).min_by_key(get_distance).unwrap_or(1);
+        let removed = interruptions.remove(index);
+        interruptions[index - 1] = interruptions[index - 1].unite(removed);
+    }
 }
 
 #[cfg(test)]
@@ -114,7 +139,7 @@ mod tests {
 
     fn get_offset(history: &ClockHistory, since: Micros, until: Micros) -> Option<ClockOffset> {
         let window = Window { since: since * SECOND, until: until * SECOND };
-        history.compose("a", ClockOffset { low: 0, high: 0, window })
+        history.compose("a", &ClockOffset { low: 0, high: 0, window, interruptions: Vec::new() })
     }
 
     #[test]
@@ -129,9 +154,20 @@ mod tests {
     }
 
     #[test]
-    fn offset_does_not_cover_an_interruption() {
+    fn offset_covers_both_sides_of_an_interruption_but_not_its_inside() {
         let history = build_history([0, 15, 1000, 1015].into_iter().map(|second| (second, 0)));
-        assert!(get_offset(&history, 0, 2000).unwrap().window.since > 960 * SECOND);
+        let offset = get_offset(&history, 0, 2000).unwrap();
+        let covered = [10, 50, 960, 1010, 1050].map(|second| offset.covers(second * SECOND));
+        assert_eq!(covered, [true, false, false, true, false]);
+    }
+
+    #[test]
+    fn merged_interruptions_cover_no_unmeasured_time() {
+        let history = build_history((1..20).map(|index| (index * index * 100, 0)));
+        let offset = get_offset(&history, 0, 40_000).unwrap();
+        assert_eq!(offset.interruptions.len(), MAX_INTERRUPTIONS);
+        assert!(offset.covers(36_100 * SECOND));
+        assert!((1..20).all(|index| !offset.covers((index * index * 100 + 50) * SECOND)));
     }
 
     #[test]

@@ -157,7 +157,7 @@ impl Agent {
 
     /// This node's clock minus the coordinator's, given the offset of `caller`.
     fn compose_offset(&self, caller: &str, offset: Option<ClockOffset>) -> Option<ClockOffset> {
-        self.clock_history.lock().compose(caller, offset?)
+        self.clock_history.lock().compose(caller, &offset?)
     }
 
     fn import_inventory(&self, signed_inventory: &[u8]) {

@@ -39,8 +39,11 @@ pub(super) async fn ping_peers(agent: &Arc<Agent>) {
 }
 
 pub(super) async fn save_history_periodically(agent: &Agent) {
+    // The first saves follow each other quickly, so that an agent that keeps crashing still keeps a history.
+    let mut period = FIRST_PING_PERIOD;
     loop {
-        sleep(HISTORY_SAVE_PERIOD).await;
+        period = (period * 2).min(HISTORY_SAVE_PERIOD);
+        sleep(period).await;
         save_history(agent).await;
     }
 }

@@ -90,7 +90,13 @@ impl Session {
         })?;
         let session = Arc::new(Session {
             agent: agent.clone(),
-            leaf: Arc::new(Leaf::new(agent, own_node, query.request.clone(), statement, start.clock_offset)),
+            leaf: Arc::new(Leaf::new(
+                agent,
+                own_node,
+                query.request.clone(),
+                statement,
+                start.clock_offset.clone(),
+            )),
             grid: Grid::new(parameters.node_count),
             timing: Timing::new(to_duration(parameters.stall_timeout)),
             ended: CancellationToken::new(),

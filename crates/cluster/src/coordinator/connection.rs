@@ -116,8 +116,12 @@ async fn start_session(
             .stall_timeout
             .unwrap_or(default_stall_timeout.saturating_mul(MILLISECOND)),
     };
-    let clock_offset =
-        get_offset_window(&verified, started).map(|window| ClockOffset { low: 0, high: 0, window });
+    let clock_offset = get_offset_window(&verified, started).map(|window| ClockOffset {
+        low: 0,
+        high: 0,
+        window,
+        interruptions: Vec::new(),
+    });
     agent.config.metrics.coordinated_query_count.fetch_add(1, Relaxed);
     Session::open(agent, verified, Start { signed_query, parameters, clock_offset }, Some(interrupt))
 }

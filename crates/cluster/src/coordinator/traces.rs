@@ -76,7 +76,7 @@ impl Coordinator<'_> {
         let clock_offsets: Vec<_> = selections
             .by_node
             .values()
-            .filter_map(|tuples| Some((tuples.node, tuples.clock_offset?)))
+            .filter_map(|tuples| Some((tuples.node, tuples.clock_offset.clone()?)))
             .collect();
         for (node, offset) in &clock_offsets {
             self.check_clock_offset(*node, 0.min(offset.high).max(offset.low));

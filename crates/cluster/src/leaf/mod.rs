@@ -88,7 +88,7 @@ async fn get_status(session: &Session) -> Result<Reply, GapReason> {
         version: env!("CARGO_PKG_VERSION").into(),
         inventory_serial: session.inventory.serial,
         certificate_expiry: agent.verifier.get_certificate_expiry(),
-        clock_offset: session.start.clock_offset.map(|offset| offset.low.midpoint(offset.high)),
+        clock_offset: session.start.clock_offset.as_ref().map(|offset| offset.low.midpoint(offset.high)),
         store: call_store(session, move || Ok(store.get_status())).await?,
     };
     Ok(Reply {

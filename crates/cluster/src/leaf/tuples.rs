@@ -92,7 +92,7 @@ impl Leaf {
         let is_inline = tuple_count <= max_inline_tuples && selection.held_runs.is_some();
         let mut output = Output::default();
         if tuple_count > 0 {
-            let clock_offset = self.clock_offset;
+            let clock_offset = self.clock_offset.clone();
             output.tuples.push(NodeTuples {
                 node: self.node,
                 step_counts,

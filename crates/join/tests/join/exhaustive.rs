@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 fn get_elapsed(clocks: &Clocks, first: &TraceEvent, second: &TraceEvent, is_worst: bool) -> (i64, i64) {
     let (mut low_error, mut high_error) =
         if first.node == second.node { (0, 0) } else { (-clocks.skew, clocks.skew) };
-    let get_offset = |event: &TraceEvent| clocks.offsets.get(event.node as usize).copied().flatten();
+    let get_offset = |event: &TraceEvent| clocks.offsets.get(event.node as usize).cloned().flatten();
     if let (true, Some(from), Some(to)) = (first.node != second.node, get_offset(first), get_offset(second)) {
         let measured = (from.low - to.high, from.high - to.low);
         (low_error, high_error) =
@@ -106,6 +106,7 @@ fn sequences_equal_an_exhaustive_search() {
         let offsets = (0..random.random_range(0..4)).map(|_| {
             let low = random.random_range(-8..8) * 50 * MILLISECOND;
             Some(ClockOffset {
+                interruptions: Vec::new(),
                 low,
                 high: low + random.random_range(0..2) * 50 * MILLISECOND,
                 window: Window::ALL,
