@@ -14,15 +14,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::{Notify, Semaphore};
+use tokio::time::Instant;
 
 /// Coordinators that admit at the same moment overshoot `max_queries`, so a node accepts this many times more.
 const SESSION_LIMIT_FACTOR: usize = 8;
+/// While queries are being refused, the queue holds `max_queries` divided by this.
+const OVERLOADED_QUEUE_DIVISOR: usize = 4;
 
 pub(crate) struct Sessions {
     limits: Limits,
     metrics: Arc<Metrics>,
     table: Mutex<Table>,
     queue_slots: Semaphore,
+    last_refusal: Mutex<Option<Instant>>,
     load_decreased: Notify,
 }
 
@@ -47,7 +51,14 @@ pub(crate) struct Attachment {
 impl Sessions {
     pub fn new(limits: Limits, metrics: Arc<Metrics>) -> Sessions {
         let queue_slots = Semaphore::new(limits.max_queued_queries.min(Semaphore::MAX_PERMITS));
-        Sessions { limits, metrics, table: Mutex::default(), queue_slots, load_decreased: Notify::new() }
+        Sessions {
+            limits,
+            metrics,
+            table: Mutex::default(),
+            queue_slots,
+            last_refusal: Mutex::default(),
+            load_decreased: Notify::new(),
+        }
     }
 
     /// Waits until this node may coordinate another query of `user`, and returns the number of that user's
@@ -55,11 +66,26 @@ impl Sessions {
     ///
     /// The queries of a stalled coordinator stay until their timeout, but are no load.
     pub async fn admit(&self, user: &str, is_stalled: impl Fn(NodeIndex) -> bool) -> Option<u32> {
-        let is_queue_empty = self.queue_slots.available_permits() == self.limits.max_queued_queries;
+        let user_share = self.wait_for_admission(user, is_stalled).await;
+        if user_share.is_none() {
+            *self.last_refusal.lock() = Some(Instant::now());
+        }
+        user_share
+    }
+
+    async fn wait_for_admission(&self, user: &str, is_stalled: impl Fn(NodeIndex) -> bool) -> Option<u32> {
+        let queued_count = self.limits.max_queued_queries - self.queue_slots.available_permits();
         if let Some(user_share) =
-            self.try_admit(user, &is_stalled).filter(|&share| is_queue_empty || share == 0)
+            self.try_admit(user, &is_stalled).filter(|&share| queued_count == 0 || share == 0)
         {
             return Some(user_share);
+        }
+        // A long queue absorbs a burst. Under lasting overload it would only delay every answer and refusal, and
+        // cost heartbeats, so it is kept just long enough that no capacity stays unused.
+        let queue_timeout = Duration::from_millis(self.limits.queue_timeout_ms);
+        let is_overloaded = self.last_refusal.lock().is_some_and(|time| time.elapsed() < queue_timeout);
+        if is_overloaded && queued_count >= self.limits.max_queries.div_ceil(OVERLOADED_QUEUE_DIVISOR) {
+            return None;
         }
         let _slot = self.queue_slots.try_acquire().ok()?;
         let wait_for_capacity = async {
@@ -70,7 +96,6 @@ impl Sessions {
                 }
             }
         };
-        let queue_timeout = Duration::from_millis(self.limits.queue_timeout_ms);
         tokio::time::timeout(queue_timeout, wait_for_capacity)
             .await
             .ok()

@@ -45,6 +45,25 @@ fn overload_refuses_whole_queries_and_admits_a_new_user() {
 }
 
 #[test]
+fn lasting_overload_refuses_at_once_and_keeps_answers_quick() {
+    simulate(async {
+        let (fleet, request) = (&Fleet::start(1, 6, 50).await, &build_traces_request(FLAGSHIP));
+        (0..6).for_each(|node| fleet.slow_down_scans(node, Duration::from_millis(100)));
+        let client = &fleet.create_client("alice", [0]);
+        let answers = join_all((0..1_500).map(async |index: u64| {
+            sleep(Duration::from_millis(4 * index)).await;
+            read_answer(client.run(request.clone())).await.unwrap()
+        }));
+        let answers = answers.await.split_off(1_000);
+        for answer in &answers {
+            let max_elapsed_ms = if answer.summary.status == Status::Refused { 10 } else { 600 };
+            assert!(answer.elapsed <= Duration::from_millis(max_elapsed_ms), "{:?}", answer.elapsed);
+        }
+        assert!(answers.iter().filter(|answer| answer.summary.status == Status::Complete).count() >= 100);
+    });
+}
+
+#[test]
 fn queries_of_a_stalled_coordinator_do_not_block_admission() {
     simulate(async {
         let (fleet, request) = (Fleet::start(1, 4, 50).await, build_traces_request(FLAGSHIP));

@@ -38,6 +38,18 @@ fn export_resumes_after_the_last_record_when_coordinators_fail() {
 }
 
 #[test]
+fn resumed_traces_of_an_open_window_are_truncated_if_a_node_is_lost() {
+    simulate(async {
+        let (fleet, mut request) = (Fleet::start(1, 5, 3_000).await, build_traces_request("{retry}"));
+        (request.options.limit, request.window.until) = (None, i64::MAX);
+        let mut response = fleet.create_client("alice", 0..5).run(request);
+        response.next_record().await.unwrap();
+        fleet.set_fault(0, Fault::Crash, true);
+        assert_eq!(read_answer(response).await.unwrap().summary.status, Status::Truncated);
+    });
+}
+
+#[test]
 fn export_of_long_lines_is_read_in_parts() {
     simulate(async {
         let (fleet, request) = (Fleet::start(2, 3, 600).await, build_search_request("*", None));

@@ -5,7 +5,7 @@ use crate::fleet::*;
 use futures::future::{join, join_all};
 use insitu_query::coverage::GapReason;
 use insitu_query::record::{Record, Status};
-use insitu_query::request::Request;
+use insitu_query::request::{Request, SemiJoin};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use std::sync::atomic::Ordering::Relaxed;
@@ -112,29 +112,32 @@ async fn measure_staggered_stalls(
     answer.elapsed.saturating_sub(healthy_time)
 }
 
+fn build_semi_join_request() -> Request {
+    let mut request = build_traces_request(FLAGSHIP);
+    request.options.plan.semi_join = Some(SemiJoin::SortedSet);
+    request
+}
+
+#[test]
+fn nodes_that_stall_together_in_any_round_cost_one_wait() {
+    for (seed, request) in (0..24).zip([build_semi_join_request(), build_shuffle_request()].iter().cycle()) {
+        let cost = simulate(measure_staggered_stalls(seed / 2, 10, 0, request));
+        assert!(cost <= MAX_STALL_COST, "seed {seed} cost {cost:?}");
+    }
+}
+
 #[test]
 #[ignore = "prints the table of docs/protocol.md"]
 fn print_stall_costs() {
-    let mut semi_join_request = build_traces_request(FLAGSHIP);
-    semi_join_request.options.plan.semi_join = Some(insitu_query::request::SemiJoin::SortedSet);
-    std::thread::scope(|scope| {
-        for (plan, request) in [("semi-join", &semi_join_request), ("8 owners", &build_shuffle_request())] {
-            for (stalled_count, spread_ms) in [(1, 0), (10, 0), (10, 200), (10, 600)] {
-                let request = request.clone();
-                scope.spawn(move || {
-                    let measure = |seed| {
-                        (simulate(measure_staggered_stalls(seed, stalled_count, spread_ms, &request)), seed)
-                    };
-                    let mut costs: Vec<_> = (0..100).map(measure).collect();
-                    costs.sort_unstable();
-                    println!(
-                        "{plan}, {stalled_count} nodes within {spread_ms} ms: p50 {:?}, p90 {:?}, max {:?}",
-                        costs[49], costs[89], costs[99]
-                    );
-                });
-            }
+    for (plan, request) in [("semi-join", build_semi_join_request()), ("8 owners", build_shuffle_request())] {
+        for (stalled_count, spread_ms) in [(1, 0), (10, 0), (10, 200), (10, 600)] {
+            let measure = |seed| simulate(measure_staggered_stalls(seed, stalled_count, spread_ms, &request));
+            let mut costs: Vec<_> = (0..100).map(measure).collect();
+            costs.sort_unstable();
+            let [p50, p90, max] = [costs[49], costs[89], costs[99]];
+            println!("{plan}, {stalled_count} nodes within {spread_ms} ms: {p50:?} / {p90:?} / {max:?}");
         }
-    });
+    }
 }
 
 #[test]
