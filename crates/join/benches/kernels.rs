@@ -1,14 +1,20 @@
 //! Times the join's CPU work on one core: `cargo bench -p insitu-join`.
 
-use insitu_join::{BatchWriter, Clocks, IdFilter, JoinRequest, MatchContext, join_batches};
-use insitu_query::store::{MAX_RUN_TUPLES, Tuple, TupleRun, Work};
+use insitu_join::{
+    BatchWriter, Clocks, IdFilter, JoinRequest, MatchContext, get_existence_steps, join_batches,
+};
+use insitu_query::aggregate::AggregateSpec;
+use insitu_query::store::{Tuple, TupleRun, Work};
 use insitu_query::syntax::parse_pattern;
-use insitu_query::time::Window;
+use insitu_query::time::{SECOND, Window};
 use insitu_query::{Micros, Resolution};
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use std::hint::black_box;
 use std::time::Instant;
+
+const RUN_TUPLES: usize = 16 << 10;
 
 /// The fastest of five runs, in nanoseconds per item, and the last result.
 fn measure_kernel<T>(item_count: usize, mut run: impl FnMut() -> T) -> (f64, T) {
@@ -38,28 +44,24 @@ fn measure_join(pattern_text: &str, trace_count: usize, random: &mut StdRng) {
                 resolution: Resolution::Microsecond,
             })
             .collect();
-        for (position, chunk) in (0..).step_by(MAX_RUN_TUPLES).zip(tuples.chunks(MAX_RUN_TUPLES)) {
+        for (position, chunk) in (0..).step_by(RUN_TUPLES).zip(tuples.chunks(RUN_TUPLES)) {
             runs.push((step, TupleRun { stream: 0, position, tuples: chunk.to_vec(), groups: Vec::new() }));
         }
     }
     let tuple_count = trace_count * pattern.steps.len();
     let (encode_time, batches) = measure_kernel(tuple_count, || {
-        let mut writer = BatchWriter::new(8, 0, tuple_count as u64);
-        let mut batches = Vec::new();
-        for (node, run) in &runs {
-            writer.push_run(run, |_| true);
-            batches.extend(
-                writer
-                    .take_batches(if run.tuples.len() < MAX_RUN_TUPLES { 0 } else { 128 << 10 })
-                    .into_iter()
-                    .map(|(partition, bytes)| (partition, *node, bytes)),
-            );
+        let batches = Mutex::new(Vec::new());
+        for node in 0..pattern.steps.len() as u32 {
+            let emit = |partition, bytes| batches.lock().push((partition, node, bytes));
+            let writer = BatchWriter::new(8, 0..8, get_existence_steps(&pattern.root), &emit);
+            runs.iter().filter(|run| run.0 == node).for_each(|(_, run)| writer.push_run(run));
+            writer.finish();
         }
-        batches
+        batches.into_inner()
     });
     let byte_count: usize = batches.iter().map(|batch| batch.2.len()).sum();
-    let partition: Vec<_> =
-        batches.iter().filter(|batch| batch.0 == 0).map(|batch| (batch.1, &batch.2[..])).collect();
+    let mut partitions = vec![Vec::new(); 8];
+    batches.iter().for_each(|(partition, node, bytes)| partitions[*partition].push((*node, &bytes[..])));
     let clocks = Clocks { skew: 0, offsets: Vec::new() };
     let context = MatchContext {
         pattern: &pattern,
@@ -68,18 +70,19 @@ fn measure_join(pattern_text: &str, trace_count: usize, random: &mut StdRng) {
         has_gaps: false,
         clocks: &clocks,
     };
+    let histogram = AggregateSpec { step: Some(60 * SECOND), ..AggregateSpec::default() };
     let request = JoinRequest {
         context,
         limit: 100,
         max_match_time: Micros::MAX,
-        aggregate: None,
+        aggregate: Some(&histogram),
         work: &Work::default(),
     };
-    let (join_time, result) = measure_kernel(tuple_count / 8, || join_batches(&request, &partition).unwrap());
+    let join = |batches: &Vec<_>| join_batches(&request, batches).unwrap().get_count(true).total;
+    let (join_time, match_count) = measure_kernel(tuple_count, || partitions.iter().map(join).sum::<u64>());
     println!(
-        "{pattern_text}, {tuple_count} tuples: {:.1} B, encode {encode_time:.1} ns, join {join_time:.1} ns per tuple; {} matches in 1 of 8 partitions",
+        "{pattern_text}, {tuple_count} tuples: {:.1} B, encode {encode_time:.1} ns, join {join_time:.1} ns per tuple; {match_count} matches",
         byte_count as f64 / tuple_count as f64,
-        result.get_count(true).total,
     );
 }
 
@@ -102,6 +105,7 @@ fn main() {
     measure_join("{a} then {b} within 20ms", 3_600_000, random);
     measure_join("{a} then {b} then {c}", 2_400_000, random);
     measure_join("{a}", 5_000_000, random);
+    measure_join("{a} and not {b}", 3_600_000, random);
     for key_count in [2_000, 20_000, 1_000_000] {
         measure_filter("sorted set", IdFilter::encode_sorted_set, key_count, random);
         measure_filter("Bloom", IdFilter::encode_bloom, key_count, random);

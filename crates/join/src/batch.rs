@@ -1,280 +1,339 @@
-//! The wire format of tuples: about 10 to 12 bytes each.
-//!
-//! A batch is one byte, its slice or [`ALL_SLICES`], and a list of tuples. It decodes without any other batch. Integers in brackets are LEB128, and
-//! the others are little-endian.
+//! The wire format of tuples: records of one width, about 9 to 12 bytes each.
 //!
 //! ```text
-//! tuple  = fingerprint (8 bytes)  head (2, 3, 4 or 8 bytes)  change?
-//! head   = zigzag(time - previous time) << 3 | has_change << 2 | length code (0 to 3)
-//! change = [steps << 1 | has_run]  run?
-//! run    = [stream]  [position]  [resolution]  [group length + 1, or 0]  group
+//! batch  = header  slice_start*  record*  padding  (group_offset*  group*)?
+//! record = time - min_time | attributes - min_attributes | the fingerprint's low bits   (from bit 0 upward)
+//! group  = [length + 1, or 0 for no value]  value
 //! ```
 //!
-//! A tuple's position is its run's plus the number of tuples since, so file order costs no bytes.
+//! A batch holds the tuples of one run that belong to one hash partition. They are sorted by *slice*, a hash
+//! range within the partition, so that the owner can decode a few slices at a time into memory that stays in the
+//! CPU's cache. The partition and the slice imply the fingerprint's high bits. The tuples of a slice keep their
+//! file order, so a record's index gives its position among the events of its trace.
+//!
+//! The header is a [`Header`] in postcard's encoding. Each slice but the first has the index of its first record
+//! in 2 bytes, and a group offset has 4. Integers in brackets are LEB128, and the others are little-endian.
 
+use crate::clocks::TraceEvent;
 use crate::{DecodeError, scale_hash};
 use insitu_query::pattern::StepMask;
-use insitu_query::store::{MAX_RUN_TUPLES, Tuple, TupleRun};
+use insitu_query::store::Tuple;
+use insitu_query::time::MILLISECOND;
 use insitu_query::varint::{read_varint, write_varint};
 use insitu_query::{Micros, Resolution};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::sync::Arc;
 
-/// The slots of the table that finds repeated tuples. A trace's events are near each other in a file.
-const RECENT_TRACE_SLOTS: usize = 1 << 12;
-
-/// The head states its own length, so that neither side branches on the usual ones as LEB128 would.
-#[inline]
-fn get_head_length(length_code: u64) -> usize {
-    if length_code < 3 {
-        length_code as usize + 2
-    } else {
-        std::hint::cold_path();
-        8
-    }
-}
-
-/// A writer with many tuples splits each partition by hash into this many slices, with batches of their own.
-/// The owner can then join one slice at a time, in memory that stays in the CPU's cache.
-pub(crate) const SLICE_COUNT: usize = 32;
-const ALL_SLICES: u8 = u8::MAX;
-const MIN_SLICE_TUPLES: u64 = 500;
-
-/// Splits a partition evenly into `range_count` ranges, by the bits that [`get_partition`] does not use.
-pub(crate) fn get_hash_range(fingerprint: u64, range_count: usize) -> usize {
-    scale_hash(fingerprint << 32, range_count)
-}
-
-/// The one slice that all tuples of `batch` are in, if it states one.
-pub(crate) fn get_slice(batch: &[u8]) -> Option<usize> {
-    batch.first().map(|&slice| usize::from(slice)).filter(|&slice| slice < SLICE_COUNT)
-}
-
-/// The partition of a trace, from the high bits of its fingerprint.
-pub fn get_partition(fingerprint: u64, partition_count: usize) -> usize {
-    scale_hash(fingerprint, partition_count)
-}
-
-/// Encodes one node's tuples into open batches for each partition.
-pub struct BatchWriter {
-    /// By partition, and then by slice.
-    batches: Vec<OpenBatch>,
-    partition_count: usize,
-    /// 1 or [`SLICE_COUNT`].
-    slice_count: usize,
-    existence_steps: StepMask,
-    run_count: u64,
-}
-
-#[derive(Clone, Default)]
-struct OpenBatch {
-    bytes: Vec<u8>,
-    /// The tuples of the current run. This buffer stays in the CPU's cache, and the end of `bytes` does not.
-    run_bytes: Vec<u8>,
-    /// Of the last tuple.
-    time: Micros,
-    state: TupleState,
-}
-
-/// What is sent only when it changes, in one word: the writer's `run_count`, the resolution and the steps.
-/// It is 0 in an empty batch.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct TupleState(u64);
-
-impl TupleState {
-    #[inline]
-    fn new(run_number: u64, tuple: &Tuple) -> TupleState {
-        TupleState((run_number << 8 | tuple.resolution as u64) << StepMask::BITS | u64::from(tuple.steps))
-    }
-
-    fn has_same_run(self, other: TupleState) -> bool {
-        (self.0 ^ other.0) >> StepMask::BITS == 0
-    }
-}
-
-impl BatchWriter {
-    /// A tuple that has only `existence_steps` is left out if a later one of its run says the same. Pass
-    /// [`crate::get_existence_steps`] for that. `expected_tuple_count` is an estimate for the node.
-    pub fn new(partition_count: usize, existence_steps: StepMask, expected_tuple_count: u64) -> BatchWriter {
-        let is_large = expected_tuple_count >= MIN_SLICE_TUPLES * (partition_count * SLICE_COUNT) as u64;
-        let slice_count = if is_large { SLICE_COUNT } else { 1 };
-        let batches = vec![OpenBatch::default(); partition_count * slice_count];
-        BatchWriter { batches, partition_count, slice_count, existence_steps, run_count: 0 }
-    }
-
-    /// Appends the tuples of `run` that `is_included` accepts, and returns their number.
-    pub fn push_run(&mut self, run: &TupleRun, is_included: impl Fn(&Tuple) -> bool) -> u64 {
-        self.run_count += 1;
-        let is_redundant = self.find_redundant_tuples(run);
-        let (partition_count, slice_count, run_number) =
-            (self.partition_count, self.slice_count, self.run_count);
-        let (batches, has_groups) = (&mut self.batches[..], !run.groups.is_empty());
-        let mut tuple_count = 0;
-        for (index, tuple) in run.tuples.iter().enumerate() {
-            if is_redundant.get(index) != Some(&true) && is_included(tuple) {
-                let slice = get_hash_range(tuple.fingerprint, slice_count);
-                let batch =
-                    &mut batches[get_partition(tuple.fingerprint, partition_count) * slice_count + slice];
-                let state = TupleState::new(run_number, tuple);
-                if batch.state == state && !has_groups {
-                    batch.push_tuple(tuple, false);
-                } else {
-                    batch.push_changed_tuple(run, index, state);
-                }
-                tuple_count += 1;
-            }
-        }
-        for (index, batch) in batches.iter_mut().enumerate().filter(|(_, batch)| !batch.run_bytes.is_empty())
-        {
-            if batch.bytes.is_empty() {
-                batch.bytes.push(if slice_count == 1 { ALL_SLICES } else { (index % slice_count) as u8 });
-            }
-            batch.bytes.append(&mut batch.run_bytes);
-        }
-        tuple_count
-    }
-
-    /// Removes the batches of at least `min_bytes`, each with its partition. 0 takes all but the empty ones.
-    pub fn take_batches(&mut self, min_bytes: usize) -> Vec<(usize, Vec<u8>)> {
-        let batches = self.batches.iter_mut().enumerate();
-        batches
-            .filter(|(_, batch)| batch.bytes.len() >= min_bytes.max(1))
-            .map(|(index, batch)| (index / self.slice_count, batch.take_bytes(min_bytes + min_bytes / 8)))
-            .collect()
-    }
-
-    /// One flag per tuple, or none if no tuple can be redundant.
-    fn find_redundant_tuples(&self, run: &TupleRun) -> Vec<bool> {
-        if self.existence_steps == 0 || !run.groups.is_empty() {
-            return Vec::new();
-        }
-        let mut is_redundant = vec![false; run.tuples.len()];
-        let mut recent: Vec<Option<&Tuple>> = vec![None; RECENT_TRACE_SLOTS];
-        for (index, tuple) in run.tuples.iter().enumerate().rev() {
-            let slot = &mut recent[tuple.fingerprint as usize % RECENT_TRACE_SLOTS];
-            is_redundant[index] = slot.is_some_and(|later| {
-                later.fingerprint == tuple.fingerprint
-                    && later.time >= tuple.time
-                    && tuple.steps & !(later.steps & self.existence_steps) == 0
-            });
-            if !is_redundant[index] {
-                *slot = Some(tuple);
-            }
-        }
-        is_redundant
-    }
-}
-
-impl OpenBatch {
-    /// Ends the batch, and starts one with a capacity of `next_capacity` bytes.
-    fn take_bytes(&mut self, next_capacity: usize) -> Vec<u8> {
-        (self.time, self.state) = (0, TupleState::default());
-        std::mem::replace(&mut self.bytes, Vec::with_capacity(next_capacity))
-    }
-
-    #[inline(always)]
-    fn push_tuple(&mut self, tuple: &Tuple, has_change: bool) {
-        let delta = tuple.time.wrapping_sub(self.time);
-        let head = ((delta << 1) ^ (delta >> 63)).cast_unsigned() << 3 | u64::from(has_change) << 2;
-        let length_code =
-            u64::from(head >= 1 << 16) + u64::from(head >= 1 << 24) + u64::from(head >= 1 << 32);
-        let end = self.run_bytes.len() + 8 + get_head_length(length_code);
-        self.run_bytes.extend_from_slice(
-            &(u128::from(head | length_code) << 64 | u128::from(tuple.fingerprint)).to_le_bytes(),
-        );
-        self.run_bytes.truncate(end);
-        self.time = tuple.time;
-    }
-
-    #[inline(never)]
-    fn push_changed_tuple(&mut self, run: &TupleRun, index: usize, state: TupleState) {
-        let (tuple, previous) = (&run.tuples[index], std::mem::replace(&mut self.state, state));
-        let has_run = !previous.has_same_run(state) || !run.groups.is_empty();
-        self.push_tuple(tuple, true);
-        write_varint(&mut self.run_bytes, u64::from(tuple.steps) << 1 | u64::from(has_run));
-        if has_run {
-            let group = run.groups.get(index).and_then(Option::as_deref);
-            write_varint(&mut self.run_bytes, run.stream.into());
-            write_varint(&mut self.run_bytes, run.position + index as u64);
-            write_varint(&mut self.run_bytes, tuple.resolution as u64);
-            write_varint(&mut self.run_bytes, group.map_or(0, |value| value.len() as u64 + 1));
-            self.run_bytes.extend_from_slice(group.unwrap_or_default());
-        }
-    }
-}
-
-/// What consecutive tuples of a batch share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Run<'a> {
-    pub stream: u32,
-    pub position: u64,
-    pub resolution: Resolution,
-    pub group: Option<&'a [u8]>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct DecodedTuple {
-    pub fingerprint: u64,
-    pub time: Micros,
-    pub steps: StepMask,
-    pub index_in_run: u16,
-}
-
+pub(crate) const MAX_BATCH_TUPLES: usize = u16::MAX as usize;
+pub(crate) const MAX_SLICE_BITS: u8 = 6;
+/// A record is read and written as one `u128`, and the padding completes that of the last record.
+const WORD_BYTES: usize = size_of::<u128>();
+const MAX_HEADER_BYTES: usize = 64;
+const RESOLUTION_BITS: u32 = 2;
+/// By discriminant. No encoder writes the last.
+const RESOLUTIONS: [Resolution; 1 << RESOLUTION_BITS] =
+    [Resolution::Microsecond, Resolution::Millisecond, Resolution::Second, Resolution::Second];
 const MALFORMED: DecodeError = DecodeError("tuple batch");
 
-/// Visits each tuple with its run.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub stream: u32,
+    pub position: u64,
+    pub partition: u32,
+    pub partition_count: u32,
+    /// The partition has `1 << slice_bits` slices.
+    pub slice_bits: u8,
+    pub tuple_count: u16,
+    pub fields: FieldLayout,
+}
+
+/// How a record stores everything but the fingerprint, in under 64 bits.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct FieldLayout {
+    min_time: Micros,
+    is_in_milliseconds: bool,
+    time_bits: u8,
+    min_attributes: u32,
+    attribute_bits: u8,
+}
+
 #[inline]
-pub(crate) fn read_batch<'a>(
-    mut bytes: &'a [u8],
-    mut visit: impl FnMut(&Run<'a>, DecodedTuple),
-) -> Result<(), DecodeError> {
-    bytes.split_off_first().ok_or(MALFORMED)?;
-    let mut run = Run { stream: 0, position: 0, resolution: Resolution::default(), group: None };
-    // The first tuple is rejected unless it starts a run.
-    let mut index_in_run = MAX_RUN_TUPLES;
-    let (mut time, mut steps): (Micros, StepMask) = (0, 0);
-    while !bytes.is_empty() {
-        let (fingerprint, rest) = bytes.split_first_chunk().ok_or(MALFORMED)?;
-        let fingerprint = u64::from_le_bytes(*fingerprint);
-        let padded_head =
-            rest.first_chunk().map_or_else(|| read_short_word(rest), |word| u64::from_le_bytes(*word));
-        let head_length = get_head_length(padded_head & 3);
-        bytes = rest.get(head_length..).ok_or(MALFORMED)?;
-        let head = padded_head & u64::MAX >> (64 - 8 * head_length);
-        time = time.wrapping_add((head >> 4).cast_signed() ^ -(head >> 3 & 1).cast_signed());
-        if head >> 2 & 1 == 1 {
-            // With a copy, `bytes` itself can stay in registers.
-            let mut rest = bytes;
-            let change = read_integer(&mut rest)?;
-            steps = StepMask::try_from(change >> 1).map_err(|_| MALFORMED)?;
-            if change & 1 == 1 {
-                (run, index_in_run) = (read_run(&mut rest)?, 0);
-            }
-            bytes = rest;
+fn get_attributes(tuple: &Tuple) -> u32 {
+    u32::from(tuple.steps) << RESOLUTION_BITS | tuple.resolution as u32
+}
+
+#[inline]
+fn get_mask(bit_count: u32) -> u64 {
+    !u64::MAX.unbounded_shl(bit_count)
+}
+
+impl FieldLayout {
+    /// `None` if the fields of `tuples`, which is not empty, vary too much to fit.
+    pub fn fit_tuples(tuples: &[Tuple]) -> Option<FieldLayout> {
+        let (mut min_time, mut max_time) = (Micros::MAX, Micros::MIN);
+        let (mut min_attributes, mut max_attributes) = (u32::MAX, 0);
+        let mut is_in_milliseconds = true;
+        for tuple in tuples {
+            let attributes = get_attributes(tuple);
+            (min_time, max_time) = (min_time.min(tuple.time), max_time.max(tuple.time));
+            (min_attributes, max_attributes) =
+                (min_attributes.min(attributes), max_attributes.max(attributes));
+            is_in_milliseconds = is_in_milliseconds && tuple.time % MILLISECOND == 0;
         }
-        let index = u16::try_from(index_in_run).map_err(|_| MALFORMED)?;
-        visit(&run, DecodedTuple { fingerprint, time, steps, index_in_run: index });
-        index_in_run += 1;
+        let count_bits = |range: u64| (u64::BITS - range.leading_zeros()) as u8;
+        let mut layout =
+            FieldLayout { min_time, is_in_milliseconds, time_bits: 0, min_attributes, attribute_bits: 0 };
+        layout.time_bits = count_bits(max_time.abs_diff(min_time) / layout.get_time_unit());
+        layout.attribute_bits = count_bits((max_attributes - min_attributes).into());
+        (layout.count_bits() < u64::BITS).then_some(layout)
     }
-    Ok(())
+
+    #[inline]
+    fn get_time_unit(&self) -> u64 {
+        if self.is_in_milliseconds { MILLISECOND as u64 } else { 1 }
+    }
+
+    #[inline]
+    fn count_bits(&self) -> u32 {
+        u32::from(self.time_bits) + u32::from(self.attribute_bits)
+    }
+
+    #[inline]
+    fn encode_record(&self, tuple: &Tuple) -> u128 {
+        let time = tuple.time.wrapping_sub(self.min_time).cast_unsigned();
+        // A constant divisor compiles to a multiplication.
+        let time = if self.is_in_milliseconds { time / MILLISECOND as u64 } else { time };
+        let fields = u64::from(get_attributes(tuple) - self.min_attributes) << self.time_bits | time;
+        u128::from(tuple.fingerprint) << (self.count_bits() % u64::BITS) | u128::from(fields)
+    }
+
+    #[inline]
+    fn decode_fields(&self, record: u64) -> (Micros, StepMask, Resolution) {
+        let time = (record & get_mask(self.time_bits.into())).wrapping_mul(self.get_time_unit());
+        let attributes = (record >> self.time_bits & get_mask(self.attribute_bits.into())) as u32;
+        let attributes = attributes.wrapping_add(self.min_attributes);
+        let resolution = RESOLUTIONS[attributes as usize % RESOLUTIONS.len()];
+        (self.min_time.wrapping_add_unsigned(time), (attributes >> RESOLUTION_BITS) as StepMask, resolution)
+    }
 }
 
-#[cold]
-fn read_short_word(bytes: &[u8]) -> u64 {
-    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+impl Header {
+    /// The number of slices in all partitions.
+    fn count_all_slices(&self) -> u64 {
+        u64::from(self.partition_count) << self.slice_bits
+    }
+
+    /// As many low bits as tell apart the fingerprints of one slice.
+    fn count_fingerprint_bits(&self) -> u32 {
+        u64::BITS - self.count_all_slices().ilog2()
+    }
+
+    fn count_record_bytes(&self) -> usize {
+        (self.fields.count_bits() + self.count_fingerprint_bits()).div_ceil(8) as usize
+    }
+
+    /// Includes the padding.
+    fn count_all_record_bytes(&self) -> usize {
+        (usize::from(self.tuple_count) - 1) * self.count_record_bytes() + WORD_BYTES
+    }
 }
 
-fn read_run<'a>(bytes: &mut &'a [u8]) -> Result<Run<'a>, DecodeError> {
-    let stream = u32::try_from(read_integer(bytes)?).map_err(|_| MALFORMED)?;
-    let position = read_integer(bytes)?;
-    let resolutions = [Resolution::Microsecond, Resolution::Millisecond, Resolution::Second];
-    let resolution = *resolutions.get(read_integer(bytes)? as usize).ok_or(MALFORMED)?;
-    let group = match read_integer(bytes)? {
-        0 => None,
-        length => Some(bytes.split_off(..length as usize - 1).ok_or(MALFORMED)?),
-    };
-    Ok(Run { stream, position, resolution, group })
+/// Encodes the `tuples` at `indexes`, which are sorted by slice. `groups` is empty or has one entry per tuple.
+pub(crate) fn encode_batch(
+    header: &Header,
+    slice_starts: impl ExactSizeIterator<Item = u16>,
+    indexes: &[u16],
+    tuples: &[Tuple],
+    groups: &[Option<Arc<[u8]>>],
+) -> Vec<u8> {
+    let capacity = MAX_HEADER_BYTES + 2 * slice_starts.len() + header.count_all_record_bytes();
+    let mut bytes = Vec::with_capacity(capacity);
+    postcard::to_extend(header, &mut bytes).expect("a vector can grow");
+    bytes.extend(slice_starts.flat_map(u16::to_le_bytes));
+    let (start, record_bytes, fields) = (bytes.len(), header.count_record_bytes(), header.fields);
+    bytes.resize(start + header.count_all_record_bytes(), 0);
+    let mut rest = &mut bytes[start..];
+    for &index in indexes {
+        let record = fields.encode_record(&tuples[usize::from(index)]);
+        rest[..WORD_BYTES].copy_from_slice(&record.to_le_bytes());
+        rest = &mut rest[record_bytes..];
+    }
+    if !groups.is_empty() {
+        append_groups(indexes.iter().map(|&index| groups[usize::from(index)].as_deref()), &mut bytes);
+    }
+    bytes
 }
 
-#[inline]
-fn read_integer(bytes: &mut &[u8]) -> Result<u64, DecodeError> {
-    read_varint(bytes).ok_or(MALFORMED)
+fn append_groups<'a>(groups: impl Iterator<Item = Option<&'a [u8]>>, bytes: &mut Vec<u8>) {
+    let (mut offsets, mut values) = (foldhash::HashMap::default(), Vec::new());
+    for group in groups {
+        let offset = offsets.entry(group).or_insert_with(|| {
+            let offset = values.len() as u32;
+            write_varint(&mut values, group.map_or(0, |value| value.len() as u64 + 1));
+            values.extend_from_slice(group.unwrap_or_default());
+            offset
+        });
+        bytes.extend(offset.to_le_bytes());
+    }
+    bytes.extend(values);
+}
+
+/// One of the `1 << bits` equal parts of a partition.
+#[derive(Clone, Copy)]
+pub(crate) struct HashRange {
+    pub index: usize,
+    pub bits: u8,
+}
+
+/// The tuples of a hash range, by column.
+#[derive(Default)]
+pub(crate) struct DecodedTuples<'a> {
+    pub fingerprints: Vec<u64>,
+    pub events: Vec<TraceEvent>,
+    /// The tuples past its end have no group.
+    pub groups: Vec<Option<&'a [u8]>>,
+}
+
+impl DecodedTuples<'_> {
+    pub fn truncate(&mut self, length: usize) {
+        self.fingerprints.truncate(length);
+        self.events.truncate(length);
+        self.groups.truncate(length);
+    }
+
+    /// Removes those tuples from index `start` on whose fingerprint `is_included` rejects.
+    fn retain_from(&mut self, start: usize, is_included: impl Fn(u64) -> bool) {
+        let mut length = start;
+        for index in start..self.fingerprints.len() {
+            let fingerprint = self.fingerprints[index];
+            (self.fingerprints[length], self.events[length]) = (fingerprint, self.events[index]);
+            if let Some(&group) = self.groups.get(index) {
+                self.groups[length] = group;
+            }
+            length += usize::from(is_included(fingerprint));
+        }
+        self.truncate(length);
+    }
+}
+
+/// A batch whose header and length are valid.
+pub(crate) struct BatchReader<'a> {
+    pub header: Header,
+    node: u32,
+    /// The number of fingerprints in a slice, rounded down.
+    slice_width: u64,
+    record_bytes: usize,
+    slice_starts: &'a [[u8; 2]],
+    records: &'a [u8],
+    groups: &'a [u8],
+}
+
+impl<'a> BatchReader<'a> {
+    pub fn parse(node: u32, bytes: &'a [u8]) -> Result<BatchReader<'a>, DecodeError> {
+        let (header, mut rest) = postcard::take_from_bytes::<Header>(bytes).map_err(|_| MALFORMED)?;
+        if header.partition >= header.partition_count
+            || header.slice_bits > MAX_SLICE_BITS
+            || header.tuple_count == 0
+            || header.fields.count_bits() >= u64::BITS
+        {
+            return Err(MALFORMED);
+        }
+        let slice_starts = rest.split_off(..(2 << header.slice_bits) - 2).ok_or(MALFORMED)?.as_chunks().0;
+        let records = rest.split_off(..header.count_all_record_bytes()).ok_or(MALFORMED)?;
+        let slice_width = ((1 << u64::BITS) / u128::from(header.count_all_slices())) as u64;
+        let record_bytes = header.count_record_bytes();
+        Ok(BatchReader { header, node, slice_width, record_bytes, slice_starts, records, groups: rest })
+    }
+
+    /// Loads the records of `range` into the CPU's cache. Done for many batches in a row, the cache misses
+    /// overlap, which those of [`Self::decode_range`] do not.
+    #[inline]
+    pub fn prefetch_range(&self, range: HashRange) {
+        const CACHE_LINE_BYTES: usize = 64;
+        let slices = self.find_slices(range);
+        let [start, end] =
+            [slices.start, slices.end].map(|slice| self.get_slice_start(slice) * self.record_bytes);
+        let (mut position, mut checksum) = (start, 0);
+        while position < end + CACHE_LINE_BYTES {
+            checksum ^= self.records.get(position.min(end)).unwrap_or(&0);
+            position += CACHE_LINE_BYTES;
+        }
+        std::hint::black_box(checksum);
+    }
+
+    /// Appends the tuples of `range`.
+    pub fn decode_range(&self, range: HashRange, tuples: &mut DecodedTuples<'a>) -> Result<(), DecodeError> {
+        let start = tuples.events.len();
+        self.find_slices(range).try_for_each(|slice| self.decode_slice(slice, tuples))?;
+        if range.bits > self.header.slice_bits {
+            let expected = (self.header.partition as usize) << range.bits | range.index;
+            let range_count = (self.header.partition_count as usize) << range.bits;
+            tuples.retain_from(start, |fingerprint| scale_hash(fingerprint, range_count) == expected);
+        }
+        Ok(())
+    }
+
+    /// The slices that overlap `range`.
+    #[inline]
+    fn find_slices(&self, range: HashRange) -> Range<usize> {
+        let first = range.index << self.header.slice_bits >> range.bits;
+        first..first + (1 << self.header.slice_bits.saturating_sub(range.bits))
+    }
+
+    #[inline]
+    fn get_slice_start(&self, slice: usize) -> usize {
+        let Some(index) = slice.checked_sub(1) else { return 0 };
+        self.slice_starts
+            .get(index)
+            .map_or(self.header.tuple_count, |&start| u16::from_le_bytes(start))
+            .into()
+    }
+
+    fn decode_slice(&self, slice: usize, tuples: &mut DecodedTuples<'a>) -> Result<(), DecodeError> {
+        let (Header { stream, position, fields, .. }, node) = (self.header, self.node);
+        let indexes = self.get_slice_start(slice)..self.get_slice_start(slice + 1);
+        if indexes.start > indexes.end || indexes.end > self.header.tuple_count.into() {
+            return Err(MALFORMED);
+        }
+        if !self.groups.is_empty() {
+            tuples.groups.resize(tuples.events.len(), None);
+            for index in indexes.clone() {
+                tuples.groups.push(self.read_group(index).ok_or(MALFORMED)?);
+            }
+        }
+        let (records, record_bytes) = (self.records, self.record_bytes);
+        let read_record = move |index: usize| {
+            u128::from_le_bytes(*records[index * record_bytes..].first_chunk().expect("records are padded"))
+        };
+        let slice_number = u64::from(self.header.partition) << self.header.slice_bits | slice as u64;
+        let min_fingerprint = slice_number * self.slice_width;
+        let mask = get_mask(self.header.count_fingerprint_bits());
+        tuples.fingerprints.extend(indexes.clone().map(move |index| {
+            let low_bits = (read_record(index) >> (fields.count_bits() % u64::BITS)) as u64;
+            min_fingerprint.wrapping_add(low_bits.wrapping_sub(min_fingerprint) & mask)
+        }));
+        tuples.events.extend(indexes.map(move |index| {
+            let (time, steps, resolution) = fields.decode_fields(read_record(index) as u64);
+            TraceEvent {
+                time,
+                node,
+                stream,
+                position: position.wrapping_add(index as u64),
+                steps,
+                resolution,
+            }
+        }));
+        Ok(())
+    }
+
+    /// The outer `None` stands for a malformed batch.
+    fn read_group(&self, index: usize) -> Option<Option<&'a [u8]>> {
+        let (offsets, values) = self.groups.split_at_checked(4 * usize::from(self.header.tuple_count))?;
+        let mut value = values.get(u32::from_le_bytes(offsets.as_chunks().0[index]) as usize..)?;
+        match read_varint(&mut value)?.checked_sub(1) {
+            None => Some(None),
+            Some(length) => value.get(..length as usize).map(Some),
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! Tests the order and the distance of two events, given what is known of their clocks.
 
+use crate::constraints::PairTest;
 use insitu_query::pattern::StepMask;
 use insitu_query::record::Certainty;
 use insitu_query::time::Window;
@@ -55,40 +56,46 @@ pub struct Clocks {
     pub offsets: Vec<Option<ClockOffset>>,
 }
 
-/// Bounds on the true time from one event to another. 128 bits, so that no timestamp or bound overflows.
+/// Exceeds the distance between any two timestamps of years 0 to 9999, and adding it to one cannot overflow.
+const MAX_SKEW: Micros = 1 << 61;
+
+/// Bounds on the true time from one event to another.
 struct Elapsed {
     /// The range that a certain match must pass throughout. The true time may lie up to 1 µs beyond either end,
     /// because a timestamp stands for an interval, however short.
-    worst: (i128, i128),
+    worst: (Micros, Micros),
     /// The range that a possible match must pass somewhere in. It contains `worst`.
-    best: (i128, i128),
+    best: (Micros, Micros),
+}
+
+/// Whether a test passes under the best error, and under the worst.
+#[derive(Clone, Copy)]
+pub(crate) struct TestResult {
+    pub is_possible: bool,
+    pub is_certain: bool,
+}
+
+impl TestResult {
+    pub fn get_certainty(self) -> Option<Certainty> {
+        self.is_possible.then_some(if self.is_certain { Certainty::Certain } else { Certainty::Possible })
+    }
 }
 
 impl Clocks {
-    /// Whether `first` is no later than `second`.
     #[inline(always)]
-    pub(crate) fn test_order(&self, first: &TraceEvent, second: &TraceEvent) -> Option<Certainty> {
-        if (first.node, first.stream) == (second.node, second.stream) {
-            return (first.position < second.position).then_some(Certainty::Certain);
+    pub(crate) fn test_pair(&self, test: PairTest, first: &TraceEvent, second: &TraceEvent) -> TestResult {
+        let Elapsed { worst, best } = self.get_elapsed(first, second);
+        let (min, max, is_in_file_order) = match test.is_ordered {
+            false => (-test.max_distance, test.max_distance, true),
+            true if (first.node, first.stream) != (second.node, second.stream) => {
+                (0, test.max_distance, true)
+            }
+            true => (-test.max_distance, test.max_distance, first.position < second.position),
+        };
+        TestResult {
+            is_possible: is_in_file_order & (best.0 <= max) & (best.1 >= min),
+            is_certain: is_in_file_order & (worst.0 > min) & (worst.1 < max),
         }
-        let Elapsed { worst, best } = self.get_elapsed(first, second);
-        classify_certainty(best.1 >= 0, worst.0 > 0)
-    }
-
-    /// Whether the events are at most `duration` apart.
-    #[inline(always)]
-    pub(crate) fn test_distance(
-        &self,
-        first: &TraceEvent,
-        second: &TraceEvent,
-        duration: Micros,
-    ) -> Option<Certainty> {
-        let Elapsed { worst, best } = self.get_elapsed(first, second);
-        let duration = i128::from(duration);
-        classify_certainty(
-            best.0 <= duration && best.1 >= -duration,
-            worst.0 > -duration && worst.1 < duration,
-        )
     }
 
     /// The largest difference between two clocks that any test allows for.
@@ -99,20 +106,23 @@ impl Clocks {
         self.skew.max(high.unwrap_or(0).saturating_sub(low.unwrap_or(0)))
     }
 
+    /// Only a malformed timestamp or offset makes the arithmetic wrap.
     #[inline(always)]
     fn get_elapsed(&self, first: &TraceEvent, second: &TraceEvent) -> Elapsed {
-        let low = i128::from(second.time) - i128::from(first.get_end());
-        let high = i128::from(second.get_end()) - i128::from(first.time);
+        let logged = second.time.wrapping_sub(first.time);
+        let low = logged.wrapping_sub(first.resolution.as_micros() - 1);
+        let high = logged.wrapping_add(second.resolution.as_micros() - 1);
         if first.node == second.node {
             return Elapsed { worst: (low, high), best: (low, high) };
         }
-        let bounded = (low - i128::from(self.skew), high + i128::from(self.skew));
+        let skew = self.skew.min(MAX_SKEW);
+        let bounded = (low.wrapping_sub(skew), high.wrapping_add(skew));
         let (Some(from), Some(to)) = (self.get_offset(first), self.get_offset(second)) else {
             return Elapsed { worst: bounded, best: bounded };
         };
         let worst = (
-            low - i128::from(to.high) + i128::from(from.low),
-            high - i128::from(to.low) + i128::from(from.high),
+            low.wrapping_sub(to.high).wrapping_add(from.low),
+            high.wrapping_sub(to.low).wrapping_add(from.high),
         );
         Elapsed { worst, best: (worst.0.min(bounded.0), worst.1.max(bounded.1)) }
     }
@@ -121,8 +131,4 @@ impl Clocks {
     pub(crate) fn get_offset(&self, event: &TraceEvent) -> Option<&ClockOffset> {
         self.offsets.get(event.node as usize)?.as_ref().filter(|offset| offset.covers(event.time))
     }
-}
-
-fn classify_certainty(is_possible: bool, is_certain: bool) -> Option<Certainty> {
-    is_possible.then_some(if is_certain { Certainty::Certain } else { Certainty::Possible })
 }

@@ -3,7 +3,7 @@
 use crate::clocks::{Clocks, TraceEvent};
 use crate::{large_search, small_search};
 use insitu_query::Micros;
-use insitu_query::pattern::{Expression, Pattern, StepMask};
+use insitu_query::pattern::{Expression, Group, Pattern, Sequence, StepMask};
 use insitu_query::record::Certainty;
 use insitu_query::time::Window;
 use serde::{Deserialize, Serialize};
@@ -164,7 +164,6 @@ impl<'a> Evaluator<'a> {
     }
 
     /// Appends the events of a match to the witness. Without a match, what it appends is to be discarded.
-    #[inline(always)]
     fn evaluate_expression(
         &mut self,
         expression: &Expression,
@@ -172,22 +171,10 @@ impl<'a> Evaluator<'a> {
         is_settled: bool,
     ) -> Option<Outcome> {
         match expression {
-            Expression::Sequence(sequence) if small_search::has_one_assignment(sequence, events) => {
-                let outcome = small_search::test_assignment(sequence, events, self.context.clocks)?;
-                (0..events.len() as u32).for_each(|index| self.witness.push(index));
-                Some(outcome)
+            Expression::Sequence(Sequence { groups, .. }) if let [Group { step, count: 1 }] = groups[..] => {
+                self.witness.push(events.iter().position(|event| event.has_step(step))? as u32);
+                Some(Outcome::Certain)
             }
-            _ => self.search_expression(expression, events, is_settled),
-        }
-    }
-
-    fn search_expression(
-        &mut self,
-        expression: &Expression,
-        events: &[TraceEvent],
-        is_settled: bool,
-    ) -> Option<Outcome> {
-        match expression {
             Expression::Sequence(sequence) if events.len() <= small_search::MAX_EVENTS => {
                 small_search::find(sequence, events, self.context.clocks, &mut self.witness)
             }

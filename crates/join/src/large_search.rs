@@ -5,6 +5,7 @@
 //! the time range that the chosen events leave open, and remembers the ranges that failed.
 
 use crate::clocks::{Clocks, TraceEvent};
+use crate::constraints::{PairTest, iterate_constraints};
 use crate::evaluator::Outcome;
 use crate::pruning::{bound_burst_size, retain_predecessors};
 use crate::slack::TraceSlack;
@@ -181,7 +182,8 @@ impl Searcher {
                     .take_while(|&&end| search.get_time(end) <= time.saturating_add(reach));
                 near_ends.enumerate().any(|(index, &end)| {
                     index == MAX_LOOKAHEAD_EVENTS
-                        || search.test_distance(event, end, limit.duration) >= Some(search.required)
+                        || search.test_pair(PairTest::from_distance(limit.duration), event, end)
+                            >= Some(search.required)
                 })
             },
         )
@@ -267,20 +269,14 @@ impl Searcher {
         event: u32,
         mut accept: impl FnMut(u32, Option<Certainty>) -> bool,
     ) -> bool {
-        let Some(previous_group) = group.checked_sub(1) else { return true };
-        let mut limits = search
-            .sequence
-            .limits
-            .iter()
-            .filter(|limit| limit.last_group == group && limit.first_group < group);
-        self.get_chosen(previous_group)
-            .iter()
-            .rev()
-            .all(|&earlier| accept(earlier, search.test_order(earlier, event)))
-            && limits.all(|limit| {
-                let mut first_events = self.get_chosen(limit.first_group).iter();
-                first_events.all(|&first| accept(first, search.test_distance(first, event, limit.duration)))
-            })
+        iterate_constraints(search.sequence, group).filter(|&(first_group, _)| first_group < group).all(
+            |(first_group, test)| {
+                let mut first_events = self.get_chosen(first_group).iter();
+                let mut passes = |&first: &u32| accept(first, search.test_pair(test, first, event));
+                // The event that is most likely to fail comes first.
+                if test.is_ordered { first_events.rev().all(passes) } else { first_events.all(&mut passes) }
+            },
+        )
     }
 
     /// Drops the candidates that too few candidates of the next group follow. Otherwise a `times` before a
@@ -307,7 +303,8 @@ impl Searcher {
                     {
                         break;
                     }
-                    missing_count -= usize::from(search.test_order(event, next) >= Some(search.required));
+                    missing_count -=
+                        usize::from(search.test_pair(PairTest::ORDER, event, next) >= Some(search.required));
                 }
                 missing_count == 0
             });
@@ -336,7 +333,7 @@ impl Searcher {
             if search.get_time(option) > latest || !search.consume_steps(1) {
                 break;
             }
-            if search.test_distance(event, option, duration) >= Some(search.required) {
+            if search.test_pair(PairTest::from_distance(duration), event, option) >= Some(search.required) {
                 self.lists.push(option);
             }
         }
@@ -361,7 +358,9 @@ impl Searcher {
                     let mut farthest = events[..index]
                         .iter()
                         .take_while(|&&earlier| get_distance(earlier) > duration - slack);
-                    farthest.all(|&earlier| accept(earlier, search.test_distance(earlier, event, duration)));
+                    farthest.all(|&earlier| {
+                        accept(earlier, search.test_pair(PairTest::from_distance(duration), earlier, event))
+                    });
                 }
                 if let Some(earlier) = uncertain {
                     return Some((earlier, event));
@@ -396,11 +395,9 @@ impl Search<'_> {
         Some((limit.duration, self.slack.get_near(self.sequence, index, self.get_time(event)).distance))
     }
 
-    fn test_order(&self, first: u32, second: u32) -> Option<Certainty> {
-        self.clocks.test_order(&self.events[first as usize], &self.events[second as usize])
-    }
-
-    fn test_distance(&self, first: u32, second: u32, duration: Micros) -> Option<Certainty> {
-        self.clocks.test_distance(&self.events[first as usize], &self.events[second as usize], duration)
+    fn test_pair(&self, test: PairTest, first: u32, second: u32) -> Option<Certainty> {
+        self.clocks
+            .test_pair(test, &self.events[first as usize], &self.events[second as usize])
+            .get_certainty()
     }
 }

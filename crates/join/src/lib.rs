@@ -2,13 +2,17 @@
 //!
 //! 1. [`get_step_scans`] says what each node must scan, and [`choose_source_steps`] which steps a semi-join
 //!    can start from. An [`IdFilter`] carries those steps' fingerprints to the other nodes.
-//! 2. Each node's [`BatchWriter`] encodes its tuples into one stream of batches per hash partition.
+//! 2. Each node's [`BatchWriter`] encodes its tuples into batches, each for one hash partition.
 //! 3. Each partition's owner passes the batches to [`join_batches`], which groups them by trace, evaluates
 //!    the pattern under clock skew, and returns counts and the newest matches.
 //! 4. [`find_match`] marks the events of one match in a fetched timeline, with the same evaluator.
 
 mod batch;
+mod batch_writer;
 mod clocks;
+mod collector;
+mod column_search;
+mod constraints;
 mod evaluator;
 mod id_filter;
 mod large_search;
@@ -19,13 +23,12 @@ mod small_search;
 mod steps;
 mod trace_table;
 
-pub use batch::{BatchWriter, get_partition};
+pub use batch_writer::{BatchWriter, MAX_PARTITIONS, filter_run};
 pub use clocks::{ClockOffset, Clocks, TraceEvent};
+pub use collector::{JoinResult, Winner};
 pub use evaluator::{Match, MatchContext, Verdict, find_match};
 pub use id_filter::IdFilter;
-pub use owner::{
-    JoinRequest, JoinResult, Winner, count_useful_threads, join_batches, join_passes, read_fingerprints,
-};
+pub use owner::{JoinRequest, count_useful_threads, join_batches, join_passes, read_fingerprints};
 pub use steps::{choose_source_steps, get_existence_steps, get_negated_window, get_step_scans};
 
 /// A batch or filter that its encoder cannot have produced.
@@ -34,6 +37,19 @@ pub use steps::{choose_source_steps, get_existence_steps, get_negated_window, ge
 pub struct DecodeError(&'static str);
 
 /// Maps `hash` evenly to `0..length` by its high bits.
+#[inline]
 fn scale_hash(hash: u64, length: usize) -> usize {
     ((u128::from(hash) * length as u128) >> 64) as usize
+}
+
+/// Replaces `indexes` with those at which `flags` is true. No branch depends on a flag.
+#[inline]
+fn select_indexes(flags: impl ExactSizeIterator<Item = bool>, indexes: &mut Vec<u32>) {
+    indexes.resize(flags.len(), 0);
+    let (selected, mut count) = (&mut indexes[..], 0);
+    for (index, flag) in flags.enumerate() {
+        selected[count] = index as u32;
+        count += usize::from(flag);
+    }
+    indexes.truncate(count);
 }

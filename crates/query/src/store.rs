@@ -22,8 +22,9 @@ pub trait LogStore: Send + Sync {
 
 /// One query's view of a node. Repeating a call gives the same answer, unless content is lost meanwhile.
 pub trait Snapshot: Send + Sync {
-    /// For each step, the number of events that match it and have a trace ID.
-    fn count_steps(&self, steps: &[StepScan]) -> Vec<u64>;
+    /// Counts the events that match each step and have a trace ID. If the counts add up to at most
+    /// `max_tuple_count`, the same scan also yields their tuples.
+    fn count_steps(&self, steps: &[StepScan], max_tuple_count: u64) -> StepCounts;
 
     /// Emits one tuple for each event that has a trace ID and matches a step. Runs come in any order, and
     /// from several threads. `group_by` names a field whose value each tuple carries.
@@ -84,6 +85,23 @@ pub struct TupleRun {
 }
 
 pub const MAX_RUN_TUPLES: usize = 1 << 16;
+
+impl TupleRun {
+    /// Adds the number of tuples of each step to its entry of `counts`.
+    pub fn add_step_counts(&self, counts: &mut [u64]) {
+        for (step, count) in counts.iter_mut().enumerate() {
+            *count += self.tuples.iter().map(|tuple| u64::from(tuple.steps >> step & 1)).sum::<u64>();
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StepCounts {
+    /// By step.
+    pub counts: Vec<u64>,
+    /// All tuples, as [`Snapshot::read_tuples`] emits them without `group_by`.
+    pub runs: Option<Vec<TupleRun>>,
+}
 
 pub struct LineSearch<'a> {
     pub filter: &'a Filter,

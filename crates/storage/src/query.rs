@@ -24,7 +24,9 @@ use insitu_query::Micros;
 use insitu_query::aggregate::{Aggregate, AggregateSpec};
 use insitu_query::filter::{Filter, Target};
 use insitu_query::record::{Line, LineKey};
-use insitu_query::store::{FoundLines, LineSearch, Snapshot, SnapshotReport, StepScan, TupleRun, Work};
+use insitu_query::store::{
+    FoundLines, LineSearch, Snapshot, SnapshotReport, StepCounts, StepScan, TupleRun, Work,
+};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use report::Findings;
@@ -64,8 +66,8 @@ impl NodeSnapshot {
 }
 
 impl Snapshot for NodeSnapshot {
-    fn count_steps(&self, steps: &[StepScan]) -> Vec<u64> {
-        let sink = CountSink::new(steps.len());
+    fn count_steps(&self, steps: &[StepScan], max_tuple_count: u64) -> StepCounts {
+        let sink = CountSink::new(steps.len(), max_tuple_count);
         self.select_matches(&Selection::from_steps(steps, Projection::default()), &sink);
         sink.into_counts()
     }

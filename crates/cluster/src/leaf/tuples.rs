@@ -5,15 +5,16 @@ use super::{Leaf, get_searched_window};
 use crate::agent::admission::Reservation;
 use crate::agent::session::Session;
 use crate::protocol::{Batch, NodeTuples, Output, Partition, Reply, SemiJoinFilter};
-use insitu_join::{BatchWriter, IdFilter, get_existence_steps, get_partition};
+use insitu_join::{BatchWriter, IdFilter, MAX_PARTITIONS, filter_run, get_existence_steps};
 use insitu_query::Micros;
 use insitu_query::aggregate::GroupBy;
 use insitu_query::coverage::GapReason;
 use insitu_query::pattern::StepMask;
 use insitu_query::request::Operation;
-use insitu_query::store::{StepScan, Tuple, TupleRun};
+use insitu_query::store::{StepCounts, StepScan, Tuple, TupleRun};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -25,8 +26,6 @@ pub(crate) const ENCODED_TUPLE_BYTES: u64 = 11;
 const MAX_HELD_TUPLES: u64 = 1 << 17;
 /// How long a pull waits for the memory to encode its whole pass, before each pull scans for itself.
 const PASS_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
-/// A batch usually fits one frame of the transport, which then need not reassemble it.
-const BATCH_BYTES: usize = 28 << 10;
 
 /// The tuples that a node contributes to the join.
 pub(super) struct Selection {
@@ -35,7 +34,7 @@ pub(super) struct Selection {
     filter: Option<(StepMask, IdFilter)>,
     tuple_count: u64,
     /// Without them, the tuples are read from the snapshot again.
-    held_runs: Option<Vec<(TupleRun, Reservation)>>,
+    held_runs: Option<(Vec<TupleRun>, Reservation)>,
 }
 
 /// The encoded partitions of one pass that their owners have not pulled yet.
@@ -46,30 +45,10 @@ pub(super) struct EncodedPass {
     reservation: Option<Reservation>,
 }
 
-struct Tally {
-    step_counts: Vec<u64>,
-    tuple_count: u64,
-    held_runs: Option<Vec<(TupleRun, Reservation)>>,
-}
-
 impl Selection {
-    #[inline]
-    fn contains(&self, tuple: &Tuple) -> bool {
-        let passes =
-            |(steps, ids): &(StepMask, IdFilter)| tuple.steps & steps != 0 || ids.contains(tuple.fingerprint);
-        self.filter.as_ref().is_none_or(passes)
-    }
-
-    fn filter_run(&self, run: &TupleRun) -> TupleRun {
-        if self.filter.is_none() {
-            return run.clone();
-        }
-        let mut filtered = TupleRun { stream: run.stream, position: run.position, ..TupleRun::default() };
-        for (index, tuple) in run.tuples.iter().enumerate().filter(|(_, tuple)| self.contains(tuple)) {
-            filtered.tuples.push(*tuple);
-            filtered.groups.extend(run.groups.get(index).cloned());
-        }
-        filtered
+    fn apply_filter<'a>(&self, run: &'a TupleRun) -> Cow<'a, TupleRun> {
+        let Some((steps, ids)) = &self.filter else { return Cow::Borrowed(run) };
+        Cow::Owned(filter_run(run, |_, tuple| (tuple.steps & steps != 0) | ids.contains(tuple.fingerprint)))
     }
 }
 
@@ -87,8 +66,12 @@ impl Leaf {
             filter.map(decode).transpose().map_err(|_: insitu_join::DecodeError| GapReason::Version)?;
         let scans = self.get_step_scans(window);
         let mut selection = Selection { window, scans, filter, tuple_count: 0, held_runs: None };
-        let Tally { step_counts, tuple_count, held_runs } = self.tally_tuples(&selection);
-        (selection.tuple_count, selection.held_runs) = (tuple_count, held_runs);
+        let (StepCounts { counts: step_counts, runs }, tuple_count) = self.count_tuples(&selection);
+        selection.tuple_count = tuple_count;
+        selection.held_runs = runs.and_then(|runs| {
+            let byte_count = runs.iter().map(|run| run.tuples.capacity() * size_of::<Tuple>()).sum::<usize>();
+            Some((runs, self.cache_memory.try_reserve(byte_count as u64)?))
+        });
         let is_inline = tuple_count <= max_inline_tuples && selection.held_runs.is_some();
         let mut output = Output::default();
         if tuple_count > 0 {
@@ -102,46 +85,55 @@ impl Leaf {
             });
         }
         if is_inline {
-            output.batches =
-                self.encode_tuples(&selection, 1, 0..1, StepMask::MAX).into_values().flatten().collect();
+            output.batches = self.encode_steps(&selection, StepMask::MAX);
         }
         *self.selection.lock() = Some(Arc::new(selection));
         Ok(output)
     }
 
-    /// Counts the selected tuples, and holds them if they are few.
-    fn tally_tuples(&self, selection: &Selection) -> Tally {
-        let step_counts = vec![0; selection.scans.len()];
-        let tally = Mutex::new(Tally { step_counts, tuple_count: 0, held_runs: Some(Vec::new()) });
-        let previous = self.selection.lock().clone().filter(|previous| previous.window == selection.window);
-        self.visit_runs(previous.as_deref().unwrap_or(selection), &|run| {
-            let run = selection.filter_run(run);
-            let mut tally = tally.lock();
-            for (step, count) in tally.step_counts.iter_mut().enumerate() {
-                *count += run.tuples.iter().filter(|tuple| tuple.steps >> step & 1 == 1).count() as u64;
-            }
-            tally.tuple_count += run.tuples.len() as u64;
-            let reservation = self.cache_memory.try_reserve(size_of_val(&run.tuples[..]) as u64);
-            match (reservation.filter(|_| tally.tuple_count <= MAX_HELD_TUPLES), &mut tally.held_runs) {
-                (Some(reservation), Some(runs)) => runs.push((run, reservation)),
-                (_, held_runs) => *held_runs = None,
-            }
-            let needs_more = tally.held_runs.is_some() || selection.filter.is_some();
-            if needs_more { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        });
-        let mut tally = tally.into_inner();
-        if tally.held_runs.is_none() && selection.filter.is_none() {
-            tally.step_counts = self.get_snapshot().count_steps(&selection.scans);
-            tally.tuple_count = tally.step_counts.iter().sum();
+    /// Also returns an upper bound on the number of selected tuples.
+    fn count_tuples(&self, selection: &Selection) -> (StepCounts, u64) {
+        if selection.filter.is_some() {
+            return self.scan_tuples(selection);
         }
-        tally
+        let has_groups = self.get_group_field().is_some();
+        let max_count = if has_groups { 0 } else { MAX_HELD_TUPLES };
+        let steps = self.get_snapshot().count_steps(&selection.scans, max_count);
+        let tuple_count = match &steps.runs {
+            Some(runs) => runs.iter().map(|run| run.tuples.len() as u64).sum(),
+            None => steps.counts.iter().sum(),
+        };
+        if has_groups && (1..=MAX_HELD_TUPLES).contains(&tuple_count) {
+            return self.scan_tuples(selection);
+        }
+        (steps, tuple_count)
     }
 
-    /// The runs may hold tuples that the selection's filter rejects.
-    fn visit_runs(&self, selection: &Selection, visit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync)) {
+    /// Like [`Self::count_tuples`], but visits every tuple. It starts from the previous selection if it can.
+    fn scan_tuples(&self, selection: &Selection) -> (StepCounts, u64) {
+        let totals =
+            Mutex::new((StepCounts { counts: vec![0; selection.scans.len()], runs: Some(Vec::new()) }, 0));
+        let previous = self.selection.lock().clone().filter(|previous| previous.window == selection.window);
+        self.visit_runs(previous.as_deref().unwrap_or(selection), &|run| {
+            let run = selection.apply_filter(run);
+            let (StepCounts { counts, runs }, tuple_count) = &mut *totals.lock();
+            run.add_step_counts(counts);
+            *tuple_count += run.tuples.len() as u64;
+            runs.take_if(|_| *tuple_count > MAX_HELD_TUPLES);
+            if let Some(runs) = runs {
+                runs.push(run.into_owned());
+            }
+        });
+        totals.into_inner()
+    }
+
+    fn visit_runs(&self, selection: &Selection, visit: &(dyn Fn(&TupleRun) + Sync)) {
         match &selection.held_runs {
-            Some(runs) => drop(runs.iter().try_for_each(|(run, _)| visit(run))),
-            None => self.get_snapshot().read_tuples(&selection.scans, self.get_group_field(), visit),
+            Some((runs, _)) => runs.iter().for_each(visit),
+            None => self.get_snapshot().read_tuples(&selection.scans, self.get_group_field(), &|run| {
+                visit(&selection.apply_filter(run));
+                ControlFlow::Continue(())
+            }),
         }
     }
 
@@ -156,8 +148,12 @@ impl Leaf {
     }
 
     pub(super) fn read_tuples(&self, steps: StepMask) -> Result<Output, GapReason> {
-        let partitions = self.encode_tuples(&*self.get_selection()?, 1, 0..1, steps);
-        Ok(Output { batches: partitions.into_values().flatten().collect(), ..Output::default() })
+        Ok(Output { batches: self.encode_steps(&*self.get_selection()?, steps), ..Output::default() })
+    }
+
+    /// The selected tuples that have one of `steps`, for a single owner.
+    fn encode_steps(&self, selection: &Selection, steps: StepMask) -> Vec<Batch> {
+        self.encode_tuples(selection, 1, 0..1, steps).into_values().flatten().collect()
     }
 
     /// The batches of each of `partitions`, with the selected tuples that have one of `steps`.
@@ -170,38 +166,19 @@ impl Leaf {
     ) -> BTreeMap<u32, Vec<Batch>> {
         let existence_steps =
             self.statement.get_pattern().map_or(0, |pattern| get_existence_steps(&pattern.root));
-        let includes_all =
-            selection.filter.is_none() && steps == StepMask::MAX && partitions == (0..partition_count);
-        let is_included = |tuple: &Tuple| {
-            tuple.steps & steps != 0
-                && partitions.contains(&(get_partition(tuple.fingerprint, partition_count as usize) as u32))
-                && selection.contains(tuple)
-        };
         let batches =
             Mutex::new(partitions.clone().map(|index| (index, Vec::new())).collect::<BTreeMap<_, _>>());
-        let take_batches = |writer: &mut BatchWriter, min_bytes| {
-            for (partition, bytes) in writer.take_batches(min_bytes) {
-                batches
-                    .lock()
-                    .entry(partition as u32)
-                    .or_default()
-                    .push(Batch { node: self.node, bytes: bytes.into() });
-            }
+        let emit = |partition, bytes: Vec<u8>| {
+            let batch = Batch { node: self.node, bytes: bytes.into() };
+            batches.lock().entry(partition as u32).or_default().push(batch);
         };
-        let idle_writers = Mutex::new(Vec::new());
-        self.visit_runs(selection, &|run| {
-            let writer = idle_writers.lock().pop();
-            let mut writer = writer.unwrap_or_else(|| {
-                BatchWriter::new(partition_count as usize, existence_steps, selection.tuple_count)
-            });
-            writer.push_run(run, |tuple| includes_all || is_included(tuple));
-            take_batches(&mut writer, BATCH_BYTES);
-            idle_writers.lock().push(writer);
-            ControlFlow::Continue(())
+        let partitions = partitions.start as usize..partitions.end as usize;
+        let writer = BatchWriter::new(partition_count as usize, partitions, existence_steps, &emit);
+        self.visit_runs(selection, &|run| match steps {
+            StepMask::MAX => writer.push_run(run),
+            _ => writer.push_run(&filter_run(run, |_, tuple| tuple.steps & steps != 0)),
         });
-        for mut writer in idle_writers.into_inner() {
-            take_batches(&mut writer, 0);
-        }
+        writer.finish();
         batches.into_inner()
     }
 }
@@ -213,6 +190,9 @@ pub(super) async fn read_partition(
     partition: Partition,
 ) -> Result<Reply, GapReason> {
     let (leaf, Partition { index, count, count_per_pass }) = (session.leaf.clone(), partition);
+    if index >= count || count as usize > MAX_PARTITIONS || count.checked_rem(count_per_pass) != Some(0) {
+        return Err(GapReason::Failed);
+    }
     let selection = leaf.get_selection()?;
     let mut pass = session.leaf.partitions.lock().await;
     if let Some(batches) = pass.take_batches(call_number, index) {
@@ -222,11 +202,11 @@ pub(super) async fn read_partition(
     if pass.call_number < call_number {
         *pass = EncodedPass { call_number, ..EncodedPass::default() };
         let byte_count =
-            selection.tuple_count * ENCODED_TUPLE_BYTES / u64::from(count.max(1)) * u64::from(count_per_pass);
+            selection.tuple_count * ENCODED_TUPLE_BYTES / u64::from(count) * u64::from(count_per_pass);
         let reserve = session.agent.budgets.pass_memory.reserve(session.get_rank(), byte_count);
         reservation = timeout(PASS_MEMORY_TIMEOUT, reserve).await.ok().and_then(Result::ok);
     }
-    let first_index = index - index.checked_rem(count_per_pass).ok_or(GapReason::Failed)?;
+    let first_index = index - index % count_per_pass;
     let range =
         if reservation.is_some() { first_index..first_index + count_per_pass } else { index..index + 1 };
     let encode = move || {

@@ -7,6 +7,7 @@ use insitu_query::record::{ContentFields, EventId, Line, LineKey};
 use insitu_query::store::*;
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution, fingerprint_trace_id};
+use parking_lot::Mutex;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -113,7 +114,7 @@ struct StoreSnapshot {
 }
 
 impl Snapshot for StoreSnapshot {
-    fn count_steps(&self, steps: &[StepScan]) -> Vec<u64> {
+    fn count_steps(&self, steps: &[StepScan], max_tuple_count: u64) -> StepCounts {
         let count = |step: &StepScan| {
             self.logs
                 .events
@@ -121,7 +122,16 @@ impl Snapshot for StoreSnapshot {
                 .filter(|event| self.logs.matches(event, &step.filter, step.window))
                 .count()
         };
-        steps.iter().map(|step| count(step) as u64).collect()
+        let counts: Vec<u64> = steps.iter().map(|step| count(step) as u64).collect();
+        let runs = (counts.iter().sum::<u64>() <= max_tuple_count).then(|| {
+            let runs = Mutex::new(Vec::new());
+            self.read_tuples(steps, None, &|run| {
+                runs.lock().push(run.clone());
+                ControlFlow::Continue(())
+            });
+            runs.into_inner()
+        });
+        StepCounts { counts, runs }
     }
 
     fn read_tuples(

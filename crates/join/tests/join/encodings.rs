@@ -7,25 +7,59 @@ use insitu_query::Resolution;
 use insitu_query::store::{Tuple, TupleRun, Work};
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::SECOND;
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;
 
-fn generate_runs(random: &mut StdRng, trace_count: usize, run_count: u64) -> Vec<(u32, TupleRun)> {
+fn generate_runs(
+    random: &mut StdRng,
+    trace_count: usize,
+    run_count: u64,
+    step_count: usize,
+) -> Vec<(u32, TupleRun)> {
     let fingerprints: Vec<u64> = (0..trace_count).map(|_| random.random()).collect();
     let generate_run = |index: u64| {
         let (node, stream) = (random.random_range(0..3), random.random_range(0..2));
-        let tuples = (0..random.random_range(0..1_000)).map(|_| Tuple {
+        let max_length = *[10, 1_000, 2_000].choose(random).unwrap();
+        // The times of the last kind leave no room for the other fields in a record.
+        let time_step = *[SECOND / 4, SECOND / 4, 333_333, (1 << 55) + 1].choose(random).unwrap();
+        let tuples = (0..random.random_range(0..max_length)).map(|_| Tuple {
             fingerprint: *fingerprints.choose(random).unwrap(),
-            time: random.random_range(-20..20) * SECOND / 4,
-            steps: random.random_range(1..8),
+            time: random.random_range(-20..20) * time_step,
+            steps: match random.random_bool(0.8) {
+                true => 1 << random.random_range(0..step_count),
+                false => random.random_range(1..1 << step_count),
+            },
             resolution: if random.random_bool(0.1) { Resolution::Second } else { Resolution::Microsecond },
         });
         (node, TupleRun { stream, position: index << 20, tuples: tuples.collect(), groups: Vec::new() })
     };
     (0..run_count).map(generate_run).collect()
+}
+
+/// The batches of each partition. A node encodes either all partitions at once, or in two ranges.
+fn encode_runs(
+    runs: &[(u32, TupleRun)],
+    partition_count: usize,
+    existence_steps: u16,
+    random: &mut StdRng,
+) -> Vec<Vec<(u32, Vec<u8>)>> {
+    let partitions = Mutex::new(vec![Vec::new(); partition_count]);
+    for node in 0..3 {
+        let mut node_runs: Vec<_> = runs.iter().filter(|run| run.0 == node).collect();
+        node_runs.shuffle(random);
+        let emit = |partition: usize, batch| partitions.lock()[partition].push((node, batch));
+        let middle = random.random_range(0..partition_count);
+        for range in [0..middle, middle..partition_count].into_iter().filter(|range| !range.is_empty()) {
+            let writer = BatchWriter::new(partition_count, range, existence_steps, &emit);
+            node_runs.iter().for_each(|(_, run)| writer.push_run(run));
+            writer.finish();
+        }
+    }
+    partitions.into_inner()
 }
 
 fn check_join(
@@ -38,31 +72,13 @@ fn check_join(
     let (pattern, clocks) = (parse_pattern(text).unwrap(), Clocks { skew: SKEW, offsets: Vec::new() });
     let context = create_context(&pattern, &clocks);
     let mut traces: BTreeMap<u64, Vec<TraceEvent>> = BTreeMap::new();
-    let mut writers: Vec<_> = (0..3)
-        .map(|_| {
-            BatchWriter::new(
-                partition_count,
-                get_existence_steps(&pattern.root),
-                if random.random_bool(0.8) { u64::MAX } else { 0 },
-            )
-        })
-        .collect();
-    let mut partitions = vec![Vec::new(); partition_count];
-    let mut take_batches = |node: u32, writer: &mut BatchWriter, min_bytes| {
-        writer
-            .take_batches(min_bytes)
-            .into_iter()
-            .for_each(|(index, batch)| partitions[index].push((node, batch)));
-    };
     for &(node, ref run) in runs {
         for (position, &Tuple { fingerprint, time, steps, resolution }) in (run.position..).zip(&run.tuples) {
             let event = TraceEvent { time, node, stream: run.stream, position, steps, resolution };
             traces.entry(fingerprint).or_default().push(event);
         }
-        writers[node as usize].push_run(run, |_| true);
-        take_batches(node, &mut writers[node as usize], 4_000);
     }
-    (0..).zip(&mut writers).for_each(|(node, writer)| take_batches(node, writer, 0));
+    let mut partitions = encode_runs(runs, partition_count, get_existence_steps(&pattern.root), random);
 
     let request =
         JoinRequest { context, limit, max_match_time: i64::MAX, aggregate: None, work: &Work::default() };
@@ -97,21 +113,27 @@ fn check_join(
 
 #[test]
 fn partitioned_joins_equal_evaluating_each_trace() {
-    let patterns =
-        ["{a} and {b} and not {c}", "({a} times 2 within 1s) then {b} or {c}", "{a} and ({b} then {c})"];
+    let patterns = [
+        "{a} and {b} and not {c}",
+        "({a} times 2 within 1s) then {b} or {c}",
+        "{a} and ({b} then {c})",
+        "({a} then {b} within 1s) then {c} within 3s",
+        "{a}",
+    ];
     for seed in 0..90 {
         let random = &mut StdRng::seed_from_u64(seed);
+        let pattern = patterns[seed as usize % patterns.len()];
         let trace_count = *[50, 3_000].choose(random).unwrap();
-        let runs = generate_runs(random, trace_count, 12);
+        let runs = generate_runs(random, trace_count, 12, pattern.matches('{').count());
         let limit = *[0, 1, 100, usize::MAX].choose(random).unwrap();
-        check_join(patterns[seed as usize % 3], &runs, random.random_range(1..9), limit, random);
+        check_join(pattern, &runs, *[1, 2, 3, 8, 48].choose(random).unwrap(), limit, random);
     }
 }
 
 #[test]
 fn a_join_of_several_passes_loses_no_trace() {
     let random = &mut StdRng::seed_from_u64(1);
-    let runs = generate_runs(random, 500_000, 2_500);
+    let runs = generate_runs(random, 500_000, 2_500, 3);
     check_join("{a} then {b} then {c}", &runs, 1, 100, random);
 }
 
@@ -133,9 +155,12 @@ fn id_filters_keep_every_key_and_reject_most_others() {
 #[test]
 fn damaged_encodings_are_rejected_or_decoded_without_a_panic() {
     let random = &mut StdRng::seed_from_u64(3);
-    let mut writer = BatchWriter::new(1, 0, 0);
-    generate_runs(random, 20, 2).iter().for_each(|(_, run)| _ = writer.push_run(run, |_| true));
-    let batch = writer.take_batches(0).remove(0).1;
+    let mut runs = generate_runs(random, 20, 10, 2).into_iter().map(|(_, run)| run);
+    let mut run = runs.find(|run| run.tuples.len() > 200).unwrap();
+    run.tuples.truncate(200);
+    run.tuples.iter_mut().for_each(|tuple| tuple.time %= SECOND);
+    run.groups = run.tuples.iter().map(|tuple| (tuple.steps == 1).then(|| b"value"[..].into())).collect();
+    let batch = encode_runs(&[(0, run)], 1, 0, random).remove(0).remove(0).1;
     let keys = read_fingerprints(&[(0, &batch)], 1).unwrap();
     assert_eq!(keys.len(), 20);
     let (pattern, clocks) = (parse_pattern("{a} times 2 within 1s then {b}").unwrap(), Clocks::default());
@@ -145,8 +170,10 @@ fn damaged_encodings_are_rejected_or_decoded_without_a_panic() {
     let mut rejected_count = 0;
     for original in [batch, IdFilter::encode_sorted_set(&keys), IdFilter::encode_bloom(&keys)] {
         for _ in 0..2_000 {
-            let mut bytes = original[..random.random_range(1..=original.len().min(400))].to_vec();
-            let index = random.random_range(0..bytes.len());
+            let length = *[original.len(), random.random_range(1..=original.len())].choose(random).unwrap();
+            let mut bytes = original[..length].to_vec();
+            let max_index = *[length.min(40), length].choose(random).unwrap();
+            let index = random.random_range(0..max_index);
             bytes[index] = random.random();
             rejected_count += usize::from(join_batches(&request, &[(0, &bytes)]).is_err());
             rejected_count +=

@@ -13,7 +13,7 @@ use crate::index::codec::Result;
 use crate::index::postings::{StoredList, read_postings};
 use crate::index::segment::Segment;
 use crate::layout::{LogFile, SegmentUse};
-use crate::pool::{Cost, TASK_COST};
+use crate::pool::Cost;
 use insitu_query::Micros;
 use insitu_query::store::Work;
 use std::collections::BTreeSet;
@@ -98,6 +98,7 @@ impl<'a> SegmentPlan<'a> {
             task_indexes[task.block] = index as u32;
         }
         let list_ids = plan.add_postings(&task_indexes, work)?;
+        sink.expect_matches(plan.counts.iter().sum());
         plan.add_stored_rows(&list_ids, &task_indexes, work, sink)?;
         plan.group_tasks(sink);
         Ok(Some(plan))
@@ -243,7 +244,7 @@ impl<'a> SegmentPlan<'a> {
 
     fn group_tasks(&mut self, sink: &dyn Sink) {
         let costs: Vec<Cost> = self.tasks.iter().map(|task| self.estimate_cost(task, sink)).collect();
-        let min_cost = TASK_COST.max(costs.iter().sum::<Cost>() / MAX_GROUPS_PER_SEGMENT);
+        let min_cost = sink.get_task_cost().max(costs.iter().sum::<Cost>() / MAX_GROUPS_PER_SEGMENT);
         let may_read_log = self.decider.predicates.selection.projection.get_width() > 0
             || self.tasks.iter().any(|task| task.unknown_count > 0);
         let mut groups: Vec<TaskGroup> = Vec::new();

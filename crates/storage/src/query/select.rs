@@ -6,7 +6,7 @@ use super::predicates::Predicates;
 use super::scan::ScanTask;
 use crate::content::LocatedEvent;
 use crate::layout::{LogFile, SegmentUse};
-use crate::pool::Cost;
+use crate::pool::{Cost, TASK_COST};
 use insitu_formats::{Event, fingerprint_trace_id};
 use insitu_query::Micros;
 use insitu_query::aggregate::{AggregateSpec, GroupBy};
@@ -62,6 +62,9 @@ pub trait Sink: Sync {
     /// May leave anything in `batch`.
     fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()>;
 
+    /// Announces, before any is read, that the matches of all steps add up to at least `count` more.
+    fn expect_matches(&self, _count: u64) {}
+
     /// Takes the number of matches of each step in place of the matches, after [`Demand::Counts`].
     fn add_counts(&self, _counts: &[u64]) {}
 
@@ -73,6 +76,11 @@ pub trait Sink: Sync {
     /// A batch is flushed after the block that brings it to this many matches.
     fn get_batch_length(&self) -> usize {
         2 << 10
+    }
+
+    /// The work that one task should have at least.
+    fn get_task_cost(&self) -> Cost {
+        TASK_COST
     }
 }
 

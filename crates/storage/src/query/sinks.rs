@@ -2,11 +2,12 @@
 
 use super::select::{Batch, Demand, NAME_SEPARATOR, Projection, Sink};
 use crate::layout::LogFile;
+use crate::pool::{Cost, TASK_COST};
 use insitu_query::Micros;
 use insitu_query::aggregate::{Aggregate, AggregateSpec};
 use insitu_query::number::Number;
 use insitu_query::record::{EventId, LineKey};
-use insitu_query::store::{FoundLines, LineSearch, MAX_RUN_TUPLES, TupleRun};
+use insitu_query::store::{FoundLines, LineSearch, MAX_RUN_TUPLES, StepCounts, TupleRun};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::cmp::Reverse;
@@ -15,37 +16,57 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
 const MAX_THREAD_AGGREGATE_BYTES: usize = 512 << 10;
+/// Each run costs a header in every hash partition, and the owners decode long runs faster.
+const RUN_TUPLES: usize = 16 << 10;
 
-/// Counts the matches of each step.
-pub struct CountSink(Vec<AtomicU64>);
+/// Counts the matches of each step, and keeps them while they are few.
+pub struct CountSink {
+    max_tuple_count: u64,
+    /// A lower bound on the sum of the final counts, from the index.
+    expected_count: AtomicU64,
+    totals: Mutex<StepCounts>,
+}
 
 impl CountSink {
-    pub fn new(step_count: usize) -> CountSink {
-        CountSink((0..step_count).map(|_| AtomicU64::new(0)).collect())
+    pub fn new(step_count: usize, max_tuple_count: u64) -> CountSink {
+        let totals = Mutex::new(StepCounts { counts: vec![0; step_count], runs: Some(Vec::new()) });
+        CountSink { max_tuple_count, expected_count: AtomicU64::new(0), totals }
     }
 
-    pub fn into_counts(self) -> Vec<u64> {
-        self.0.into_iter().map(AtomicU64::into_inner).collect()
+    pub fn into_counts(self) -> StepCounts {
+        self.totals.into_inner()
     }
 }
 
 impl Sink for CountSink {
-    fn accept(&self, _file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
-        for (step, total) in self.0.iter().enumerate() {
-            let count = batch.tuples.iter().filter(|tuple| tuple.steps >> step & 1 == 1).count();
-            total.fetch_add(count as u64, Ordering::Relaxed);
+    fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
+        visit_runs(file, batch, |run| {
+            let StepCounts { counts, runs } = &mut *self.totals.lock();
+            run.add_step_counts(counts);
+            runs.take_if(|_| counts.iter().sum::<u64>() > self.max_tuple_count);
+            if let Some(runs) = runs {
+                runs.push(std::mem::take(run));
+            }
+            ControlFlow::Continue(())
+        })
+    }
+
+    fn expect_matches(&self, count: u64) {
+        if self.expected_count.fetch_add(count, Ordering::Relaxed) + count > self.max_tuple_count {
+            self.totals.lock().runs = None;
         }
-        ControlFlow::Continue(())
     }
 
     fn add_counts(&self, counts: &[u64]) {
-        for (total, &count) in self.0.iter().zip(counts) {
-            total.fetch_add(count, Ordering::Relaxed);
-        }
+        self.totals.lock().counts.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
     }
 
     fn get_demand(&self, _window: Window) -> Demand {
-        Demand::Counts
+        if self.totals.lock().runs.is_some() { Demand::Matches } else { Demand::Counts }
+    }
+
+    fn get_batch_length(&self) -> usize {
+        RUN_TUPLES
     }
 }
 
@@ -55,28 +76,42 @@ pub struct TupleSink<'a> {
 
 impl Sink for TupleSink<'_> {
     fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
-        let mut run = TupleRun { stream: file.get_ordered_stream(), ..TupleRun::default() };
-        // The last run takes over the batch's vectors, so only an oversized batch is copied.
-        while batch.tuples.len() > MAX_RUN_TUPLES {
-            let start = batch.tuples.len() - MAX_RUN_TUPLES;
-            run.position = file.get_position(batch.start_offset) + start as u64;
-            run.tuples = batch.tuples.split_off(start);
-            run.groups = batch.values.split_off(start.min(batch.values.len()));
-            (self.emit)(&run)?;
-        }
-        // Each event has at least one byte, so `position + i` stays below the next run's position.
-        run.position = file.get_position(batch.start_offset);
-        run.tuples = std::mem::take(&mut batch.tuples);
-        run.groups = std::mem::take(&mut batch.values);
-        let flow = (self.emit)(&run);
-        batch.tuples = run.tuples;
-        flow
+        visit_runs(file, batch, |run| (self.emit)(run))
     }
 
-    /// Each run costs a header in every hash partition.
     fn get_batch_length(&self) -> usize {
-        16 << 10
+        RUN_TUPLES
     }
+
+    /// No run is longer than its task.
+    fn get_task_cost(&self) -> Cost {
+        4 * TASK_COST
+    }
+}
+
+/// Visits the matches of `batch` as runs, which `visit` may take.
+fn visit_runs(
+    file: &LogFile,
+    batch: &mut Batch,
+    mut visit: impl FnMut(&mut TupleRun) -> ControlFlow<()>,
+) -> ControlFlow<()> {
+    // The last run takes over the batch's vectors, so only an oversized batch is copied.
+    while !batch.tuples.is_empty() {
+        let start = batch.tuples.len().saturating_sub(MAX_RUN_TUPLES);
+        let (tuples, groups) = match start {
+            0 => (std::mem::take(&mut batch.tuples), std::mem::take(&mut batch.values)),
+            _ => (batch.tuples.split_off(start), batch.values.split_off(start.min(batch.values.len()))),
+        };
+        // Each event has at least one byte, so `position + i` stays below the next run's position.
+        let position = file.get_position(batch.start_offset) + start as u64;
+        let mut run = TupleRun { stream: file.get_ordered_stream(), position, tuples, groups };
+        visit(&mut run)?;
+        if start == 0 {
+            run.tuples.clear();
+            batch.tuples = run.tuples;
+        }
+    }
+    ControlFlow::Continue(())
 }
 
 /// Counts matches and keeps the keys of the newest.

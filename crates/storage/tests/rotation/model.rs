@@ -163,8 +163,10 @@ impl Run {
         self.history.push(format!("{filter} in {window:?}"));
         let is_match = |event: &ModelEvent| window.contains(event.get_time()) && event.text.contains(text);
         let (count, lines) = search_lines(&*held.snapshot, filter, window);
-        let step_count =
-            held.snapshot.count_steps(&[StepScan { filter: parse_filter(filter).unwrap(), window }])[0];
+        let step_count = held
+            .snapshot
+            .count_steps(&[StepScan { filter: parse_filter(filter).unwrap(), window }], 0)
+            .counts[0];
         self.check_answer(held, is_match, &lines, &[count, step_count]);
 
         let trace_id = format_trace_id(since);

@@ -44,7 +44,7 @@ impl BackgroundLoad {
             std::thread::spawn(move || {
                 while !is_stopped.load(Ordering::Relaxed) {
                     match index % 2 {
-                        0 => drop(store.open_snapshot(Arc::default()).count_steps(&steps)),
+                        0 => drop(store.open_snapshot(Arc::default()).count_steps(&steps, 0)),
                         _ => drop(store.get_status()),
                     }
                 }

@@ -4,7 +4,7 @@ use insitu_formats::FormatConfig;
 use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_query::record::ContentFields;
 use insitu_query::record::{Line, LineKey};
-use insitu_query::store::{LineSearch, LogStore, Snapshot, StepScan, Work};
+use insitu_query::store::{LineSearch, LogStore, Snapshot, StepCounts, StepScan, Work};
 use insitu_query::syntax::parse_filter;
 use insitu_query::time::{SECOND, Window};
 use insitu_storage::{IndexConfig, SourceConfig, SourcePaths, StoreConfig, open_store};
@@ -172,7 +172,7 @@ pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
     let StepScan { filter, window } = &steps[0];
     let (count, keys) = find_lines(&*snapshot, &query.filters[0], *window, 6);
     let search = LineSearch { filter, window: *window, limit: 5, before: keys.last(), needs_count: false };
-    let step_counts = snapshot.count_steps(&steps);
+    let step_counts = snapshot.count_steps(&steps, 0).counts;
     let tuples = [None, Some(query.field.as_str())].map(|group_by| read_tuples(&*snapshot, &steps, group_by));
     for (step, &count) in step_counts.iter().enumerate() {
         assert_eq!(
@@ -181,6 +181,13 @@ pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
             "{:?}",
             query.filters
         );
+    }
+    let total: u64 = step_counts.iter().sum();
+    for max_tuple_count in [total / 2, total] {
+        let StepCounts { counts, runs } = snapshot.count_steps(&steps, max_tuple_count);
+        assert_eq!(counts, step_counts);
+        let tuple_count = runs.map(|runs| runs.iter().map(|run| run.tuples.len()).sum());
+        assert_eq!(tuple_count, (total <= max_tuple_count).then_some(tuples[0].len()));
     }
     let fingerprints: Vec<u64> =
         tuples[0].iter().step_by(tuples[0].len() / 4 + 1).map(|tuple| tuple.1).collect();
