@@ -10,6 +10,7 @@ use insitu_query::request::{Operation, Options, Request};
 use insitu_query::store::StoreStatus;
 use insitu_query::syntax::{parse_filter, parse_pattern, quote_value};
 use insitu_query::time::{SECOND, to_timestamp};
+use std::collections::BTreeSet;
 
 /// The timeout of each extra request. One that does not finish adds no notice.
 const TIMEOUT: Micros = 2 * SECOND;
@@ -73,7 +74,10 @@ impl Diagnosis<'_> {
     async fn run(&self, operation: Operation, limit: Option<u64>) -> Option<(Vec<Record>, Summary)> {
         let options = Options { limit, timeout: TIMEOUT, explain: false, ..self.request.options.clone() };
         let result = self.runner.collect(Request { operation, window: self.request.window, options }).await;
-        result.ok().filter(|(_, summary)| summary.status <= self.summary.status)
+        let failed_nodes = list_failed_nodes(self.summary);
+        result.ok().filter(|(_, summary)| {
+            summary.status <= self.summary.status && list_failed_nodes(summary).is_subset(&failed_nodes)
+        })
     }
 
     /// The values of `by` in the window, the most frequent first. `None` if there is no event.
@@ -155,8 +159,11 @@ impl Diagnosis<'_> {
     async fn check_untraced(&self, step: &str) -> Option<String> {
         let filter = format!("not trace_id:* ({step})");
         let (_, summary) = self.run(Operation::Search { filter, context: 0 }, Some(0)).await?;
-        let count = Some(summary.count.total).filter(|count| *count > 0)?;
-        Some(format!("every event that matches {{{step}}} lacks a trace ID: `insitu search` finds {count}"))
+        let count = summary.count.total;
+        // A node that the query missed may have events with a trace ID too.
+        (count > 0 && list_failed_nodes(&summary) == list_failed_nodes(self.summary)).then(|| {
+            format!("every event that matches {{{step}}} lacks a trace ID: `insitu search` finds {count}")
+        })
     }
 
     fn check_source_names(&self, predicates: &[&Predicate]) -> Vec<String> {
@@ -169,6 +176,11 @@ impl Diagnosis<'_> {
         }
         notices
     }
+}
+
+fn list_failed_nodes(summary: &Summary) -> BTreeSet<&str> {
+    let nodes = summary.coverage.nodes.iter().filter(|node| node.status.is_failed());
+    nodes.map(|node| node.node.as_str()).collect()
 }
 
 fn report_nodes_without_logs(stores: &[(String, StoreStatus)]) -> Option<String> {
