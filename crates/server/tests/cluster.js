@@ -10,6 +10,9 @@ import { chromium } from "playwright-core";
 
 const BINARY = process.env.INSITU_BINARY ?? join(import.meta.dirname, "../../../target/debug/insitu");
 
+// On an overloaded machine, the default would name healthy nodes as missing.
+process.env.INSITU_STALL_TIMEOUT = "30s";
+
 /** Returns stdout, and throws an error with stderr if the exit code is not 0. */
 export function runCommand(...commandArguments) {
   return execFileSync(BINARY, commandArguments, { encoding: "utf8", stdio: "pipe", timeout: 60_000 });

@@ -112,6 +112,29 @@ test("a trace of 10,000 events renders only its visible rows", async () => {
   assert.ok((await page.locator("#timeline .row").count()) < 200);
 });
 
+test("the coverage of 2,000 nodes takes one line until it is opened", async (context) => {
+  const growSummary = async (route) => {
+    const response = await route.fetch();
+    const records = (await response.text()).trim().split("\n");
+    const summary = JSON.parse(records.pop());
+    const gap = { from: WINDOW.since, to: WINDOW.until, reason: "stalled" };
+    summary.status = "partial";
+    summary.coverage.nodes = repeat(2000, (index) => ({
+      ...(index % 10 ? summary.coverage.nodes[0] : { status: "missing", ranges: [], gaps: [gap] }),
+      node: `host-${index}`,
+    }));
+    await route.fulfill({ response, body: `${[...records, JSON.stringify(summary)].join("\n")}\n` });
+  };
+  await page.route("**/api/v1/*", growSummary);
+  context.after(() => page.unroute("**/api/v1/*", growSummary));
+  await openQuery(FLAGSHIP);
+  await waitForText("#coverage summary", /1,800\/2,000 nodes.*\+195 more/);
+  await page.locator(".bucket").first().waitFor();
+  assert.equal(await page.locator("#coverage *").count(), 2);
+  await page.click("#coverage summary");
+  await waitForText("#coverage pre", "host-1999");
+});
+
 test("a missing node is named in a banner, and the histogram marks its time", async () => {
   cluster.killAgent("worker");
   await openQuery(FLAGSHIP);

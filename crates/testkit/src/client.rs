@@ -17,6 +17,8 @@ pub struct Client {
     pub binary: PathBuf,
     /// The client config.
     pub config: PathBuf,
+    /// Replaces the cluster's default for every query.
+    pub stall_timeout: Option<&'static str>,
 }
 
 #[derive(Clone, Debug)]
@@ -35,19 +37,24 @@ impl Output {
 }
 
 impl Client {
+    pub fn new(binary: impl Into<PathBuf>, config: PathBuf) -> Client {
+        Client { binary: binary.into(), config, stall_timeout: None }
+    }
+
     /// The same user with a second config, which allows only `nodes` as coordinators.
     pub fn with_coordinators(&self, nodes: &[String]) -> Result<Client> {
         let mut settings: toml::Table = std::fs::read_to_string(&self.config)?.parse()?;
         settings.insert("coordinators".into(), nodes.to_vec().into());
         let config = self.config.with_file_name(format!("client-{}.toml", nodes.join("-")));
         std::fs::write(&config, settings.to_string())?;
-        Ok(Client { binary: self.binary.clone(), config })
+        Ok(Client { config, ..self.clone() })
     }
 
     /// The binary with this client's config, for callers that need the process itself.
     pub fn build_command(&self, arguments: &[impl AsRef<OsStr>]) -> Command {
         let mut command = Command::new(&self.binary);
         command.args(arguments).env("INSITU_CONFIG", &self.config).stdin(Stdio::null());
+        command.envs(self.stall_timeout.map(|timeout| ("INSITU_STALL_TIMEOUT", timeout)));
         command
     }
 

@@ -56,7 +56,7 @@ impl LocalCluster {
         let scratch_directory = tempfile::Builder::new().prefix("insitu-cluster-").tempdir()?;
         let state_directory =
             state_directory.map_or_else(|| scratch_directory.path().join("state"), Into::into);
-        let client = Client { binary: binary.as_ref().into(), config: state_directory.join("client.toml") };
+        let client = Client::new(binary.as_ref(), state_directory.join("client.toml"));
         let mut command = client.build_command(&["local"]);
         command
             .arg("--logs")

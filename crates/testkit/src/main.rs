@@ -95,7 +95,7 @@ fn main() -> Result<()> {
         }
         Command::Write { schedule, options } => run_writer(&schedule, &options),
         Command::Load { schedule, options, config, insitu } => {
-            run_load(&schedule, &Client { binary: insitu, config }, &options)
+            run_load(&schedule, &Client::new(insitu, config), &options)
         }
         Command::Check { records, journals, clock_tolerance } => {
             let (schedule, records) = read_records(&records)?;
@@ -118,7 +118,7 @@ fn run_reference(arguments: ReferenceArguments) -> Result<()> {
     };
     let expected = Reference::open(&arguments.logs)?.evaluate(&query)?;
     let Some(config) = arguments.compare else { return print_expected(&expected) };
-    expected.check(&Client { binary: arguments.insitu, config }.run_query(&query)?)?;
+    expected.check(&Client::new(arguments.insitu, config).run_query(&query)?)?;
     println!("the cluster's answer equals the reference: {}", json!(expected.count));
     Ok(())
 }

@@ -38,7 +38,7 @@ pub struct CommonArguments {
     #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration)]
     pub timeout: Option<Micros>,
     /// How long a node may make no progress before it is named missing
-    #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration)]
+    #[arg(long, value_name = "DURATION", env = "INSITU_STALL_TIMEOUT", value_parser = parse_positive_duration)]
     pub stall_timeout: Option<Micros>,
     /// Number of events past which a timeline is truncated [default: 100000]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]

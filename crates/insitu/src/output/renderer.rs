@@ -173,6 +173,7 @@ impl Renderer {
             _ if self.has_default_histogram => {
                 chart::format_histogram(terminal, request, &self.rows, summary)
             }
+            (Operation::Stats { .. }, _) if is_count_only => format!("{}\n", summary.count.total),
             (_, Some(_)) if self.format == Format::Raw => rows::format_tsv(&self.rows),
             (_, Some(_)) => rows::format_rows(terminal, request, &self.rows, summary),
             _ if is_count_only && self.format == Format::Text => format!("{}\n", summary.count.total),

@@ -80,7 +80,7 @@ fn bad_config_names_the_file_the_line_and_the_cause() {
         let (logs, state) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         write_logs(logs.path());
         fs::write(logs.path().join("beta/insitu.toml"), settings).unwrap();
-        let client = Client { binary: BINARY.into(), config: state.path().join("client.toml") };
+        let client = Client::new(BINARY, state.path().join("client.toml"));
         let arguments =
             [Path::new("local"), Path::new("--logs"), logs.path(), Path::new("--state"), state.path()];
         let output = client.run(&arguments).unwrap();

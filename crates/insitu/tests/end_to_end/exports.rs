@@ -1,10 +1,10 @@
 //! An export that loses a node, even its coordinator, after the first record neither repeats nor skips a result.
 
-use crate::support::{ALL_TIME, BINARY, Fixture, share_machine, write_fleet};
+use crate::support::{ALL_TIME, Fixture, share_machine, start_cluster, write_fleet};
 use insitu_generator::FleetConfig;
 use insitu_testkit::answer::{Line, NodeStatus, Status};
 use insitu_testkit::time::MINUTE;
-use insitu_testkit::{Answer, Client, LocalCluster, Query};
+use insitu_testkit::{Answer, Client, Query};
 use std::io::{BufRead, BufReader, Read};
 use std::process::Stdio;
 
@@ -62,7 +62,7 @@ fn export_survives_the_loss_of_any_node() {
     let logs = tempfile::tempdir().unwrap();
     let config = FleetConfig { node_count: 8, gigabytes_per_day: 8.0, ..FleetConfig::default() };
     let window = write_fleet(logs.path(), config, MINUTE);
-    let mut fixture = Fixture::start(logs.path());
+    let mut fixture = Fixture::start_for_stalls(logs.path());
     let nodes = ["inventory-1", "inventory-2", "payment-1"].map(String::from);
     // One of the first two nodes coordinates. None of the three has an event of the pattern.
     let client = fixture.cluster.client.with_coordinators(&nodes[..2]).unwrap();
@@ -92,7 +92,7 @@ fn a_file_that_is_deleted_during_an_export_is_one_gap() {
         std::fs::write(logs.path().join("node").join(name), indexes.map(format_line).collect::<String>())
             .unwrap();
     }
-    let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+    let cluster = start_cluster(logs.path());
     let query = Query::search("*", ALL_TIME).with_limit(None);
     let answer = run_export(&cluster.client, &query, || {
         std::fs::remove_file(logs.path().join("node/app.log.1")).unwrap()

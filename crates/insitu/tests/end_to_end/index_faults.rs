@@ -1,6 +1,6 @@
 //! An index that is killed in the middle of a write, damaged, or out of space costs time and never an answer.
 
-use crate::support::{BINARY, check_query, share_machine, write_fleet};
+use crate::support::{check_query, share_machine, start_cluster, write_fleet};
 use insitu_generator::{FLAGSHIP_PATTERN, FleetConfig, Variant};
 use insitu_testkit::time::SECOND;
 use insitu_testkit::{LocalCluster, Query, Reference, damage_files, wait_until};
@@ -33,7 +33,7 @@ impl Fleet {
         };
         let window = write_fleet(logs.path(), config, 15 * SECOND);
         run_command(Command::new("gzip").arg("--recursive").arg(logs.path().join(NODE)));
-        let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+        let cluster = start_cluster(logs.path());
         let queries = [
             Query::traces(FLAGSHIP_PATTERN, window.clone()).with_clock_skew(SECOND / 2).with_limit(Some(5)),
             Query::search("service:payment duration_ms>100", window.clone()),

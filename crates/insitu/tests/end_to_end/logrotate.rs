@@ -2,10 +2,10 @@
 //!
 //! `INSITU_LOGROTATE_SECONDS=600` makes it a soak.
 
-use crate::support::{ALL_TIME, BINARY, FLEET_START, read_variable, reserve_machine};
+use crate::support::{ALL_TIME, FLEET_START, read_variable, reserve_machine, start_cluster};
 use insitu_testkit::answer::Status;
 use insitu_testkit::time::{Micros, format_time};
-use insitu_testkit::{Answer, Client, LocalCluster, Query};
+use insitu_testkit::{Answer, Client, Query};
 use rand::prelude::*;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -180,7 +180,7 @@ impl RotatedNode {
     ) -> Answer {
         let query = Query::search(&format!("node:{} {filter}", self.name), window).with_limit(limit);
         // Load may stall a node, which is not what this test is about.
-        let answer = client.run_query(&query.with_arguments(&["--stall-timeout=30s"])).unwrap();
+        let answer = client.run_query(&query).unwrap();
         shortfall.query_count += 1;
         if answer.summary.status != Status::Complete {
             let mut gaps = answer.summary.coverage.nodes.iter().flat_map(|node| &node.gaps);
@@ -288,7 +288,7 @@ fn queries_return_each_line_once_while_logrotate_runs() {
         MODES.iter().filter(|(name, _)| !name.ends_with("zstd") || Path::new("/usr/bin/zstd").exists());
     let nodes: Vec<_> =
         modes.map(|(name, directives)| RotatedNode::new(root.path(), name, directives)).collect();
-    let cluster = LocalCluster::start(BINARY, root.path().join("logs")).unwrap();
+    let cluster = start_cluster(&root.path().join("logs"));
     let deadline =
         Instant::now() + Duration::from_secs(read_variable("INSITU_LOGROTATE_SECONDS").unwrap_or(6));
     thread::scope(|scope| {

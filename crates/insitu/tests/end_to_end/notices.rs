@@ -1,8 +1,8 @@
 //! A result says so when one of its events was cut or has a guessed date.
 
-use crate::support::{ALL_TIME, BINARY, share_machine};
+use crate::support::{ALL_TIME, share_machine, start_cluster};
 use insitu_formats::limits::MAX_FRAME_BYTES;
-use insitu_testkit::{LocalCluster, Query};
+use insitu_testkit::Query;
 
 #[test]
 fn a_cut_line_and_an_ambiguous_date_have_a_notice() {
@@ -13,7 +13,7 @@ fn a_cut_line_and_an_ambiguous_date_have_a_notice() {
     let log = long_line + "2024-03-05 10:00:01 INFO neighbour\n03/05/2024 10:00:02 INFO slashes\n";
     std::fs::create_dir(logs.path().join("node")).unwrap();
     std::fs::write(logs.path().join("node/app.log"), log).unwrap();
-    let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+    let cluster = start_cluster(logs.path());
     for (word, expected) in [
         ("first", Some("size limit")),
         ("last", Some("size limit")),

@@ -1,6 +1,6 @@
 //! What the query commands print, and how they end.
 
-use crate::support::{BINARY, share_machine};
+use crate::support::{share_machine, start_cluster};
 use insitu_testkit::{LocalCluster, Output, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -53,7 +53,7 @@ fn text_output_leads_from_a_match_to_its_surroundings() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     write_logs(logs.path());
-    let mut cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+    let mut cluster = start_cluster(logs.path());
 
     let (timeline, output) = run(&cluster, &["traces", "{retrying} then {level:error}"]);
     assert_contains(&output.stderr, &["showing 1 of 1 trace", "2/2 nodes"]);
@@ -72,6 +72,7 @@ fn text_output_leads_from_a_match_to_its_surroundings() {
     assert!(context.find("pool exhausted") < context.find("gave up"));
 
     assert_eq!(run(&cluster, &["search", "level:error", "--limit=0"]).0, "2\n");
+    assert_eq!(run(&cluster, &["stats", "level:error", "--by=node", "--limit=0"]).0, "2\n");
     assert_eq!(run(&cluster, &["values", "provider", "--output=raw"]).0, "north\t1\n");
     assert_contains(&run(&cluster, &["fields"]).0, &["provider", "duration_ms"]);
 
@@ -86,7 +87,7 @@ fn a_zero_is_explained() {
     let logs = tempfile::tempdir().unwrap();
     fs::create_dir(logs.path().join("gamma")).unwrap();
     write_logs(logs.path());
-    let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+    let cluster = start_cluster(logs.path());
     cluster.client.wait_until_indexed().unwrap();
 
     let pattern = "{retrying} then {service:paymnet} then {providr:north} then {exhausted}";
@@ -112,7 +113,7 @@ fn a_saved_result_renders_like_the_live_one() {
     let _machine = share_machine();
     let (logs, results) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     write_logs(logs.path());
-    let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+    let cluster = start_cluster(logs.path());
     let path = results.path().join("result.ndjson");
     let stats = ["stats", "*", "--by=service,level", "--value=duration_ms"];
     for arguments in [&["trace", TRACE_ID][..], &["search", "retrying", "-C2"], &stats] {
@@ -129,7 +130,7 @@ fn a_closed_pipe_ends_an_export_quietly() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     append(logs.path(), "alpha", &"ts=2026-05-01T10:00:01Z msg=exported\n".repeat(200_000));
-    let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+    let cluster = start_cluster(logs.path());
     let mut command = cluster.client.build_command(&["search", "exported", SINCE, "--limit=all"]);
     let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     child.stdout.take().unwrap().read_exact(&mut [0; 10]).unwrap();
@@ -150,7 +151,7 @@ fn follow_prints_each_line_once_despite_late_lines_rotation_and_an_outage() {
     };
     write_line("alpha", 0);
     write_line("beta", 0);
-    let mut cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+    let mut cluster = start_cluster(logs.path());
     let (stdout_path, stderr_path) = (results.path().join("stdout"), results.path().join("stderr"));
     let mut command = cluster.client.build_command(&["search", "followed", "--follow", "--output=ndjson"]);
     command.stdout(File::create(&stdout_path).unwrap()).stderr(File::create(&stderr_path).unwrap());

@@ -2,12 +2,12 @@
 //!
 //! `INSITU_TEST_SEEDS=100..200` selects other seeds.
 
-use crate::support::{ALL_TIME, BINARY, read_variable, share_machine};
+use crate::support::{ALL_TIME, read_variable, share_machine, start_cluster};
 use anyhow::{Context, Result, ensure};
 use insitu_testkit::answer::{Line, NodeStatus};
 use insitu_testkit::random::{RandomLogs, draw_plan, draw_query};
 use insitu_testkit::time::{MINUTE, Micros};
-use insitu_testkit::{Client, LocalCluster, Query, Reference};
+use insitu_testkit::{Client, Query, Reference};
 use rand::prelude::*;
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -70,7 +70,7 @@ fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
     stage_ends.sort_unstable();
     stage_ends.push(Micros::MAX);
     logs.write_until(stage_ends[0])?;
-    let mut cluster = LocalCluster::start(BINARY, directory)?;
+    let mut cluster = start_cluster(directory);
     let client = cluster.client.clone();
     let mut result_count = 0;
     for (stage, end) in stage_ends.into_iter().enumerate() {
@@ -94,7 +94,7 @@ fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
 fn check_many_stages(seed: u64, directory: &Path) -> Result<u64> {
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut logs = create_logs(rng, directory)?;
-    let cluster = LocalCluster::start(BINARY, directory)?;
+    let cluster = start_cluster(directory);
     let queries = [Query::search("*", ALL_TIME), Query::traces("{not alice} times 2", ALL_TIME)];
     let (mut result_count, mut time) = (0, logs.window.start);
     while time < logs.window.end {

@@ -1,8 +1,8 @@
 //! The facts in the samples' README hold, and scanned, indexed and gzip reads give the same events.
 
-use crate::support::{ALL_TIME, BINARY, find_sample, share_machine};
+use crate::support::{ALL_TIME, find_sample, share_machine, start_cluster};
 use flate2::{Compression, write::GzEncoder};
-use insitu_testkit::{Client, LocalCluster, Query};
+use insitu_testkit::{Client, Query};
 use std::fs::File;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
@@ -45,7 +45,7 @@ fn check_facts(name: &str, facts: &[(&str, &str, u64)], check_more: impl Fn(&Cli
         let logs = tempfile::tempdir().unwrap();
         copy_logs(&sample, &logs.path().join("node"), should_compress);
         std::fs::write(logs.path().join("node/insitu.toml"), [SOURCE, index_table].concat()).unwrap();
-        let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+        let cluster = start_cluster(logs.path());
         cluster.client.wait_until_indexed().unwrap();
         for &(command, text, expected) in facts {
             let create_query = if command == "traces" { Query::traces } else { Query::search };

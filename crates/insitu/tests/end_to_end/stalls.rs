@@ -91,7 +91,7 @@ fn paused_node_in_any_role_is_named() {
     let _machine = reserve_machine();
     let logs = tempfile::tempdir().unwrap();
     let queries = build_queries(&write_logs(logs.path(), 9), 9);
-    let fixture = Fixture::start(logs.path());
+    let fixture = Fixture::start_for_stalls(logs.path());
     let nodes = fixture.cluster.get_node_names();
     // With a fixed coordinator, pausing every other node in turn reaches each relay and each leaf.
     let client = fixture.cluster.client.with_coordinators(&nodes[..1]).unwrap();
@@ -110,7 +110,7 @@ fn ten_paused_nodes_are_named() {
     let _machine = reserve_machine();
     let logs = tempfile::tempdir().unwrap();
     let queries = build_queries(&write_logs(logs.path(), 36), 36);
-    let fixture = Fixture::start(logs.path());
+    let fixture = Fixture::start_for_stalls(logs.path());
     for nodes in fixture.cluster.get_node_names().chunks_exact(10) {
         check_pause(&fixture, &fixture.cluster.client, &queries, nodes);
     }
@@ -184,7 +184,7 @@ fn busy_cores_make_no_node_missing() {
     let logs = tempfile::tempdir().unwrap();
     let mut queries = build_queries(&write_logs(logs.path(), 16), 16);
     queries.push(Query::search(r#"~"\d{3}[a-f]{5}""#, queries[0].window.clone()));
-    let fixture = Fixture::start(logs.path());
+    let fixture = Fixture::start_for_stalls(logs.path());
     let is_stopped = AtomicBool::new(false);
     thread::scope(|scope| {
         let _stop = StopOnDrop(&is_stopped);

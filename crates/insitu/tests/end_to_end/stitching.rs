@@ -1,8 +1,8 @@
 //! How events of different files and spellings become one trace.
 
-use crate::support::{ALL_TIME, BINARY, share_machine};
+use crate::support::{ALL_TIME, share_machine, start_cluster};
+use insitu_testkit::Query;
 use insitu_testkit::answer::Trace;
-use insitu_testkit::{LocalCluster, Query};
 
 const TRACE_ID: &str = "4bf92f3577b34da6a3ce929d0e0e4736";
 
@@ -23,7 +23,7 @@ fn find_traces(files: &[(&str, &[Event])], pattern: &str) -> Vec<Trace> {
         )
         .unwrap();
     }
-    let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+    let cluster = start_cluster(logs.path());
     cluster.client.run_query(&Query::traces(pattern, ALL_TIME)).unwrap().traces
 }
 

@@ -9,6 +9,7 @@ use std::str::FromStr;
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_insitu");
+pub const LONG_STALL_TIMEOUT: &str = "30s";
 /// From 2000 to 2100.
 pub const ALL_TIME: Range<Micros> = 946_684_800 * SECOND..4_102_444_800 * SECOND;
 /// 2026-06-01T12:00:00Z.
@@ -43,6 +44,14 @@ pub fn write_fleet(directory: &Path, config: FleetConfig, duration: Micros) -> R
     window
 }
 
+/// A cluster for a test that is not about stalls. On an overloaded machine, an agent's low-priority threads may
+/// get no CPU for the default stall timeout, and the node is then rightly named as missing.
+pub fn start_cluster(logs_directory: &Path) -> LocalCluster {
+    let mut cluster = LocalCluster::start(BINARY, logs_directory).unwrap();
+    cluster.client.stall_timeout = Some(LONG_STALL_TIMEOUT);
+    cluster
+}
+
 /// A running cluster and the reference for the same logs.
 pub struct Fixture {
     pub cluster: LocalCluster,
@@ -51,8 +60,17 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn start(logs_directory: &Path) -> Fixture {
-        let cluster = LocalCluster::start(BINARY, logs_directory).unwrap();
-        Fixture { cluster, reference: Reference::open(logs_directory).unwrap() }
+        Fixture {
+            cluster: start_cluster(logs_directory),
+            reference: Reference::open(logs_directory).unwrap(),
+        }
+    }
+
+    /// Keeps the default stall timeout.
+    pub fn start_for_stalls(logs_directory: &Path) -> Fixture {
+        let mut fixture = Fixture::start(logs_directory);
+        fixture.cluster.client.stall_timeout = None;
+        fixture
     }
 
     #[track_caller]

@@ -7,7 +7,7 @@ use insitu_testkit::Client;
 #[track_caller]
 fn check_error(arguments: &[&str], text: &str, expected_parts: &[&str]) {
     let directory = tempfile::tempdir().unwrap();
-    let client = Client { binary: BINARY.into(), config: directory.path().join("file.toml") };
+    let client = Client::new(BINARY, directory.path().join("file.toml"));
     std::fs::write(&client.config, text).unwrap();
     let output_directory = directory.path().join("output");
     let mut arguments = [arguments, &[client.config.to_str().unwrap()]].concat();

@@ -1,6 +1,7 @@
 //! A cluster from `insitu init`, with each node's files copied apart as they would be to a server.
 
 pub use crate::support::BINARY;
+use crate::support::LONG_STALL_TIMEOUT;
 use insitu_testkit::{Answer, Client, Output, wait_until};
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -67,7 +68,10 @@ impl Installation {
     /// Runs `insitu init` for `nodes`, and starts no agent.
     pub fn create(nodes: &[&str]) -> Installation {
         let root = TempDir::new().unwrap();
-        let admin = Client { binary: BINARY.into(), config: root.path().join("cluster/client.toml") };
+        let admin = Client {
+            stall_timeout: Some(LONG_STALL_TIMEOUT),
+            ..Client::new(BINARY, root.path().join("cluster/client.toml"))
+        };
         let mut inventory = String::from(
             "[defaults]\nstate_directory = 'state'\n[[defaults.source]]\npaths = ['logs/*.log']\n",
         );
@@ -113,7 +117,7 @@ impl Installation {
             0,
             "can query",
         );
-        Client { binary: BINARY.into(), config: self.get_path(&format!("cluster/users/{name}/client.toml")) }
+        Client { config: self.get_path(&format!("cluster/users/{name}/client.toml")), ..self.admin.clone() }
     }
 
     pub fn copy_node_file(&self, node: &str, file: &str) {

@@ -1,6 +1,7 @@
 //! What `insitu local` promises about its directories and processes.
 
 use super::installation::*;
+use crate::support::start_cluster;
 use insitu_testkit::{Client, LocalCluster, wait_until};
 use std::fs;
 use std::io::Read;
@@ -51,7 +52,7 @@ fn agents_end_with_local_however_it_ends() {
     let root = tempfile::tempdir().unwrap();
     let (logs, state) = (root.path().join("logs"), root.path().join("state"));
     write_log(&logs.join("a"), "a");
-    let client = Client { binary: BINARY.into(), config: state.join("client.toml") };
+    let client = Client::new(BINARY, state.join("client.toml"));
     for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
         let mut local =
             client.build_command(&build_arguments(&logs, &state)).stdout(Stdio::piped()).spawn().unwrap();
@@ -70,7 +71,7 @@ fn agents_end_with_local_however_it_ends() {
 fn other_users_cannot_read_the_index() {
     let logs = tempfile::tempdir().unwrap();
     write_log(&logs.path().join("a"), "a");
-    let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
+    let cluster = start_cluster(logs.path());
     cluster.client.wait_until_indexed().unwrap();
     let index = fs::metadata(cluster.get_node_directory("a").join("index")).unwrap();
     assert_eq!(index.permissions().mode() & 0o007, 0);
