@@ -351,21 +351,35 @@ pub fn group_frames(mut frames: impl Iterator<Item = Range<u64>>) -> (usize, Ran
     (count, range)
 }
 
-/// Visits the events of `locators`, which ascend.
-pub fn read_located_events(
-    reader: &mut Reader,
-    mut locators: &[Locator],
-    mut visit: impl FnMut(LocatedEvent<'_, '_>),
-) -> Result<(), ReadError> {
-    let mut parser = reader.content.create_parser(ReadState::default());
-    let mut buffer = Vec::new();
-    while !locators.is_empty() {
-        let (count, range) = group_frames(locators.iter().map(|locator| locator.frames.clone()));
-        let bytes = reader.read_range(range.clone(), &mut buffer)?;
-        parse_located_events(&mut parser, bytes, range.start, &locators[..count], |_, event| visit(event))?;
-        locators = &locators[count..];
+/// Reads scattered events of one generation. Its parser learns their layout, so it is worth keeping.
+pub struct LocatedReader {
+    reader: Reader,
+    parser: EventReader,
+    buffer: Vec<u8>,
+}
+
+impl LocatedReader {
+    pub fn new(content: &Content, work: &Arc<Work>) -> LocatedReader {
+        let parser = content.create_parser(ReadState::default());
+        LocatedReader { reader: content.open_reader(work), parser, buffer: Vec::new() }
     }
-    Ok(())
+
+    /// Visits the events of `locators`, which ascend.
+    pub fn read_events(
+        &mut self,
+        mut locators: &[Locator],
+        mut visit: impl FnMut(LocatedEvent<'_, '_>),
+    ) -> Result<(), ReadError> {
+        while !locators.is_empty() {
+            let (count, range) = group_frames(locators.iter().map(|locator| locator.frames.clone()));
+            let bytes = self.reader.read_range(range.clone(), &mut self.buffer)?;
+            parse_located_events(&mut self.parser, bytes, range.start, &locators[..count], |_, event| {
+                visit(event)
+            })?;
+            locators = &locators[count..];
+        }
+        Ok(())
+    }
 }
 
 /// Visits the events of `locators`, each with its index. `bytes` start at `offset` and hold all their frames.

@@ -7,8 +7,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 pub(crate) type ChannelId = u32;
 
-/// With its header, the largest frame fills four TLS records.
-pub(crate) const MAX_PAYLOAD_BYTES: usize = (64 << 10) - 8;
+/// With its header, the largest frame fills four TLS records. A longer message is copied to reassemble it.
+pub const MAX_PAYLOAD_BYTES: usize = (64 << 10) - 8;
 
 const OPEN: u8 = 0;
 const DATA: u8 = 1;
@@ -90,7 +90,11 @@ pub(crate) async fn read_payload(
             "a payload of {length} bytes exceeds the limit of {max_length}"
         )));
     }
-    let mut payload = vec![0; length];
-    input.read_exact(&mut payload).await?;
-    Ok(payload.into())
+    let mut payload = Vec::with_capacity(length).limit(length);
+    while payload.has_remaining_mut() {
+        if input.read_buf(&mut payload).await? == 0 {
+            return Err(std::io::Error::from(std::io::ErrorKind::UnexpectedEof).into());
+        }
+    }
+    Ok(payload.into_inner().into())
 }

@@ -21,6 +21,7 @@ mod tls;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+pub use frame::MAX_PAYLOAD_BYTES;
 pub use listener::Listener;
 pub use network::TlsNetwork;
 pub use socket::TrafficCounters;

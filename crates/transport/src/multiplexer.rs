@@ -11,7 +11,10 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::task::{Context, Poll, Waker};
 
-const INITIAL_WINDOW_BYTES: usize = 128 << 10;
+/// The first window from the side that opened a channel. It bounds what a peer can send unasked.
+const REQUEST_WINDOW_BYTES: usize = 128 << 10;
+/// The first window in the other direction, so that a usual result needs no round trip for credit.
+const REPLY_WINDOW_BYTES: usize = 1 << 20;
 /// A window doubles up to this size while the application reads as fast as data arrives.
 const MAX_WINDOW_BYTES: usize = 4 << 20;
 /// Charged for each fragment beside its length, which bounds the number of small ones.
@@ -134,12 +137,15 @@ impl Inbound {
 }
 
 impl ChannelState {
-    fn new(needs_open_frame: bool) -> ChannelState {
-        let credit = INITIAL_WINDOW_BYTES as i64;
+    fn new(is_opener: bool) -> ChannelState {
+        let (outbound_bytes, window_bytes) = match is_opener {
+            true => (REQUEST_WINDOW_BYTES, REPLY_WINDOW_BYTES),
+            false => (REPLY_WINDOW_BYTES, REQUEST_WINDOW_BYTES),
+        };
         ChannelState {
-            outbound: Outbound { credit, ..Outbound::default() },
-            inbound: Inbound { credit, window_bytes: INITIAL_WINDOW_BYTES, ..Inbound::default() },
-            needs_open_frame,
+            outbound: Outbound { credit: outbound_bytes as i64, ..Outbound::default() },
+            inbound: Inbound { credit: window_bytes as i64, window_bytes, ..Inbound::default() },
+            needs_open_frame: is_opener,
             is_scheduled: false,
         }
     }

@@ -1,7 +1,8 @@
 //! The envelope of everything signed outside TLS: a format version, a postcard value and an Ed25519 signature.
 
 use crate::TrustError;
-use ring::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
+use ed25519_dalek::{Signature, Verifier, VerifyingKey};
+use ring::signature::Ed25519KeyPair;
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u8 = 1;
@@ -45,7 +46,9 @@ pub(crate) fn sign_value(purpose: Purpose, value: &impl Serialize, key: &Ed25519
 
 pub(crate) fn verify_signature(purpose: Purpose, signed: &[u8], key: &PublicKey) -> Result<(), TrustError> {
     let (body, signature) = split_signature(purpose, signed)?;
-    UnparsedPublicKey::new(&ED25519, key).verify(&purpose.build_message(body), signature).map_err(|_| {
+    let (message, signature) = (purpose.build_message(body), Signature::from_bytes(signature));
+    // Every agent verifies every query before it starts, and ring takes twice as long.
+    VerifyingKey::from_bytes(key).and_then(|key| key.verify(&message, &signature)).map_err(|_| {
         purpose.build_error("the signature is wrong: it was altered, or is from another cluster")
     })
 }

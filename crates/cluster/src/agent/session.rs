@@ -114,7 +114,8 @@ impl Session {
         let attachment = attachment
             .map_err(|reason| Refusal::new(reason, "too many queries, or this one has already ended"))?;
         if Arc::ptr_eq(&attachment.session, &session) {
-            session.write_audit_event();
+            // It wakes the log's thread, which can wait until the first call is under way.
+            agent.spawn(async move { session.write_audit_event() });
         }
         Ok(attachment)
     }

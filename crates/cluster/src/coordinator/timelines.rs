@@ -1,11 +1,10 @@
 //! The fetch round: collects the winners' events from every node within a byte budget.
 
-use super::timeline_builder::{Chunk, SampledMatch, Subject, TimelineBuilder, split_page};
-use super::{Coordinator, LINES_PER_MESSAGE};
+use super::Coordinator;
+use super::timeline_builder::{SampledMatch, Subject, TimelineBuilder, split_page};
 use crate::owner::Matcher;
 use crate::protocol::{Cursor, FetchMode, Output, Task, TraceSize};
 use crate::runtime::{JobKind, run_blocking};
-use futures::{StreamExt, stream};
 use insitu_join::{Verdict, Winner, find_match};
 use insitu_query::coverage::{GapReason, Round};
 use insitu_query::record::{Record, Trace};
@@ -23,9 +22,9 @@ const PAGE_BYTES: u64 = 24 << 20;
 const MAX_TRACE_BYTES: u64 = 80 << 20;
 /// More traces with one match time are ordered by fingerprint instead of ID.
 const MAX_TIED_TRACES: usize = 20_000;
-/// Fewer lines are stitched in less time than a switch of threads takes.
-const MIN_OFFLOADED_LINES: usize = 200;
-const MAX_CONCURRENT_CHUNKS: usize = 3;
+/// Fewer lines are stitched in less time than it takes to move them to another core's cache and back.
+const MIN_OFFLOADED_LINES: usize = 2_000;
+const CHUNK_LINES: usize = 256;
 
 impl Coordinator<'_> {
     pub(super) async fn look_up_trace(&mut self, trace_id: &str) {
@@ -172,7 +171,7 @@ impl Coordinator<'_> {
         }
     }
 
-    /// Builds chunks of `page` on several threads, and emits each while the next ones are built.
+    /// Emits `page` in chunks, so that the client decodes one while the next is built.
     async fn build_and_emit(
         &mut self,
         page: &[Winner],
@@ -181,22 +180,19 @@ impl Coordinator<'_> {
         sampled_match: Option<SampledMatch>,
     ) {
         let (session, mut started) = (self.session, Instant::now());
-        let builder = &Arc::new(TimelineBuilder::new(
+        let builder = Arc::new(TimelineBuilder::new(
             session,
             subject.clone(),
             self.coverage.is_complete(),
             sampled_match,
         ));
-        let build_chunk = async |chunk: Chunk| {
-            if chunk.line_count < MIN_OFFLOADED_LINES {
-                return Ok(builder.build_chunk(chunk));
-            }
-            let builder = builder.clone();
-            run_blocking(&*session.agent.runtime, JobKind::Compute, move || builder.build_chunk(chunk)).await
-        };
-        let chunks = split_page(page, output.trace_lines, LINES_PER_MESSAGE);
-        let mut results = stream::iter(chunks).map(build_chunk).buffered(MAX_CONCURRENT_CHUNKS);
-        while let Some(result) = results.next().await {
+        for chunk in split_page(page, output.trace_lines, CHUNK_LINES) {
+            let (builder, is_large) = (builder.clone(), chunk.line_count >= MIN_OFFLOADED_LINES);
+            let build = move || builder.build_chunk(chunk);
+            let result = match is_large {
+                true => run_blocking(&*session.agent.runtime, JobKind::Compute, build).await,
+                false => Ok(build()),
+            };
             self.usage.add_elapsed(Round::Fetch, started.elapsed());
             let Ok(traces) = result else { return self.truncate(self.describe_cut(GapReason::Failed)) };
             if let Subject::Id(_) = subject {

@@ -5,11 +5,12 @@
 
 use bytes::Bytes;
 use insitu_query::coverage::GapReason;
-use insitu_transport::{Channel, Receiver, Sender, TransportError};
+use insitu_transport::{Channel, MAX_PAYLOAD_BYTES, Receiver, Sender, TransportError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const CHUNK_BYTES: usize = 256 << 10;
+/// The length of a chunk before its compression. Other chunks fill one frame of the transport.
+const COMPRESSED_CHUNK_BYTES: usize = 256 << 10;
 /// A shorter message is one or two log lines or a list of hashes, and would shrink by less than its header.
 const MIN_COMPRESSED_BYTES: usize = 1_200;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -68,7 +69,9 @@ impl PartialMessage {
 
     fn append_chunk(&mut self, chunk: &[u8]) -> Result<(), WireError> {
         if self.is_compressed {
-            self.bytes.extend(zstd::bulk::decompress(chunk, CHUNK_BYTES).map_err(|_| WireError::Malformed)?);
+            self.bytes.extend(
+                zstd::bulk::decompress(chunk, COMPRESSED_CHUNK_BYTES).map_err(|_| WireError::Malformed)?,
+            );
         } else {
             self.bytes.extend_from_slice(chunk);
         }
@@ -94,7 +97,8 @@ impl WireWriter {
     pub async fn send(&mut self, message: &(impl Serialize + Sync)) -> Result<(), WireError> {
         let mut bytes = encode(message);
         let is_compressed = bytes.len() >= MIN_COMPRESSED_BYTES && !self.sender.is_loopback();
-        if is_compressed || bytes.len() > CHUNK_BYTES {
+        let chunk_length = if is_compressed { COMPRESSED_CHUNK_BYTES } else { MAX_PAYLOAD_BYTES };
+        if is_compressed || bytes.len() > chunk_length {
             self.send_frame(
                 [&CHUNKED_TAG[..], &[u8::from(is_compressed)], &(bytes.len() as u64).to_le_bytes()]
                     .concat()
@@ -103,7 +107,7 @@ impl WireWriter {
             .await?;
         }
         while !bytes.is_empty() {
-            let mut chunk = bytes.split_to(bytes.len().min(CHUNK_BYTES));
+            let mut chunk = bytes.split_to(bytes.len().min(chunk_length));
             if is_compressed {
                 chunk = zstd::bulk::compress(&chunk, COMPRESSION_LEVEL).expect("the level is valid").into();
             }

@@ -1,8 +1,10 @@
 //! A block: the rows of about 1 MB of a log, one per event, stored as columns.
 
+mod lookup;
 mod reader;
 mod writer;
 
+pub use lookup::{FingerprintSet, TraceLookup};
 pub use reader::BlockReader;
 pub use writer::BlockWriter;
 
@@ -46,6 +48,15 @@ pub struct Block {
 impl Block {
     pub fn get_range(&self) -> Range<u64> {
         self.start.offset..self.start.offset + u64::from(self.length)
+    }
+
+    /// The range to parse for the event that takes `range` of the block.
+    #[inline]
+    fn get_frames(&self, range: Range<u64>) -> Range<u64> {
+        match self.has_shared_frames {
+            true => self.get_range(),
+            false => self.start.offset + range.start..self.start.offset + range.end,
+        }
     }
 
     fn get_section(&self, column: Column) -> Section {
@@ -115,13 +126,7 @@ impl Rows {
     /// The range to parse for the event of `row`.
     #[inline]
     pub fn get_frames(&self, row: usize, block: &Block) -> Range<u64> {
-        match block.has_shared_frames {
-            true => block.get_range(),
-            false => {
-                block.start.offset + u64::from(self.starts[row])
-                    ..block.start.offset + u64::from(self.get_end(row, block))
-            }
-        }
+        block.get_frames(self.starts[row].into()..self.get_end(row, block).into())
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 
 mod packed;
 
-pub use packed::write_column;
+pub use packed::{GROUP_LENGTH, write_column};
 
 use insitu_query::varint::{read_varint, write_varint};
 

@@ -3,16 +3,19 @@
 //! It keeps the first 30 bits of a hash in every segment, whatever its size, so directories merge without
 //! their original hashes, and a lookup finds a false block once per 2^30 entries.
 
-use super::codec::{BitReader, BitWriter, Result, ensure};
+use super::codec::{BitReader, BitWriter, Decoder, Result, ensure};
 use super::section::{Section, SectionReader, SectionWriter};
 use insitu_query::store::Work;
+use insitu_query::varint::write_varint;
 use serde::{Deserialize, Serialize};
 use std::io::Write;
 use std::ops::Range;
 
 pub const KEY_BITS: u32 = 30;
-/// A page is the unit of reading and decoding, and costs 4 bytes of memory.
+/// A page is the unit of reading, and costs 4 bytes of memory.
 const PAGE_ENTRIES: usize = 512;
+/// A page has 2 to this power runs, which are the units of decoding.
+const RUN_BITS: u32 = 3;
 
 pub fn get_key(hash: u64) -> u32 {
     (hash >> (u64::BITS - KEY_BITS)) as u32
@@ -35,7 +38,7 @@ impl Entry {
     }
 }
 
-/// Each page has the keys with one prefix. A key is its distance from the previous key and its first block,
+/// Each page has the keys with one prefix, in runs that follow their lengths in bytes. A key is its distance from the previous key and its first block,
 /// and each further block is a set bit and a distance.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Directory {
@@ -78,30 +81,38 @@ impl Directory {
     ) -> Result<Directory> {
         let page_count = (entry_count as usize / PAGE_ENTRIES).max(range_count as usize);
         let mut directory = Directory {
-            page_shift: KEY_BITS - page_count.ilog2().min(KEY_BITS),
+            page_shift: KEY_BITS - page_count.ilog2().min(KEY_BITS - RUN_BITS),
             gap_order: KEY_BITS.saturating_sub(key_count.max(1).ilog2() + 1),
             block_bits: block_count.next_power_of_two().ilog2(),
             start: writer.position,
             ..Directory::default()
         };
-        let (mut bits, range_length) = (BitWriter::default(), (1 << KEY_BITS) / range_count);
+        let (mut bits, mut page, range_length) =
+            (BitWriter::default(), Vec::new(), (1 << KEY_BITS) / range_count);
         for first_key in (0..range_count).map(|index| index * range_length) {
             let mut entries = get_entries(first_key..first_key + range_length)?;
             entries.sort_unstable();
             entries.dedup();
             let mut rest = entries.as_slice();
             for page_key in (first_key..first_key + range_length).step_by(1 << directory.page_shift) {
-                let length =
-                    rest.partition_point(|entry| (entry.get_key() - page_key) >> directory.page_shift == 0);
-                directory.encode_page(page_key, &rest[..length], &mut bits);
-                directory.page_ends.push(bits.flush(|bytes| writer.write_section(bytes))?.end);
-                rest = &rest[length..];
+                page.clear();
+                for run_key in directory.list_run_keys(page_key >> directory.page_shift) {
+                    let length =
+                        rest.partition_point(|entry| entry.get_key() < run_key + directory.get_run_length());
+                    directory.encode_run(run_key, &rest[..length], &mut bits);
+                    bits.flush(|bytes| {
+                        write_varint(&mut page, bytes.len() as u64);
+                        page.extend_from_slice(bytes);
+                    });
+                    rest = &rest[length..];
+                }
+                directory.page_ends.push(writer.write_section(&page)?.end);
             }
         }
         Ok(directory)
     }
 
-    fn encode_page(&mut self, mut previous_key: u32, entries: &[Entry], bits: &mut BitWriter) {
+    fn encode_run(&mut self, mut previous_key: u32, entries: &[Entry], bits: &mut BitWriter) {
         for group in entries.chunk_by(|left, right| left.get_key() == right.get_key()) {
             bits.write_golomb(group[0].get_key() - previous_key, self.gap_order);
             bits.write_bits(group[0].get_block(), self.block_bits);
@@ -131,15 +142,34 @@ impl Directory {
 
     pub fn validate(&self) -> Result<()> {
         let is_valid = self.page_shift.max(self.gap_order).max(self.block_bits) <= KEY_BITS
+            && self.page_shift >= RUN_BITS
             && self.page_ends.len() == 1 << (KEY_BITS - self.page_shift);
         ensure(is_valid, "directory")
     }
 
-    /// Visits the entries of `page` up to `max_key`.
+    /// The number of possible keys in a run.
+    fn get_run_length(&self) -> u32 {
+        1 << (self.page_shift - RUN_BITS)
+    }
+
+    /// The least possible key of each run of `page`.
+    fn list_run_keys(&self, page: u32) -> impl Iterator<Item = u32> + use<> {
+        (page << self.page_shift..(page + 1) << self.page_shift).step_by(self.get_run_length() as usize)
+    }
+
+    /// Visits each run of `page`, with its least possible key.
+    fn split_page(&self, page: u32, bytes: &[u8], mut visit: impl FnMut(u32, &[u8])) -> Result<()> {
+        let mut decoder = Decoder(bytes);
+        self.list_run_keys(page).try_for_each(|run_key| {
+            let length = decoder.read_varint()?;
+            decoder.read_bytes(length as usize).map(|run| visit(run_key, run))
+        })
+    }
+
+    /// Visits the entries up to `max_key` of the run that starts at `key`.
     #[inline]
-    fn decode_page(&self, page: u32, bytes: &[u8], max_key: u32, mut visit: impl FnMut(u32, u32)) {
+    fn decode_run(&self, mut key: u32, bytes: &[u8], max_key: u32, mut visit: impl FnMut(u32, u32)) {
         let mut bits = BitReader::new(bytes);
-        let mut key = page << self.page_shift;
         while let Some(gap) = bits.read_golomb(self.gap_order) {
             key = key.saturating_add(gap);
             if key > max_key {
@@ -169,16 +199,21 @@ impl Directory {
             groups.iter().map(|keys| self.get_page_section(keys[0] >> self.page_shift)).collect();
         let mut entries = Vec::new();
         reader.read_sections(&sections, work, |index, bytes| {
-            let (keys, mut next) = (groups[index], 0);
-            self.decode_page(keys[0] >> self.page_shift, bytes, keys[keys.len() - 1], |key, block| {
-                while keys[next] < key {
-                    next += 1;
-                }
-                if keys[next] == key {
-                    entries.push(Entry::new(key, block));
-                }
-            });
-            Ok(())
+            let mut rest = groups[index];
+            self.split_page(rest[0] >> self.page_shift, bytes, |run_key, run| {
+                let keys;
+                (keys, rest) =
+                    rest.split_at(rest.partition_point(|&key| key < run_key + self.get_run_length()));
+                let (Some(&max_key), mut next) = (keys.last(), 0) else { return };
+                self.decode_run(run_key, run, max_key, |key, block| {
+                    while keys[next] < key {
+                        next += 1;
+                    }
+                    if keys[next] == key {
+                        entries.push(Entry::new(key, block));
+                    }
+                });
+            })
         })?;
         Ok(entries)
     }
@@ -193,12 +228,13 @@ impl Directory {
         let pages = keys.start >> self.page_shift..=(keys.end - 1) >> self.page_shift;
         let sections: Vec<Section> = pages.clone().map(|page| self.get_page_section(page)).collect();
         reader.read_sections(&sections, &Work::default(), |index, bytes| {
-            self.decode_page(pages.start() + index as u32, bytes, keys.end - 1, |key, block| {
-                if key >= keys.start {
-                    visit(key, block);
-                }
-            });
-            Ok(())
+            self.split_page(pages.start() + index as u32, bytes, |run_key, run| {
+                self.decode_run(run_key, run, keys.end - 1, |key, block| {
+                    if key >= keys.start {
+                        visit(key, block);
+                    }
+                });
+            })
         })
     }
 }

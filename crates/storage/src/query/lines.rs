@@ -2,11 +2,7 @@
 
 use super::NodeSnapshot;
 use super::locate::LocatorFinder;
-use crate::content::{LocatedEvent, Locator, Reader, read_located_events};
-use crate::index::block::{Block, BlockReader, Column};
-use crate::index::codec;
-use crate::index::dictionary::Shape;
-use crate::index::segment::Segment;
+use crate::content::{LocatedEvent, LocatedReader, Locator};
 use crate::layout::LogFile;
 use foldhash::HashMap;
 use insitu_logfiles::ReadError;
@@ -20,33 +16,13 @@ impl NodeSnapshot {
     pub(super) fn read_events(
         &self,
         file: &LogFile,
-        reader: &mut Reader,
+        reader: &mut LocatedReader,
         locators: &[Locator],
         visit: impl FnMut(LocatedEvent<'_, '_>),
     ) {
-        if let Err(error) = read_located_events(reader, locators, visit) {
+        if let Err(error) = reader.read_events(locators, visit) {
             self.findings.lock().add_error(file, get_window(locators), &error);
         }
-    }
-
-    /// Decodes `columns` of `block` of `segment`, and what is needed to locate its events.
-    pub(super) fn read_block(
-        &self,
-        (segment, shapes): (&Segment, &[Shape]),
-        (file, block): (&LogFile, &Block),
-        columns: &[Column],
-        reader: &mut BlockReader,
-    ) -> codec::Result<()> {
-        reader.rows.clear();
-        reader.load_columns(
-            &segment.reader,
-            &self.work,
-            block,
-            shapes,
-            &[&[Column::Starts, Column::Times], columns].concat(),
-        )?;
-        reader.rows.set_modified_time(block, shapes, file.content.generation.modified);
-        Ok(())
     }
 
     pub(super) fn read_keyed_lines(&self, keys: &[LineKey], context: usize) -> Vec<Line> {
@@ -72,10 +48,15 @@ impl NodeSnapshot {
         let mut lines: HashMap<(usize, u64), Line> = HashMap::default();
         for (file_index, locators) in locators {
             let (file, locators) = (&self.files[file_index], Vec::from_iter(locators.into_values()));
-            self.read_events(file, &mut file.content.open_reader(&self.work), &locators, |located| {
-                self.add_event_notices(file, &located);
-                lines.insert((file_index, located.locator.offset), create_line(file, &located));
-            });
+            self.read_events(
+                file,
+                &mut LocatedReader::new(&file.content, &self.work),
+                &locators,
+                |located| {
+                    self.add_event_notices(file, &located);
+                    lines.insert((file_index, located.locator.offset), create_line(file, &located));
+                },
+            );
         }
         let mut result = Vec::new();
         for key in keys {

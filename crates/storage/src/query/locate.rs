@@ -4,7 +4,7 @@ use super::NodeSnapshot;
 use super::scan::ScanTask;
 use crate::content::Locator;
 use crate::index::ExtentRef;
-use crate::index::block::{Block, BlockReader, Rows};
+use crate::index::block::{Block, BlockReader, Column, Rows};
 use crate::index::segment::ShapeTable;
 use crate::layout::{LogFile, Part};
 use foldhash::HashMap;
@@ -130,12 +130,9 @@ impl<'a> LocatorFinder<'a> {
         };
         let (block, mut reader) = (&blocks[index], BlockReader::default());
         let result = shared.index.load_shape_table(&extent.segment, work).and_then(|table| {
-            self.snapshot.read_block(
-                (&extent.segment, &table.dictionary.shapes),
-                (file, block),
-                &[],
-                &mut reader,
-            )?;
+            let (shapes, columns) = (&table.dictionary.shapes, [Column::Starts, Column::Times]);
+            reader.load_columns(&extent.segment.reader, work, block, shapes, &columns)?;
+            reader.rows.set_modified_time(block, shapes, file.content.generation.modified);
             Ok(Events::Indexed(Box::new((reader.rows, block.clone(), table))))
         });
         result.unwrap_or_else(|error| {

@@ -4,15 +4,14 @@ use super::NodeSnapshot;
 use super::lines::create_line;
 use super::scan::{ScanTask, get_task_bytes};
 use super::select::{Projection, Selection};
-use crate::content::{LocatedEvent, Locator};
-use crate::index::block::{Block, BlockReader, Column, Rows};
+use crate::content::{LocatedEvent, LocatedReader};
+use crate::index::block::{Block, FingerprintSet, TraceLookup};
 use crate::index::codec::Result;
 use crate::index::directory::{Entry, get_key};
 use crate::index::segment::{Segment, ShapeTable};
 use crate::index::trace_directory::group_by_directory;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, TASK_COST};
-use foldhash::HashSet;
 use insitu_query::record::Line;
 use insitu_query::store::StepScan;
 use insitu_query::time::Window;
@@ -22,9 +21,8 @@ use std::sync::Arc;
 /// Includes a share for a read from the disk, so that a search of many segments overlaps its reads.
 const SEGMENT_COST: Cost = 40_000;
 const KEY_COST: Cost = 1_000;
-/// Decoding the columns of a block, and reading and parsing about a dozen of its lines.
-const BLOCK_COST: Cost = 120_000;
-const FILTER_LENGTH: usize = 1 << 13;
+/// Searching a block, and reading and parsing about a dozen of its lines.
+const BLOCK_COST: Cost = 40_000;
 /// Lines are emitted when they have this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -32,9 +30,7 @@ pub type EmitLines<'a> = &'a (dyn Fn(Vec<(u64, Line)>) -> ControlFlow<()> + Sync
 
 struct TraceSearch<'a> {
     snapshot: &'a NodeSnapshot,
-    fingerprints: HashSet<u64>,
-    /// By the low bits of a fingerprint. It rejects nearly all others faster than the set.
-    may_be_expected: Box<[bool; FILTER_LENGTH]>,
+    fingerprints: FingerprintSet,
     window: Window,
     selection: Selection<'a>,
     emit: EmitLines<'a>,
@@ -62,14 +58,9 @@ impl NodeSnapshot {
     ) {
         let mut keys: Vec<u32> = fingerprints.iter().copied().map(get_key).collect();
         keys.sort_unstable();
-        let mut may_be_expected = Box::new([false; FILTER_LENGTH]);
-        fingerprints
-            .iter()
-            .for_each(|&fingerprint| may_be_expected[fingerprint as usize % FILTER_LENGTH] = true);
         let search = TraceSearch {
-            may_be_expected,
             snapshot: self,
-            fingerprints: fingerprints.iter().copied().collect(),
+            fingerprints: FingerprintSet::new(fingerprints),
             window,
             selection: Selection::from_steps(steps, Projection::default()),
             emit,
@@ -165,47 +156,34 @@ impl<'a> TraceSearch<'a> {
     }
 
     fn read_blocks(&self, group: &BlockGroup<'_>) -> ControlFlow<()> {
-        let (file, shapes) = (group.file, &group.table.dictionary.shapes);
-        let (mut block_reader, mut output) = (BlockReader::default(), Output::default());
-        let mut reader = file.content.open_reader(&self.snapshot.work);
+        let (file, shapes, work) = (group.file, &group.table.dictionary.shapes, &self.snapshot.work);
+        let (mut lookup, mut output) = (TraceLookup::default(), Output::default());
+        let (mut reader, modified) =
+            (LocatedReader::new(&file.content, work), file.content.generation.modified);
         for block in &group.blocks {
             self.snapshot.report_progress()?;
-            if let Err(error) = self.snapshot.read_block(
-                (group.segment, shapes),
-                (file, block),
-                &[Column::Traces],
-                &mut block_reader,
+            match lookup.find_events(
+                (&group.segment.reader, work),
+                (block, shapes),
+                &self.fingerprints,
+                modified,
             ) {
-                group.segment.mark_damaged(&error);
-                self.scan(&ScanTask::from_block(file, block))?;
-                continue;
+                Ok(mut locators) => {
+                    locators.retain(|locator| {
+                        locator.offset >= file.visible_start && self.window.contains(locator.time)
+                    });
+                    self.snapshot.read_events(file, &mut reader, &locators, |located| {
+                        self.add_line(file, &located, &mut output)
+                    });
+                    self.flush(&mut output, BATCH_BYTES)?;
+                }
+                Err(error) => {
+                    group.segment.mark_damaged(&error);
+                    self.scan(&ScanTask::from_block(file, block))?;
+                }
             }
-            let rows = &block_reader.rows;
-            let locators = self.find_rows(rows).into_iter().map(|row| rows.get_locator(row, block, shapes));
-            let locators: Vec<Locator> = locators
-                .filter(|locator| locator.offset >= file.visible_start && self.window.contains(locator.time))
-                .collect();
-            self.snapshot.read_events(file, &mut reader, &locators, |located| {
-                self.add_line(file, &located, &mut output)
-            });
-            self.flush(&mut output, BATCH_BYTES)?;
         }
         self.flush(&mut output, 0)
-    }
-
-    fn find_rows(&self, rows: &Rows) -> Vec<usize> {
-        let is_expected = |fingerprint: &u64| {
-            self.may_be_expected[*fingerprint as usize % FILTER_LENGTH]
-                && self.fingerprints.contains(fingerprint)
-        };
-        let is_expected: Vec<bool> = rows.fingerprints.iter().map(is_expected).collect();
-        let mut found = Vec::new();
-        for (row, &trace) in rows.traces.iter().enumerate() {
-            if is_expected[trace as usize] {
-                found.push(row);
-            }
-        }
-        found
     }
 
     fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {
@@ -222,7 +200,7 @@ impl<'a> TraceSearch<'a> {
 
     fn add_line(&self, file: &LogFile, located: &LocatedEvent<'_, '_>, output: &mut Output) {
         if let Some(fingerprint) =
-            self.snapshot.get_fingerprint(located.event).filter(|value| self.fingerprints.contains(value))
+            self.snapshot.get_fingerprint(located.event).filter(|&value| self.fingerprints.contains(value))
         {
             let steps = self.selection.match_event(located, file.get_fields());
             self.snapshot.add_event_notices(file, located);

@@ -131,7 +131,7 @@ fn truncate_value(value: i64) -> u32 {
 }
 
 #[inline]
-fn are_all_below(values: &[u32], limit: usize) -> bool {
+pub(super) fn are_all_below(values: &[u32], limit: usize) -> bool {
     // Vectorizes without an instruction for the unsigned maximum.
     values.iter().fold(true, |is_below, &value| is_below & (value < limit as u32))
 }

@@ -10,7 +10,7 @@
 use super::{Decoder, Result, ensure, load_word, write_fixed_column, write_signed};
 use bitpacking::{BitPacker, BitPacker4x};
 
-const GROUP_LENGTH: usize = BitPacker4x::BLOCK_LEN;
+pub const GROUP_LENGTH: usize = BitPacker4x::BLOCK_LEN;
 const MAX_WIDTH: u32 = u32::BITS;
 /// [`BitPacker4x`] distributes the values over this many lanes, and interleaves the lanes' 32-bit words.
 const LANE_COUNT: usize = 4;
@@ -111,6 +111,15 @@ impl Group<'_> {
             packer.decompress(&padded, low_bits, self.width as u8);
         }
     }
+
+    /// The index of the exception `ordinal`, and the part of its distance above the low bits.
+    #[inline(always)]
+    fn get_exception(&self, ordinal: usize, length: usize) -> Result<(usize, u64)> {
+        let index = usize::from(self.exception_indexes[ordinal]);
+        ensure(index < length, "exception index")?;
+        let mask = !u64::MAX.unbounded_shl(8 * self.exception_size as u32);
+        Ok((index, (load_word(&self.high_bits[ordinal * self.exception_size..]) & mask) << self.width))
+    }
 }
 
 impl<'a> Decoder<'a> {
@@ -131,6 +140,40 @@ impl<'a> Decoder<'a> {
         list_group_lengths(count).try_for_each(|length| self.read_group(length).map(drop))
     }
 
+    /// Decodes the low 32 bits of the next group, which has `length` values. The rest of `values` becomes 0.
+    #[inline(always)]
+    pub fn read_narrow_group(&mut self, length: usize, values: &mut [u32; GROUP_LENGTH]) -> Result<()> {
+        if length > 0 {
+            let group = self.read_group(length)?;
+            group.unpack(BitPacker4x::new(), values);
+            for ordinal in 0..group.exception_indexes.len() {
+                let (index, high_bits) = group.get_exception(ordinal, length)?;
+                values[index] |= high_bits as u32;
+            }
+            for value in values.iter_mut() {
+                *value = value.wrapping_add(group.min as u32);
+            }
+        }
+        values[length..].fill(0);
+        Ok(())
+    }
+
+    /// The wrapping sum of the first `count` values of the next group, which has `length` values.
+    #[inline(always)]
+    pub fn sum_group(&mut self, length: usize, count: usize) -> Result<i64> {
+        if length == 0 {
+            return Ok(0);
+        }
+        let (group, mut low_bits) = (self.read_group(length)?, [0; GROUP_LENGTH]);
+        group.unpack(BitPacker4x::new(), &mut low_bits);
+        let mut sum: u64 = low_bits[..count].iter().copied().map(u64::from).sum();
+        for ordinal in 0..group.exception_indexes.len() {
+            let (index, high_bits) = group.get_exception(ordinal, length)?;
+            sum = sum.wrapping_add(if index < count { high_bits } else { 0 });
+        }
+        Ok(group.min.wrapping_mul(count as i64).wrapping_add(sum as i64))
+    }
+
     /// Appends `convert` applied to each of `count` values to `output`. It may be called for other values too.
     #[inline(always)]
     pub fn read_column<T>(
@@ -146,13 +189,10 @@ impl<'a> Decoder<'a> {
             let (group, start) = (self.read_group(length)?, output.len());
             group.unpack(packer, &mut low_bits);
             output.extend(low_bits[..length].iter().map(|&low| convert(group.min.wrapping_add(low.into()))));
-            let (values, mask) =
-                (&mut output[start..], !u64::MAX.unbounded_shl(8 * group.exception_size as u32));
-            for (ordinal, index) in group.exception_indexes.iter().copied().map(usize::from).enumerate() {
-                ensure(index < length, "exception index")?;
-                let high = load_word(&group.high_bits[ordinal * group.exception_size..]) & mask;
-                let distance = high << group.width | u64::from(low_bits[index]);
-                values[index] = convert(group.min.wrapping_add(distance as i64));
+            for ordinal in 0..group.exception_indexes.len() {
+                let (index, high_bits) = group.get_exception(ordinal, length)?;
+                let distance = high_bits | u64::from(low_bits[index]);
+                output[start + index] = convert(group.min.wrapping_add(distance as i64));
             }
         }
         Ok(())
@@ -186,6 +226,18 @@ mod tests {
             reading.read_column(length, &mut decoded, |value| value).unwrap();
             skipping.skip_column(length).unwrap();
             assert_eq!(decoded, values, "width {width}, length {length}");
+            let (mut narrowing, mut summing, mut narrow) =
+                (Decoder(&bytes), Decoder(&bytes), [1; GROUP_LENGTH]);
+            for group in values.chunks(GROUP_LENGTH) {
+                narrowing.read_narrow_group(group.len(), &mut narrow).unwrap();
+                assert_eq!(
+                    narrow,
+                    std::array::from_fn(|index| group.get(index).map_or(0, |&value| value as u32))
+                );
+                let count = random.random_range(0..=group.len());
+                let expected_sum = group[..count].iter().copied().fold(0, i64::wrapping_add);
+                assert_eq!(summing.sum_group(group.len(), count).unwrap(), expected_sum);
+            }
             assert!(reading.0.is_empty() && skipping.0.is_empty(), "width {width}, length {length}");
         }
     }
