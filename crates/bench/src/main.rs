@@ -16,10 +16,6 @@ mod testbed;
 
 use clap::Parser;
 
-/// The timed client decodes answers in this process, so it uses the allocator of the `insitu` binary.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
 /// Benchmarks of insitu in which every answer is checked.
 #[derive(Parser)]
 #[command(name = "insitu-bench")]

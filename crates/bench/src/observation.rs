@@ -8,6 +8,7 @@ use insitu_query::record::{Line, Record};
 use insitu_testkit::Answer;
 use insitu_testkit::answer::{self, NodeStatus, Status};
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -34,6 +35,8 @@ pub struct Observation {
     pub index_bytes_read: u64,
     /// The total length of the returned lines.
     pub returned_bytes: u64,
+    /// The most nodes that one returned timeline has events of.
+    pub max_timeline_node_count: usize,
     /// Empty unless the query ran with `explain` on an open connection.
     pub rounds: Vec<record::RoundStats>,
     pub plan: Option<String>,
@@ -59,7 +62,7 @@ pub struct TraceDigest {
 impl Observation {
     pub fn from_records(records: Vec<Record>, elapsed: Duration) -> Result<Observation> {
         let (mut lines, mut traces, mut summary) = (Vec::new(), Vec::new(), None);
-        let mut returned_bytes = 0;
+        let (mut returned_bytes, mut max_timeline_node_count) = (0, 0);
         let mut digest = |line: &Line| {
             returned_bytes += line.content.get_text().len() as u64;
             digest_line(&line.key.node, line.content.get_text())
@@ -68,6 +71,8 @@ impl Observation {
             match record {
                 Record::Line(line) => lines.push(digest(&line)),
                 Record::Trace(trace) => {
+                    let node_count = count_distinct(trace.events.iter().map(|line| &line.key.node));
+                    max_timeline_node_count = max_timeline_node_count.max(node_count);
                     traces.push(TraceDigest {
                         lines: trace.events.iter().map(&mut digest).collect(),
                         trace_id: trace.trace_id,
@@ -108,6 +113,7 @@ impl Observation {
             log_bytes_read: summary.stats.log_bytes_read,
             index_bytes_read: summary.stats.index_bytes_read,
             returned_bytes,
+            max_timeline_node_count,
             plan: summary.plan.as_ref().map(|plan| plan.description.clone()),
             rounds: summary.plan.map(|plan| plan.rounds).unwrap_or_default(),
             lines,
@@ -151,6 +157,10 @@ impl Observation {
             log_bytes_read: summary.stats.log_bytes_read,
             index_bytes_read: summary.stats.index_bytes_read,
             returned_bytes: answer.get_all_lines().map(|line| get_text(line).len() as u64).sum(),
+            max_timeline_node_count: (answer.traces.iter())
+                .map(|trace| count_distinct(trace.events.iter().map(|line| &line.node)))
+                .max()
+                .unwrap_or(0),
             rounds: Vec::new(),
             plan: None,
             lines: digest_lines(&answer.lines),
@@ -164,6 +174,10 @@ impl Observation {
                 .collect(),
         }
     }
+}
+
+fn count_distinct<T: Ord>(items: impl Iterator<Item = T>) -> usize {
+    items.collect::<BTreeSet<_>>().len()
 }
 
 /// Two lines of medians per query. The figures for the busiest agent are maxima.

@@ -6,6 +6,7 @@
 //! directory of keys and configs, and `local_cluster` runs such a deployment on one machine.
 
 mod agent;
+mod allocator;
 mod commands;
 pub mod config;
 mod deployment;

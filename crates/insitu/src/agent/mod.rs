@@ -1,6 +1,7 @@
 //! The daemon: connects the store, the trust store, the transport and the cluster protocol.
 
 mod logging;
+mod memory;
 mod monitoring;
 mod pid_file;
 mod priority;
@@ -38,13 +39,14 @@ pub fn run_daemon(
     )?;
     let (trust, node) = open_trust_store(config)?;
     let socket = socket.map_or_else(|| bind_socket(config, &node), Ok)?;
+    let agent_config = build_agent_config(config, &node);
+    memory::start_purge_thread(agent_config.metrics.clone(), agent_config.limits.query_memory_bytes)?;
 
     let runtime = priority::start_runtime(config.limits.network_threads.get(), config.limits.nice)?;
     let result = runtime.block_on(async {
         let stop_signal = host::watch_stop_signals()?;
         let store = open_store(build_store_config(config, &node, trust.get_inventory().fingerprint_seed)?)?;
         let network = Arc::new(TlsNetwork::for_node(trust.clone())?);
-        let agent_config = build_agent_config(config, &node);
         if let Some(address) = config.metrics_listen {
             let socket = tokio::net::TcpListener::bind(address).await;
             let monitor = monitoring::Monitor {

@@ -206,6 +206,8 @@ fn print_class(class: QueryClass, outcomes: &[&CheckedOutcome]) {
     let observations: Vec<&Observation> = right.filter_map(|checked| checked.get_observation()).collect();
     if let Some(last) = observations.last() {
         println!("  {}", format_traffic(&observations));
+        let node_counts = observations.iter().map(|observation| observation.max_timeline_node_count);
+        println!("  widest timeline: {} nodes", node_counts.max().unwrap_or(0));
         println!("  last: {} matches; {:.200}", last.count, last.plan.as_deref().unwrap_or("no plan"));
     }
 }
