@@ -65,6 +65,15 @@ pub fn count_reads(pid: Pid) -> Result<[u64; 2]> {
     Ok([read_proc_value(&path, "syscr")?, read_proc_value(&path, "read_bytes")?])
 }
 
+/// The read requests that the block device of `path` has completed, for all processes.
+pub fn count_disk_reads(path: &Path) -> Result<u64> {
+    let device = rustix::fs::stat(path)?.st_dev;
+    let stat_path =
+        format!("/sys/dev/block/{}:{}/stat", rustix::fs::major(device), rustix::fs::minor(device));
+    let text = std::fs::read_to_string(&stat_path).with_context(|| format!("cannot read {stat_path}"))?;
+    Ok(text.split_whitespace().next().unwrap_or_default().parse()?)
+}
+
 /// All files below `directory`.
 pub fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
     let entries = WalkDir::new(directory).sort_by_file_name().into_iter().collect::<Result<Vec<_>, _>>()?;

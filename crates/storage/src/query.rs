@@ -1,6 +1,7 @@
 //! One query's view of the node.
 
 mod blocks;
+mod columns;
 mod decide;
 mod lines;
 mod locate;

@@ -2,6 +2,8 @@
 //!
 //! The node holds the logs of one checkout and one payment replica of an 8-node fleet, each at half the
 //! volume. So it has one node's volume, and flagship matches of its own.
+//!
+//! A second run with the same `--logs` and `--state` only measures, so the disk can be throttled in between.
 
 use crate::dataset::{Dataset, Layout};
 use crate::model::ModelQuery;
@@ -110,11 +112,16 @@ fn measure_cold_query(
         let restart_time = make_cold(testbed, node, &dataset.log_directory)?;
         let pid = testbed.cluster.get_pid(node)?;
         let [calls_before, bytes_before] = system::count_reads(pid)?;
+        let requests_before = system::count_disk_reads(&dataset.log_directory);
         observations.push(testbed.run_query(&query.query, Interface::OpenConnection)?);
         let [calls, bytes] = system::count_reads(pid)?;
+        // A file system without one block device has no such count.
+        let requests =
+            requests_before.and_then(|before| Ok(system::count_disk_reads(&dataset.log_directory)? - before));
         eprintln!(
-            "  cold restart {restart_time:.2?}; {} read calls, {} from the disk, peak memory {}",
+            "  cold restart {restart_time:.2?}; {} read calls, {} disk requests, {} from the disk, peak memory {}",
             calls - calls_before,
+            requests.map_or("unknown".to_owned(), |count| count.to_string()),
             format_bytes((bytes - bytes_before) as f64),
             format_bytes(testbed.get_peak_memory()? as f64)
         );

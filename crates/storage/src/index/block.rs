@@ -1,10 +1,12 @@
 //! A block: the rows of about 1 MB of a log, one per event, stored as columns.
 
 mod lookup;
+mod numbers;
 mod reader;
 mod writer;
 
 pub use lookup::{FingerprintSet, TraceLookup};
+pub use numbers::NumberColumns;
 pub use reader::BlockReader;
 pub use writer::BlockWriter;
 

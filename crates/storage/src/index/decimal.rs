@@ -7,6 +7,8 @@ pub struct Decimal(pub u64);
 pub const FORMAT_BITS: u32 = 5;
 const NEGATIVE: u64 = 1 << 4;
 const MAX_DIGITS: usize = 15;
+const POWERS_OF_TEN: [f64; 16] =
+    [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15];
 
 pub type DecimalText = [u8; 24];
 
@@ -22,6 +24,19 @@ impl Decimal {
     #[inline]
     pub fn get_mantissa(self) -> u64 {
         self.0 >> FORMAT_BITS
+    }
+
+    /// The value of a non-negative integer, and at least 2^59 for any other number.
+    #[inline]
+    pub fn to_index(self) -> usize {
+        usize::try_from(self.0.rotate_right(FORMAT_BITS)).unwrap_or(usize::MAX)
+    }
+
+    /// Equals the parsed text: the mantissa and the power of ten are exact, and their quotient is rounded once.
+    #[inline]
+    pub fn to_f64(self) -> f64 {
+        let magnitude = self.get_mantissa() as i64 as f64 / POWERS_OF_TEN[(self.0 & (NEGATIVE - 1)) as usize];
+        if self.0 & NEGATIVE == 0 { magnitude } else { -magnitude }
     }
 
     /// `None` unless [`Decimal::format`] gives `text` back.
@@ -77,6 +92,7 @@ mod tests {
         for text in ["0", "-0", "500", "0.050", "-12.5", "100.00", "999999999999999", "0.0000000000001"] {
             let decimal = Decimal::parse(text.as_bytes()).expect(text);
             assert_eq!(decimal.format(&mut DecimalText::default()), text.as_bytes());
+            assert_eq!(Ok(decimal.to_f64()), text.parse());
         }
         for text in ["", "-", "007", "1.", ".5", "+1", "1e3", "1.2.3", "12ms", "1234567890123456"] {
             assert_eq!(Decimal::parse(text.as_bytes()), None, "{text}");

@@ -1,6 +1,7 @@
 //! Runs a plan's block tasks: decodes rows, and decides those that the index can decide.
 
 use super::NodeSnapshot;
+use super::columns::ColumnHits;
 use super::decide::{PredicateMask, RowFacts, Verdict};
 use super::output::Output;
 use super::plan::{SegmentPlan, TaskGroup};
@@ -11,12 +12,11 @@ use super::verdicts::VerdictTable;
 use super::verify::Verifier;
 use crate::index::block::{Block, BlockReader, Column, Rows};
 use crate::index::codec::Result;
-use crate::index::decimal::Decimal;
 use crate::index::stored_rows::decode_stored_rows;
 use insitu_query::pattern::StepMask;
 use std::ops::ControlFlow;
 
-const MEMO_COUNT: usize = 1 << 10;
+const MEMO_COUNT: usize = 1 << 9;
 
 /// A row, and the steps that it matches.
 #[derive(Clone, Copy, Default)]
@@ -25,13 +25,12 @@ pub struct RowMatch {
     pub steps: StepMask,
 }
 
-/// Everything that the verdict on a row depends on, if that includes at most one number.
+/// Everything that the verdict on a row depends on.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct MemoKey {
     table: u32,
     shape: u32,
-    misses: PredicateMask,
-    number: Decimal,
+    facts: RowFacts,
 }
 
 /// The rows of the current block of a [`TaskGroup`], with buffers that last between blocks.
@@ -42,6 +41,7 @@ pub struct BlockView<'a> {
     pub block: &'a Block,
     pub table: &'a VerdictTable,
     reader: BlockReader,
+    column_hits: ColumnHits,
     memo: Vec<Option<(MemoKey, Verdict)>>,
 }
 
@@ -60,6 +60,7 @@ impl NodeSnapshot {
             block: &plan.blocks[first.block],
             table: &plan.tables[first.table],
             reader: BlockReader::default(),
+            column_hits: ColumnHits::default(),
             memo: Vec::new(),
         };
         let (mut output, mut verifier, mut matches) =
@@ -78,11 +79,13 @@ impl NodeSnapshot {
                     continue;
                 }
                 Demand::Groups if plan.is_grouped(task) && output.add_postings(&view) => {}
-                _ => {
+                demand => {
                     self.report_progress()?;
+                    let counts = (demand == Demand::Counts && task.is_contained(view.block))
+                        .then_some(&mut counts[..]);
                     let result = match plan.has_tuple_keys(task) {
                         true => plan.add_stored_tuples(task, &mut output.batch),
-                        false => view.find_matches(&mut matches, &mut verifier, &mut output),
+                        false => view.find_matches(&mut matches, &mut verifier, &mut output, counts),
                     };
                     if let Err(error) = result {
                         plan.segment.mark_damaged(&error);
@@ -130,7 +133,7 @@ impl BlockView<'_> {
         let (plan, shapes) = (self.plan, self.plan.decider.get_shapes());
         if self.task.stored.is_empty() {
             if columns.contains(&Column::Numbers) {
-                self.reader.needed_templates.get_or_insert_with(|| plan.decider.list_number_templates());
+                self.reader.needed_templates.get_or_insert_with(|| plan.decider.list_projected_templates());
             }
             self.reader.load_columns(
                 &plan.segment.reader,
@@ -172,41 +175,92 @@ impl BlockView<'_> {
         self.task.get_steps_at(rows.times[row], self.plan.decider.predicates.selection)
     }
 
-    /// Adds the block's matches to `output`, or nothing if it returns an error.
+    /// Adds the block's matches to `counts` if that is given and else to `output`, or nothing if it returns an
+    /// error.
     fn find_matches(
         &mut self,
         matches: &mut Vec<RowMatch>,
         verifier: &mut Verifier,
         output: &mut Output<'_>,
+        counts: Option<&mut [u64]>,
     ) -> Result<()> {
-        let (task, table) = (self.task, self.table);
+        let task = self.task;
         self.reader.rows.clear();
+        self.column_hits.clear();
         matches.clear();
         verifier.clear();
-        if task.prefiltered_count < task.row_count {
-            let mut columns = self.list_output_columns();
-            if task.unknown_count > task.prefiltered_count {
-                let infos = &self.plan.decider.predicates.infos;
-                columns.extend(infos.iter().any(|info| info.fingerprint.is_some()).then_some(Column::Traces));
-                columns.extend(task.needs_numbers.then_some(Column::Numbers));
-            }
-            self.load_columns(&columns)?;
-            select_rows(&self.get_rows().shapes, matches, |shape| {
-                table.visited_steps[shape] & task.overlapping_steps
-            });
-            if task.overlapping_steps != task.containing_steps || self.is_clipped() {
-                matches.retain_mut(|RowMatch { row, steps }| {
-                    *steps &= self.get_steps_in_window(*row as usize);
-                    *steps != 0
-                });
-            }
+        if task.needs_numbers {
+            self.find_column_hits()?;
+        }
+        if task.may_match_without_hits || !self.column_hits.rows.is_empty() {
+            self.select_candidates(matches, counts.is_some())?;
             if task.unknown_count > task.prefiltered_count {
                 self.decide_matches(matches, verifier);
             }
             output.move_unprojected(self, matches, verifier);
         }
         verifier.verify_rows(self, matches, output)?;
-        output.add_matches(self, matches, verifier)
+        let Some(counts) = counts else { return output.add_matches(self, matches, verifier) };
+        for (step, count) in counts.iter_mut().enumerate() {
+            let all_matches = matches.iter().chain(&verifier.parsed_matches);
+            *count += all_matches.filter(|found| found.steps >> step & 1 == 1).count() as u64;
+        }
+        Ok(())
+    }
+
+    /// Decodes no other column of a block in which no number or choice has a hit.
+    fn find_column_hits(&mut self) -> Result<()> {
+        let (plan, work) = (self.plan, &*self.snapshot.work);
+        let (tests, decider) = (plan.get_column_tests(), &plan.decider);
+        if !self.task.stored.is_empty() {
+            self.load_columns(&[])?;
+            self.column_hits.test_rows(tests, decider, &self.reader.rows);
+            return Ok(());
+        }
+        self.column_hits
+            .columns
+            .load(&plan.segment.reader, work, self.block, |template| tests.has_test(template))?;
+        if self.column_hits.test_columns(tests, decider) {
+            self.load_columns(&[])?;
+            self.column_hits.assign_to_rows(tests, decider, &self.reader.rows.shapes)?;
+        }
+        Ok(())
+    }
+
+    /// Replaces `matches` with the rows that may match and are not prefiltered, and loads their columns.
+    fn select_candidates(&mut self, matches: &mut Vec<RowMatch>, is_counting: bool) -> Result<()> {
+        let (task, table) = (self.task, self.table);
+        let mut columns = if is_counting { Vec::new() } else { self.list_output_columns() };
+        if task.unknown_count > task.prefiltered_count {
+            let infos = &self.plan.decider.predicates.infos;
+            columns.extend(infos.iter().any(|info| info.fingerprint.is_some()).then_some(Column::Traces));
+        }
+        self.load_columns(&columns)?;
+        let shapes = &self.reader.rows.shapes;
+        let get_steps = |steps: &[StepMask], shape: usize| steps[shape] & task.overlapping_steps;
+        if task.may_match_without_hits {
+            select_rows(shapes, matches, |shape| match get_steps(&table.steps_without_hits, shape) {
+                0 => 0,
+                _ => get_steps(&table.visited_steps, shape),
+            });
+        }
+        let selected_count = matches.len();
+        matches.extend(self.column_hits.rows.iter().filter_map(|&row| {
+            let shape = shapes[row as usize] as usize;
+            let steps = get_steps(&table.visited_steps, shape);
+            (steps != 0 && get_steps(&table.steps_without_hits, shape) == 0)
+                .then_some(RowMatch { row, steps })
+        }));
+        if selected_count > 0 && matches.len() > selected_count {
+            matches.sort_by_key(|found| found.row);
+        }
+        if !task.is_contained(self.block) {
+            matches.retain_mut(|RowMatch { row, steps }| {
+                *steps &= self.get_steps_in_window(*row as usize);
+                *steps != 0
+            });
+        }
+        Ok(())
     }
 
     /// Keeps the rows of `matches` that certainly match, and gives those that stay unknown to `verifier`.
@@ -216,55 +270,43 @@ impl BlockView<'_> {
             infos.filter_map(|(index, info)| Some((index, info.fingerprint?))).collect();
         matches.retain_mut(|RowMatch { row, steps }| {
             let rows = self.get_rows();
-            let shape = rows.shapes[*row as usize] as usize;
-            let mut verdict = self.table.verdicts[shape];
-            if verdict.unknown & *steps == 0 {
-                *steps &= verdict.matched;
-                return *steps != 0;
-            }
-            let known = self.table.find_number_verdict(&self.plan.decider, rows, *row as usize);
-            if let Some(matched) = known {
-                *steps &= matched;
-                return *steps != 0;
-            }
-            let misses = fingerprints.iter().fold(0, |misses, &(index, fingerprint)| {
-                misses | PredicateMask::from(rows.get_fingerprint(*row as usize) != fingerprint) << index
-            });
-            if misses != 0 || verdict.open_numbers != 0 {
-                verdict = self.decide_row(*row as usize, misses);
-            }
+            let mut verdict = self.table.verdicts[rows.shapes[*row as usize] as usize];
             if verdict.unknown & *steps != 0 {
-                verifier.add_row(RowMatch { row: *row, steps: *steps }, misses, verdict.open_predicates);
-                return false;
+                let misses = fingerprints.iter().fold(0, |misses, &(index, fingerprint)| {
+                    misses | PredicateMask::from(rows.get_fingerprint(*row as usize) != fingerprint) << index
+                });
+                if misses != 0 || verdict.needs_numbers {
+                    verdict = self.decide_row(*row as usize, misses);
+                }
+                if verdict.unknown & *steps != 0 {
+                    verifier.add_row(RowMatch { row: *row, steps: *steps }, misses, verdict.open_predicates);
+                    return false;
+                }
             }
             *steps &= verdict.matched;
             *steps != 0
         });
     }
 
-    /// Uses the row's numbers if they are loaded.
+    /// Uses the row's column hits if the block's columns were tested.
     #[inline]
     pub fn decide_row(&mut self, row: usize, misses: PredicateMask) -> Verdict {
-        let (decider, rows) = (&self.plan.decider, &self.reader.rows);
-        let shape_id = rows.shapes[row];
-        let (shape, open_numbers) =
-            (&decider.get_shapes()[shape_id as usize], self.table.verdicts[shape_id as usize].open_numbers);
-        let numbers =
-            (open_numbers != 0 && !rows.first_numbers.is_empty()).then(|| rows.get_numbers(row, shape));
-        let decide = || decider.decide_shape(shape, &self.table.facts, RowFacts { numbers, misses });
-        if numbers.is_some() && (!open_numbers.is_power_of_two() || open_numbers.leading_zeros() == 0) {
-            return decide();
-        }
-        let number = numbers.map_or(Decimal::NONE, |numbers| numbers[open_numbers.trailing_zeros() as usize]);
-        let key = MemoKey { table: self.task.table as u32, shape: shape_id, misses, number };
-        let hash = (number.0 ^ u64::from(shape_id) << 40 ^ misses.rotate_left(20))
-            .wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let (shape, hits) = (self.reader.rows.shapes[row], self.column_hits.get_hits(row));
+        let facts = RowFacts { column_hits: self.task.needs_numbers.then_some(hits), misses };
+        let key = MemoKey { table: self.task.table as u32, shape, facts };
+        let hash =
+            (hits ^ u64::from(shape) << 40 ^ misses.rotate_left(20)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         if self.memo.is_empty() {
             self.memo.resize(MEMO_COUNT, None);
         }
         match &mut self.memo[(hash >> (u64::BITS - MEMO_COUNT.ilog2())) as usize] {
             Some((known_key, verdict)) if *known_key == key => *verdict,
-            slot => slot.insert((key, decide())).1,
+            slot => {
+                let decider = &self.plan.decider;
+                let verdict =
+                    decider.decide_shape(&decider.get_shapes()[shape as usize], &self.table.facts, facts);
+                slot.insert((key, verdict)).1
+            }
         }
     }
 }

@@ -3,7 +3,6 @@
 use super::predicates::{Outcome, Predicates, is_target};
 use super::prefilter::Prefilter;
 use super::select::{Value, join_field_names};
-use crate::index::decimal::{Decimal, DecimalText};
 use crate::index::dictionary::{Attributes, FieldKey, Kind, Shape, Template};
 use crate::index::segment::ShapeTable;
 use insitu_query::filter::{SourceFields, Target, Test};
@@ -26,9 +25,17 @@ pub struct BlockFacts {
 /// Bit `i` stands for predicate `i`. Later predicates have no bit.
 pub type PredicateMask = u64;
 
-#[derive(Clone, Copy, Default)]
-pub struct RowFacts<'a> {
-    pub numbers: Option<&'a [Decimal]>,
+/// Among a row's column hits, this bit stands for its predicate and all later ones.
+const SHARED_HIT_BIT: PredicateMask = 1 << (PredicateMask::BITS - 1);
+
+pub fn get_hit_bit(predicate: usize) -> PredicateMask {
+    1 << predicate.min(SHARED_HIT_BIT.ilog2() as usize)
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct RowFacts {
+    /// The predicates that one of the row's numbers or choices passes, if its columns were tested.
+    pub column_hits: Option<PredicateMask>,
     /// The predicates that the row's fingerprint or a prefilter has ruled out.
     pub misses: PredicateMask,
 }
@@ -37,10 +44,10 @@ pub struct RowFacts<'a> {
 pub struct Verdict {
     pub matched: StepMask,
     pub unknown: StepMask,
-    /// The predicates and the indexes of the shape's numbers that could decide an unknown step. The last bit
-    /// of `open_numbers` stands for all further numbers.
+    /// The predicates that could decide an unknown step.
     pub open_predicates: PredicateMask,
-    pub open_numbers: u32,
+    /// An unknown step depends on a column.
+    pub needs_numbers: bool,
     /// An unknown step depends on a value that is in no column.
     pub needs_log: bool,
 }
@@ -115,7 +122,7 @@ impl<'a> Decider<'a> {
     }
 
     #[inline]
-    fn get_outcome(&self, predicate: usize, template: usize) -> Outcome {
+    pub fn get_outcome(&self, predicate: usize, template: usize) -> Outcome {
         let dictionary = &self.table.dictionary;
         let cell = self.outcomes.get(predicate * dictionary.templates.len() + template);
         match cell.map_or(0, |cell| cell.load(Ordering::Relaxed)) {
@@ -136,26 +143,17 @@ impl<'a> Decider<'a> {
         outcome
     }
 
-    /// The templates whose columns a verdict or a projection may need.
-    pub fn list_number_templates(&self) -> Vec<u32> {
+    /// The templates whose columns the projection may need.
+    pub fn list_projected_templates(&self) -> Vec<u32> {
         let targets = &self.predicates.selection.projection.targets;
-        let is_needed = |(id, template): &(usize, &Template)| {
-            let is_open = |predicate| matches!(self.get_outcome(predicate, *id), Outcome::Unknown(_));
-            template.kind.has_column()
-                && (targets.iter().any(|target| is_target(target, &template.field))
-                    || (0..self.predicates.infos.len()).any(is_open))
+        let is_needed = |template: &Template| {
+            template.kind.has_column() && targets.iter().any(|target| is_target(target, &template.field))
         };
-        self.table
-            .dictionary
-            .templates
-            .iter()
-            .enumerate()
-            .filter(is_needed)
-            .map(|(id, _)| id as u32)
-            .collect()
+        let templates = (0..).zip(&self.table.dictionary.templates);
+        templates.filter(|(_, template)| is_needed(template)).map(|(id, _)| id).collect()
     }
 
-    pub fn decide_shape(&self, shape: &Shape, block: &BlockFacts, row: RowFacts<'_>) -> Verdict {
+    pub fn decide_shape(&self, shape: &Shape, block: &BlockFacts, row: RowFacts) -> Verdict {
         let selection = self.predicates.selection;
         let mut verdict = Verdict::default();
         if selection.needs_trace && !shape.attributes.has(Attributes::HAS_FINGERPRINT) {
@@ -184,7 +182,7 @@ impl<'a> Decider<'a> {
         index: usize,
         shape: &Shape,
         block: &BlockFacts,
-        row: RowFacts<'_>,
+        row: RowFacts,
         open: &mut Verdict,
     ) -> Option<bool> {
         let info = &self.predicates.infos[index];
@@ -219,7 +217,7 @@ impl<'a> Decider<'a> {
                 Outcome::Unrelated => continue,
                 Outcome::True => return Some(true),
                 Outcome::Unknown(probe_bits) if !is_miss && is_found(probe_bits) => {
-                    match self.decide_column(test, id, shape, row, open) {
+                    match decide_column(index, template, row, open) {
                         Some(true) => return Some(true),
                         Some(false) => {}
                         None => result = None,
@@ -234,29 +232,6 @@ impl<'a> Decider<'a> {
             true => (!may_have_own_value).then_some(true),
             false => result,
         }
-    }
-
-    /// Tests the row's value of `template` if a column has it, and else notes in `open` what would decide it.
-    #[inline]
-    fn decide_column(
-        &self,
-        test: &Test,
-        template: u32,
-        shape: &Shape,
-        row: RowFacts<'_>,
-        open: &mut Verdict,
-    ) -> Option<bool> {
-        let position = shape.number_templates.iter().position(|&id| id == template);
-        let Some((position, numbers)) = position.zip(row.numbers) else {
-            open.open_numbers |= position.map_or(0, |position| 1 << position.min(31));
-            open.needs_log |= position.is_none();
-            return None;
-        };
-        Some(test.matches(self.table.dictionary.get_text(
-            template,
-            numbers[position],
-            &mut DecimalText::default(),
-        )))
     }
 
     /// `None` if some value must be read from the log.
@@ -300,6 +275,19 @@ impl<'a> Decider<'a> {
         }
         Some(values)
     }
+}
+
+/// Whether a column of the row passes `predicate`. If that is unknown for `template`, notes in `open` what would
+/// decide it.
+#[inline]
+fn decide_column(predicate: usize, template: &Template, row: RowFacts, open: &mut Verdict) -> Option<bool> {
+    match row.column_hits.map(|hits| hits & get_hit_bit(predicate)) {
+        _ if !template.kind.has_column() => open.needs_log = true,
+        None => open.needs_numbers = true,
+        Some(SHARED_HIT_BIT) => open.needs_log = true,
+        Some(hit) => return Some(hit != 0),
+    }
+    None
 }
 
 /// Whether an event has a value for `target`, if that target has no template.

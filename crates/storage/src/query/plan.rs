@@ -1,6 +1,7 @@
 //! Decides, for one segment, which blocks a selection must visit and what it must read of each.
 
 use super::NodeSnapshot;
+use super::columns::ColumnTests;
 use super::decide::Decider;
 use super::predicates::Predicates;
 use super::scan::get_task_bytes;
@@ -18,12 +19,12 @@ use insitu_query::Micros;
 use insitu_query::store::Work;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 const STORED_KEY_COST: Cost = 4;
 const STORED_ROW_COST: Cost = 12;
 const COLUMN_ROW_COST: Cost = 5;
-const UNKNOWN_ROW_COST: Cost = 100;
+const LOG_ROW_COST: Cost = 100;
 /// Reading and inflating from the previous checkpoint.
 const COMPRESSED_BLOCK_COST: Cost = 1_000_000;
 const MAX_GROUPS_PER_SEGMENT: Cost = 256;
@@ -52,6 +53,7 @@ pub struct SegmentPlan<'a> {
     pub decider: Decider<'a>,
     pub blocks: Arc<Vec<Block>>,
     pub tables: VerdictTables,
+    column_tests: OnceLock<ColumnTests>,
     pub tasks: Vec<BlockTask<'a>>,
     /// By task and step.
     pub counts: Vec<u64>,
@@ -81,6 +83,7 @@ impl<'a> SegmentPlan<'a> {
             decider: Decider::new(predicates, index.load_shape_table(&used.segment, work)?),
             blocks: Arc::default(),
             tables: VerdictTables::default(),
+            column_tests: OnceLock::new(),
             tasks: Vec::new(),
             counts: Vec::new(),
             postings: Vec::new(),
@@ -211,6 +214,10 @@ impl<'a> SegmentPlan<'a> {
         Ok(list_ids)
     }
 
+    pub fn get_column_tests(&self) -> &ColumnTests {
+        self.column_tests.get_or_init(|| ColumnTests::new(&self.decider))
+    }
+
     /// Whether `sink`, as it is now, needs more than the postings of `task`.
     pub fn needs_rows(&self, task: &BlockTask<'_>, sink: &dyn Sink) -> bool {
         task.row_count > 0
@@ -236,9 +243,9 @@ impl<'a> SegmentPlan<'a> {
             false if self.has_tuple_keys(task) => Cost::from(task.row_count) * STORED_KEY_COST,
             false => Cost::from(task.row_count) * STORED_ROW_COST,
         };
-        let inflates = task.unknown_count > 0 && task.file.content.generation.is_compressed;
+        let inflates = task.log_row_count > 0 && task.file.content.generation.is_compressed;
         row_cost
-            + Cost::from(task.unknown_count) * UNKNOWN_ROW_COST
+            + Cost::from(task.log_row_count) * LOG_ROW_COST
             + if inflates { COMPRESSED_BLOCK_COST } else { 0 }
     }
 
@@ -246,7 +253,7 @@ impl<'a> SegmentPlan<'a> {
         let costs: Vec<Cost> = self.tasks.iter().map(|task| self.estimate_cost(task, sink)).collect();
         let min_cost = sink.get_task_cost().max(costs.iter().sum::<Cost>() / MAX_GROUPS_PER_SEGMENT);
         let may_read_log = self.decider.predicates.selection.projection.get_width() > 0
-            || self.tasks.iter().any(|task| task.unknown_count > 0);
+            || self.tasks.iter().any(|task| task.log_row_count > 0);
         let mut groups: Vec<TaskGroup> = Vec::new();
         for (index, (task, cost)) in self.tasks.iter().zip(costs).enumerate() {
             let has_capacity = |group: &TaskGroup| {

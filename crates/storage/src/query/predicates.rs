@@ -2,9 +2,9 @@
 
 use super::prefilter::Prefilter;
 use super::select::Selection;
-use crate::index::dictionary::{Dictionary, FieldKey, Kind, PLACEHOLDER};
+use crate::index::dictionary::{Dictionary, FieldKey, Kind, PLACEHOLDER, Template};
 use crate::index::directory::get_key;
-use crate::index::words::{Alphabet, DIGITS, get_alphabet, get_word_key, is_hex_id};
+use crate::index::words::{Alphabet, DIGITS, Variables, get_alphabet, get_word_key, is_hex_id};
 use foldhash::HashMap;
 use insitu_formats::fingerprint_trace_id;
 use insitu_query::filter::{
@@ -41,6 +41,20 @@ pub enum Outcome {
     True,
     /// False in a block that any of these probes of the predicate does not find.
     Unknown(u16),
+}
+
+impl From<bool> for Outcome {
+    fn from(is_match: bool) -> Outcome {
+        if is_match { Outcome::True } else { Outcome::False }
+    }
+}
+
+/// Where a template may have the words that a predicate requires.
+#[derive(Default)]
+struct FoundWords {
+    /// The probes that must find a block in which a value passes.
+    probe_bits: u16,
+    may_use_variable: bool,
 }
 
 pub struct PredicateInfo<'a> {
@@ -148,70 +162,64 @@ impl<'a> PredicateInfo<'a> {
     }
 
     pub fn decide_template(&self, dictionary: &Dictionary, id: usize) -> Outcome {
-        let (template, variables) = (&dictionary.templates[id], &dictionary.variables[id]);
-        let Predicate { target, test } = self.predicate;
-        if !is_target(target, &template.field) {
-            return Outcome::Unrelated;
-        }
-        let to_outcome = |is_match| if is_match { Outcome::True } else { Outcome::False };
+        let (template, Predicate { target, test }) = (&dictionary.templates[id], self.predicate);
         let is_anonymous = template.field.targets & FieldKey::ANONYMOUS != 0;
+        let may_be_number = || template.text.iter().all(|byte| b"0+-.eE".contains(byte));
         match (test, template.kind) {
-            (Test::Present, _) if !is_anonymous => return Outcome::True,
-            (_, Kind::Exact) => return to_outcome(test.matches(&template.text)),
-            (_, Kind::Choice) => {
-                let mut results = dictionary.choices[id].iter().map(|text| test.matches(text));
-                let first = results.next().unwrap_or(false);
-                return if results.all(|result| result == first) {
-                    to_outcome(first)
-                } else {
-                    Outcome::Unknown(0)
-                };
-            }
-            (Test::Compare(_), Kind::Masked)
-                if !template.text.iter().all(|byte| b"0+-.eE".contains(byte)) =>
-            {
-                return Outcome::False;
-            }
-            _ => {}
+            _ if !is_target(target, &template.field) => Outcome::Unrelated,
+            (Test::Present, _) if !is_anonymous => Outcome::True,
+            (_, Kind::Exact) => test.matches(&template.text).into(),
+            (_, Kind::Choice) => decide_choices(test, &dictionary.choices[id]),
+            (Test::Compare(_), Kind::Masked) if !may_be_number() => Outcome::False,
+            _ => match self.find_required_words(template, &dictionary.variables[id]) {
+                None => Outcome::False,
+                Some(words) => match self.test_masked_text(template, words.may_use_variable) {
+                    Some(is_match) => is_match.into(),
+                    None => Outcome::Unknown(words.probe_bits),
+                },
+            },
         }
-        let (mut probe_bits, mut may_use_variable) = (0, false);
-        for alternatives in &self.conditions {
-            let mut is_possible = false;
-            for words in alternatives {
-                is_possible |= words.iter().all(|word| {
-                    let is_unindexed = variables.unindexed.could_match(&word.required, word.alphabet);
-                    let is_variable =
-                        is_unindexed || variables.indexed.could_match(&word.required, word.alphabet);
-                    let is_constant = word.is_constant_in(&template.text);
-                    may_use_variable |= is_variable;
-                    probe_bits |= if is_constant || is_unindexed { 0 } else { word.probe_bit };
-                    is_constant || is_variable
-                });
-            }
-            if !is_possible {
-                return Outcome::False;
-            }
-        }
-        let is_sound = matches!(
+    }
+
+    /// `None` if no value of `template` has the words that the predicate requires.
+    fn find_required_words(&self, template: &Template, variables: &Variables) -> Option<FoundWords> {
+        let mut found = FoundWords::default();
+        let mut may_occur = |word: &Word| {
+            let is_unindexed = variables.unindexed.could_match(&word.required, word.alphabet);
+            let is_variable = is_unindexed || variables.indexed.could_match(&word.required, word.alphabet);
+            let is_constant = word.is_constant_in(&template.text);
+            found.may_use_variable |= is_variable;
+            found.probe_bits |= if is_constant || is_unindexed { 0 } else { word.probe_bit };
+            is_constant || is_variable
+        };
+        // Every alternative is visited, since each may use a variable.
+        let is_possible = self.conditions.iter().all(|alternatives| {
+            alternatives.iter().filter(|words| words.iter().all(&mut may_occur)).count() > 0
+        });
+        is_possible.then_some(found)
+    }
+
+    /// The result for all values of `template`, if its text shows it. Text tests see a placeholder as a word
+    /// that they do not name, like any variable that they cannot match.
+    fn test_masked_text(&self, template: &Template, may_use_variable: bool) -> Option<bool> {
+        let test = &self.predicate.test;
+        if !matches!(
             (template.kind, test),
             (Kind::Masked, Test::Phrase(_) | Test::Equals(_)) | (Kind::Prefix, Test::Phrase(_))
-        );
-        // Text tests see a placeholder as a word that they do not name, like any variable that they cannot
-        // match.
-        if is_sound {
-            let names_placeholder = self
-                .conditions
-                .iter()
-                .flatten()
-                .flatten()
-                .any(|word| word.required.text.contains(&PLACEHOLDER));
-            let is_match = !names_placeholder && test.matches(&template.text);
-            if is_match || !may_use_variable && template.kind == Kind::Masked {
-                return to_outcome(is_match);
-            }
+        ) {
+            return None;
         }
-        Outcome::Unknown(probe_bits)
+        let mut words = self.conditions.iter().flatten().flatten();
+        let is_match =
+            !words.any(|word| word.required.text.contains(&PLACEHOLDER)) && test.matches(&template.text);
+        (is_match || !may_use_variable && template.kind == Kind::Masked).then_some(is_match)
     }
+}
+
+fn decide_choices(test: &Test, choices: &[Box<[u8]>]) -> Outcome {
+    let mut results = choices.iter().map(|text| test.matches(text));
+    let first = results.next().unwrap_or(false);
+    if results.all(|result| result == first) { first.into() } else { Outcome::Unknown(0) }
 }
 
 /// Whether `target` may see the values of `field`.

@@ -27,11 +27,15 @@ pub struct BlockTask<'a> {
     pub row_count: u32,
     pub unknown_count: u32,
     pub prefiltered_count: u32,
+    /// The unknown rows that no column can decide.
+    pub log_row_count: u32,
     /// The predicates that are unknown for a prefiltered row.
     pub prefiltered_predicates: PredicateMask,
     /// Some row that may match is in no stored list.
     pub needs_columns: bool,
     pub needs_numbers: bool,
+    /// Some row that is not prefiltered may match without a column hit.
+    pub may_match_without_hits: bool,
     /// In the plan's `postings`.
     pub postings: Range<usize>,
     /// In the plan's `stored`. If it is empty, rows come from the block's columns.
@@ -64,9 +68,11 @@ impl<'a> BlockTask<'a> {
             row_count: 0,
             unknown_count: 0,
             prefiltered_count: 0,
+            log_row_count: 0,
             prefiltered_predicates: 0,
             needs_columns: false,
             needs_numbers: false,
+            may_match_without_hits: false,
             postings: 0..0,
             stored: 0..0,
         })
@@ -79,13 +85,15 @@ impl<'a> BlockTask<'a> {
         let verdict = Some(&table.verdicts[shape])
             .filter(|verdict| verdict.get_possible() & self.overlapping_steps != 0)?;
         self.row_count = self.row_count.saturating_add(count);
+        self.may_match_without_hits |= table.steps_without_hits[shape] & self.overlapping_steps != 0;
         if verdict.unknown & self.overlapping_steps != 0 {
+            self.log_row_count = self.log_row_count.saturating_add(if verdict.needs_log { count } else { 0 });
             self.unknown_count = self.unknown_count.saturating_add(count);
             if table.visited_steps[shape] == 0 {
                 self.prefiltered_count = self.prefiltered_count.saturating_add(count);
                 self.prefiltered_predicates |= verdict.open_predicates;
             } else {
-                self.needs_numbers |= verdict.open_numbers != 0;
+                self.needs_numbers |= verdict.needs_numbers;
             }
         }
         Some(verdict.matched & self.containing_steps)
@@ -101,10 +109,13 @@ impl<'a> BlockTask<'a> {
         steps.fold(0, |mask, (step, (_, window))| mask | StepMask::from(window.contains(time)) << step)
     }
 
+    /// Whether each of the block's events is visible, and lies in the window of every overlapping step.
+    pub fn is_contained(&self, block: &Block) -> bool {
+        self.overlapping_steps == self.containing_steps && block.start.offset >= self.file.visible_start
+    }
+
     /// Whether the postings give the number of matches of each step.
     pub fn is_counted(&self, block: &Block) -> bool {
-        self.unknown_count == 0
-            && self.overlapping_steps == self.containing_steps
-            && block.start.offset >= self.file.visible_start
+        self.unknown_count == 0 && self.is_contained(block)
     }
 }

@@ -2,9 +2,7 @@
 
 use super::decide::{BlockFacts, Decider, RowFacts, Verdict};
 use super::predicates::Probe;
-use crate::index::block::Rows;
 use crate::index::codec::Result;
-use crate::index::decimal::Decimal;
 use crate::index::directory::Entry;
 use crate::layout::SegmentUse;
 use foldhash::HashMap;
@@ -12,18 +10,9 @@ use insitu_query::filter::SourceFields;
 use insitu_query::pattern::StepMask;
 use insitu_query::store::Work;
 use std::ops::Deref;
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 /// Past this many verdicts, further blocks share the verdicts that hold for any block.
 const MAX_VERDICT_COUNT: usize = 1 << 16;
-/// The most frequent shapes of the first tables remember their verdicts for small integers and for choices.
-const NUMBER_TABLE_COUNT: usize = 4;
-const NUMBER_SHAPE_COUNT: usize = 32;
-const NUMBER_COUNT: usize = 1 << 12;
-/// The flags of a remembered verdict, above its steps.
-const IS_COMPUTED: u32 = 1 << 16;
-const IS_DECIDED: u32 = 1 << 17;
 
 pub struct VerdictTable {
     pub facts: BlockFacts,
@@ -32,8 +21,8 @@ pub struct VerdictTable {
     /// By shape: the steps that it may match, or 0 if its rows are prefiltered. Empty until a task uses the
     /// table.
     pub visited_steps: Vec<StepMask>,
-    /// By shape and number.
-    number_verdicts: Vec<OnceLock<Box<[AtomicU32]>>>,
+    /// The same for a row without a column hit.
+    pub steps_without_hits: Vec<StepMask>,
 }
 
 impl VerdictTable {
@@ -42,36 +31,6 @@ impl VerdictTable {
     #[inline]
     pub fn get_prefiltered_steps(&self, shape: usize) -> StepMask {
         self.verdicts[shape].get_possible() & !self.visited_steps[shape]
-    }
-
-    /// The steps that `row` matches, if one small number decides them all.
-    #[inline]
-    pub fn find_number_verdict(&self, decider: &Decider<'_>, rows: &Rows, row: usize) -> Option<StepMask> {
-        let shape = rows.shapes[row] as usize;
-        let open_numbers = Some(self.verdicts[shape].open_numbers)
-            .filter(|bits| bits.is_power_of_two() && bits.leading_zeros() > 0)?;
-        let number =
-            rows.numbers[*rows.first_numbers.get(row)? as usize + open_numbers.trailing_zeros() as usize];
-        let cells = self
-            .number_verdicts
-            .get(shape)?
-            .get_or_init(|| (0..NUMBER_COUNT).map(|_| AtomicU32::new(0)).collect());
-        let cell = cells
-            .get(number.get_mantissa() as usize)
-            .filter(|_| number == Decimal::from_integer(number.get_mantissa()))?;
-        let mut code = cell.load(Ordering::Relaxed);
-        if code == 0 {
-            let shape = &decider.get_shapes()[shape];
-            let verdict = decider.decide_shape(
-                shape,
-                &self.facts,
-                RowFacts { numbers: Some(rows.get_numbers(row, shape)), misses: 0 },
-            );
-            code =
-                IS_COMPUTED | if verdict.unknown == 0 { IS_DECIDED | u32::from(verdict.matched) } else { 0 };
-            cell.store(code, Ordering::Relaxed);
-        }
-        (code & IS_DECIDED != 0).then_some(code as StepMask)
     }
 }
 
@@ -135,15 +94,13 @@ impl VerdictTables {
 
     fn add_table(&mut self, facts: BlockFacts, verdicts: Vec<Verdict>) -> usize {
         let has_candidate = verdicts.iter().any(|verdict| verdict.get_possible() != 0);
-        let shape_count = if self.tables.len() < NUMBER_TABLE_COUNT { NUMBER_SHAPE_COUNT } else { 0 };
-        let number_verdicts = (0..shape_count).map(|_| OnceLock::new()).collect();
         self.indexes.insert(facts.clone(), self.tables.len());
         self.tables.push(VerdictTable {
             facts,
             verdicts,
             has_candidate,
             visited_steps: Vec::new(),
-            number_verdicts,
+            steps_without_hits: Vec::new(),
         });
         self.tables.len() - 1
     }
@@ -151,18 +108,23 @@ impl VerdictTables {
     /// Finds the prefiltered shapes of the table, which may compile prefilters, so it waits for a task.
     pub fn mark_used(&mut self, decider: &Decider<'_>, index: usize) {
         let table = &mut self.tables[index];
-        let get_visited_steps = |(shape, verdict): (_, &Verdict)| {
+        if !table.visited_steps.is_empty() {
+            return;
+        }
+        let get_steps = |(shape, verdict): (_, &Verdict)| {
+            let get_possible = |row| decider.decide_shape(shape, &table.facts, row).get_possible();
             // Numbers are cheaper than log bytes, so they decide first.
             let misses = if verdict.needs_log { decider.find_searchable(verdict.open_predicates) } else { 0 };
-            let row = RowFacts { numbers: None, misses };
-            let is_prefiltered =
-                misses != 0 && decider.decide_shape(shape, &table.facts, row).get_possible() == 0;
-            if is_prefiltered { 0 } else { verdict.get_possible() }
+            if misses != 0 && get_possible(RowFacts { column_hits: None, misses }) == 0 {
+                (0, 0)
+            } else if verdict.needs_numbers {
+                (verdict.get_possible(), get_possible(RowFacts { column_hits: Some(0), misses: 0 }))
+            } else {
+                (verdict.get_possible(), verdict.get_possible())
+            }
         };
-        if table.visited_steps.is_empty() {
-            table.visited_steps =
-                decider.get_shapes().iter().zip(&table.verdicts).map(get_visited_steps).collect();
-        }
+        (table.visited_steps, table.steps_without_hits) =
+            decider.get_shapes().iter().zip(&table.verdicts).map(get_steps).unzip();
     }
 }
 

@@ -77,7 +77,12 @@ impl Verifier {
         if self.pending.is_empty() && view.task.prefiltered_count == 0 {
             return Ok(());
         }
-        view.load_columns(&[Column::Starts])?;
+        // Prefiltered rows need their times only after a hit.
+        view.load_columns(if self.pending.is_empty() {
+            &[Column::Starts]
+        } else {
+            &[Column::Starts, Column::Times]
+        })?;
         self.pending.sort_by_key(|pending| pending.candidate.row);
         let match_count = matches.len();
         for rows in self.list_reads(view) {

@@ -71,6 +71,9 @@ fn covered_filters_read_no_log_bytes() {
         ("o-99999999", 0),
         ("tenant:t-204", 100),
         ("not charged", 1_000),
+        ("not tenant:t-204", 49_900),
+        ("tenant:t-204 wait>500", 50),
+        ("retrying (tenant:t-50 or wait<1)", 150),
     ];
     for (filter, expected_count) in cases {
         assert_eq!(count_matches(&*store, filter), (expected_count, 0), "{filter}");
@@ -78,6 +81,16 @@ fn covered_filters_read_no_log_bytes() {
     let (count, log_bytes) = count_matches(&*store, "o-10000007");
     assert_eq!(count, 1);
     assert!(log_bytes < 2 << 20, "a rare word read {log_bytes} bytes");
+}
+
+#[test]
+fn a_list_of_more_than_64_values_reads_only_its_matches() {
+    let node = Node::new(50_000);
+    let filter = (100..200).map(|tenant| format!("tenant:t-{tenant}")).collect::<Vec<_>>().join(" or ");
+    let store = node.open();
+    let (count, log_bytes) = count_matches(&*store, &filter);
+    assert_eq!(count, 10_000);
+    assert!(log_bytes < store.get_status().log_bytes / 5, "it read {log_bytes} bytes");
 }
 
 #[test]

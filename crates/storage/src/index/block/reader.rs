@@ -1,15 +1,11 @@
 //! Decodes the columns of a block.
 
-use super::{Block, Column, Rows};
-use crate::index::codec::{Decoder, IndexError, Result, ensure};
-use crate::index::decimal::{Decimal, FORMAT_BITS};
+use super::{Block, Column, NumberColumns, Rows};
+use crate::index::codec::{Decoder, Result, ensure};
 use crate::index::dictionary::Shape;
 use crate::index::section::{Section, SectionReader};
 use insitu_query::store::Work;
 use multiversion::multiversion;
-
-/// Up to this many numeric columns are decoded by one pass over the rows each, and more by one slower pass.
-const MAX_SCATTERED_COLUMNS: usize = 4;
 
 /// Decodes the columns of one block at a time, and keeps its buffers between blocks.
 #[derive(Default)]
@@ -18,9 +14,7 @@ pub struct BlockReader {
     /// If set, the numbers of other templates may be left undecoded. It ascends.
     pub needed_templates: Option<Vec<u32>>,
     bytes: Vec<u8>,
-    /// By number template: the next value of its column in `column_values`, and the column's end.
-    cursors: Vec<(u32, u32)>,
-    column_values: Vec<u64>,
+    numbers: NumberColumns,
 }
 
 impl BlockReader {
@@ -53,74 +47,13 @@ impl BlockReader {
                 Column::Starts => decode_starts(decoder, block, shapes, rows)?,
                 Column::Times => decode_times(decoder, row_count, rows)?,
                 Column::Traces => decode_traces(decoder, row_count, rows)?,
-                Column::Numbers => self.decode_numbers(decoder, shapes)?,
+                Column::Numbers => {
+                    self.numbers.decode_rows(decoder, self.needed_templates.as_deref(), shapes, rows)?
+                }
             }
         }
         self.bytes = bytes;
         Ok(())
-    }
-
-    fn decode_numbers(&mut self, mut decoder: Decoder<'_>, shapes: &[Shape]) -> Result<()> {
-        let (rows, values) = (&mut self.rows, &mut self.column_values);
-        let needed = self.needed_templates.as_deref().filter(|needed| needed.len() <= MAX_SCATTERED_COLUMNS);
-        let number_count = rows.extend_first_numbers(shapes);
-        let mut formats = Vec::new();
-        self.cursors.clear();
-        values.clear();
-        while !decoder.0.is_empty() {
-            let (template, count, start) =
-                (decoder.read_varint()? as usize, decoder.read_varint()? as usize, values.len());
-            ensure(
-                template < 1 << 22 && template >= self.cursors.len() && count <= rows.shapes.len(),
-                "number column",
-            )?;
-            if needed.is_some_and(|needed| !needed.contains(&(template as u32))) {
-                decoder.skip_column(count)?;
-                decoder.skip_column(count)?;
-                continue;
-            }
-            formats.clear();
-            decoder.read_column(count, values, |mantissa| (mantissa as u64) << FORMAT_BITS)?;
-            decoder.read_column(count, &mut formats, |format| format as u8)?;
-            values[start..].iter_mut().zip(&formats).for_each(|(value, &format)| *value |= u64::from(format));
-            self.cursors.resize(template, (0, 0));
-            self.cursors.push((start as u32, values.len() as u32));
-        }
-        if needed.is_some() {
-            // The last slot takes the stores of the rows that lack a template.
-            rows.numbers.resize(number_count + 1, Decimal::NONE);
-            for (template, &(start, end)) in
-                self.cursors.iter().enumerate().filter(|(_, (start, end))| start < end)
-            {
-                scatter_column(&values[start as usize..end as usize], template as u32, shapes, rows);
-            }
-            return Ok(());
-        }
-        for template in rows.shapes.iter().flat_map(|&shape| &shapes[shape as usize].number_templates) {
-            let cursor = self.cursors.get_mut(*template as usize).filter(|(next, end)| next < end);
-            let (next, _) = cursor.ok_or(IndexError::Corrupt("number column"))?;
-            rows.numbers.push(Decimal(values[*next as usize]));
-            *next += 1;
-        }
-        Ok(())
-    }
-}
-
-/// Gives `values`, which is not empty, to the rows that have `template`, without a branch that depends on a
-/// row.
-fn scatter_column(values: &[u64], template: u32, shapes: &[Shape], rows: &mut Rows) {
-    let find_position = |shape: &Shape| {
-        shape.number_templates.iter().position(|&id| id == template).unwrap_or(rows.numbers.len())
-    };
-    let positions: Vec<usize> = shapes[..=rows.shapes.iter().copied().max().unwrap_or(0) as usize]
-        .iter()
-        .map(find_position)
-        .collect();
-    let (last_slot, mut next) = (rows.numbers.len() - 1, 0);
-    for (&shape, &first) in rows.shapes.iter().zip(&rows.first_numbers) {
-        let slot = (first as usize + positions[shape as usize]).min(last_slot);
-        rows.numbers[slot] = Decimal(values[next.min(values.len() - 1)]);
-        next += usize::from(slot < last_slot);
     }
 }
 

@@ -1,0 +1,141 @@
+//! Decodes a block's numeric columns, which need no other column until their values are given to rows.
+
+use super::{Block, Column, Rows};
+use crate::index::codec::{Decoder, IndexError, Result, ensure};
+use crate::index::decimal::{Decimal, FORMAT_BITS};
+use crate::index::dictionary::Shape;
+use crate::index::section::SectionReader;
+use insitu_query::store::Work;
+use std::ops::Range;
+
+/// Up to this many columns are given to their rows by one pass each, and more by one slower pass.
+const MAX_SCATTERED_COLUMNS: usize = 4;
+
+/// The columns of one block at a time. Each has the values of the rows with its template, in file order.
+#[derive(Default)]
+pub struct NumberColumns {
+    bytes: Vec<u8>,
+    /// By template, in `values`.
+    ranges: Vec<Range<usize>>,
+    values: Vec<Decimal>,
+    formats: Vec<u8>,
+}
+
+impl NumberColumns {
+    /// Replaces the columns with those of `block` whose templates pass `is_needed`.
+    pub fn load(
+        &mut self,
+        reader: &SectionReader,
+        work: &Work,
+        block: &Block,
+        is_needed: impl Fn(u32) -> bool,
+    ) -> Result<()> {
+        let mut bytes = std::mem::take(&mut self.bytes);
+        let ranges = reader.read_payloads(&[block.get_section(Column::Numbers)], work, &mut bytes)?;
+        let result = self.decode(Decoder(&bytes[ranges[0].clone()]), block.row_count as usize, is_needed);
+        self.bytes = bytes;
+        result
+    }
+
+    fn decode(
+        &mut self,
+        mut decoder: Decoder<'_>,
+        row_count: usize,
+        is_needed: impl Fn(u32) -> bool,
+    ) -> Result<()> {
+        self.ranges.clear();
+        self.values.clear();
+        while !decoder.0.is_empty() {
+            let (template, count) = (decoder.read_varint()? as usize, decoder.read_varint()? as usize);
+            ensure(
+                template < 1 << 22 && template >= self.ranges.len() && count <= row_count,
+                "number column",
+            )?;
+            if is_needed(template as u32) {
+                self.ranges.resize(template, 0..0);
+                self.ranges.push(self.values.len()..self.values.len() + count);
+                decode_column(&mut decoder, count, &mut self.values, &mut self.formats)?;
+            } else {
+                decoder.skip_column(count)?;
+                decoder.skip_column(count)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Empty if the column is not loaded, or no row has `template`.
+    #[inline]
+    pub fn get_column(&self, template: u32) -> &[Decimal] {
+        self.ranges.get(template as usize).map_or(&[], |range| &self.values[range.clone()])
+    }
+
+    /// Sets the numbers of `rows`, which has its shapes. Those of other templates than `needed` may be left out.
+    pub(super) fn decode_rows(
+        &mut self,
+        decoder: Decoder<'_>,
+        needed: Option<&[u32]>,
+        shapes: &[Shape],
+        rows: &mut Rows,
+    ) -> Result<()> {
+        let needed = needed.filter(|needed| needed.len() <= MAX_SCATTERED_COLUMNS);
+        self.decode(decoder, rows.shapes.len(), |template| {
+            needed.is_none_or(|needed| needed.contains(&template))
+        })?;
+        let number_count = rows.extend_first_numbers(shapes);
+        if let Some(needed) = needed {
+            // The last slot takes the stores of the rows that lack a template.
+            rows.numbers.resize(number_count + 1, Decimal::NONE);
+            for &template in needed.iter().filter(|&&template| !self.get_column(template).is_empty()) {
+                scatter_column(self.get_column(template), template, shapes, rows);
+            }
+            return Ok(());
+        }
+        for template in rows.shapes.iter().flat_map(|&shape| &shapes[shape as usize].number_templates) {
+            let index = self.ranges.get_mut(*template as usize).and_then(Iterator::next);
+            rows.numbers.push(self.values[index.ok_or(IndexError::Corrupt("number column"))?]);
+        }
+        Ok(())
+    }
+}
+
+/// A column has the mantissas, and then the formats.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn decode_column(
+    decoder: &mut Decoder<'_>,
+    count: usize,
+    values: &mut Vec<Decimal>,
+    formats: &mut Vec<u8>,
+) -> Result<()> {
+    fn convert_mantissa(mantissa: i64) -> Decimal {
+        Decimal((mantissa as u64) << FORMAT_BITS)
+    }
+    fn convert_format(format: i64) -> u8 {
+        format as u8
+    }
+    let start = values.len();
+    formats.clear();
+    decoder.read_column(count, values, convert_mantissa)?;
+    decoder.read_column(count, formats, convert_format)?;
+    for (value, &format) in values[start..].iter_mut().zip(&*formats) {
+        value.0 |= u64::from(format);
+    }
+    Ok(())
+}
+
+/// Gives `values`, which is not empty, to the rows that have `template`, without a branch that depends on a
+/// row.
+fn scatter_column(values: &[Decimal], template: u32, shapes: &[Shape], rows: &mut Rows) {
+    let find_position = |shape: &Shape| {
+        shape.number_templates.iter().position(|&id| id == template).unwrap_or(rows.numbers.len())
+    };
+    let positions: Vec<usize> = shapes[..=rows.shapes.iter().copied().max().unwrap_or(0) as usize]
+        .iter()
+        .map(find_position)
+        .collect();
+    let (last_slot, mut next) = (rows.numbers.len() - 1, 0);
+    for (&shape, &first) in rows.shapes.iter().zip(&rows.first_numbers) {
+        let slot = (first as usize + positions[shape as usize]).min(last_slot);
+        rows.numbers[slot] = values[next.min(values.len() - 1)];
+        next += usize::from(slot < last_slot);
+    }
+}

@@ -1,0 +1,180 @@
+//! Tests predicates on whole columns of numbers and choices, so that only the rows with a *hit* cost more.
+
+use super::decide::{Decider, PredicateMask, get_hit_bit};
+use super::predicates::Outcome;
+use crate::index::block::{NumberColumns, Rows};
+use crate::index::codec::{Result, ensure};
+use crate::index::decimal::{Decimal, DecimalText};
+use crate::index::dictionary::Kind;
+use insitu_query::filter::Test;
+use insitu_query::number::Number;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// The hits of the integers and choices below this are cached.
+const MAX_CACHED_VALUES: u64 = 1 << 13;
+/// A column has one cache entry per this many rows at most, which bounds the memory of many sparse columns.
+const ROWS_PER_CACHED_VALUE: u64 = 32;
+
+/// The predicates that only the values of one column decide.
+struct ColumnTest {
+    template: u32,
+    predicates: Vec<usize>,
+    /// By value: the complement of its hits, or 0 until they are known.
+    cache: Box<[AtomicU64]>,
+    /// By shape: whether its rows have a value in the column.
+    has_value: OnceLock<Vec<bool>>,
+}
+
+/// The tests of one segment, by ascending template.
+pub struct ColumnTests(Vec<ColumnTest>);
+
+/// The hits of one block at a time.
+#[derive(Default)]
+pub struct ColumnHits {
+    pub columns: NumberColumns,
+    /// A test, the index of a value in its column, and the value's hits. By test, and then by index.
+    values: Vec<(usize, u32, PredicateMask)>,
+    column_rows: Vec<u32>,
+    /// The rows that have a hit, in file order.
+    pub rows: Vec<u32>,
+    /// By row. A row past its end has no hit.
+    masks: Vec<PredicateMask>,
+}
+
+impl ColumnTest {
+    #[inline]
+    fn get_hits(&self, decider: &Decider<'_>, value: Decimal) -> PredicateMask {
+        let cell = self.cache.get(value.to_index());
+        match cell.map_or(0, |cell| cell.load(Ordering::Relaxed)) {
+            0 => {
+                let hits = self.compute_hits(decider, value);
+                cell.inspect(|cell| cell.store(!hits, Ordering::Relaxed));
+                hits
+            }
+            complement => !complement,
+        }
+    }
+
+    #[inline(never)]
+    fn compute_hits(&self, decider: &Decider<'_>, value: Decimal) -> PredicateMask {
+        let dictionary = &decider.table.dictionary;
+        let is_number = dictionary.templates[self.template as usize].kind == Kind::Number;
+        let passes = |test: &Test| match test {
+            Test::Compare(compare) if is_number => compare.matches_number(Number::Float(value.to_f64())),
+            _ => test.matches(dictionary.get_text(self.template, value, &mut DecimalText::default())),
+        };
+        let passed =
+            self.predicates.iter().filter(|&&index| passes(&decider.predicates.infos[index].predicate.test));
+        passed.fold(0, |hits, &index| hits | get_hit_bit(index))
+    }
+
+    /// Replaces `rows` with those that have a value in the column, without a branch that depends on a row.
+    fn list_rows(&self, decider: &Decider<'_>, shapes: &[u32], rows: &mut Vec<u32>) {
+        let has_value = self.has_value.get_or_init(|| {
+            decider.get_shapes().iter().map(|shape| shape.number_templates.contains(&self.template)).collect()
+        });
+        rows.resize(shapes.len(), 0);
+        let mut count = 0;
+        for (row, &shape) in (0..).zip(shapes) {
+            rows[count] = row;
+            count += usize::from(has_value[shape as usize]);
+        }
+        rows.truncate(count);
+    }
+}
+
+impl ColumnTests {
+    pub fn new(decider: &Decider<'_>) -> ColumnTests {
+        let dictionary = &decider.table.dictionary;
+        let mut row_counts = vec![0u64; dictionary.templates.len()];
+        for shape in &dictionary.shapes {
+            for &template in &shape.number_templates {
+                row_counts[template as usize] = row_counts[template as usize].saturating_add(shape.row_count);
+            }
+        }
+        let create_test = |(template, row_count): (usize, u64)| {
+            let is_open = |&index: &usize| {
+                row_count > 0 && matches!(decider.get_outcome(index, template), Outcome::Unknown(_))
+            };
+            let predicates: Vec<usize> = (0..decider.predicates.infos.len()).filter(is_open).collect();
+            (!predicates.is_empty()).then(|| {
+                let cache_length = (row_count / ROWS_PER_CACHED_VALUE).min(MAX_CACHED_VALUES);
+                let cache = (0..cache_length).map(|_| AtomicU64::new(0)).collect();
+                ColumnTest { template: template as u32, predicates, cache, has_value: OnceLock::new() }
+            })
+        };
+        ColumnTests(row_counts.into_iter().enumerate().filter_map(create_test).collect())
+    }
+
+    pub fn has_test(&self, template: u32) -> bool {
+        self.find_test(template).is_some()
+    }
+
+    fn find_test(&self, template: u32) -> Option<&ColumnTest> {
+        self.0.binary_search_by_key(&template, |test| test.template).ok().map(|index| &self.0[index])
+    }
+}
+
+impl ColumnHits {
+    pub fn clear(&mut self) {
+        self.values.clear();
+        self.rows.clear();
+        self.masks.clear();
+    }
+
+    #[inline]
+    pub fn get_hits(&self, row: usize) -> PredicateMask {
+        self.masks.get(row).copied().unwrap_or(0)
+    }
+
+    /// Tests the loaded columns, and returns whether any value has a hit.
+    pub fn test_columns(&mut self, tests: &ColumnTests, decider: &Decider<'_>) -> bool {
+        for (test_index, test) in tests.0.iter().enumerate() {
+            for (index, &value) in (0..).zip(self.columns.get_column(test.template)) {
+                let hits = test.get_hits(decider, value);
+                if hits != 0 {
+                    self.values.push((test_index, index, hits));
+                }
+            }
+        }
+        !self.values.is_empty()
+    }
+
+    /// Gives the hits of [`Self::test_columns`] to their rows, which have `shapes`.
+    pub fn assign_to_rows(
+        &mut self,
+        tests: &ColumnTests,
+        decider: &Decider<'_>,
+        shapes: &[u32],
+    ) -> Result<()> {
+        self.masks.resize(shapes.len(), 0);
+        for values in self.values.chunk_by(|left, right| left.0 == right.0) {
+            let test = &tests.0[values[0].0];
+            test.list_rows(decider, shapes, &mut self.column_rows);
+            ensure(self.column_rows.len() == self.columns.get_column(test.template).len(), "number column")?;
+            for &(_, index, hits) in values {
+                let row = self.column_rows[index as usize];
+                self.masks[row as usize] |= hits;
+                self.rows.push(row);
+            }
+        }
+        // The stable sort merges the columns' ascending runs.
+        self.rows.sort();
+        self.rows.dedup();
+        Ok(())
+    }
+
+    /// Tests rows that have their numbers already.
+    pub fn test_rows(&mut self, tests: &ColumnTests, decider: &Decider<'_>, rows: &Rows) {
+        for (row, &shape) in rows.shapes.iter().enumerate() {
+            let shape = &decider.get_shapes()[shape as usize];
+            let values = shape.number_templates.iter().zip(rows.get_numbers(row, shape));
+            let hits = values.fold(0, |hits, (&template, &value)| {
+                hits | tests.find_test(template).map_or(0, |test| test.get_hits(decider, value))
+            });
+            self.masks.push(hits);
+            self.rows.extend((hits != 0).then_some(row as u32));
+        }
+    }
+}
