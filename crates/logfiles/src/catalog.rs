@@ -1,6 +1,7 @@
 //! Lists all streams consistently while their files are renamed, copied and truncated.
 
 use crate::cache::Cache;
+use crate::copies::remove_copies_between_streams;
 use crate::discovery::{Discovery, StreamFiles};
 use crate::error::{GlobError, Problem, ReadError};
 use crate::generation::Generation;
@@ -120,7 +121,7 @@ impl SharedCatalog {
         let (discovery, mut observations, mut problems) = self.observe_streams(state);
         problems.extend(discovery.problems.iter().cloned());
         let mut listed_inodes = HashSet::default();
-        let mut streams = Vec::with_capacity(discovery.streams.len());
+        let (mut streams, mut copy_holders) = (Vec::with_capacity(discovery.streams.len()), Vec::new());
         for files in &discovery.streams {
             let key = files.real_path.as_os_str();
             let (Some(observation), Some(stream_state)) =
@@ -134,8 +135,11 @@ impl SharedCatalog {
             stream.generations.retain(|file| {
                 listed_inodes.insert((file.fingerprint.stamp.device, file.fingerprint.stamp.inode))
             });
-            streams.extend(Some(stream).filter(|stream| !stream.generations.is_empty()));
+            copy_holders.extend(files.may_hold_copies.then_some(streams.len()));
+            streams.push(stream);
         }
+        remove_copies_between_streams(&mut streams, &copy_holders);
+        streams.retain(|stream| !stream.generations.is_empty());
         // A directory that cannot be read now may be readable again soon, with the same files.
         if state.streams.len() > discovery.streams.len() && discovery.problems.is_empty() {
             let current = index_streams(&discovery);
@@ -155,6 +159,8 @@ impl SharedCatalog {
         let mut discovery = self.discover_files(state);
         let mut pending = discovery.streams.clone();
         for attempt in 1.. {
+            // A source that is found truncated then implies a copy that is found complete.
+            pending.sort_by_key(|files| files.may_hold_copies);
             let observe = |files: &Arc<StreamFiles>| {
                 state
                     .streams
@@ -172,13 +178,7 @@ impl SharedCatalog {
                     observations.insert(key.to_owned(), observation);
                 }
             }
-            let earlier_paths: HashSet<_> = pending.iter().map(|files| files.real_path.as_os_str()).collect();
-            let is_pending = |files: &&Arc<StreamFiles>| {
-                let key = files.real_path.as_os_str();
-                !observations.contains_key(key)
-                    && (attempt < IMMEDIATE_ATTEMPT_COUNT || earlier_paths.contains(key))
-            };
-            pending = later.streams.iter().filter(is_pending).cloned().collect();
+            pending = list_pending(&later, &pending, attempt, &mut observations);
             discovery = later;
             if pending.is_empty() || (attempt > IMMEDIATE_ATTEMPT_COUNT && Instant::now() > deadline) {
                 break;
@@ -201,6 +201,31 @@ impl SharedCatalog {
         let current = state.discovery.take().filter(|discovery| discovery.is_current());
         state.discovery.insert(current.unwrap_or_else(|| Arc::new(Discovery::new(&self.patterns)))).clone()
     }
+}
+
+/// The streams of `discovery` to examine after `attempt`, which has examined `examined`. Discards the observations
+/// of possible copies while a stream that could be their source is pending.
+fn list_pending(
+    discovery: &Discovery,
+    examined: &[Arc<StreamFiles>],
+    attempt: usize,
+    observations: &mut HashMap<OsString, Observation>,
+) -> Vec<Arc<StreamFiles>> {
+    let examined_paths: HashSet<_> = examined.iter().map(|files| files.real_path.as_os_str()).collect();
+    let is_pending = |files: &StreamFiles, observations: &HashMap<OsString, Observation>| {
+        let key = files.real_path.as_os_str();
+        !observations.contains_key(key)
+            && (attempt < IMMEDIATE_ATTEMPT_COUNT || files.may_hold_copies || examined_paths.contains(key))
+    };
+    let list = |observations: &HashMap<_, _>| -> Vec<_> {
+        discovery.streams.iter().filter(|files| is_pending(files, observations)).cloned().collect()
+    };
+    let pending = list(observations);
+    if pending.iter().all(|files| files.may_hold_copies) {
+        return pending;
+    }
+    observations.retain(|_, observation| !observation.files.may_hold_copies);
+    list(observations)
 }
 
 fn index_streams(discovery: &Discovery) -> HashMap<&OsStr, &Arc<StreamFiles>> {

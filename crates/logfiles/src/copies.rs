@@ -6,9 +6,12 @@ use crate::cursor::FileCursor;
 use crate::discovery::Member;
 use crate::error::ReadError;
 use crate::fingerprint::{Fingerprint, find_timed_line_end};
+use crate::generation::Generation;
 use crate::mark::{ContentMark, MARK_LENGTH};
 use crate::names::{NameRank, strip_compression};
 use crate::stamp::Stamp;
+use crate::stream::Stream;
+use foldhash::HashMap;
 use std::cmp::Reverse;
 use std::fs;
 use std::sync::Arc;
@@ -51,6 +54,44 @@ pub(crate) fn remove_copies(
     let mut is_copy = is_copy.into_iter();
     candidates.retain(|_| is_copy.next() == Some(false));
     Ok(())
+}
+
+/// Keeps the longer of a live file and its copy in another directory, which is in one of the streams at
+/// `holder_indexes`.
+pub(crate) fn remove_copies_between_streams(streams: &mut [Stream], holder_indexes: &[usize]) {
+    if holder_indexes.is_empty() {
+        return;
+    }
+    let mut live_files: HashMap<_, Vec<_>> = HashMap::default();
+    for stream in streams.iter() {
+        let live_file = stream.generations.last().filter(|file| file.path == stream.path);
+        live_files.entry(stream.path.file_name()).or_default().extend(live_file);
+    }
+    let mut removed_ids = Vec::new();
+    for holder in holder_indexes.iter().map(|&index| &streams[index]) {
+        for source in &live_files[&holder.path.file_name()] {
+            for copy in holder.generations.iter().filter(|file| is_copy_of(file, source)) {
+                let is_longer = copy.fingerprint.get_length() > source.length;
+                removed_ids.push(if is_longer { source.id } else { copy.id });
+            }
+        }
+    }
+    streams.iter_mut().for_each(|stream| stream.generations.retain(|file| !removed_ids.contains(&file.id)));
+}
+
+/// Whether one file is a prefix of the other. If one has just been truncated or compressed, their starts decide.
+fn is_copy_of(copy: &Generation, source: &Generation) -> bool {
+    let differs = |file: &Generation, other: &Generation| {
+        let cursor = FileCursor::open(&file.real_path, &file.fingerprint, &file.cache);
+        cursor.and_then(|mut cursor| cursor.is_continuation_of(&other.fingerprint)) == Ok(false)
+    };
+    // Even the first bytes of a copy are one, if they end within a line.
+    let is_fragment = !copy.fingerprint.head.contains(&b'\n') && copy.file_size < MARK_LENGTH as u64;
+    copy.fingerprint.starts_like(&source.fingerprint)
+        && (is_fragment
+            || (copy.fingerprint.is_short_copy_of(&source.fingerprint)
+                && !differs(copy, source)
+                && !differs(source, copy)))
 }
 
 /// Which of two files that start alike adds nothing to the other, if any.

@@ -30,6 +30,9 @@ pub(crate) struct StreamFiles {
     pub path: PathBuf,
     /// Oldest first by name.
     pub members: Vec<Member>,
+    /// The stream has no live file, but one of the same name in another directory has. logrotate's `olddir` may
+    /// then hold a copy of that file.
+    pub may_hold_copies: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -44,9 +47,13 @@ pub(crate) struct Member {
 }
 
 impl StreamFiles {
+    fn has_live_file(&self) -> bool {
+        self.members.iter().any(|member| member.rank == NameRank::Live)
+    }
+
     /// Names such as `worker.1.log` and `worker.2.log`, without a `worker.log`, may be those of two writers.
     pub fn may_have_several_writers(&self) -> bool {
-        self.members.iter().all(|member| member.rank != NameRank::Live)
+        !self.has_live_file()
             && self.members.iter().any(|member| {
                 matches!(member.rank, NameRank::Numbered(_))
                     && names::strip_log_extension(member.get_name()).is_some()
@@ -77,7 +84,11 @@ impl Discovery {
         }
         let mut streams: Vec<_> = walk.streams.into_values().collect();
         streams.sort_by_key(|stream| stream.source_index);
+        let get_name = |stream: &StreamFiles| stream.real_path.file_name().map(OsStr::to_owned);
+        let live_names: HashSet<_> =
+            streams.iter().filter(|stream| stream.has_live_file()).map(get_name).collect();
         for stream in &mut streams {
+            stream.may_hold_copies = !stream.has_live_file() && live_names.contains(&get_name(stream));
             stream.members.sort_by(|a, b| (&a.rank, &a.real_path).cmp(&(&b.rank, &b.real_path)));
         }
         Discovery {
@@ -118,6 +129,9 @@ impl Directory {
 struct Entry {
     /// The entry's name first, and its stream's last.
     base_names: Vec<OsString>,
+    /// The name that the file had if logrotate's `addextension` gave it its extension, as `syslog` for
+    /// `syslog.1.log`. `None` if a live file has that extension.
+    name_without_extension: Option<OsString>,
     inode: u64,
     file_type: FileType,
 }
@@ -178,7 +192,12 @@ impl Walk {
 
     fn select_files(&mut self, pattern: &Pattern, path: &Path, directory: &Directory) {
         for entry in &directory.entries {
-            let Some(stream_name) = pattern.file.select_stream(&entry.base_names) else { continue };
+            let named_stream =
+                entry.name_without_extension.as_deref().filter(|name| pattern.file.is_literal(name));
+            let Some(stream_name) = named_stream.or_else(|| pattern.file.select_stream(&entry.base_names))
+            else {
+                continue;
+            };
             let (file_path, stream_path) = (path.join(entry.get_name()), path.join(stream_name));
             if entry.file_type.is_file() {
                 self.add_member(pattern, directory, entry, stream_name, file_path, &stream_path);
@@ -237,7 +256,13 @@ impl Walk {
         let stream =
             self.streams.entry(locate(directory.real_path.join(stream_name))).or_insert_with_key(|key| {
                 let (source_index, path) = (pattern.source_index, locate(stream_path.into()));
-                StreamFiles { source_index, real_path: key.clone(), path, members: Vec::new() }
+                StreamFiles {
+                    source_index,
+                    real_path: key.clone(),
+                    path,
+                    members: Vec::new(),
+                    may_hold_copies: false,
+                }
             });
         stream.members.push(Member { real_path, path, rank, is_archived, inode: entry.inode });
     }
@@ -298,11 +323,24 @@ fn read_entries(path: &Path) -> io::Result<Directory> {
         };
         if file_type.is_file() || file_type.is_dir() || file_type.is_symlink() {
             let base_names = names::list_base_names(&entry.file_name());
-            entries.push(Entry { base_names, inode: entry.ino(), file_type });
+            entries.push(Entry { base_names, name_without_extension: None, inode: entry.ino(), file_type });
         }
     }
     entries.sort_by(|a, b| {
         (a.file_type.is_symlink(), a.get_name()).cmp(&(b.file_type.is_symlink(), b.get_name()))
     });
+    remove_added_extensions(&mut entries);
     Ok(Directory { real_path: fs::canonicalize(path)?, entries })
+}
+
+/// Gives `syslog.1.log` to the stream `syslog` if that file exists and `syslog.log` does not.
+fn remove_added_extensions(entries: &mut [Entry]) {
+    let live_files = entries.iter().filter(|entry| entry.base_names.len() == 1 && !entry.file_type.is_dir());
+    let live_names: HashSet<OsString> = live_files.map(|entry| entry.get_name().to_owned()).collect();
+    for entry in entries.iter_mut().filter(|entry| !live_names.contains(entry.get_stream_name())) {
+        let name =
+            names::strip_added_extension(entry.get_name(), entry.get_stream_name()).map(OsStr::to_owned);
+        entry.base_names.extend(name.clone().filter(|name| live_names.contains(name)));
+        entry.name_without_extension = name;
+    }
 }

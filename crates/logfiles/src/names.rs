@@ -62,6 +62,11 @@ pub(crate) fn strip_log_extension(name: &OsStr) -> Option<&OsStr> {
     EXTENSION.find(name).map(|extension| OsStr::from_bytes(&name[..extension.start()]))
 }
 
+/// `stream_name` without its extension, if `name` has its number or date before that extension.
+pub(crate) fn strip_added_extension<'a>(name: &OsStr, stream_name: &'a OsStr) -> Option<&'a OsStr> {
+    strip_log_extension(stream_name).filter(|_| !name.as_bytes().starts_with(stream_name.as_bytes()))
+}
+
 /// Whether the rotated files in a directory of this name belong to the streams of its parent.
 pub(crate) fn is_archive_directory(name: &OsStr) -> bool {
     static ARCHIVE: LazyLock<Regex> =

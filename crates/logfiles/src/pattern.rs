@@ -55,6 +55,10 @@ impl Component {
         }
     }
 
+    pub fn is_literal(&self, name: &OsStr) -> bool {
+        matches!(self, Component::Literal(literal) if literal == name)
+    }
+
     /// The name of the stream of the file with these `base_names`, if this component selects that stream.
     pub fn select_stream<'a>(&'a self, base_names: &'a [OsString]) -> Option<&'a OsStr> {
         let stream_name = base_names.last()?.as_os_str();

@@ -26,17 +26,19 @@ fn write_in_pieces(logs: &LogDirectory, name: &str, content: &[u8]) {
     content.chunks(content.len() / 4 + 1).for_each(|piece| logs.append(name, piece));
 }
 
-fn rotate(logs: &LogDirectory, rotation: Rotation, suffixes: &mut Vec<&str>, compresses: bool) {
+/// The rotated files are `base` with a number.
+fn rotate(logs: &LogDirectory, base: &str, rotation: Rotation, suffixes: &mut Vec<&str>, compresses: bool) {
     let read = |name| std::fs::read(logs.get_path(name)).unwrap();
     for (index, suffix) in suffixes.iter().enumerate().rev() {
-        logs.rename(&format!("a.log.{}{suffix}", index + 1), &format!("a.log.{}{suffix}", index + 2));
+        logs.rename(&format!("{base}.{}{suffix}", index + 1), &format!("{base}.{}{suffix}", index + 2));
     }
+    let first = &format!("{base}.1");
     match rotation {
-        Rotation::Rename => logs.rename("a.log", "a.log.1"),
-        Rotation::CopyTruncate | Rotation::Copy => write_in_pieces(logs, "a.log.1", &read("a.log")),
+        Rotation::Rename => logs.rename("a.log", first),
+        Rotation::CopyTruncate | Rotation::Copy => write_in_pieces(logs, first, &read("a.log")),
         Rotation::RenameCopy => {
             logs.rename("a.log", "a.log.tmp");
-            write_in_pieces(logs, "a.log.1", &read("a.log.tmp"));
+            write_in_pieces(logs, first, &read("a.log.tmp"));
             logs.remove("a.log.tmp");
         }
     }
@@ -44,27 +46,34 @@ fn rotate(logs: &LogDirectory, rotation: Rotation, suffixes: &mut Vec<&str>, com
         logs.write("a.log", "");
     }
     if compresses {
-        write_in_pieces(logs, "a.log.1.gz", &compress_gzip_at(&read("a.log.1"), 1));
-        logs.remove("a.log.1");
+        write_in_pieces(logs, &format!("{first}.gz"), &compress_gzip_at(&read(first), 1));
+        logs.remove(first);
     }
     suffixes.insert(0, if compresses { ".gz" } else { "" });
 }
 
 fn check_listing(catalog: &Catalog, content: &str, written_length: &AtomicU64) {
     let length_before = written_length.load(SeqCst) as usize;
-    let generations = list_generations(catalog);
-    let actual: String = generations.iter().map(read_generation).collect();
+    let listing = catalog.list();
+    let generations = get_generations(&listing);
+    let mut contents: Vec<_> = generations.iter().map(read_generation).collect();
+    if listing.streams.len() > 1 {
+        // Each content starts with its timestamp.
+        contents.sort();
+    }
+    let actual = contents.concat();
     let summary: Vec<_> =
         generations.iter().map(|file| (file.path.file_name().unwrap(), file.length)).collect();
     assert!(actual.len() >= length_before, "{} of {length_before} bytes in {summary:?}", actual.len());
     assert!(content.starts_with(&actual), "lines are lost or repeated in {summary:?}");
 }
 
-fn run_rotations(rotations: &[Rotation]) {
+fn run_rotations(base: &str, rotations: &[Rotation]) {
     let mut random = SmallRng::seed_from_u64(1);
     let logs = LogDirectory::new();
     logs.write("a.log", "");
-    let catalog = logs.open_glob_catalog(&["a.log"]);
+    std::fs::create_dir_all(logs.get_path(base).parent().unwrap()).unwrap();
+    let catalog = logs.open_glob_catalog(&[base, "a.log"]);
     let content = generate_lines(0..3 * MAX_LINES_PER_APPEND * ROTATION_COUNT as u64);
     let mut lines = content.split_inclusive('\n');
     let written_length = AtomicU64::new(0);
@@ -79,7 +88,7 @@ fn run_rotations(rotations: &[Rotation]) {
                     written_length.fetch_add(batch.len() as u64, SeqCst);
                     thread::sleep(Duration::from_micros(random.random_range(0..5000)));
                 }
-                rotate(&logs, *rotations.choose(&mut random).unwrap(), &mut suffixes, random.random());
+                rotate(&logs, base, *rotations.choose(&mut random).unwrap(), &mut suffixes, random.random());
             }
         });
         let writer = std::sync::Arc::new(writer);
@@ -118,15 +127,20 @@ fn append_in_progress_is_not_taken_for_an_edit() {
 
 #[test]
 fn rename_loses_and_repeats_nothing() {
-    run_rotations(&[Rotation::Rename, Rotation::RenameCopy]);
+    run_rotations("a.log", &[Rotation::Rename, Rotation::RenameCopy]);
 }
 
 #[test]
 fn copytruncate_loses_and_repeats_nothing() {
-    run_rotations(&[Rotation::CopyTruncate]);
+    run_rotations("a.log", &[Rotation::CopyTruncate]);
 }
 
 #[test]
 fn mixed_rotation_loses_and_repeats_nothing() {
-    run_rotations(&[Rotation::Rename, Rotation::CopyTruncate, Rotation::Copy]);
+    run_rotations("a.log", &[Rotation::Rename, Rotation::CopyTruncate, Rotation::Copy]);
+}
+
+#[test]
+fn rotation_into_another_directory_loses_and_repeats_nothing() {
+    run_rotations("history/a.log", &[Rotation::CopyTruncate, Rotation::CopyTruncate, Rotation::Rename]);
 }

@@ -291,6 +291,47 @@ fn copies_in_an_archive_directory_belong_to_the_stream() {
 }
 
 #[test]
+fn a_copy_in_any_other_directory_adds_nothing() {
+    for directory in ["app/previous", "history"] {
+        let (logs, content) = (LogDirectory::new(), generate_lines(0..100));
+        logs.write("app/a.log", &content);
+        let (catalog, copy) = (logs.open_catalog(), format!("{directory}/a.log.1"));
+        for length in [5, 300, 5000, content.len()] {
+            logs.write(&copy, &content[..length]);
+            assert_content(&catalog, &content);
+        }
+        let listed = list_generations(&catalog);
+        logs.write("app/a.log", "");
+        assert_eq!(read_generation(&listed[0]), content);
+        assert_content(&catalog, &content);
+    }
+}
+
+#[test]
+fn files_of_two_directories_that_only_start_alike_are_both_read() {
+    let logs = LogDirectory::new();
+    let contents = [100..110, 200..205].map(|numbers| generate_lines(0..50) + &generate_lines(numbers));
+    logs.write("first/a.log", &contents[0]);
+    logs.write("second/a.log.1", &contents[1]);
+    assert_content(&logs.open_catalog(), &contents.concat());
+}
+
+#[test]
+fn rotated_files_with_an_added_extension_belong_to_their_stream() {
+    let logs = LogDirectory::new();
+    logs.write("syslog.2.log.gz", compress_gzip(generate_lines(0..10)));
+    logs.write("syslog.1.log", generate_lines(10..20));
+    assert_content(&logs.open_glob_catalog(&["syslog"]), &generate_lines(0..20));
+    logs.write("syslog", generate_lines(20..30));
+    for catalog in [logs.open_glob_catalog(&["syslog"]), logs.open_catalog()] {
+        assert_eq!(catalog.list().streams.len(), 1);
+        assert_content(&catalog, &generate_lines(0..30));
+    }
+    logs.write("syslog.log", generate_lines(30..40));
+    assert_content(&logs.open_glob_catalog(&["syslog"]), &generate_lines(20..30));
+}
+
+#[test]
 fn preallocated_file_ends_where_its_padding_starts() {
     let logs = LogDirectory::new();
     logs.write("a.log", vec![0; 1 << 20]);
