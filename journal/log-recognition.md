@@ -18,8 +18,11 @@ line's meaning cannot depend on what was sniffed from its file. And real layouts
   derived from them. Columns leave the message only before a separator, and only if they look like a logger or thread.
 - **A missing year** is the last one that is at most 7 days after the modification time. The nearest year would put March in the
   future for a file that runs from March to December.
-- **A time of day alone is no timestamp**, unless an earlier line has a date. Taking the date from the modification time would make
-  the index and a scan disagree once a file spans a day.
+- **A time of day alone** was at first no timestamp, so logback's default layout gave every event the file's modification time.
+  Dating each line from that time would fold a file of several days into one, and make the index and a scan disagree. Counting
+  midnights forward from a fixed start would date new lines days too early after an idle weekend. Both were rejected on paper.
+  Now the start is derived so that the last event fits the modification time. It is part of the parser's state, so chunks and
+  extents from another start count as absent. A new such file costs one extra pass, and two if it spans several days.
 - **Datadog's decimal ID is not joined with a 128-bit ID.** That would need keys of only the low 64 bits, which merges distinct IDs.
 
 ## Trial on other logs

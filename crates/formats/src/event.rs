@@ -1,7 +1,7 @@
 //! The parsed form of one event.
 
 use crate::Level;
-use crate::limits::MIN_CUT_BYTES;
+use crate::limits::{MAX_FRAME_BYTES, MIN_CUT_BYTES};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -127,9 +127,10 @@ impl<'a> Event<'a> {
         self.fields.iter().copied()
     }
 
-    /// Whether the event is the first part of a line that exceeds the size limit. The next event has
-    /// the rest.
+    /// Whether the size limit may have ended the event, so that the next event has the rest. Of several lines,
+    /// that depends on the length of the next one, which the frame does not show.
     pub fn is_cut(&self) -> bool {
-        self.raw.len() >= MIN_CUT_BYTES && self.raw.len() == self.frame.len()
+        (self.raw.len() >= MIN_CUT_BYTES && self.raw.len() == self.frame.len())
+            || (self.frame.len() >= MAX_FRAME_BYTES / 2 && self.raw.contains(&b'\n'))
     }
 }

@@ -4,4 +4,4 @@ pub mod continuation;
 pub mod envelope;
 pub mod frame;
 pub mod line;
-mod stack_trace;
+pub mod stack_trace;

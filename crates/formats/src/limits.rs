@@ -4,9 +4,6 @@
 /// in a new event.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 
-/// The most lines in one frame.
-pub const MAX_FRAME_LINES: usize = 20_000;
-
 /// The most named fields of one event. Later ones are searched as unnamed text, though they still supply
 /// canonical fields.
 pub const MAX_FIELD_COUNT: usize = 10_000;

@@ -6,6 +6,7 @@ use crate::framing::continuation::Classifier;
 use crate::framing::envelope::Envelope;
 use crate::framing::frame::{Frame, Framer, Piece};
 use crate::framing::line::{Line, decode_text, trim_line};
+use crate::framing::stack_trace;
 use crate::structured::otlp;
 use crate::time::clock::{Clock, ReadState};
 use crate::{Event, Format, Micros, TimeSource, parse};
@@ -64,14 +65,16 @@ impl EventReader {
     /// began at the file's start is between frames and has the returned state.
     ///
     /// The state depends on the last two timestamps. So their events and the next must each start with a line
-    /// that continues no frame, and the timestamps must have only one reading.
+    /// that continues no frame, and the timestamps must have only one reading. The lines of a traceback
+    /// that repeat one header look like such events too, so a sample of one needs a change of time before them.
     pub fn find_boundary(mut self, sample: &[u8]) -> Option<(usize, ReadState)> {
-        let mut starts = Vec::new();
+        let (mut starts, mut times) = (Vec::new(), Vec::new());
         let end = self.read(sample, false, |event| {
             starts.push(
                 (event.time_source == TimeSource::Own && event.index_in_frame == 0)
                     .then_some(event.frame.start),
             );
+            times.push(event.time);
             ControlFlow::Continue(())
         });
         let is_independent = |start: &Option<usize>| {
@@ -80,6 +83,7 @@ impl EventReader {
         };
         let is_certain = starts.len() >= MIN_SAMPLE_FRAMES
             && !self.clock.has_used_context
+            && !(times[1] == times[times.len() - 2] && stack_trace::has_python_frame(sample))
             && starts.iter().rev().take(2).chain([&Some(end)]).all(is_independent);
         is_certain.then_some((end, self.clock.state))
     }

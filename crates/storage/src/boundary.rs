@@ -1,7 +1,6 @@
 //! Finds frame boundaries inside a plain file without parsing it from its start.
 
 use crate::content::{Content, Cursor, parse_events};
-use insitu_formats::ReadState;
 use insitu_query::store::Work;
 use std::sync::Arc;
 
@@ -18,7 +17,7 @@ fn read_sample(content: &Content, end: u64, work: &Arc<Work>) -> Option<(Vec<u8>
 /// Where a parse that reads up to `end` probably stops before its last frame. The caller must verify it.
 pub fn guess_cursor(content: &Content, end: u64, work: &Arc<Work>) -> Option<Cursor> {
     let (sample, offset) = read_sample(content, end, work)?;
-    let (mut parser, mut event_count) = (content.create_parser(ReadState::default()), 0);
+    let (mut parser, mut event_count) = (content.create_parser(content.get_start().state), 0);
     let length = parse_events(&mut parser, &sample, offset, false, |_| event_count += 1);
     (event_count > 1).then(|| Cursor { offset: offset + length as u64, state: parser.get_state() })
 }
@@ -28,7 +27,7 @@ pub fn guess_cursor(content: &Content, end: u64, work: &Arc<Work>) -> Option<Cur
 pub fn find_cursor(content: &Content, end: u64, work: &Arc<Work>) -> Option<Cursor> {
     (0..MAX_SAMPLE_COUNT).find_map(|index| {
         let (sample, offset) = read_sample(content, end.checked_sub(index * SAMPLE_BYTES)?, work)?;
-        let (length, state) = content.create_parser(ReadState::default()).find_boundary(&sample)?;
+        let (length, state) = content.create_parser(content.get_start().state).find_boundary(&sample)?;
         Some(Cursor { offset: offset + length as u64, state })
     })
 }

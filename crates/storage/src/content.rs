@@ -116,6 +116,8 @@ pub struct Content {
     pub is_settled: bool,
     /// Set if the last frame continues in later generations. These bytes read as if they followed the end.
     pub continuation: Option<Arc<Continuation>>,
+    /// The time of the first event, if the file has only times of day. See [`crate::assumed_dates`].
+    pub assumed_start: Option<Micros>,
 }
 
 #[derive(Clone)]
@@ -131,11 +133,16 @@ impl Content {
     pub fn new(generation: Arc<Generation>, source: Arc<Source>, now: Micros) -> Content {
         // A modification time in the future is not that of a write in progress either.
         let is_settled = generation.is_compressed || now.abs_diff(generation.modified) >= SETTLE_TIME as u64;
-        Content { generation, source, is_settled, continuation: None }
+        Content { generation, source, is_settled, continuation: None, assumed_start: None }
     }
 
     pub fn get_start(&self) -> Cursor {
-        Cursor { offset: self.generation.start, state: ReadState::default() }
+        Cursor { offset: self.generation.start, state: ReadState::new(self.assumed_start) }
+    }
+
+    /// Whether a parse from `cursor` gives events the dates that they have now.
+    pub fn has_dates_of(&self, cursor: &Cursor) -> bool {
+        cursor.state.get_assumed_start() == self.assumed_start
     }
 
     /// Whether a last frame that ended at `offset` when it was read is still the same, and still the last.

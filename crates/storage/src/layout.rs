@@ -1,6 +1,7 @@
 //! A listing put in order: each stream's generations from oldest to newest, and each split into the parts
 //! that the index covers and the parts that must be scanned.
 
+use crate::assumed_dates::assume_dates;
 use crate::content::{Content, Continuation, Cursor, EventStream, Stage};
 use crate::index::segment::Segment;
 use crate::index::trace_directory::TraceDirectory;
@@ -12,7 +13,7 @@ use insitu_formats::Micros;
 use insitu_logfiles::{Generation, Listing, ReadError, Stream};
 use insitu_query::filter::SourceFields;
 use insitu_query::store::Work;
-use insitu_query::time::{Window, get_current_time};
+use insitu_query::time::{MINUTE, Window, get_current_time};
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -73,6 +74,15 @@ impl SegmentUse {
 impl LogFile {
     fn get_stream(&self) -> &Stream {
         &self.listing.streams[self.stream_index as usize]
+    }
+
+    /// Orders the files of a stream, oldest first. Of two that start alike, the older was closed right after those
+    /// events. Any other modification time may be that of a copy.
+    fn get_age_key(&self) -> (bool, [Micros; 2], Micros) {
+        let Generation { path, modified, .. } = &*self.content.generation;
+        let times = self.head.order_times.unwrap_or([*modified; 2]);
+        let closing_time = if modified.abs_diff(times[1]) < MINUTE as u64 { *modified } else { Micros::MAX };
+        (*path == self.get_stream().path, times, closing_time)
     }
 
     pub fn get_fields(&self) -> &SourceFields {
@@ -142,11 +152,16 @@ impl Layout {
         for (stream_index, stream) in listing.streams.iter().enumerate() {
             let first_index = files.len();
             for generation in &stream.generations {
-                let content =
+                let mut content =
                     Content::new(generation.clone(), shared.sources[stream.source_index].clone(), time);
-                let parts = split_content(&content, &segments, work);
+                let mut parts = split_content(&content, &segments, work);
+                let mut head = find_head(shared, &content, &parts, work);
+                if head.is_date_assumed {
+                    assume_dates(&mut content, &mut head, &segments, &shared.scan_cache, work);
+                    parts = split_content(&content, &segments, work);
+                }
                 files.push(LogFile {
-                    head: find_head(shared, &content, &parts, work),
+                    head,
                     visible_start: generation.start,
                     parts,
                     content,
@@ -159,11 +174,7 @@ impl Layout {
                 });
             }
             // The sort is stable, so names decide between equal times.
-            files[first_index..].sort_by_key(
-                |LogFile { content: Content { generation, .. }, head, .. }| {
-                    (generation.path == stream.path, head.first_time.unwrap_or(generation.modified))
-                },
-            );
+            files[first_index..].sort_by_key(LogFile::get_age_key);
             for (rank, file) in files[first_index..].iter_mut().enumerate() {
                 (file.index, file.rank) = ((first_index + rank) as u32, rank as u64);
             }
@@ -209,7 +220,7 @@ impl Layout {
 }
 
 /// Covers `content` with the extents that still match it.
-fn split_content(content: &Content, segments: &SegmentSet, work: &Work) -> Vec<Part> {
+pub fn split_content(content: &Content, segments: &SegmentSet, work: &Work) -> Vec<Part> {
     let generation = &content.generation;
     let report_progress = || _ = work.progress.fetch_add(1, Ordering::Relaxed);
     let (mut parts, mut cursor) = (Vec::new(), content.get_start());
@@ -218,6 +229,7 @@ fn split_content(content: &Content, segments: &SegmentSet, work: &Work) -> Vec<P
         if chunk.start.offset < cursor.offset
             || extent.segment.is_damaged()
             || extent.format_digest != content.source.format.get_digest()
+            || !content.has_dates_of(&chunk.start)
             || chunk.is_last_frame && !content.is_final_at(chunk.end.offset)
             || !generation.has_mark_with_progress(&chunk.mark, &report_progress)
         {
@@ -241,8 +253,7 @@ fn find_head(shared: &Shared, content: &Content, parts: &[Part], work: &Arc<Work
         Part::Indexed(extent) => Some(extent.head),
         Part::Unindexed { .. } => None,
     });
-    let is_current =
-        |head: &Head| head.first_time.is_some() || matches!(parts.last(), Some(Part::Indexed(_)));
+    let is_current = |head: &Head| head.is_final || matches!(parts.last(), Some(Part::Indexed(_)));
     indexed_head
         .filter(is_current)
         .or_else(|| shared.scan_cache.get_head(content, work).ok())

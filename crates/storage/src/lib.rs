@@ -14,6 +14,7 @@
 //! Invariant: the index changes the cost of an answer and never the answer. Whatever is absent, stale, corrupt
 //! or left out of it is read from the log.
 
+mod assumed_dates;
 mod boundary;
 mod config;
 mod content;

@@ -22,27 +22,56 @@ pub const HEAD_BYTES: usize = 256 << 10;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
     pub first_time: Option<Micros>,
+    /// The median and the latest of the first timestamps. Unlike the first, they order a stream's files even if
+    /// some lines were written late, or several files were begun within one second.
+    pub order_times: Option<[Micros; 2]>,
+    /// The timestamps are times of day, and their dates are a guess.
+    pub is_date_assumed: bool,
     /// The first lines could belong to the last frame of the previous generation.
     pub could_continue: bool,
+    /// Growth of the file changes none of this.
+    pub is_final: bool,
 }
 
 impl Head {
     pub fn read(content: &Content, work: &Arc<Work>) -> Result<Head, ReadError> {
         let mut reader = content.open_reader(work);
-        let mut head = Head::default();
+        let mut bytes = Vec::new();
         for length in [HEAD_BYTES / 32, HEAD_BYTES] {
-            let bytes = reader.read_prefix(content.generation.start, length)?;
-            head.could_continue = content.source.format.measure_continuation(None, &bytes) > 0;
-            let mut parser = content.create_parser(ReadState::default());
-            parse_events(&mut parser, &bytes, 0, bytes.len() < length, |LocatedEvent { event, .. }| {
-                head.first_time =
-                    head.first_time.or((event.time_source == TimeSource::Own).then_some(event.time));
-            });
-            if head.first_time.is_some() || bytes.len() < length {
+            bytes = reader.read_prefix(content.generation.start, length)?;
+            let head = Head::parse(content, &bytes, length, content.get_start().state);
+            if head.first_time.is_some() {
+                return Ok(head);
+            }
+            if bytes.len() < length {
                 break;
             }
         }
-        Ok(head)
+        Ok(Head::parse(content, &bytes, HEAD_BYTES, ReadState::assume_last_day(content.generation.modified)))
+    }
+
+    /// `bytes` are the file's first `max_length` bytes, or all of it.
+    fn parse(content: &Content, bytes: &[u8], max_length: usize, state: ReadState) -> Head {
+        let has_assumed_start = state.is_date_assumed();
+        let (mut parser, mut times) = (content.create_parser(state), Vec::new());
+        parse_events(&mut parser, bytes, 0, bytes.len() < max_length, |LocatedEvent { event, .. }| {
+            times.extend((event.time_source == TimeSource::Own).then_some(event.time));
+        });
+        let first_time = times.first().copied();
+        times.sort_unstable();
+        Head {
+            first_time,
+            order_times: times.last().map(|&latest| [times[times.len() / 2], latest]),
+            is_date_assumed: has_assumed_start && first_time.is_some(),
+            could_continue: content.source.format.measure_continuation(None, bytes) > 0,
+            is_final: bytes.len() == max_length,
+        }
+    }
+
+    /// Moves all times so that the first is `first_time`.
+    pub fn move_to(&mut self, first_time: Micros) {
+        let difference = first_time - self.first_time.replace(first_time).unwrap_or(first_time);
+        self.order_times = self.order_times.map(|times| times.map(|time| time + difference));
     }
 }
 
@@ -67,6 +96,7 @@ struct Entry {
     /// The file as it was when `chunks` was last checked against it, and `head` was read.
     generation: Arc<Generation>,
     head: Option<Head>,
+    assumed_start: Option<Micros>,
     /// The ID and length of a generation whose last frame does not continue in this one.
     unrelated_predecessor: Option<(u64, Option<u64>)>,
     /// By start offset.
@@ -97,6 +127,7 @@ impl ScanCache {
         let create_entry = || Entry {
             generation: generation.clone(),
             head: None,
+            assumed_start: None,
             unrelated_predecessor: None,
             chunks: BTreeMap::new(),
         };
@@ -109,7 +140,7 @@ impl ScanCache {
                 entry.unrelated_predecessor = None;
             }
             entry.generation = generation.clone();
-            entry.head = entry.head.filter(|head| head.first_time.is_some());
+            entry.head = entry.head.filter(|head| head.is_final);
             entry.chunks.retain(|_, chunk| is_listed(&&*chunk));
         }
         access(entry)
@@ -122,6 +153,14 @@ impl ScanCache {
         let head = Head::read(content, work)?;
         self.access(&content.generation, |entry| entry.head = Some(head));
         Ok(head)
+    }
+
+    pub fn get_assumed_start(&self, generation: &Arc<Generation>) -> Option<Micros> {
+        self.access(generation, |entry| entry.assumed_start)
+    }
+
+    pub fn set_assumed_start(&self, generation: &Arc<Generation>, time: Micros) {
+        self.access(generation, |entry| entry.assumed_start = Some(time));
     }
 
     /// Whether `generation` is known not to continue the last frame of `previous`.
@@ -143,14 +182,17 @@ impl ScanCache {
                 true => end.is_none() && content.is_final_at(chunk.end.offset),
                 false => end.is_none_or(|end| chunk.end.offset <= end),
             };
-            chunks.take_while(is_valid).cloned().collect()
+            chunks
+                .take_while(|chunk| is_valid(chunk) && content.has_dates_of(&chunk.start))
+                .cloned()
+                .collect()
         })
     }
 
     /// Parses `stream` to its end and records its chunks. `visit` gets `None` after each read.
     pub fn record_chunks(
         &self,
-        mut stream: EventStream,
+        stream: &mut EventStream,
         is_bounded: bool,
         mut visit: impl FnMut(Option<LocatedEvent<'_, '_>>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, ReadError> {

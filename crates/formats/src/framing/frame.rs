@@ -3,7 +3,7 @@
 use crate::framing::continuation::{Classifier, MultilineState, is_obvious_boundary};
 use crate::framing::envelope::Envelope;
 use crate::framing::line::{Ending, Line, trim_line};
-use crate::limits::{MAX_FRAME_BYTES, MAX_FRAME_LINES};
+use crate::limits::MAX_FRAME_BYTES;
 use crate::scan::skip_while;
 use std::ops::Range;
 
@@ -104,8 +104,10 @@ impl<'a> Framer<'a> {
         let range = head.start..head.get_next_start();
         let mut frame = Frame { range, text_end: head.get_end(), has_color: head.has_color };
         let mut position = frame.range.end;
-        let line_limit = if head.ending == Ending::Newline { MAX_FRAME_LINES } else { 1 };
-        for _ in 1..line_limit {
+        if head.ending != Ending::Newline {
+            return Some(frame);
+        }
+        loop {
             let Some(line) = self.find_line(position) else {
                 return (self.is_end || self.bytes.len() - head.start > MAX_FRAME_BYTES).then_some(frame);
             };

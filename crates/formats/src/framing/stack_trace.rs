@@ -34,6 +34,10 @@ pub fn is_frame(line: &[u8]) -> bool {
     indent > 0 && starts_with_any(&line[indent..], &["at ", "File \"", "... "])
 }
 
+pub fn has_python_frame(text: &[u8]) -> bool {
+    memchr::memmem::find(text, b"  File \"").is_some()
+}
+
 /// Whether `line` belongs to a stack trace even if no earlier line does.
 pub fn is_trace_start(line: &[u8]) -> bool {
     starts_with_any(line, &["Caused by: ", "goroutine ", "stack backtrace:", "Stack trace:"])

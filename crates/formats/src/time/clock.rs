@@ -17,9 +17,33 @@ const MICROS_PER_MINUTE: Micros = 60 * MICROS_PER_SECOND;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadState {
     previous: Option<PreviousTime>,
+    assumed_start: Option<Micros>,
 }
 
 impl ReadState {
+    /// The state at the start of a file. With `assumed_start`, a time of day counts as a timestamp although no
+    /// line has a date: the first one is dated from an hour before `assumed_start` to 23 hours after it.
+    pub fn new(assumed_start: Option<Micros>) -> ReadState {
+        let (resolution, is_date_assumed) = (Resolution::Second, true);
+        let create =
+            |time| PreviousTime { time, written_resolution: resolution, resolution, is_date_assumed };
+        ReadState { previous: assumed_start.map(create), assumed_start }
+    }
+
+    /// The state at the start of a file with only times of day, if they span less than the day before `modified`.
+    pub fn assume_last_day(modified: Micros) -> ReadState {
+        ReadState::new(Some(modified - MICROS_PER_DAY * 22 / 24))
+    }
+
+    pub fn get_assumed_start(&self) -> Option<Micros> {
+        self.assumed_start
+    }
+
+    /// Whether the last timestamp takes its date from the assumed start, because no line so far has had one.
+    pub fn is_date_assumed(&self) -> bool {
+        self.previous.is_some_and(|previous| previous.is_date_assumed)
+    }
+
     /// The time of the last event with a timestamp.
     pub fn get_time(&self) -> Option<Micros> {
         self.previous.map(|previous| previous.time)
@@ -32,6 +56,7 @@ struct PreviousTime {
     time: Micros,
     written_resolution: Resolution,
     resolution: Resolution,
+    is_date_assumed: bool,
 }
 
 /// The order of the numbers in a date such as `03/04/05`.
@@ -78,7 +103,10 @@ impl Clock {
                 // Loggers trim trailing zeros, so one timestamp alone can understate the resolution.
                 let resolution = previous
                     .map_or(written_resolution, |other| other.written_resolution.min(written_resolution));
-                self.state.previous = Some(PreviousTime { time, written_resolution, resolution });
+                let is_date_assumed =
+                    self.state.is_date_assumed() && timestamp.is_some_and(|own| own.date == Date::Absent);
+                self.state.previous =
+                    Some(PreviousTime { time, written_resolution, resolution, is_date_assumed });
                 (time, resolution, TimeSource::Own)
             }
             (None, Some(previous)) => (previous.time, previous.resolution, TimeSource::Previous),

@@ -2,7 +2,7 @@
 
 use crate::invariants::{OwnedEvent, read_in_chunks};
 use crate::support::{get_field, is_searchable, make_format};
-use insitu_formats::limits::{MAX_FIELD_COUNT, MAX_FRAME_BYTES, MAX_FRAME_LINES, MAX_JSON_DEPTH};
+use insitu_formats::limits::{MAX_FIELD_COUNT, MAX_FRAME_BYTES, MAX_JSON_DEPTH};
 use insitu_formats::{EventReader, ReadState};
 use std::ops::ControlFlow;
 
@@ -15,6 +15,15 @@ fn read_between_neighbours(text: &str) -> Vec<OwnedEvent> {
     events
 }
 
+fn list_cut_flags(text: &str) -> Vec<bool> {
+    let mut cut_flags = Vec::new();
+    EventReader::new(make_format(), 0, ReadState::default()).read(text.as_bytes(), true, |event| {
+        cut_flags.push(event.is_cut());
+        ControlFlow::Continue(())
+    });
+    cut_flags
+}
+
 #[test]
 fn a_line_over_the_size_limit_is_cut_between_words_and_flagged() {
     let line = "abcdef ".repeat(MAX_FRAME_BYTES / 7 + 10) + "needle";
@@ -22,25 +31,21 @@ fn a_line_over_the_size_limit_is_cut_between_words_and_flagged() {
     assert_eq!(events.len(), 2);
     assert!([&events[0].raw[..], &events[1].raw].concat() == line.as_bytes());
     assert!(events[1].message.starts_with("abcdef") && events[1].message.ends_with("needle"));
-    let mut cut_flags = Vec::new();
-    EventReader::new(make_format(), 0, ReadState::default()).read(line.as_bytes(), true, |event| {
-        cut_flags.push(event.is_cut());
-        ControlFlow::Continue(())
-    });
-    assert_eq!(cut_flags, [true, false]);
+    assert_eq!(list_cut_flags(&line), [true, false]);
 }
 
 #[test]
-fn a_record_over_the_line_limit_goes_on_in_a_second_event() {
-    let events = read_between_neighbours(&format!(
-        "2024-03-05 10:00:00 ERROR a{}",
-        "\n\tat a.B".repeat(MAX_FRAME_LINES + 5)
-    ));
-    assert_eq!(
-        events.iter().map(|event| event.message.lines().count()).collect::<Vec<_>>(),
-        [MAX_FRAME_LINES, 6]
-    );
-    assert_eq!(events[0].time, events[1].time);
+fn a_record_of_any_number_of_lines_is_one_event() {
+    let events =
+        read_between_neighbours(&format!("2024-03-05 10:00:00 ERROR a{}", "\n\tat a.B".repeat(100_000)));
+    assert_eq!(events.iter().map(|event| event.message.lines().count()).collect::<Vec<_>>(), [100_001]);
+}
+
+#[test]
+fn a_record_over_the_size_limit_is_flagged_and_goes_on_in_a_second_event() {
+    let line = format!("\n\tat {}", "a".repeat(100_000));
+    let record = format!("2024-03-05 10:00:00 ERROR a{}\n", line.repeat(MAX_FRAME_BYTES / line.len() + 2));
+    assert_eq!(list_cut_flags(&record), [true, false]);
 }
 
 #[test]

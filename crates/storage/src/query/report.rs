@@ -71,9 +71,10 @@ impl NodeSnapshot {
         let notices = [
             (
                 event.is_cut() || self.is_rest_of_cut_line(file, located),
-                "a line over the size limit is split into several events",
+                "a line or record over the size limit is split into several events",
             ),
             (event.is_date_ambiguous, "the order of day and month is inferred; set `date_order`"),
+            (file.head.is_date_assumed, "times of day take their dates from the file's modification time"),
         ];
         for (_, text) in notices.into_iter().filter(|(applies, _)| *applies) {
             self.findings.lock().notices.insert(format!("in {}, {text}", file.get_stream_path()));

@@ -185,9 +185,9 @@ impl NodeSnapshot {
                 visit(event)
             }
         };
-        let stream = EventStream::new(&file.content, &self.work, task.start.clone(), task.end);
+        let mut stream = EventStream::new(&file.content, &self.work, task.start.clone(), task.end);
         let result = match task.times {
-            None => self.shared.scan_cache.record_chunks(stream, task.end.is_some(), visit_visible),
+            None => self.shared.scan_cache.record_chunks(&mut stream, task.end.is_some(), visit_visible),
             Some(_) => drain_stream(stream, visit_visible),
         };
         file.oldest_scanned_time.fetch_min(oldest_time, Ordering::Relaxed);

@@ -4,3 +4,4 @@ mod framing;
 mod model;
 mod model_log;
 mod support;
+mod times;

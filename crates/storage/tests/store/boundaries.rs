@@ -52,3 +52,11 @@ fn a_stack_trace_longer_than_a_sample_has_no_boundary() {
     let content = format!("2023-11-14 10:00:00 ERROR failed\n{trace}");
     assert_eq!(check_boundaries(content.as_bytes(), "UTC"), 0);
 }
+
+#[test]
+fn a_long_traceback_whose_lines_repeat_the_header_has_no_boundary() {
+    let header = "2023-11-14 10:00:00.123 7 ERROR nova.api";
+    let frames = format!("{header}   File \"a.py\", line 1, in run\n{header}     run()\n").repeat(1_000);
+    let content = format!("{header} Traceback (most recent call last):\n{frames}{header} KeyError: 1\n");
+    assert_eq!(check_boundaries(content.as_bytes(), "UTC"), 0);
+}

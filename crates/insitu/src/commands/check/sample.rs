@@ -57,7 +57,8 @@ impl StreamSample {
             // A sample that ends inside the first event still shows that event.
             let length =
                 bytes.iter().rposition(|&byte| byte == b'\n').filter(|_| !is_end).unwrap_or(bytes.len());
-            let mut reader = EventReader::new(format.clone(), generation.modified, ReadState::default());
+            let state = ReadState::assume_last_day(generation.modified);
+            let mut reader = EventReader::new(format.clone(), generation.modified, state);
             reader.read(&bytes[..length], true, |event| {
                 sample.add_event(event, example_count);
                 ControlFlow::Continue(())

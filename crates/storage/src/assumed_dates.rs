@@ -1,0 +1,79 @@
+//! Dates the events of a file that has only times of day, such as logback writes by default.
+//!
+//! Each step back in the time of day starts the next day, and the last event lies in the day before the file's
+//! modification time. Together these fix the time of the first event, which parsing starts from. It changes only
+//! after a pause of a whole day, and then the chunks that were parsed from another time no longer apply.
+
+use crate::content::{Content, EventStream};
+use crate::index::SegmentSet;
+use crate::layout::{Part, split_content};
+use crate::scan_cache::{Head, ScanCache};
+use insitu_formats::{Micros, ReadState};
+use insitu_logfiles::ReadError;
+use insitu_query::store::Work;
+use insitu_query::time::{DAY, HOUR};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+/// How far after its file's modification time the last event may be.
+const CLOCK_TOLERANCE: Micros = HOUR;
+
+/// Sets the assumed time of `content`, and moves the times of `head` to it.
+pub fn assume_dates(
+    content: &mut Content,
+    head: &mut Head,
+    segments: &SegmentSet,
+    scan_cache: &ScanCache,
+    work: &Arc<Work>,
+) {
+    let Some(first_time) = head.first_time else { return };
+    let newest_extent =
+        segments.get_extents(content.generation.id).iter().max_by_key(|extent| extent.segment.id);
+    let indexed_time = newest_extent.and_then(|extent| extent.chunk.start.state.get_assumed_start());
+    let guess = scan_cache.get_assumed_start(&content.generation).or(indexed_time).unwrap_or(first_time);
+    content.assumed_start = Some(guess);
+    // A read error becomes a gap when the file is scanned.
+    let start = correct_start(content, segments, scan_cache, work).ok().flatten().unwrap_or(guess);
+    content.assumed_start = Some(start);
+    scan_cache.set_assumed_start(&content.generation, start);
+    head.move_to(start);
+}
+
+/// The time of the first event, if the assumed one puts the last event on another day than the file's time.
+fn correct_start(
+    content: &Content,
+    segments: &SegmentSet,
+    scan_cache: &ScanCache,
+    work: &Arc<Work>,
+) -> Result<Option<Micros>, ReadError> {
+    let state = read_last_state(content, segments, scan_cache, work)?;
+    let Some(last_time) = state.get_time().filter(|_| state.is_date_assumed()) else { return Ok(None) };
+    let day_count = (content.generation.modified + CLOCK_TOLERANCE - last_time).div_euclid(DAY);
+    if day_count == 0 {
+        return Ok(None);
+    }
+    // Daylight saving changes the length of a day, so the first event is parsed again, from well before it.
+    let assumed_start = content.assumed_start.map(|start| start + day_count * DAY - DAY / 2);
+    Ok(Head::read(&Content { assumed_start, ..content.clone() }, work)?.first_time)
+}
+
+/// Parses only what follows the last known chunk.
+fn read_last_state(
+    content: &Content,
+    segments: &SegmentSet,
+    scan_cache: &ScanCache,
+    work: &Arc<Work>,
+) -> Result<ReadState, ReadError> {
+    let start = match split_content(content, segments, work).pop() {
+        None => return Ok(ReadState::default()),
+        Some(Part::Indexed(extent)) => return Ok(extent.chunk.end.state.clone()),
+        Some(Part::Unindexed { start, .. }) => start,
+    };
+    let start = match scan_cache.get_chunks(content, start.offset, None).pop() {
+        Some(chunk) if chunk.is_last_frame => return Ok(chunk.end.state),
+        last_chunk => last_chunk.map_or(start, |chunk| chunk.end),
+    };
+    let mut stream = EventStream::new(content, work, start, None);
+    let _ = scan_cache.record_chunks(&mut stream, false, |_| ControlFlow::Continue(()))?;
+    Ok(stream.get_cursor().state)
+}

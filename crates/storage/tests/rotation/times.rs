@@ -1,0 +1,109 @@
+//! The order of a stream's files, and the dates of events, where first timestamps do not tell them.
+
+use crate::support::{Node, append, compress_gzip, search_lines};
+use insitu_query::Micros;
+use insitu_query::time::{DAY, HOUR, MILLISECOND, MINUTE, SECOND, Window};
+use std::fs::{self, File};
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+/// 2024-03-05T00:00:00Z.
+const MIDNIGHT: Micros = 1_709_596_800 * SECOND;
+
+fn set_modified(path: &Path, time: Micros) {
+    File::open(path).unwrap().set_modified(UNIX_EPOCH + Duration::from_micros(time as u64)).unwrap();
+}
+
+/// Checks that positions order `files`, which are given oldest first with the seconds of their events and their
+/// modification time.
+fn check_order(files: &[(&str, &[u32], Micros)]) {
+    for is_indexed in [false, true] {
+        let mut node = Node::new(is_indexed);
+        for (name, seconds, modified) in files {
+            for second in *seconds {
+                append(
+                    &node.get_log_path(name),
+                    format!("2024-03-05T00:00:{second:02}Z INFO {name}\n").as_bytes(),
+                );
+                set_modified(&node.get_log_path(name), *modified);
+                node.wait_until_indexed();
+            }
+        }
+        let (_, mut lines) = search_lines(&*node.open_snapshot(), "*", Window::ALL);
+        lines.sort_by_key(|line| line.position);
+        let mut generations: Vec<_> = lines.iter().map(|line| line.key.id.generation).collect();
+        generations.dedup();
+        for ((name, ..), generation) in files.iter().zip(generations) {
+            let (_, own_lines) = search_lines(&*node.open_snapshot(), &format!("\"{name}\""), Window::ALL);
+            assert_eq!(own_lines[0].key.id.generation, generation, "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_late_first_line_does_not_move_its_file() {
+    let copy_time = MIDNIGHT + DAY;
+    check_order(&[("a.log.2", &[10, 11, 12], copy_time), ("a.log.1", &[5, 13, 14], copy_time)]);
+}
+
+#[test]
+fn later_lines_order_files_whose_first_timestamps_tie() {
+    let copy_time = MIDNIGHT + DAY;
+    check_order(&[("a.1.log", &[10, 10, 10], copy_time + SECOND), ("a.2.log", &[10, 10, 11], copy_time)]);
+}
+
+#[test]
+fn modification_times_order_files_of_one_second_unless_they_are_copies() {
+    let time = MIDNIGHT + 10 * SECOND;
+    check_order(&[("a.1.log", &[10], time + MILLISECOND), ("a.2.log", &[10], time + 2 * MILLISECOND)]);
+    check_order(&[("a.log.2", &[10], time + 2 * DAY), ("a.log.1", &[10], time + DAY)]);
+}
+
+/// Appends a line in logback's default layout for each of `times`.
+fn append_times_of_day(path: &Path, times: &[Micros]) {
+    let format_line = |time: &Micros| {
+        let (hour, minute, second) = (time % DAY / HOUR, time % HOUR / MINUTE, time % MINUTE / SECOND);
+        format!("{hour:02}:{minute:02}:{second:02}.000 [main] INFO  com.shop.Orders - order placed\n")
+    };
+    append(path, times.iter().map(format_line).collect::<String>().as_bytes());
+    set_modified(path, times[times.len() - 1]);
+}
+
+#[track_caller]
+fn check_times(node: &mut Node, expected: &[Micros]) {
+    for _ in 0..2 {
+        let (_, lines) = search_lines(&*node.open_snapshot(), "placed", Window::ALL);
+        assert!(lines.iter().map(|line| &line.key.time).eq(expected), "{:?}", lines.first());
+        let last_hour = Window { since: expected[expected.len() - 1] - HOUR, until: Micros::MAX };
+        let expected_count = expected.iter().filter(|&&time| last_hour.contains(time)).count();
+        assert_eq!(search_lines(&*node.open_snapshot(), "placed", last_hour).0, expected_count as u64);
+        node.wait_until_indexed();
+    }
+}
+
+#[test]
+fn times_of_day_take_their_dates_from_the_modification_time() {
+    for is_indexed in [false, true] {
+        let mut node = Node::new(is_indexed);
+        let path = node.get_log_path("a.log");
+        let mut times: Vec<Micros> = (0..6000).map(|minute| MIDNIGHT + 9 * HOUR + minute * MINUTE).collect();
+        for range in [0..10, 10..3500, 3500..6000] {
+            append_times_of_day(&path, &times[range.clone()]);
+            check_times(&mut node, &times[..range.end]);
+        }
+        node.close_store();
+        check_times(&mut node, &times);
+
+        // A pause of whole days leaves no trace in the file, and it is the newest events that must be right.
+        times.iter_mut().for_each(|time| *time += 2 * DAY);
+        times.push(times[5999] + MINUTE);
+        append_times_of_day(&path, &times[6000..]);
+        check_times(&mut node, &times);
+
+        let archive = node.get_log_path("a.log.1.gz");
+        append(&archive, &compress_gzip(&fs::read(&path).unwrap()));
+        set_modified(&archive, times[6000]);
+        fs::remove_file(&path).unwrap();
+        check_times(&mut node, &times);
+    }
+}
