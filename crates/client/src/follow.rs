@@ -2,28 +2,38 @@
 //!
 //! A line can reach the disk after newer ones: loggers buffer, clocks differ, and nodes come back. So the newest
 //! timestamp is no cursor. Instead each poll counts the matches per second, fetches the seconds whose count has
-//! changed, and drops the lines that it has already returned.
+//! changed, and drops the lines that it has already returned. Now and then a sweep counts the matches per minute of
+//! the whole window, which finds a line however late it is.
+
+mod returned_lines;
 
 use crate::runner::{Runner, Stop};
-use foldhash::HashMap;
 use insitu_query::Micros;
 use insitu_query::aggregate::AggregateSpec;
 use insitu_query::coverage::{Coverage, Round};
-use insitu_query::record::{EventId, Line, LineKey, Progress, Record, Status, Summary};
+use insitu_query::record::{Line, LineKey, Progress, Record, Status, Summary};
 use insitu_query::request::{Operation, Options, Request};
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window, get_current_time};
+use returned_lines::ReturnedLines;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How far back each poll looks.
 const POLL_HORIZON: Micros = 10 * SECOND;
-/// A sweep is a poll that looks back to `SWEEP_HORIZON` before the previous complete sweep.
-const SWEEP_INTERVAL: Micros = 10 * SECOND;
-const SWEEP_HORIZON: Micros = 2 * MINUTE;
-/// How long the lines of a missing node are awaited.
-const OUTAGE_HORIZON: Micros = HOUR;
+/// How often a poll looks further back, and how far.
+const LONG_POLL_INTERVAL: Micros = 10 * SECOND;
+const LONG_POLL_HORIZON: Micros = 2 * MINUTE;
+/// A sweep covers the whole window. Its interval grows so that it takes at most this share of the time.
+const MIN_SWEEP_INTERVAL: Micros = 10 * SECOND;
+const SWEEP_TIME_DIVISOR: Micros = 20;
+/// How long the IDs of returned lines are kept while no sweep is complete.
+const OUTAGE_TIMEOUT: Micros = HOUR;
 /// The number of lines that one fetch holds in memory to reverse them, unless a single second has more.
 const FETCH_LINE_COUNT: u64 = 20_000;
+
+/// By the start of a second or minute.
+type Counts = BTreeMap<Micros, u64>;
 
 struct Follower<'a> {
     runner: &'a Runner<'a>,
@@ -31,18 +41,23 @@ struct Follower<'a> {
     filter: &'a str,
     /// Lines before this one were left out by `--limit`.
     first_key: Option<LineKey>,
-    /// Earlier lines are no longer looked for.
-    horizon: Micros,
+    /// The start of the window, or the time of `first_key`.
+    since: Micros,
     /// The number of matches in each second when it was last fetched.
-    fetched_counts: HashMap<Micros, u64>,
-    /// The time of each returned line. It is no part of the key, since it changes if it is the file's.
-    returned_lines: HashMap<(String, EventId), Micros>,
+    fetched_counts: Counts,
+    returned_lines: ReturnedLines,
     returned_count: u64,
+    /// When the last sweep was complete, or was taken as complete.
+    covered_time: Micros,
     has_abandoned_gap: bool,
 }
 
-fn floor_to_second(time: Micros) -> Micros {
-    time.saturating_sub(time.rem_euclid(SECOND))
+fn floor_time(time: Micros, step: Micros) -> Micros {
+    time.saturating_sub(time.rem_euclid(step))
+}
+
+fn select_worse(earlier: Summary, later: Summary) -> Summary {
+    if later.status > earlier.status { later } else { earlier }
 }
 
 fn select_lines(records: Vec<Record>) -> Vec<Line> {
@@ -80,36 +95,39 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     // A line from the future must not hide those that are written before its time comes.
     let first_key = lines.last().map(|line| line.key.clone()).filter(|key| is_limited && key.time < start);
     let first_time = first_key.as_ref().map_or(if is_limited { start } else { Micros::MIN }, |key| key.time);
-    let horizon = first_time.max(start - SWEEP_HORIZON);
     let mut follower = Follower {
         runner,
         request,
         filter,
         first_key,
-        horizon: horizon.max(request.window.since),
-        fetched_counts: HashMap::default(),
-        returned_lines: HashMap::default(),
+        since: first_time.max(request.window.since),
+        fetched_counts: Counts::new(),
+        returned_lines: ReturnedLines::default(),
         returned_count: 0,
+        covered_time: start,
         has_abandoned_gap: false,
     };
+    follower.add_fetched_counts(&lines);
     follower.send_new_lines(lines).await?;
-    let mut sweep_time = start;
+    let (mut long_poll_time, mut sweep_time) = (start + LONG_POLL_INTERVAL, start + MIN_SWEEP_INTERVAL);
     while runner.interrupt.run_until_cancelled(tokio::time::sleep(POLL_INTERVAL)).await.is_some() {
         let now = get_current_time();
-        let is_sweep = now - sweep_time >= SWEEP_INTERVAL;
-        let since = if is_sweep {
-            follower.horizon
-        } else {
-            follower.horizon.max(floor_to_second(now - POLL_HORIZON))
-        };
-        let poll = follower.poll(since).await?;
+        let mut horizon = POLL_HORIZON;
+        if now >= long_poll_time {
+            (horizon, long_poll_time) = (LONG_POLL_HORIZON, now + LONG_POLL_INTERVAL);
+        }
+        let mut poll =
+            follower.poll(Window { since: floor_time(now - horizon, SECOND), until: Micros::MAX }).await?;
+        if now >= sweep_time {
+            let sweep_start = get_current_time();
+            poll = select_worse(poll, follower.sweep().await?);
+            sweep_time =
+                now + MIN_SWEEP_INTERVAL.max((get_current_time() - sweep_start) * SWEEP_TIME_DIVISOR);
+        }
         if runner.interrupt.is_cancelled() {
             break;
         }
-        if is_sweep {
-            sweep_time = now;
-            follower.advance_horizon(now, poll.status == Status::Complete);
-        }
+        runner.send(vec![Record::Progress(describe_progress(&poll.coverage))]).await?;
         (summary.status, summary.reason) = (poll.status.min(Status::Truncated), poll.reason);
         summary.coverage.nodes = poll.coverage.nodes;
     }
@@ -121,18 +139,55 @@ impl Follower<'_> {
         Request { operation, window, options: Options { limit: None, ..self.request.options.clone() } }
     }
 
-    /// Sends the new lines from `since` on. Returns the summary of the least complete request.
-    async fn poll(&mut self, since: Micros) -> Result<Summary, Stop> {
-        let aggregate = AggregateSpec { step: Some(SECOND), ..AggregateSpec::default() };
+    /// The number of matches in each `step` of `window` that has any.
+    async fn count_matches(&mut self, window: Window, step: Micros) -> Result<(Counts, Summary), Stop> {
+        let aggregate = AggregateSpec { step: Some(step), ..AggregateSpec::default() };
         let operation = Operation::Stats { filter: self.filter.to_owned(), aggregate };
-        let window = Window { since, until: Micros::MAX };
-        let (records, mut summary) = self.runner.collect(self.build_request(operation, window)).await?;
+        let (records, summary) = self.runner.collect(self.build_request(operation, window)).await?;
         let counts = records.into_iter().filter_map(|record| match record {
             Record::Row(row) => Some((row.time?, row.count)),
             _ => None,
         });
-        let get_fetched_count = |second| self.fetched_counts.get(&second).copied().unwrap_or(0);
-        let changed: Vec<_> = counts.filter(|(second, count)| *count != get_fetched_count(*second)).collect();
+        let counts: Counts = counts.collect();
+        if summary.status == Status::Complete {
+            // The count of lines that were deleted would hide as many new ones.
+            let is_empty = |second: &Micros, _: &mut u64| !counts.contains_key(&floor_time(*second, step));
+            self.fetched_counts.extract_if(window.since..window.until, is_empty).for_each(drop);
+        }
+        Ok((counts, summary))
+    }
+
+    /// Sends the new lines of any time, by polling the minutes whose count has changed.
+    async fn sweep(&mut self) -> Result<Summary, Stop> {
+        self.returned_lines.begin_sweep();
+        let window = Window { since: self.since, until: Micros::MAX };
+        let (counts, mut summary) = self.count_matches(window, MINUTE).await?;
+        let is_complete = summary.status == Status::Complete;
+        for (minute, count) in counts {
+            let until = minute.saturating_add(MINUTE);
+            let fetched_count: u64 = self.fetched_counts.range(minute..until).map(|(_, count)| count).sum();
+            // A missing node lowers the count of every minute, and is no reason to fetch them all again.
+            if count > fetched_count || (count < fetched_count && is_complete) {
+                summary = select_worse(summary, self.poll(Window { since: minute, until }).await?);
+            }
+        }
+        let now = get_current_time();
+        if summary.status == Status::Complete || now - self.covered_time > OUTAGE_TIMEOUT {
+            self.has_abandoned_gap |= summary.status != Status::Complete;
+            self.covered_time = now;
+            self.returned_lines.finish_sweep();
+        }
+        Ok(summary)
+    }
+
+    /// Sends the new lines of `window`. Returns the summary of the least complete request.
+    async fn poll(&mut self, window: Window) -> Result<Summary, Stop> {
+        let window = Window { since: window.since.max(self.since), until: window.until.max(self.since) };
+        let (counts, mut summary) = self.count_matches(window, SECOND).await?;
+        let changed: Vec<_> = counts
+            .into_iter()
+            .filter(|(second, count)| self.fetched_counts.get(second) != Some(count))
+            .collect();
         let mut line_count = 0;
         let runs = changed.chunk_by(|(previous, count), (next, _)| {
             line_count += count;
@@ -141,26 +196,22 @@ impl Follower<'_> {
             continues
         });
         for run in runs.collect::<Vec<_>>() {
-            let fetch = self.fetch(run).await?;
-            summary = if fetch.status > summary.status { fetch } else { summary };
+            summary = select_worse(summary, self.fetch(run).await?);
         }
-        self.runner.send(vec![Record::Progress(describe_progress(&summary.coverage))]).await?;
         Ok(summary)
     }
 
     /// `counts` holds consecutive seconds, each with its number of matches.
     async fn fetch(&mut self, counts: &[(Micros, u64)]) -> Result<Summary, Stop> {
         let window =
-            Window { since: counts[0].0.max(self.horizon), until: counts[counts.len() - 1].0 + SECOND };
+            Window { since: counts[0].0.max(self.since), until: counts[counts.len() - 1].0 + SECOND };
         let operation = Operation::Search { filter: self.filter.to_owned(), context: 0 };
         let (records, summary) = self.runner.collect(self.build_request(operation, window)).await?;
         let mut lines = select_lines(records);
         for (second, _) in counts {
             self.fetched_counts.remove(second);
         }
-        for line in &lines {
-            *self.fetched_counts.entry(floor_to_second(line.key.time)).or_default() += 1;
-        }
+        self.add_fetched_counts(&lines);
         lines.retain(|line| self.first_key.as_ref().is_none_or(|first| line.key >= *first));
         self.send_new_lines(lines).await?;
         Ok(summary)
@@ -168,20 +219,14 @@ impl Follower<'_> {
 
     /// `lines` is newest first.
     async fn send_new_lines(&mut self, mut lines: Vec<Line>) -> Result<(), Stop> {
-        lines.retain(|Line { key, .. }| {
-            self.returned_lines.insert((key.node.to_string(), key.id), key.time).is_none()
-        });
+        lines.retain(|line| self.returned_lines.insert(&line.key));
         self.returned_count += lines.len() as u64;
         self.runner.send(lines.into_iter().rev().map(Record::Line).collect()).await
     }
 
-    fn advance_horizon(&mut self, sweep_time: Micros, is_complete: bool) {
-        let horizon = floor_to_second(sweep_time - if is_complete { SWEEP_HORIZON } else { OUTAGE_HORIZON });
-        if horizon > self.horizon {
-            self.has_abandoned_gap |= !is_complete;
-            self.horizon = horizon;
-            self.fetched_counts.retain(|second, _| *second >= horizon);
-            self.returned_lines.retain(|_, time| *time >= horizon);
+    fn add_fetched_counts(&mut self, lines: &[Line]) {
+        for line in lines {
+            *self.fetched_counts.entry(floor_time(line.key.time, SECOND)).or_default() += 1;
         }
     }
 
@@ -194,7 +239,7 @@ impl Follower<'_> {
             summary.status = summary.status.max(Status::Partial);
             summary
                 .notices
-                .push("a node was missing for over an hour, so some of its lines were skipped".into());
+                .push("coverage was incomplete for over an hour, so lines that were written late may have been skipped".into());
         }
         summary.count.exact &= summary.status == Status::Complete;
         summary

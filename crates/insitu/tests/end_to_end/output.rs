@@ -172,6 +172,7 @@ fn follow_prints_each_line_once_despite_late_lines_rotation_and_an_outage() {
     cluster.restart_agent("beta").unwrap();
     wait_for_text(&stdout_path, "\n", write_line("alpha", 0));
     wait_for_text(&stderr_path, "complete again", 1);
+    wait_for_text(&stdout_path, "\n", write_line("alpha", 600));
 
     kill_process(Pid::from_child(&child.0), Signal::INT).unwrap();
     assert_eq!(child.0.wait().unwrap().code(), Some(0));
