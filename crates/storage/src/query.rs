@@ -46,13 +46,23 @@ pub struct NodeSnapshot {
     /// Newest first.
     segments: Vec<SegmentUse>,
     findings: Mutex<Findings>,
+    /// Of the last search, which the lines that are then read must still match.
+    searched_filter: Mutex<Option<Arc<Filter>>>,
 }
 
 impl NodeSnapshot {
     pub fn new(shared: Arc<Shared>, work: Arc<Work>, layout: Layout) -> NodeSnapshot {
         let findings = Mutex::new(Findings::new(&layout.listing.problems));
         let segments = layout.group_by_segment();
-        NodeSnapshot { shared, work, time: layout.time, files: layout.files, segments, findings }
+        NodeSnapshot {
+            shared,
+            work,
+            time: layout.time,
+            files: layout.files,
+            segments,
+            findings,
+            searched_filter: Mutex::default(),
+        }
     }
 
     /// Counts one unit of progress, and breaks if the query is cancelled.
@@ -95,6 +105,7 @@ impl Snapshot for NodeSnapshot {
     }
 
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {
+        *self.searched_filter.lock() = Some(Arc::new(search.filter.clone()));
         let sink = NewestSink::new(search, &self.shared.node);
         self.select_matches(
             &Selection {

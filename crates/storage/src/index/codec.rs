@@ -13,6 +13,8 @@ pub enum IndexError {
     Io(#[from] std::io::Error),
     #[error("corrupt {0}")]
     Corrupt(&'static str),
+    #[error("the log was edited after it was indexed")]
+    Stale,
 }
 
 pub type Result<T> = std::result::Result<T, IndexError>;

@@ -3,9 +3,12 @@
 use super::NodeSnapshot;
 use super::locate::LocatorFinder;
 use crate::content::{LocatedEvent, LocatedReader, Locator};
-use crate::layout::LogFile;
+use crate::index::codec::IndexError;
+use crate::layout::{LogFile, Part};
 use foldhash::HashMap;
+use insitu_formats::Event;
 use insitu_logfiles::ReadError;
+use insitu_query::filter::Filter;
 use insitu_query::record::{self, ContentFields, EventId, Line, LineKey};
 use insitu_query::time::Window;
 use std::collections::BTreeMap;
@@ -20,8 +23,12 @@ impl NodeSnapshot {
         locators: &[Locator],
         visit: impl FnMut(LocatedEvent<'_, '_>),
     ) {
-        if let Err(error) = reader.read_events(locators, visit) {
-            self.findings.lock().add_error(file, get_window(locators), &error);
+        match reader.read_events(locators, visit) {
+            Ok(()) => {}
+            Err(error @ ReadError::Damaged(_)) if !file.content.generation.is_compressed => {
+                self.discard_index(file, &error)
+            }
+            Err(error) => self.findings.lock().add_error(file, get_window(locators), &error),
         }
     }
 
@@ -37,7 +44,7 @@ impl NodeSnapshot {
         let mut groups: HashMap<(usize, u64), Vec<(usize, u64)>> = HashMap::default();
         let mut locators: BTreeMap<usize, BTreeMap<u64, Locator>> = BTreeMap::new();
         let mut finder = LocatorFinder::new(self);
-        for position in positions {
+        for &position in &positions {
             let mut group = Vec::new();
             for (file_index, locator) in finder.find_neighbours(position, context).into_iter().rev() {
                 group.push((file_index, locator.offset));
@@ -46,17 +53,19 @@ impl NodeSnapshot {
             groups.insert(position, group);
         }
         let mut lines: HashMap<(usize, u64), Line> = HashMap::default();
+        let filter = self.searched_filter.lock().clone();
         for (file_index, locators) in locators {
             let (file, locators) = (&self.files[file_index], Vec::from_iter(locators.into_values()));
-            self.read_events(
-                file,
-                &mut LocatedReader::new(&file.content, &self.work),
-                &locators,
-                |located| {
-                    self.add_event_notices(file, &located);
-                    lines.insert((file_index, located.locator.offset), create_line(file, &located));
-                },
-            );
+            let mut reader = LocatedReader::new(&file.content, &self.work);
+            self.read_events(file, &mut reader, &locators, |located| {
+                let is_key = || positions.binary_search(&(file_index, located.locator.offset)).is_ok();
+                if filter.as_ref().is_some_and(|filter| is_mismatch(filter, file, &located)) && is_key() {
+                    let cause = format!("the content at offset {} has changed", located.locator.offset);
+                    return self.discard_index(file, &ReadError::Damaged(cause));
+                }
+                self.add_event_notices(file, &located);
+                lines.insert((file_index, located.locator.offset), create_line(file, &located));
+            });
         }
         let mut result = Vec::new();
         for key in keys {
@@ -73,6 +82,22 @@ impl NodeSnapshot {
         }
         result
     }
+
+    /// Reports that `file` was overwritten after it was indexed, and has it indexed again.
+    fn discard_index(&self, file: &LogFile, error: &ReadError) {
+        for part in &file.parts {
+            if let Part::Indexed(extent) = part {
+                extent.segment.mark_damaged(&IndexError::Stale);
+            }
+        }
+        self.findings.lock().add_error(file, Window::ALL, error);
+    }
+}
+
+/// An event that is parsed alone lacks the earlier lines that its time may depend on, so the locator supplies that.
+fn is_mismatch(filter: &Filter, file: &LogFile, located: &LocatedEvent<'_, '_>) -> bool {
+    let event = Event { time: located.locator.time, frame: located.event.frame.clone(), ..*located.event };
+    !filter.matches(&event, file.get_fields())
 }
 
 fn get_window(locators: &[Locator]) -> Window {

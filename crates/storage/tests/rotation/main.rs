@@ -1,5 +1,6 @@
 //! A store's answers while its log files grow, rotate and are compressed, with and without an index.
 
+mod damage;
 mod framing;
 mod model;
 mod model_log;
