@@ -74,6 +74,7 @@ pub enum LineFormat {
     Json,
     Logfmt,
     Ltsv,
+    Journal,
     Text,
     Syslog,
     Access,

@@ -12,9 +12,9 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const PARSER_VERSION: u32 = 2;
 
 /// Formats that `auto` recognises line by line, so naming one changes nothing.
-const RECOGNISED_FORMATS: [&str; 12] = [
+const RECOGNISED_FORMATS: [&str; 14] = [
     "auto", "json", "logfmt", "docker", "cri", "syslog", "klog", "nginx", "apache", "envoy", "postgres",
-    "otlp",
+    "otlp", "haproxy", "ltsv",
 ];
 
 const CANONICAL_NAMES: [(&str, Role); 7] = [

@@ -5,7 +5,7 @@ use crate::fields::names::{Meaning, priority};
 use crate::fields::record::Record;
 use crate::format::{Syntax, find_canonical_role};
 use crate::framing::line::remove_carriage_returns;
-use crate::structured::{json, logfmt, ltsv, otlp};
+use crate::structured::{journal, json, logfmt, ltsv, otlp};
 use crate::text::{embedded_time, labels};
 use crate::{Level, LineFormat, Role, text};
 use regex::bytes::Regex;
@@ -15,6 +15,10 @@ use regex::bytes::Regex;
 pub fn add_fields<'a>(record: &mut Record<'a>, syntax: &'a Syntax, text: &'a [u8]) {
     if matches!(syntax, Syntax::Auto) && add_json(record, text).is_some() {
         return;
+    }
+    if matches!(syntax, Syntax::Auto) && journal::is_entry_start(text) {
+        journal::add_entry(record, text);
+        return labels::add_message_ids(record);
     }
     let line_end = memchr::memchr(b'\n', text).unwrap_or(text.len());
     let (text, line_end) = match text[..line_end] {

@@ -1,5 +1,6 @@
 //! The parsers of lines that name their fields.
 
+pub mod journal;
 pub mod json;
 pub mod json_scanner;
 pub mod logfmt;

@@ -13,7 +13,7 @@ use crate::framing::line::{Line, decode_text};
 use crate::framing::stack_trace::{self, PrefixedTraceback};
 use crate::scan::{find_any, is_blank, skip_while};
 use crate::structured::json_scanner::Scalar;
-use crate::structured::{json, logfmt};
+use crate::structured::{journal, json, logfmt};
 use crate::text::header::Header;
 use crate::time::timestamp::Timestamp;
 use crate::{Format, Role};
@@ -31,6 +31,9 @@ const MAX_MESSAGE_LINES: u8 = 32;
 pub fn is_obvious_boundary(head: &[u8], line: &[u8]) -> bool {
     if let ([b'{', b'"' | b'\\', ..], [b'{', ..]) = (head, line) {
         return true;
+    }
+    if journal::is_entry_start(head) {
+        return false;
     }
     let is_text_boundary = match line {
         [b'a'..=b'z', ..] => {
@@ -56,6 +59,8 @@ enum HeadKind {
     },
     /// The `{` of a pretty-printed object.
     OpenObject,
+    /// The first field of an entry of journald's export format.
+    JournalEntry,
     /// Nothing continues the event any more.
     Closed,
     Other,
@@ -156,6 +161,7 @@ impl Trial<'_> {
         let kind = match head.trim_ascii() {
             _ if self.matches_pattern(head) => HeadKind::Timestamped { is_time_leading: true },
             b"{" => HeadKind::OpenObject,
+            text if journal::is_entry_start(text) => HeadKind::JournalEntry,
             b"[" => HeadKind::Closed,
             text if text.starts_with(b"{\"") || logfmt::find_first_key(text).is_some() => HeadKind::Other,
             _ => match Header::parse(head) {
@@ -188,6 +194,7 @@ impl Trial<'_> {
         let is_closing = matches!(text, b"}" | b"}," | b"};" | b"})" | b"]" | b"]," | b")");
         match state.kind {
             HeadKind::Closed => false,
+            HeadKind::JournalEntry => !journal::is_entry_start(line),
             HeadKind::OpenObject if is_closing && !is_indented => {
                 state.kind = HeadKind::Closed;
                 true

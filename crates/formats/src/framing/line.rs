@@ -76,11 +76,11 @@ fn cut_between_words(window: &[u8]) -> &[u8] {
     &window[..window.len() - word_length]
 }
 
-/// Removes a UTF-8 byte order mark and the final line break.
+/// Removes a UTF-8 byte order mark and the final line break, with the NUL that some loggers put before it.
 #[inline]
 pub fn trim_line(text: &[u8]) -> &[u8] {
     let mut text = text.strip_prefix(UTF8_BOM).unwrap_or(text);
-    while let [rest @ .., b'\r' | b'\n'] = text {
+    while let [rest @ .., b'\r' | b'\n' | 0] = text {
         text = rest;
     }
     text

@@ -41,8 +41,8 @@ pub fn add_pairs<'a>(record: &mut Record<'a>, line: &'a [u8], is_derived: bool) 
 #[inline(always)]
 fn find_bare_end(line: &[u8], start: usize) -> Option<usize> {
     let end = find_any(line, start, [b' ', b'\t']);
-    // `a=1, b=2` is a sentence, whose values do not include the comma.
-    (line[end - 1] != b',').then_some(end)
+    // `a=1, b=2` is a sentence, whose values do not include the comma. structlog's `a='b c'` is text too.
+    (!matches!(line[end - 1], b',' | b'\'')).then_some(end)
 }
 
 #[inline(never)]

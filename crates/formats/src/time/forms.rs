@@ -139,13 +139,14 @@ impl Cursor<'_> {
         };
         self.index += usize::from(has_fraction);
         let (micros, resolution) = self.take_fraction_digits();
-        if let [b' ', half @ (b'A' | b'P' | b'a' | b'p'), b'M' | b'm', ref rest @ ..] =
-            self.text[self.index..]
+        // Since Java 20 and ICU 72, a narrow no-break space precedes AM and PM.
+        if let [b' ', after_space @ ..] | [0xe2, 0x80, 0xaf, after_space @ ..] = &self.text[self.index..]
+            && let [half @ (b'A' | b'P' | b'a' | b'p'), b'M' | b'm', rest @ ..] = after_space
             && !rest.first().is_some_and(u8::is_ascii_alphanumeric)
             && (3600..13 * 3600).contains(&seconds)
         {
             seconds = seconds % 43_200 + if half | 0x20 == b'p' { 43_200 } else { 0 };
-            self.index += 3;
+            self.index = self.text.len() - rest.len();
         }
         let rest = &self.text[self.index..];
         let (zone, length) =

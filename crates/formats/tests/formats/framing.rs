@@ -247,3 +247,32 @@ fn an_escaped_line_break_in_syslog_separates_words() {
     let event = read_one("Mar  5 10:00:00 web1 shop[12]: failed#012java.lang.Error");
     assert!(event.fields.iter().any(|field| !field.is_derived && field.value == "java.lang.Error"));
 }
+
+#[test]
+fn an_entry_of_the_journal_export_format_is_one_event() {
+    let create_entry = |second: u8, message: &str| {
+        format!(
+            "__CURSOR=s=1;i={second}\n__REALTIME_TIMESTAMP=170963280{second}000001\nPRIORITY=3\n{message}\nSYSLOG_IDENTIFIER=shop\n\n"
+        )
+    };
+    let entries = [
+        create_entry(0, "MESSAGE=failed trace_id=TRACE_ID"),
+        create_entry(1, "MESSAGE\n\n\0\0\0\0\0\0\0two\nlines!"),
+    ];
+    let events = read(expand_ids(&entries.concat()));
+    let describe =
+        |event| ["time", "level", "service", "trace_id"].map(|name| get_field(event, name)).join(" ");
+    assert_eq!(
+        events.iter().map(describe).collect::<Vec<_>>(),
+        [
+            format!("2024-03-05T10:00:00.000001Z error shop {TRACE}"),
+            "2024-03-05T10:00:01.000001Z error shop -".to_owned()
+        ]
+    );
+    assert_eq!(events[1].message, "two\nlines!");
+}
+
+#[test]
+fn a_nul_before_the_newline_is_no_part_of_the_last_value() {
+    assert_eq!(get_field(&read_one("level=info trace_id=TRACE_ID\0\n"), "trace_id"), TRACE);
+}
