@@ -1,28 +1,28 @@
 //! A real cluster on this machine: one agent process for each subdirectory of a log directory.
 
+mod directories;
+mod nodes;
+
 use crate::agent::find_running_agent;
-use crate::config::{AgentFile, ConfigText, NODE_SETTINGS_FILE_NAME, merge_tables};
-use crate::deployment::{AGENT_CONFIG_FILE_NAME, Deployment, NodeSettings};
+use crate::deployment::{AGENT_CONFIG_FILE_NAME, Deployment};
 use crate::host;
 use anyhow::{Context, bail, ensure};
+use directories::{check_state_location, list_log_directories};
 use insitu_query::Micros;
 use insitu_query::time::DAY;
+use nodes::{bind_sockets, build_node_settings};
 use rustix::process::{Signal, WaitOptions, kill_process};
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::net::{Ipv4Addr, TcpListener};
-use std::ops::Range;
+use std::net::TcpListener;
 use std::os::fd::OwnedFd;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 use tokio::io::AsyncReadExt;
 use tokio::process::{ChildStdout, Command};
 use tokio::task::JoinSet;
 
-/// Below the kernel's ephemeral ports, so that no outgoing connection takes the port of an agent that is down.
-const PORTS: Range<u16> = 10_000..32_768;
-const MAX_PORT_ATTEMPTS: usize = 1000;
 const CREDENTIAL_LIFETIME: Micros = 3650 * DAY;
 const LOCK_FILE_NAME: &str = "local.lock";
 const AGENT_OUTPUT_FILE_NAME: &str = "agent.stderr";
@@ -68,7 +68,7 @@ impl LocalCluster {
         for (name, log_directory) in &log_directories {
             nodes.push(build_node_settings(name, log_directory, &sockets[name], log_directories.len())?);
         }
-        // No agent is running, so a node whose directory is gone can be forgotten instead of retired.
+        // No agent is running, so a node without a log directory can be removed instead of retired.
         for node in deployment.inventory.nodes.iter().filter(|node| !log_directories.contains_key(&node.name))
         {
             eprintln!("node {} has no directory below --logs any more, so its state is removed", node.name);
@@ -176,134 +176,4 @@ fn reap_children() {
             std::thread::sleep(STOP_POLL_INTERVAL);
         }
     }
-}
-
-/// The absolute path of each subdirectory by its name, without hidden ones.
-fn list_log_directories(logs_directory: &Path) -> anyhow::Result<BTreeMap<String, PathBuf>> {
-    let describe_error = || format!("cannot read --logs {}", logs_directory.display());
-    let mut directories = BTreeMap::new();
-    for entry in resolve_path(logs_directory)?.read_dir().with_context(describe_error)? {
-        let entry = entry.with_context(describe_error)?;
-        let (path, name) = (entry.path(), entry.file_name());
-        if !path.exists() {
-            eprintln!("warning: {} is a broken symlink, so it is not a node", path.display());
-        } else if path.is_dir() && !name.as_encoded_bytes().starts_with(b".") {
-            directories
-                .insert(name.to_str().with_context(|| format!("{path:?} is not UTF-8"))?.to_owned(), path);
-        }
-    }
-    let path = logs_directory.display();
-    ensure!(
-        !directories.is_empty(),
-        "--logs {path} has no subdirectory: put each node's logs in one of its own"
-    );
-    Ok(directories)
-}
-
-/// The absolute form of `path` without `..`, which keeps symlinks as the user wrote them where it can.
-fn resolve_path(path: &Path) -> anyhow::Result<PathBuf> {
-    let mut resolved = PathBuf::new();
-    for component in std::path::absolute(path)?.components() {
-        resolved.push(component);
-        if component == Component::ParentDir {
-            resolved =
-                resolved.canonicalize().with_context(|| format!("cannot resolve {}", path.display()))?;
-        }
-    }
-    Ok(resolved)
-}
-
-fn check_state_location<'a>(
-    state_directory: &Path,
-    log_directories: impl Iterator<Item = &'a Path>,
-) -> anyhow::Result<()> {
-    let existing_ancestor =
-        resolve_path(state_directory)?.ancestors().find_map(|path| path.canonicalize().ok());
-    for log_directory in log_directories.filter_map(|directory| directory.canonicalize().ok()) {
-        let is_inside =
-            existing_ancestor.as_ref().is_some_and(|ancestor| ancestor.starts_with(&log_directory));
-        let (state, logs) = (state_directory.display(), log_directory.display());
-        ensure!(!is_inside, "--state {state} lies in {logs}, but nothing may be written below --logs");
-    }
-    Ok(())
-}
-
-/// Binds each node's previous port if it is free, or else a random one.
-fn bind_sockets(
-    deployment: &Deployment,
-    nodes: &BTreeMap<String, PathBuf>,
-) -> anyhow::Result<BTreeMap<String, TcpListener>> {
-    let mut sockets = BTreeMap::new();
-    for node in &deployment.inventory.nodes {
-        if let Some(pid) = find_running_agent(&deployment.get_node_directory(&node.name)) {
-            bail!("the agent of node {:?} is still running as process {}", node.name, pid.as_raw_nonzero());
-        }
-        let address =
-            node.address.parse::<std::net::SocketAddr>().ok().filter(|address| address.ip().is_loopback());
-        if nodes.contains_key(&node.name)
-            && let Some(socket) = address.and_then(|address| TcpListener::bind(address).ok())
-        {
-            sockets.insert(node.name.clone(), socket);
-        }
-    }
-    for name in nodes.keys() {
-        if !sockets.contains_key(name) {
-            sockets.insert(name.clone(), bind_random_port()?);
-        }
-    }
-    Ok(sockets)
-}
-
-fn bind_random_port() -> anyhow::Result<TcpListener> {
-    for _ in 0..MAX_PORT_ATTEMPTS {
-        match TcpListener::bind((Ipv4Addr::LOCALHOST, rand::random_range(PORTS))) {
-            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {}
-            result => return result.context("cannot listen on a loopback port"),
-        }
-    }
-    bail!("found no free loopback port in {PORTS:?}")
-}
-
-/// The node's `insitu.toml` applies on top of defaults that suit agents which share one machine.
-fn build_node_settings(
-    name: &str,
-    log_directory: &Path,
-    socket: &TcpListener,
-    node_count: usize,
-) -> anyhow::Result<NodeSettings> {
-    // Twice a node's share of the cores, since nodes seldom have equal work.
-    let core_count = host::get_core_count();
-    let scan_threads = (2 * core_count).div_ceil(node_count).min(core_count) as i64;
-    let network_threads = (core_count / node_count).clamp(1, 4) as i64;
-    let mut table = toml::toml! {
-        [index]
-        backfill_per_second = 0
-        min_free_space = "128 MiB"
-
-        [limits]
-        scan_threads = scan_threads
-        network_threads = network_threads
-    };
-    let settings_path = log_directory.join(NODE_SETTINGS_FILE_NAME);
-    if settings_path.try_exists()? {
-        let text = ConfigText::read(&settings_path)?;
-        let file: AgentFile = text.parse()?;
-        let path = settings_path.display();
-        ensure!(
-            file.index.directory.is_none(),
-            "{path}: index.directory cannot be set, as the index lies below --state"
-        );
-        merge_tables(&mut table, text.parse()?);
-    }
-    let address = socket.local_addr()?.to_string();
-    let log_directory = log_directory.to_str().with_context(|| format!("{log_directory:?} is not UTF-8"))?;
-    let fixed_settings = toml::toml! {
-        name = name
-        address = (address.as_str())
-        listen = (address.as_str())
-        state_directory = "."
-        log_directory = log_directory
-    };
-    merge_tables(&mut table, fixed_settings);
-    NodeSettings::new(table).with_context(|| format!("node {name:?}"))
 }

@@ -1,0 +1,95 @@
+//! Gives each node a loopback port and its settings.
+
+use crate::agent::find_running_agent;
+use crate::config::{AgentFile, ConfigText, NODE_SETTINGS_FILE_NAME, merge_tables};
+use crate::deployment::{Deployment, NodeSettings};
+use crate::host;
+use anyhow::{Context, bail, ensure};
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+/// Below the kernel's ephemeral ports, so that no outgoing connection takes the port of an agent that is down.
+const PORTS: Range<u16> = 10_000..32_768;
+const MAX_PORT_ATTEMPTS: usize = 1000;
+
+/// Binds each node's previous port if it is free, or else a random one.
+pub fn bind_sockets(
+    deployment: &Deployment,
+    nodes: &BTreeMap<String, PathBuf>,
+) -> anyhow::Result<BTreeMap<String, TcpListener>> {
+    let mut sockets = BTreeMap::new();
+    for node in &deployment.inventory.nodes {
+        if let Some(pid) = find_running_agent(&deployment.get_node_directory(&node.name)) {
+            bail!("the agent of node {:?} is still running as process {}", node.name, pid.as_raw_nonzero());
+        }
+        let address =
+            node.address.parse::<std::net::SocketAddr>().ok().filter(|address| address.ip().is_loopback());
+        if nodes.contains_key(&node.name)
+            && let Some(socket) = address.and_then(|address| TcpListener::bind(address).ok())
+        {
+            sockets.insert(node.name.clone(), socket);
+        }
+    }
+    for name in nodes.keys() {
+        if !sockets.contains_key(name) {
+            sockets.insert(name.clone(), bind_random_port()?);
+        }
+    }
+    Ok(sockets)
+}
+
+fn bind_random_port() -> anyhow::Result<TcpListener> {
+    for _ in 0..MAX_PORT_ATTEMPTS {
+        match TcpListener::bind((Ipv4Addr::LOCALHOST, rand::random_range(PORTS))) {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {}
+            result => return result.context("cannot listen on a loopback port"),
+        }
+    }
+    bail!("found no free loopback port in {PORTS:?}")
+}
+
+/// The node's `insitu.toml` applies on top of defaults that suit agents which share one machine.
+pub fn build_node_settings(
+    name: &str,
+    log_directory: &Path,
+    socket: &TcpListener,
+    node_count: usize,
+) -> anyhow::Result<NodeSettings> {
+    // Twice a node's share of the cores, since nodes seldom have equal work.
+    let core_count = host::get_core_count();
+    let scan_threads = (2 * core_count).div_ceil(node_count).min(core_count) as i64;
+    let network_threads = (core_count / node_count).clamp(1, 4) as i64;
+    let mut table = toml::toml! {
+        [index]
+        backfill_per_second = 0
+        min_free_space = "128 MiB"
+
+        [limits]
+        scan_threads = scan_threads
+        network_threads = network_threads
+    };
+    let settings_path = log_directory.join(NODE_SETTINGS_FILE_NAME);
+    if settings_path.try_exists()? {
+        let text = ConfigText::read(&settings_path)?;
+        let file: AgentFile = text.parse()?;
+        let path = settings_path.display();
+        ensure!(
+            file.index.directory.is_none(),
+            "{path}: index.directory cannot be set, as the index lies below --state"
+        );
+        merge_tables(&mut table, text.parse()?);
+    }
+    let address = socket.local_addr()?.to_string();
+    let log_directory = log_directory.to_str().with_context(|| format!("{log_directory:?} is not UTF-8"))?;
+    let fixed_settings = toml::toml! {
+        name = name
+        address = (address.as_str())
+        listen = (address.as_str())
+        state_directory = "."
+        log_directory = log_directory
+    };
+    merge_tables(&mut table, fixed_settings);
+    NodeSettings::new(table).with_context(|| format!("node {name:?}"))
+}
