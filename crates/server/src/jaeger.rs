@@ -103,6 +103,8 @@ async fn run_request(
             }
             Record::Summary(summary) => return Ok((records, *summary)),
             Record::Progress(_) => {}
+            // A match whose nodes were all lost has no span, and Jaeger's model has no trace without one.
+            Record::Trace(trace) if trace.spans.is_empty() => {}
             record => records.push(record),
         }
     }

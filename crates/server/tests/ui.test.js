@@ -60,9 +60,9 @@ function waitForText(selector, hasText) {
 
 test("the token leaves the URL, and a browser without it is told what to do", async () => {
   assert.equal(page.url(), `${cluster.url.origin}/`);
-  const stranger = await browser.newPage();
-  await stranger.goto(`${cluster.url.origin}/?query=failed`);
-  await stranger.locator("#error", { hasText: "missing or wrong token" }).waitFor();
+  const unauthorizedPage = await browser.newPage();
+  await unauthorizedPage.goto(`${cluster.url.origin}/?query=failed`);
+  await unauthorizedPage.locator("#error", { hasText: "missing or wrong token" }).waitFor();
 });
 
 test("a typed pattern shows its count, groups and a waterfall with the matched events", async () => {

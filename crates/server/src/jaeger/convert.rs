@@ -23,8 +23,11 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
     let mut spans = Vec::new();
     for (index, span) in trace.spans.iter().enumerate() {
         let events = events_by_span.remove(&SpanKey::from_span(span)).unwrap_or_default();
-        let span_id =
-            span.span_id.as_ref().map_or_else(|| format!("{:016x}", index + 1), ToString::to_string);
+        // A generated ID counts down, because loggers that number their spans count up.
+        let span_id = span
+            .span_id
+            .as_ref()
+            .map_or_else(|| format!("{:016x}", u64::MAX - index as u64), ToString::to_string);
         let process_id = format!("{}@{}", span.service, span.node);
         processes.insert(
             process_id.clone(),
