@@ -9,12 +9,12 @@ pub const SECOND: Micros = 1_000 * MILLISECOND;
 pub const MINUTE: Micros = 60 * SECOND;
 pub const HOUR: Micros = 60 * MINUTE;
 
-pub fn get_now() -> Micros {
+pub fn get_current_time() -> Micros {
     Timestamp::now().as_microsecond()
 }
 
 pub fn sleep_until(time: Micros) {
-    while let Ok(remaining @ 1..) = u64::try_from(time - get_now()) {
+    while let Ok(remaining @ 1..) = u64::try_from(time - get_current_time()) {
         std::thread::sleep(std::time::Duration::from_micros(remaining));
     }
 }

@@ -9,7 +9,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::process::Stdio;
 
 /// Calls `inject_fault` after the first record, while backpressure holds the export.
-fn run_export(client: &Client, query: &Query, inject_fault: impl FnOnce()) -> Answer {
+pub fn run_export(client: &Client, query: &Query, inject_fault: impl FnOnce()) -> Answer {
     let arguments = query.clone().with_arguments(&["--output=ndjson"]).to_arguments();
     let mut process =
         client.build_command(&arguments).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();

@@ -4,14 +4,16 @@
 
 mod planted_faults;
 
-use crate::support::{BINARY, read_variable, share_machine};
+use crate::exports::run_export;
+use crate::support::{BINARY, LONG_STALL_TIMEOUT, read_variable, share_machine};
 use anyhow::Result;
 use insitu_testkit::LocalCluster;
 use insitu_testkit::answer::Status;
 use insitu_testkit::checker::{
-    Evidence, LoadOptions, Report, Schedule, WriterOptions, read_records, run_load, run_writer,
+    Evidence, LoadOptions, Probe, Record, Report, Request, Schedule, WriterOptions, read_records, run_load,
+    run_writer,
 };
-use insitu_testkit::time::{MILLISECOND, Micros, SECOND, format_duration, get_now, sleep_until};
+use insitu_testkit::time::{MILLISECOND, Micros, SECOND, format_duration, get_current_time, sleep_until};
 use rand::prelude::*;
 use std::time::Duration;
 use std::{fs, thread};
@@ -40,7 +42,7 @@ impl Run {
             .unwrap();
         }
         let cluster = LocalCluster::start(BINARY, directory.path()).unwrap();
-        Run { cluster, schedule: Schedule { start: get_now() + SECOND, ..schedule }, directory }
+        Run { cluster, schedule: Schedule { start: get_current_time() + SECOND, ..schedule }, directory }
     }
 
     /// Runs the writers, the load and `inject_fault` until the schedule ends, and checks the records.
@@ -51,8 +53,12 @@ impl Run {
     ) -> Report {
         let (schedule, directory, client) =
             (&self.schedule, self.directory.path(), self.cluster.client.clone());
-        let load =
-            LoadOptions { records: directory.join("records"), user_count, interval: 100 * MILLISECOND };
+        let load = LoadOptions {
+            records: directory.join("records"),
+            user_count,
+            burst_user_count: 0,
+            interval: 100 * MILLISECOND,
+        };
         thread::scope(|scope| {
             for node in 0..schedule.node_count {
                 let options = WriterOptions {
@@ -65,8 +71,8 @@ impl Run {
                 scope.spawn(move || run_writer(schedule, &options).unwrap());
             }
             scope.spawn(|| run_load(schedule, &client, &load).unwrap());
-            while get_now() < schedule.start + schedule.duration {
-                sleep_until(get_now() + SECOND);
+            while get_current_time() < schedule.start + schedule.duration {
+                sleep_until(get_current_time() + SECOND);
                 inject_fault(&mut self.cluster).unwrap();
             }
         });
@@ -135,4 +141,24 @@ fn overload_is_flagged_and_gives_no_wrong_answer() {
     for status in [Status::Complete, Status::Truncated, Status::Refused] {
         assert!(report.status_counts.contains_key(&status), "no answer is {status:?}");
     }
+}
+
+/// Random faults seldom hit between the join and the fetch, so this test makes the engine return placeholders.
+#[test]
+fn matches_stay_when_their_nodes_are_lost_during_the_fetch() {
+    let _machine = share_machine();
+    let mut run = Run::start(5, 3 * SECOND, "");
+    run.schedule.traces_per_second = 8_000;
+    run.run_under_faults(0, |_| Ok(()));
+    let (evidence, schedule, nodes) = (run.load_evidence(), &run.schedule, run.cluster.get_node_names());
+    let mut client = run.cluster.client.with_coordinators(&nodes[..1]).unwrap();
+    client.stall_timeout = Some(LONG_STALL_TIMEOUT);
+    let start = get_current_time();
+    let (probe, window) = (Probe::COMPLETED_REQUESTS, schedule.start..start);
+    let request = Request { probe, window, limit: None, clock_skew: None, plan: Vec::new() };
+    let answer = run_export(&client, &request.to_query(schedule), || {
+        nodes[3..].iter().for_each(|node| run.cluster.kill_agent(node).unwrap());
+    });
+    let record = Record::new(schedule, request, start..get_current_time(), Ok(answer));
+    assert!(evidence.check_record(&record).unwrap().placeholder_count > 0);
 }

@@ -51,6 +51,7 @@ pub enum Probe {
 impl Probe {
     pub const EVERY_LINE: Probe = Probe::Filter(0);
     pub const FLAGSHIP: Probe = Probe::Pattern(0);
+    pub const COMPLETED_REQUESTS: Probe = Probe::Pattern(1);
     pub const ABSENCE: Probe = Probe::Pattern(3);
 
     pub(super) fn get_pattern(self) -> Option<(&'static str, &'static [Kind])> {

@@ -8,7 +8,7 @@ use super::{Probe, Promise, Report, Violation};
 use crate::answer::{Certainty, Status, Trace};
 use crate::compare::timeline;
 use crate::time::{Micros, SECOND};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 /// The default of `--settle`, less the most that a coordinator's clock may be ahead.
 const MIN_SETTLED_AGE: Micros = 29 * SECOND;
@@ -28,20 +28,7 @@ impl Case<'_> {
 
     pub fn check_pattern(&self, report: &mut Report) -> Result<(), Violation> {
         let (schedule, traces, matcher) = (&self.evidence.schedule, &self.answer.traces, Matcher::new(self));
-        // Any candidate can explain a possible placeholder, so those choose last.
-        let mut ordered = Vec::from_iter(traces);
-        ordered.sort_by_key(|trace| (trace.is_placeholder(), trace.certainty == Certainty::Possible));
-        let mut returned = HashSet::new();
-        for trace in ordered {
-            let number = self.identify_trace(&matcher, trace, &returned)?;
-            require!(returned.insert(number), Authenticity, "trace {number} is returned twice");
-            self.check_match(&matcher, number, trace, report)?;
-            self.check_timeline(number, trace)?;
-        }
-        let placeholders = Vec::from_iter(traces.iter().filter(|trace| trace.is_placeholder()));
-        let ids = HashSet::<_>::from_iter(placeholders.iter().map(|trace| &trace.number));
-        require!(ids.len() == placeholders.len(), Authenticity, "two placeholders have one ID");
-        report.placeholder_count += placeholders.len() as u64;
+        let returned = self.check_results(&matcher, report)?;
         for pair in traces.windows(2) {
             require!(pair[0].match_time >= pair[1].match_time, Order, "not newest first: {pair:?}");
         }
@@ -62,38 +49,70 @@ impl Case<'_> {
         self.check_count(required_count, allowed_count)
     }
 
-    /// The number of `trace`. A placeholder has no ID, so it must stand for another trace than the `returned` ones
-    /// that matches at exactly its match time, with events that were lost after the count. It is then checked like
-    /// any other result, which includes that no covered node has an event of it.
-    fn identify_trace(
+    /// Checks each returned trace by itself, and returns their numbers.
+    fn check_results(&self, matcher: &Matcher<'_>, report: &mut Report) -> Result<HashSet<u64>, Violation> {
+        let traces = &self.answer.traces;
+        // Any candidate can explain a possible placeholder, so those choose last.
+        let mut ordered = Vec::from_iter(traces);
+        ordered.sort_by_key(|trace| (trace.is_placeholder(), trace.certainty == Certainty::Possible));
+        let (mut returned, candidates) = (HashSet::new(), self.list_placeholder_candidates());
+        for trace in ordered {
+            let number = if trace.is_placeholder() {
+                let unused =
+                    candidates[&trace.match_time].iter().copied().filter(|number| !returned.contains(number));
+                self.identify_placeholder(matcher, trace, unused)
+            } else {
+                trace.number.as_ref().ok().copied()
+            };
+            let number = number.ok_or_else(|| Violation {
+                promise: Promise::Authenticity,
+                description: format!("neither a written trace nor a match on lost nodes: {trace:?}"),
+            })?;
+            require!(returned.insert(number), Authenticity, "trace {number} is returned twice");
+            self.check_match(matcher, number, trace, report)?;
+            self.check_timeline(number, trace)?;
+        }
+        let placeholders = Vec::from_iter(traces.iter().filter(|trace| trace.is_placeholder()));
+        let ids = HashSet::<_>::from_iter(placeholders.iter().map(|trace| &trace.number));
+        require!(ids.len() == placeholders.len(), Authenticity, "two placeholders have one ID");
+        report.placeholder_count += placeholders.len() as u64;
+        Ok(returned)
+    }
+
+    /// The number of the trace that `placeholder` stands for, among the `candidates` with its match time. That trace
+    /// must match with events that were lost after the count. It is then checked like any other result, which
+    /// includes that no covered node has an event of it.
+    fn identify_placeholder(
         &self,
         matcher: &Matcher<'_>,
-        trace: &RecordedTrace,
-        returned: &HashSet<u64>,
-    ) -> Result<u64, Violation> {
-        let (schedule, time) = (&self.evidence.schedule, trace.match_time);
-        let rank_candidate = |number: u64| {
-            let events = schedule.get_trace(number);
-            let is_seen = |event: &Event| self.is_lost_after_count(event) && event.time <= time;
-            (!returned.contains(&number) && matcher.find_allowed_match(&events, is_seen) == Some(time)).then(
-                || {
-                    let is_right = self.check_match(matcher, number, trace, &mut Report::default()).is_ok()
-                        && self.check_timeline(number, trace).is_ok();
-                    (is_right, matcher.find_required_match(&events).is_some(), number)
-                },
-            )
-        };
-        let number = match &trace.number {
-            Ok(number) => Some(*number),
-            Err(_) if trace.is_placeholder() => {
-                schedule.get_traces_near(&(time..time)).filter_map(rank_candidate).max().map(|rank| rank.2)
+        placeholder: &RecordedTrace,
+        candidates: impl Iterator<Item = u64>,
+    ) -> Option<u64> {
+        let time = placeholder.match_time;
+        let is_seen = |event: &Event| self.is_lost_after_count(event) && event.time <= time;
+        let traces = candidates.map(|number| (number, self.evidence.schedule.get_trace(number)));
+        let matches = traces.filter(|(_, events)| matcher.find_allowed_match(events, is_seen) == Some(time));
+        let best = matches.max_by_key(|(number, events)| {
+            let is_right = self.check_match(matcher, *number, placeholder, &mut Report::default()).is_ok()
+                && self.check_timeline(*number, placeholder).is_ok();
+            (is_right, matcher.find_required_match(events).is_some())
+        });
+        best.map(|(number, _)| number)
+    }
+
+    /// By the match time of each placeholder: the traces that have an event at that time.
+    fn list_placeholder_candidates(&self) -> HashMap<Micros, Vec<u64>> {
+        let schedule = &self.evidence.schedule;
+        let placeholders = self.answer.traces.iter().filter(|trace| trace.is_placeholder());
+        let mut candidates =
+            HashMap::<_, Vec<_>>::from_iter(placeholders.map(|trace| (trace.match_time, Vec::new())));
+        if !candidates.is_empty() {
+            let traces = schedule.get_traces_near(&self.record.request.window);
+            for event in traces.flat_map(|number| schedule.get_trace(number)) {
+                candidates.entry(event.time).and_modify(|numbers| numbers.push(event.get_trace_number()));
             }
-            Err(_) => None,
-        };
-        number.ok_or_else(|| Violation {
-            promise: Promise::Authenticity,
-            description: format!("neither a written trace nor a match on lost nodes: {trace:?}"),
-        })
+        }
+        candidates
     }
 
     fn check_match(

@@ -3,7 +3,7 @@
 use super::journal::{Journal, TickState};
 use super::schedule::{Event, LOG_NAMES, MAX_TRACE_DURATION, Schedule, TICK};
 use crate::rotation::{RotatingLog, Scheme};
-use crate::time::{Micros, SECOND, get_now, parse_duration, sleep_until};
+use crate::time::{Micros, SECOND, get_current_time, parse_duration, sleep_until};
 use anyhow::Result;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -39,7 +39,7 @@ pub fn run_writer(schedule: &Schedule, options: &WriterOptions) -> Result<()> {
     let mut logs = [open_log(0)?, open_log(1)?];
     let ticks_per_rotation = (options.rotation_interval / TICK).max(SECOND / TICK) as usize;
 
-    let first_tick = schedule.get_tick(get_now() - clock_offset);
+    let first_tick = schedule.get_tick(get_current_time() - clock_offset);
     let mut next_trace =
         schedule.get_first_trace(schedule.get_tick_end(first_tick) - TICK - MAX_TRACE_DURATION);
     let mut pending: BTreeMap<usize, Vec<Event>> = BTreeMap::new();
@@ -59,7 +59,8 @@ pub fn run_writer(schedule: &Schedule, options: &WriterOptions) -> Result<()> {
                 log.append(batch.as_bytes())?;
                 log.sync()?;
             }
-            journal.set_state(tick, TickState::Synced { lag: get_now() - clock_offset - tick_end })?;
+            journal
+                .set_state(tick, TickState::Synced { lag: get_current_time() - clock_offset - tick_end })?;
         }
         for (index, log) in logs.iter_mut().enumerate() {
             let is_due = (tick + 7 * node as usize + 13 * index).is_multiple_of(ticks_per_rotation);

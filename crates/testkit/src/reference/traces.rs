@@ -5,7 +5,7 @@ use super::rows::add_to_rows;
 use super::{DEFAULT_CLOCK_SKEW, Expected, ExpectedLine, ExpectedTrace, Reference, ScannedEvent};
 use crate::Query;
 use crate::answer::Certainty;
-use crate::time::{Micros, SECOND, get_now};
+use crate::time::{Micros, SECOND, get_current_time};
 use anyhow::Result;
 use insitu_formats::normalize_trace_id;
 use rayon::prelude::*;
@@ -101,7 +101,8 @@ impl Reference {
     fn match_trace(&self, pattern: &Pattern, query: &Query, trace: &[StepEvent]) -> Option<ExpectedTrace> {
         let events: Vec<Occurrence> = trace.iter().map(|event| event.occurrence).collect();
         let match_time = pattern.get_match_time(&events).filter(|time| query.window.contains(time))?;
-        let is_absence_certain = self.missing_nodes.is_empty() && match_time + DEFAULT_SETTLE <= get_now();
+        let is_absence_certain =
+            self.missing_nodes.is_empty() && match_time + DEFAULT_SETTLE <= get_current_time();
         let assumptions = Assumptions {
             clock_skew: query.clock_skew.unwrap_or(DEFAULT_CLOCK_SKEW),
             absence: if is_absence_certain { Certainty::Certain } else { Certainty::Possible },

@@ -1,11 +1,11 @@
 //! Proof that the promise checker notices a broken promise: each fault changes a right answer.
 
 use super::Run;
-use crate::support::share_machine;
+use crate::support::{LONG_STALL_TIMEOUT, share_machine};
 use insitu_testkit::Answer;
 use insitu_testkit::answer::{Certainty, NodeStatus, Status, TimeRange, Trace};
 use insitu_testkit::checker::{Probe, Promise, Record, Request};
-use insitu_testkit::time::{SECOND, get_now, sleep_until};
+use insitu_testkit::time::{SECOND, get_current_time, sleep_until};
 
 const LIMIT: usize = 30;
 
@@ -170,15 +170,19 @@ fn checker_catches_planted_faults() {
     let _machine = share_machine();
     let mut run = Run::start(3, 5 * SECOND, "");
     run.run_under_faults(3, |_| Ok(()));
-    sleep_until(get_now() + SECOND / 10);
+    sleep_until(get_current_time() + SECOND / 10);
     let (schedule, evidence) = (&run.schedule, run.load_evidence());
     let check_faults = |probe, limit, prepare_answer: fn(&mut Answer), faults: &[Fault]| {
-        let start = get_now();
+        let start = get_current_time();
         let request =
             Request { probe, window: schedule.start..start, limit, clock_skew: None, plan: Vec::new() };
-        let query = request.to_query(schedule).with_arguments(&["--stall-timeout=30s", "--settle=1h"]);
+        let query = request.to_query(schedule).with_arguments(&[
+            "--stall-timeout",
+            LONG_STALL_TIMEOUT,
+            "--settle=1h",
+        ]);
         let mut answer = run.cluster.client.run_query(&query).unwrap();
-        let period = start..get_now();
+        let period = start..get_current_time();
         prepare_answer(&mut answer);
         let find_violation = |mut answer: Answer| {
             answer.summary.returned = (answer.lines.len() + answer.traces.len() + answer.rows.len()) as u64;
