@@ -1,7 +1,7 @@
 //! The parsed form of one event.
 
-use crate::Level;
 use crate::limits::{MAX_FRAME_BYTES, MIN_CUT_BYTES};
+use crate::{Level, Skeleton};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -118,12 +118,15 @@ pub struct Event<'a> {
     pub parent_span_id: Option<&'a [u8]>,
     /// See [`Event::fields`].
     pub fields: &'a [Field<'a>],
+    /// Set if the event was recognised as a variation of an earlier one, so that a consumer can reuse its work.
+    pub skeleton: Option<&'a Skeleton>,
 }
 
 impl<'a> Event<'a> {
     /// Every value of the event, the message and the timestamp text included. A bare word matches the
     /// event exactly if it occurs in one of these values. A name can repeat, as for the elements of an
-    /// array. At most one field has each role other than [`Role::Other`].
+    /// array. At most one field has each role other than [`Role::Other`]. The message and the service are the
+    /// values of the fields with those roles.
     pub fn fields(&self) -> impl Iterator<Item = Field<'a>> + '_ {
         self.fields.iter().copied()
     }

@@ -11,6 +11,7 @@
 //! 2. `parse` picks a parser by the look of the text: one of `structured`, or `text`. No file is sniffed.
 //! 3. The parser adds the values that it finds to a `fields::record::Record`, which chooses the ones that
 //!    supply the time, level, message, service and IDs.
+//!    Most lines skip these two steps, because they match the `skeleton` of an earlier line.
 //! 4. `time::clock` supplies what the timestamp leaves out, and converts it to UTC.
 //!
 //! Values borrow the input or an arena that is reset for each event, so a usual event allocates nothing.
@@ -38,6 +39,7 @@ pub mod limits;
 mod parse;
 mod reader;
 pub mod scan;
+mod skeleton;
 mod structured;
 mod text;
 mod time;
@@ -47,5 +49,6 @@ pub use event::{EnvelopeFormat, Event, Field, LineFormat, Micros, Resolution, Ro
 pub use format::{Format, FormatConfig, FormatError, PARSER_VERSION};
 pub use level::Level;
 pub use reader::EventReader;
+pub use skeleton::{Skeleton, Variability};
 pub use time::clock::ReadState;
 pub use trace_id::{fingerprint_trace_id, normalize_trace_id};

@@ -7,9 +7,10 @@ use crate::framing::envelope::Envelope;
 use crate::framing::frame::{Frame, Framer, Piece};
 use crate::framing::line::{Line, decode_text, trim_line};
 use crate::framing::stack_trace;
+use crate::skeleton::SkeletonCache;
 use crate::structured::otlp;
 use crate::time::clock::{Clock, ReadState};
-use crate::{Event, Format, Micros, TimeSource, parse};
+use crate::{Event, Format, Micros, Skeleton, TimeSource, parse};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use std::ops::{ControlFlow, Range};
@@ -25,6 +26,7 @@ pub struct EventReader {
     classifier: Classifier,
     clock: Clock,
     arena: Bump,
+    skeletons: SkeletonCache,
 }
 
 /// Where an event is in the reader's input.
@@ -39,7 +41,8 @@ impl EventReader {
     /// `modified` is the file's modification time, which supplies a missing year or timestamp.
     pub fn new(format: Arc<Format>, modified: Micros, state: ReadState) -> EventReader {
         let clock = Clock::new(&format, modified, state);
-        EventReader { classifier: Classifier::new(format), clock, arena: Bump::new() }
+        let skeletons = SkeletonCache::new(&format);
+        EventReader { skeletons, classifier: Classifier::new(format), clock, arena: Bump::new() }
     }
 
     /// Visits the events of each whole frame in `bytes`, which starts at a frame, and returns the length of
@@ -54,6 +57,11 @@ impl EventReader {
         mut visit: impl FnMut(&Event<'_>) -> ControlFlow<()>,
     ) -> usize {
         self.read_frames(bytes, is_end, &mut visit)
+    }
+
+    /// Lets the reader keep skeletons of about `capacity_bytes`, which pays for long input with many kinds of line.
+    pub fn set_skeleton_capacity(&mut self, capacity_bytes: usize) {
+        self.skeletons.table.capacity_bytes = capacity_bytes;
     }
 
     /// The state after the last frame that was read.
@@ -115,8 +123,7 @@ impl EventReader {
     fn read_lines(&mut self, bytes: &[u8], frame: &Frame, visit: &mut impl FnMut(&Event<'_>)) {
         let part = frame.range.start..frame.text_end;
         let raw = &bytes[part.clone()];
-        let syntax = &self.classifier.format.syntax;
-        if let (Syntax::Auto, Some(records)) = (syntax, otlp::split_batch(raw)) {
+        if let (Syntax::Auto, Some(records)) = (&self.classifier.format.syntax, otlp::split_batch(raw)) {
             for (index_in_frame, batch_record) in records.iter().enumerate() {
                 self.arena.reset();
                 let mut record = Record::new(&self.arena, &mut self.classifier.names);
@@ -124,15 +131,15 @@ impl EventReader {
                 let part = part.start + batch_record.range.start..part.start + batch_record.range.end;
                 let parts = std::slice::from_ref(&part);
                 let location = Location { frame, index_in_frame, parts, raw: &bytes[part.clone()] };
-                emit_event(&mut record, location, &mut self.clock, visit);
+                emit_event(&mut record, None, location, &mut self.clock, visit);
             }
             return;
         }
         self.arena.reset();
-        let mut record = Record::new(&self.arena, &mut self.classifier.names);
-        parse::add_fields(&mut record, syntax, decode_text(raw, frame.has_color, &self.arena));
+        let EventReader { classifier, clock, arena, skeletons } = self;
+        let text = decode_text(raw, frame.has_color, arena);
         let location = Location { frame, index_in_frame: 0, parts: std::slice::from_ref(&part), raw };
-        emit_event(&mut record, location, &mut self.clock, visit);
+        TextParser { classifier, clock, arena, skeletons }.parse(None, text, location, visit);
     }
 
     fn read_pieces(
@@ -145,10 +152,8 @@ impl EventReader {
         pieces.sort_by_key(|piece| piece.event_index);
         for (index_in_frame, pieces) in pieces.chunk_by(|a, b| a.event_index == b.event_index).enumerate() {
             self.arena.reset();
-            let arena = &self.arena;
-            let mut record = Record::new(arena, &mut self.classifier.names);
-            pieces[0].envelope.add_fields(&mut record);
-            parse::add_fields(&mut record, &self.classifier.format.syntax, join_output(pieces, arena));
+            let EventReader { classifier, clock, arena, skeletons } = self;
+            let text = join_output(pieces, arena);
             let parts = collect_parts(pieces, arena);
             let raw = match parts {
                 [part] => &bytes[part.clone()],
@@ -156,7 +161,56 @@ impl EventReader {
                     &parts.iter().map(|part| &bytes[part.clone()]).collect::<Vec<_>>().concat(),
                 ),
             };
-            emit_event(&mut record, Location { frame, index_in_frame, parts, raw }, &mut self.clock, visit);
+            let location = Location { frame, index_in_frame, parts, raw };
+            TextParser { classifier, clock, arena, skeletons }.parse(
+                Some(&pieces[0].envelope),
+                text,
+                location,
+                visit,
+            );
+        }
+    }
+}
+
+/// The parts of an [`EventReader`], while its arena is borrowed.
+struct TextParser<'a> {
+    classifier: &'a mut Classifier,
+    clock: &'a mut Clock,
+    arena: &'a Bump,
+    skeletons: &'a mut SkeletonCache,
+}
+
+impl TextParser<'_> {
+    /// Visits the event whose decoded lines are `text`.
+    #[inline(always)]
+    fn parse(
+        self,
+        envelope: Option<&Envelope<'_>>,
+        text: &[u8],
+        location: Location<'_>,
+        visit: &mut impl FnMut(&Event<'_>),
+    ) {
+        let mut record = Record::new(self.arena, &mut self.classifier.names);
+        if let Some(envelope) = envelope {
+            envelope.add_fields(&mut record);
+        }
+        let SkeletonCache { table, admission } = self.skeletons;
+        let key = table.create_key(&record, text);
+        let skeleton = key.and_then(
+            #[inline(always)]
+            |key| table.add_fields(key, &mut record, text),
+        );
+        let mut created = None;
+        if skeleton.is_none() {
+            parse::add_fields(&mut record, &self.classifier.format.syntax, text);
+            if let Some(key) = key.filter(|&key| admission.count_miss(key, table)) {
+                created = table.create_skeleton(key, &record, text).map(|skeleton| (key, skeleton));
+            }
+        }
+        emit_event(&mut record, skeleton, location, self.clock, visit);
+        drop(record);
+        if let Some((key, skeleton)) = created {
+            table.insert(key, skeleton);
         }
     }
 }
@@ -164,6 +218,7 @@ impl EventReader {
 #[inline(always)]
 fn emit_event(
     record: &mut Record<'_>,
+    skeleton: Option<&Skeleton>,
     location: Location<'_>,
     clock: &mut Clock,
     visit: &mut impl FnMut(&Event<'_>),
@@ -189,6 +244,7 @@ fn emit_event(
         span_id: canonical.span_id,
         parent_span_id: canonical.parent_span_id,
         fields: &record.fields,
+        skeleton,
     });
 }
 

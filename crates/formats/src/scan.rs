@@ -59,6 +59,23 @@ pub fn find_any<const N: usize>(bytes: &[u8], start: usize, needles: [u8; N]) ->
     )
 }
 
+/// The index of the first byte at or after `start` that is at most `max_byte`, or `bytes.len()`. It is made for
+/// distances of a line's length.
+#[inline(always)]
+pub fn find_at_most(bytes: &[u8], start: usize, max_byte: u8) -> usize {
+    let match_block = |block: u8x16| block.min(u8x16::splat(max_byte)).simd_eq(block).to_bitmask();
+    let (groups, _) = bytes[start..].as_chunks::<64>();
+    for (index, group) in groups.iter().enumerate() {
+        let load = |index: usize| u8x16::from_array(group.as_chunks().0[index]);
+        if match_block(load(0).min(load(1)).min(load(2).min(load(3)))) != 0 {
+            let mask =
+                (0..4).fold(0, |mask, index| mask | u64::from(match_block(load(index))) << (16 * index));
+            return start + 64 * index + mask.trailing_zeros() as usize;
+        }
+    }
+    find_match(bytes, start + 64 * groups.len(), match_block)
+}
+
 /// The index of the first ASCII digit at or after `start`, or `bytes.len()`.
 #[inline(always)]
 pub fn find_digit(bytes: &[u8], start: usize) -> usize {

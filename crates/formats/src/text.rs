@@ -24,6 +24,7 @@ pub fn add_fields<'a>(record: &mut Record<'a>, text: &'a [u8], line_length: usiz
     let line = &text[..line_length];
     let header = Header::parse(line);
     record.format = if header.syslog.is_some() { LineFormat::Syslog } else { LineFormat::Text };
+    record.depends_on_digits |= header.has_second_timestamp;
     let message = &text[header.message_start..];
     if header.message_start > 0 && line_length == text.len() && add_structured_message(record, message) {
         // A record inside a syslog line knows its own service, and its time has a year and a zone.

@@ -259,6 +259,11 @@ impl EventStream {
         }
     }
 
+    /// See [`EventReader::set_skeleton_capacity`].
+    pub fn set_skeleton_capacity(&mut self, capacity_bytes: usize) {
+        self.parser.set_skeleton_capacity(capacity_bytes);
+    }
+
     pub fn get_stage(&self) -> Stage {
         self.stage
     }

@@ -71,8 +71,13 @@ impl<'a> Canonical<'a> {
         Some(())
     }
 
+    /// Whether [`Canonical::finish`] has nothing to combine.
+    pub fn is_self_contained(&self) -> bool {
+        self.nanoseconds.is_none() && self.carried_span_ids == [None; 2]
+    }
+
     /// Combines the values that come from several fields. Call it after the last field.
-    #[inline]
+    #[inline(always)]
     pub fn finish(&mut self, arena: &'a Bump) {
         if let (Some(timestamp), Some(nanoseconds)) = (&mut self.timestamp, self.nanoseconds)
             && timestamp.resolution == Resolution::Second

@@ -4,7 +4,7 @@ use crate::fields::canonical::Canonical;
 use crate::fields::name_table::NameTable;
 use crate::fields::names::{Encoding, Meaning, priority};
 use crate::limits::MAX_FIELD_COUNT;
-use crate::scan::parse_decimal;
+use crate::scan::{find_digit, parse_decimal};
 use crate::time::timestamp::Timestamp;
 use crate::{EnvelopeFormat, Field, Level, LineFormat, Role};
 use bumpalo::Bump;
@@ -38,6 +38,9 @@ pub struct Record<'a> {
     suppliers: Suppliers,
     pub format: LineFormat,
     pub envelope: Option<EnvelopeFormat>,
+    /// With other digits, the event could have other fields. For example, a value with digits was not valid for
+    /// its role, or lost it to a later value.
+    pub depends_on_digits: bool,
 }
 
 impl<'a> Record<'a> {
@@ -50,6 +53,7 @@ impl<'a> Record<'a> {
             suppliers: Suppliers::default(),
             format: LineFormat::Json,
             envelope: None,
+            depends_on_digits: false,
         }
     }
 
@@ -111,6 +115,12 @@ impl<'a> Record<'a> {
         }
     }
 
+    /// Adds fields whose roles are already decided.
+    #[inline(always)]
+    pub fn append_fields(&mut self, fields: impl Iterator<Item = Field<'a>>) {
+        self.fields.extend(fields);
+    }
+
     /// Adds unnamed text, whatever the field count.
     pub fn add_column(&mut self, value: &'a [u8]) {
         if !value.is_empty() {
@@ -165,7 +175,9 @@ impl<'a> Record<'a> {
         }
         let index = &mut self.suppliers.field_indexes[role as usize];
         if current_priority > 0 {
-            self.fields[*index as usize].role = Role::Other;
+            let field = &mut self.fields[*index as usize];
+            field.role = Role::Other;
+            self.depends_on_digits |= has_digit(field.value);
         }
         *index = self.fields.len() as u32;
         self.suppliers.priorities[role as usize] = priority;
@@ -189,10 +201,19 @@ impl<'a> Record<'a> {
         if meaning.encoding == Encoding::Nanoseconds {
             self.canonical.nanoseconds =
                 parse_decimal(value).filter(|&nanoseconds| nanoseconds < 1_000_000_000);
+            self.depends_on_digits = true;
             return false;
         }
-        meaning.priority > self.get_priority(meaning.role)
-            && self.canonical.decode(value, meaning, self.arena).is_some()
-            && self.claim_role(meaning.role, meaning.priority)
+        if meaning.priority <= self.get_priority(meaning.role) {
+            return false;
+        }
+        let is_valid = self.canonical.decode(value, meaning, self.arena).is_some();
+        self.depends_on_digits |= !is_valid && has_digit(value);
+        is_valid && self.claim_role(meaning.role, meaning.priority)
     }
+}
+
+#[inline(never)]
+fn has_digit(value: &[u8]) -> bool {
+    find_digit(value, 0) < value.len()
 }

@@ -2,6 +2,7 @@
 
 use crate::escape::{ESCAPE, strip_color};
 use crate::limits::{CUT_SEARCH_BYTES, MAX_FRAME_BYTES};
+use crate::scan::find_at_most;
 use bumpalo::Bump;
 
 const UTF8_BOM: &[u8] = b"\xef\xbb\xbf";
@@ -32,13 +33,16 @@ impl<'a> Line<'a> {
     pub fn find(bytes: &'a [u8], start: usize, is_end: bool) -> Option<Line<'a>> {
         let rest = &bytes[start..];
         let window = &rest[..rest.len().min(MAX_FRAME_BYTES)];
-        let mut has_color = false;
-        for index in memchr::memchr3_iter(b'\n', ESCAPE, 0, window) {
-            let ending = match window[index] {
+        let (mut has_color, mut index) = (false, 0);
+        loop {
+            index = find_at_most(window, index, ESCAPE);
+            let Some(&byte) = window.get(index) else { break };
+            let ending = match byte {
                 b'\n' => Ending::Newline,
                 0 if window[index..].starts_with(&HOLE) => Ending::Cut,
-                byte => {
+                _ => {
                     has_color |= byte == ESCAPE;
+                    index += 1;
                     continue;
                 }
             };

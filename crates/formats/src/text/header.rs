@@ -29,6 +29,8 @@ pub struct Header<'a> {
     pub service: Option<&'a [u8]>,
     pub ids: Option<IdColumn<'a>>,
     pub message_start: usize,
+    /// The level depends on whether a timestamp other than `time` is valid.
+    pub has_second_timestamp: bool,
 }
 
 impl<'a> Header<'a> {
@@ -38,16 +40,7 @@ impl<'a> Header<'a> {
         if header.parse_klog(line).is_some() {
             return header;
         }
-        let priority = syslog::parse_priority(line);
-        let start = priority.map_or(0, |priority| priority.length);
-        let is_rfc5424 = priority.is_some_and(|priority| priority.is_rfc5424);
-        (header.priority_level, header.message_start) = (priority.map(|priority| priority.level), start);
-        if is_rfc5424 && line[start..].starts_with(b"- ") {
-            header.syslog = SyslogHeader::parse_rfc5424(line, start + 1);
-            header.is_level_leading = header.syslog.is_some();
-        } else {
-            header.find_time(line);
-        }
+        let (start, is_rfc5424) = header.parse_priority_and_time(line);
         if let Some((timestamp, range)) = &header.time {
             header.message_start = range.end;
             if is_rfc5424 {
@@ -65,6 +58,33 @@ impl<'a> Header<'a> {
             header.message_start = skip_punctuation(line, header.message_start);
         }
         header
+    }
+
+    /// The `time` that [`Header::parse`] finds.
+    #[inline(never)]
+    pub fn parse_time(line: &[u8]) -> Option<(Timestamp, Range<usize>)> {
+        let line = &line[..line.len().min(MAX_HEADER_BYTES)];
+        let mut header = Header::default();
+        if header.parse_klog(line).is_none() {
+            header.parse_priority_and_time(line);
+        }
+        header.time
+    }
+
+    /// Returns the length of syslog's `<PRI>`, and whether it has RFC 5424's version.
+    #[inline(always)]
+    fn parse_priority_and_time(&mut self, line: &'a [u8]) -> (usize, bool) {
+        let priority = syslog::parse_priority(line);
+        let start = priority.map_or(0, |priority| priority.length);
+        let is_rfc5424 = priority.is_some_and(|priority| priority.is_rfc5424);
+        (self.priority_level, self.message_start) = (priority.map(|priority| priority.level), start);
+        if is_rfc5424 && line[start..].starts_with(b"- ") {
+            self.syslog = SyslogHeader::parse_rfc5424(line, start + 1);
+            self.is_level_leading = self.syslog.is_some();
+        } else {
+            self.find_time(line);
+        }
+        (start, is_rfc5424)
     }
 
     /// `I0507 12:04:17.597069  1 file.go:169] text`, or Tornado's `[I 240507 12:04:17 web:169] text`.
@@ -186,6 +206,7 @@ impl<'a> Header<'a> {
     fn take_inner_level(&mut self, rest: &'a [u8]) -> bool {
         self.level = match rest {
             [b' ', line @ ..] if self.syslog.is_some() => {
+                self.has_second_timestamp = split_klog_level(line).is_some();
                 parse_klog_prefix(line).map(|(level, ..)| (level, &line[..0]))
             }
             [b',', ..] => find_csv_level(rest),
@@ -217,15 +238,21 @@ impl<'a> Header<'a> {
     }
 }
 
-/// The level, the timestamp and the end of the timestamp.
+/// The level that `line` starts with if a digit follows it, and the index of that digit.
 #[inline]
-fn parse_klog_prefix(line: &[u8]) -> Option<(Level, Timestamp, usize)> {
+fn split_klog_level(line: &[u8]) -> Option<(Level, usize)> {
     let (letter, start) = match line {
         [letter @ b'A'..=b'Z', b'0'..=b'9', ..] => (letter, 1),
         [b'[', letter @ b'A'..=b'Z', b' ', b'0'..=b'9', ..] => (letter, 3),
         _ => return None,
     };
-    let level = Level::from_letter(*letter)?;
+    Some((Level::from_letter(*letter)?, start))
+}
+
+/// The level, the timestamp and the end of the timestamp.
+#[inline]
+fn parse_klog_prefix(line: &[u8]) -> Option<(Level, Timestamp, usize)> {
+    let (level, start) = split_klog_level(line)?;
     let (timestamp, length) = Timestamp::parse_prefix(&line[start..])?;
     Some((level, timestamp, start + length))
 }

@@ -3,23 +3,30 @@
 use crate::time::timestamp::{Date, MICROS_PER_SECOND, Timestamp, Zone, count_days, count_seconds};
 use crate::{Micros, Resolution};
 
+#[inline(always)]
+fn parse_three_digits([hundreds, tens, ones]: [u8; 3]) -> Option<Micros> {
+    let values = u32::from_le_bytes([hundreds, tens, ones, b'0']) ^ u32::from_le_bytes(*b"0000");
+    let number =
+        u64::from(values & 0xff) * 100 + u64::from(values >> 8 & 0xff) * 10 + u64::from(values >> 16);
+    ((values | values.wrapping_add(0x0606_0606)) & 0xf0f0_f0f0 == 0).then_some(number as Micros)
+}
+
 /// Parses RFC 3339 in UTC with 3, 6 or 9 fraction digits, and returns its length too.
 #[inline(always)]
 pub fn parse_utc(text: &[u8]) -> Option<(Timestamp, usize)> {
-    let parse_three = |[hundreds, tens, ones]: [u8; 3]| {
-        let parse_digit = |byte: u8| Micros::from(byte.wrapping_sub(b'0'));
-        let (hundreds, tens, ones) = (parse_digit(hundreds), parse_digit(tens), parse_digit(ones));
-        (hundreds.max(tens).max(ones) < 10).then_some(hundreds * 100 + tens * 10 + ones)
-    };
     let (micros, resolution, length) = match *text.get(19..)? {
-        [b'.', a, b, c, b'Z', ..] => (parse_three([a, b, c])? * 1000, Resolution::Millisecond, 24),
+        [b'.', a, b, c, b'Z', ..] => (parse_three_digits([a, b, c])? * 1000, Resolution::Millisecond, 24),
         [b'.', a, b, c, d, e, f, ref rest @ ..] => {
             let length = match *rest {
                 [b'Z', ..] => 27,
-                [g, h, i, b'Z', ..] => parse_three([g, h, i]).map(|_| 30)?,
+                [g, h, i, b'Z', ..] => parse_three_digits([g, h, i]).map(|_| 30)?,
                 _ => return None,
             };
-            (parse_three([a, b, c])? * 1000 + parse_three([d, e, f])?, Resolution::Microsecond, length)
+            (
+                parse_three_digits([a, b, c])? * 1000 + parse_three_digits([d, e, f])?,
+                Resolution::Microsecond,
+                length,
+            )
         }
         _ => return None,
     };

@@ -128,7 +128,7 @@ fn convert_tai64n(text: &[u8]) -> Option<(String, usize)> {
 }
 
 /// Days since the epoch, or `None` if the date does not exist or is outside 1970 to 2199.
-#[inline]
+#[inline(always)]
 pub fn count_days(year: u32, month: u32, day: u32) -> Option<i32> {
     const DAYS_BEFORE_MONTH: [u32; 13] = [0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334, 365];
     if !(1970..2200).contains(&year) || !(1..=12).contains(&month) {

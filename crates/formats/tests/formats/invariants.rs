@@ -30,7 +30,7 @@ pub struct OwnedEvent {
     pub fields: Vec<OwnedField>,
 }
 
-fn copy_event(event: &Event, offset: usize) -> OwnedEvent {
+pub fn copy_event(event: &Event, offset: usize) -> OwnedEvent {
     let copy = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
     let shift = |range: &Range<usize>| range.start + offset..range.end + offset;
     let fields = event.fields().map(|field| OwnedField {
@@ -120,6 +120,8 @@ fn check_event(event: &OwnedEvent, bytes: &[u8]) {
     );
     let message = event.fields.iter().find(|field| field.role == Role::Message);
     assert_eq!(message.map_or("", |field| &field.value), event.message);
+    let service = event.fields.iter().find(|field| field.role == Role::Service);
+    assert_eq!(service.map(|field| &field.value), event.service.as_ref());
     let collect_words = |is_derived: bool| -> HashSet<&str> {
         let fields = event.fields.iter().filter(|field| field.is_derived == is_derived);
         fields

@@ -7,6 +7,7 @@ mod invariants;
 mod layouts;
 mod limits;
 mod properties;
+mod skeletons;
 mod support;
 mod times;
 mod trace_ids;

@@ -1,21 +1,14 @@
 //! Seeded random input.
 
 use crate::invariants::check_invariants;
-use crate::support::{expand_ids, make_format, read};
+use crate::support::{list_example_lines, make_format, read};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::Value;
 
 #[test]
 fn invariants_hold_on_spliced_lines() {
-    let cases = [
-        include_str!("cases/ids.txt"),
-        include_str!("cases/json.txt"),
-        include_str!("cases/servers.txt"),
-        include_str!("cases/text.txt"),
-    ];
-    let cases = expand_ids(&cases.concat()).replace('→', "\t").replace('␛', "\x1b");
-    let lines: Vec<&str> = cases.lines().filter(|line| !line.starts_with(['#', '='])).collect();
+    let lines = list_example_lines();
     let fragments = [
         "\n",
         "\r\n",

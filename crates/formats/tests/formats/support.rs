@@ -34,6 +34,23 @@ pub fn expand_ids(text: &str) -> String {
     text.replace("TRACE_ID", TRACE).replace("SPAN_ID", SPAN)
 }
 
+/// The log lines of all case files.
+pub fn list_example_lines() -> Vec<String> {
+    let cases = [
+        include_str!("cases/ids.txt"),
+        include_str!("cases/json.txt"),
+        include_str!("cases/products.txt"),
+        include_str!("cases/servers.txt"),
+        include_str!("cases/text.txt"),
+    ];
+    let cases = expand_ids(&cases.concat()).replace('→', "\t").replace('␛', "\x1b");
+    cases
+        .lines()
+        .filter(|line| !line.is_empty() && !line.starts_with(['#', '=']))
+        .map(str::to_owned)
+        .collect()
+}
+
 pub fn read_one(line: &str) -> OwnedEvent {
     let mut events = read(expand_ids(line));
     assert_eq!(events.len(), 1, "{line}");

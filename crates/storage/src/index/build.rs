@@ -3,6 +3,8 @@
 mod budget;
 mod collect;
 mod generalize;
+mod mappings;
+mod padded;
 mod shapes;
 mod short_key;
 mod tokens;
@@ -12,16 +14,17 @@ use super::block::{Block, Rows};
 use super::codec::Result;
 use super::decimal::Decimal;
 use super::dictionary::{Dictionary, DictionaryBuilder, Kind, Template};
-use super::directory::{Directory, Entry, get_key};
+use super::directory::{Directory, Entry, get_key, sort_by_directory_key};
 use super::section::SectionWriter;
 use super::segment::{Extent, SegmentWriter};
 use crate::content::{EventStream, Stage, TimeRange};
 use crate::scan_cache::{Chunk, Head};
 use budget::Budget;
-use collect::Collector;
+use collect::{Collector, StreamContext};
 use foldhash::HashMap;
 use generalize::Mapping;
 use insitu_logfiles::ReadError;
+use mappings::apply_mappings;
 use shapes::Shapes;
 
 /// A block ends after the read that brings it to this size, which is just under four reads.
@@ -30,6 +33,8 @@ const BLOCK_BYTES: u64 = 900 << 10;
 const USUAL_BLOCK_COUNT: usize = 36;
 /// A build ends early when it has collected this much.
 const MAX_MEMORY_BYTES: usize = 14 << 20;
+/// The memory for the skeletons of a build's parser.
+const SKELETON_BYTES: usize = 3 << 20;
 
 type ReadResult<T> = std::result::Result<T, ReadError>;
 
@@ -53,6 +58,7 @@ struct DictionaryIds {
 pub struct SegmentBuilder {
     fingerprint_seed: u64,
     collector: Collector,
+    context: StreamContext,
     blocks: Vec<Block>,
     extents: Vec<Extent>,
     max_log_bytes: u64,
@@ -61,7 +67,14 @@ pub struct SegmentBuilder {
 impl SegmentBuilder {
     pub fn new(fingerprint_seed: u64, max_log_bytes: u64) -> SegmentBuilder {
         let collector = Collector::new(fingerprint_seed);
-        SegmentBuilder { fingerprint_seed, collector, blocks: Vec::new(), extents: Vec::new(), max_log_bytes }
+        SegmentBuilder {
+            fingerprint_seed,
+            collector,
+            context: StreamContext::default(),
+            blocks: Vec::new(),
+            extents: Vec::new(),
+            max_log_bytes,
+        }
     }
 
     pub fn get_log_bytes(&self) -> u64 {
@@ -82,7 +95,8 @@ impl SegmentBuilder {
     /// error, the builder has the blocks before it.
     pub fn add_stream(&mut self, stream: &mut EventStream, head: Head, stop: Stop) -> ReadResult<bool> {
         let last_stage = if stop == Stop::AtBoundary { Stage::Finished } else { Stage::LastFrame };
-        self.collector.start_stream();
+        self.context = StreamContext::default();
+        stream.set_skeleton_capacity(SKELETON_BYTES);
         self.add_extent(stream, head, last_stage, false)?;
         if stream.get_stage() < last_stage {
             return Ok(false);
@@ -140,7 +154,7 @@ impl SegmentBuilder {
                 block.has_shared_frames |= located.locator.offset != located.locator.frames.start
                     || located.event.index_in_frame > 0;
                 block.row_count += 1;
-                self.collector.add_event(&located);
+                self.collector.add_event(&located, &mut self.context);
             });
             result.inspect_err(|_| self.discard_blocks(self.blocks.len()))?;
         }
@@ -163,12 +177,13 @@ impl SegmentBuilder {
     pub fn finish(mut self) -> Result<Vec<u8>> {
         let log_bytes = self.get_log_bytes();
         let budget = Budget::new(log_bytes, &self.collector.rows);
+        self.collector.count_values();
         let shapes = Shapes::assign(&self.collector, &budget);
         let mut mappings: Vec<Option<&Mapping>> = vec![None; self.collector.values.len()];
         for (&id, mapping) in shapes.plans.iter().flat_map(|plan| plan.value_ids.iter().zip(&plan.mappings)) {
             mappings[id as usize] = Some(mapping);
         }
-        let numbers = self.apply_mappings(&mappings);
+        let numbers = apply_mappings(&mut self.collector, &self.blocks, &mappings);
         let (dictionary, ids) = self.create_dictionary(&shapes, &mappings);
         let mut writer = SegmentWriter::new(Vec::new(), dictionary);
         let shape_ids = shapes.shape_ids.iter().map(|&id| ids.shapes[id as usize]);
@@ -228,36 +243,6 @@ impl SegmentBuilder {
         Ok(entries)
     }
 
-    /// Adds the tokens that the mappings took out of templates, and returns the numbers of all rows.
-    fn apply_mappings(&mut self, mappings: &[Option<&Mapping>]) -> Vec<Decimal> {
-        let Collector { rows, values, value_ids, numbers: collected_numbers, tokens, .. } =
-            &mut self.collector;
-        let needs_work = |(value, mapping): (&collect::Value, &Option<&Mapping>)| {
-            value.kind == Kind::Number
-                || mapping.is_some_and(|mapping| mapping.number.is_some() || !mapping.tokens.is_empty())
-        };
-        let needs_work: Vec<bool> = values.iter().zip(mappings).map(needs_work).collect();
-        let (mut numbers, mut collected_numbers) = (Vec::new(), collected_numbers.iter().copied());
-        let (mut row_count, mut start) = (0, 0);
-        let mut last_blocks = vec![usize::MAX; values.len()];
-        for (index, block) in self.blocks.iter().enumerate() {
-            row_count += block.row_count as usize;
-            let end = rows[row_count - 1].values_end as usize;
-            tokens.block = index;
-            for id in value_ids[start..end].iter().map(|&id| id as usize).filter(|&id| needs_work[id]) {
-                let Some(mapping) = mappings[id] else { continue };
-                let number =
-                    if values[id].kind == Kind::Number { collected_numbers.next() } else { mapping.number };
-                numbers.extend(number.filter(|_| mapping.kind.has_column()));
-                if std::mem::replace(&mut last_blocks[id], index) != index {
-                    mapping.tokens.iter().for_each(|&token| tokens.add(token));
-                }
-            }
-            start = end;
-        }
-        numbers
-    }
-
     fn create_dictionary(
         &self,
         shapes: &Shapes,
@@ -315,7 +300,7 @@ fn write_directory(
     mut entries: Vec<Entry>,
     block_count: usize,
 ) -> Result<Directory> {
-    entries.sort_unstable();
+    sort_by_directory_key(&mut entries, Entry::get_key);
     let key_count = entries.chunk_by(|left, right| left.get_key() == right.get_key()).count();
     let counts = (key_count as u64, entries.len() as u64, block_count);
     Directory::write(writer, counts, 1, |_| Ok(std::mem::take(&mut entries)))

@@ -89,39 +89,52 @@ impl<'a> Decoder<'a> {
 /// Writes bits from the least significant on.
 #[derive(Default)]
 pub struct BitWriter {
+    /// Only grows. The bytes after the written bits are arbitrary.
     bytes: Vec<u8>,
+    /// The number of whole bytes that are written, and the bits of the next byte.
+    length: usize,
     pending: u64,
     pending_count: u32,
 }
 
 impl BitWriter {
+    const MAX_BIT_COUNT: u32 = 56;
+
     /// `value` has at most `count` bits, and `count` is at most 32.
-    #[inline]
+    #[inline(always)]
     pub fn write_bits(&mut self, value: u32, count: u32) {
-        self.pending |= u64::from(value) << self.pending_count;
-        self.pending_count += count;
-        if self.pending_count >= 32 {
-            self.bytes.extend_from_slice(&(self.pending as u32).to_le_bytes());
-            self.pending >>= 32;
-            self.pending_count -= 32;
+        self.write_long_bits(value.into(), count);
+    }
+
+    /// Stores 8 bytes for any `count` up to [`Self::MAX_BIT_COUNT`], which takes no branch that depends on it.
+    #[inline(always)]
+    fn write_long_bits(&mut self, value: u64, count: u32) {
+        let (word, count) = (self.pending | value << self.pending_count, self.pending_count + count);
+        if self.bytes.len() < self.length + size_of::<u64>() {
+            self.bytes.resize(2 * (self.length + size_of::<u64>()), 0);
         }
+        self.bytes[self.length..][..size_of::<u64>()].copy_from_slice(&word.to_le_bytes());
+        self.length += (count / 8) as usize;
+        (self.pending, self.pending_count) = (word >> (count / 8 * 8), count % 8);
     }
 
     /// Exponential Golomb code of order `order`, for `value < 2^31`.
-    #[inline]
+    #[inline(always)]
     pub fn write_golomb(&mut self, value: u32, order: u32) {
         let shifted = value + (1 << order);
         let width = shifted.ilog2();
-        self.write_bits(1 << (width - order), width - order + 1);
-        self.write_bits(shifted - (1 << width), width);
+        let mut zero_count = width - order;
+        if zero_count + 1 + width > Self::MAX_BIT_COUNT {
+            self.write_bits(0, std::mem::take(&mut zero_count));
+        }
+        let code = u64::from(shifted - (1 << width)) << 1 | 1;
+        self.write_long_bits(code << zero_count, zero_count + 1 + width);
     }
 
     /// Pads the bits to whole bytes, passes them to `consume` and starts again.
     pub fn flush<T>(&mut self, consume: impl FnOnce(&[u8]) -> T) -> T {
-        self.bytes.extend_from_slice(&self.pending.to_le_bytes()[..self.pending_count.div_ceil(8) as usize]);
-        let result = consume(&self.bytes);
-        self.bytes.clear();
-        (self.pending, self.pending_count) = (0, 0);
+        let result = consume(&self.bytes[..self.length + self.pending_count.div_ceil(8) as usize]);
+        (self.length, self.pending, self.pending_count) = (0, 0, 0);
         result
     }
 }

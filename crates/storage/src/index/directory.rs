@@ -21,6 +21,24 @@ pub fn get_key(hash: u64) -> u32 {
     (hash >> (u64::BITS - KEY_BITS)) as u32
 }
 
+/// Sorts `items`, whose order starts with their key. Since keys are hashes, a radix sort takes a quarter of the
+/// instructions of a comparison sort.
+pub fn sort_by_directory_key<T: Copy + Ord>(items: &mut [T], get_key: impl Fn(T) -> u32 + Copy) {
+    /// Bounds the radix sort's buffer.
+    const MAX_RADIX_LENGTH: usize = 1 << 18;
+    if items.is_sorted() {
+        return;
+    }
+    if items.len() > MAX_RADIX_LENGTH {
+        let (lower, _, upper) = items.select_nth_unstable(items.len() / 2);
+        return [lower, upper].into_iter().for_each(|half| sort_by_directory_key(half, get_key));
+    }
+    radsort::sort_by_key(items, |&item| get_key(item));
+    if !items.is_sorted() {
+        items.chunk_by_mut(|&left, &right| get_key(left) == get_key(right)).for_each(<[T]>::sort_unstable);
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Entry(u64);
 
@@ -91,7 +109,7 @@ impl Directory {
             (BitWriter::default(), Vec::new(), (1 << KEY_BITS) / range_count);
         for first_key in (0..range_count).map(|index| index * range_length) {
             let mut entries = get_entries(first_key..first_key + range_length)?;
-            entries.sort_unstable();
+            sort_by_directory_key(&mut entries, Entry::get_key);
             entries.dedup();
             let mut rest = entries.as_slice();
             for page_key in (first_key..first_key + range_length).step_by(1 << directory.page_shift) {
@@ -115,12 +133,13 @@ impl Directory {
     fn encode_run(&mut self, mut previous_key: u32, entries: &[Entry], bits: &mut BitWriter) {
         for group in entries.chunk_by(|left, right| left.get_key() == right.get_key()) {
             bits.write_golomb(group[0].get_key() - previous_key, self.gap_order);
-            bits.write_bits(group[0].get_block(), self.block_bits);
-            for pair in group.windows(2) {
-                bits.write_bits(1, 1);
+            // The bit after each block says whether another follows.
+            let has_more = |index: usize| u32::from(index < group.len());
+            bits.write_bits(group[0].get_block() | has_more(1) << self.block_bits, self.block_bits + 1);
+            for (index, pair) in group.windows(2).enumerate() {
                 bits.write_golomb(pair[1].get_block() - pair[0].get_block() - 1, 0);
+                bits.write_bits(has_more(index + 2), 1);
             }
-            bits.write_bits(0, 1);
             previous_key = group[0].get_key();
             self.key_count += 1;
         }

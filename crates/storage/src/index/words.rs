@@ -11,6 +11,7 @@ pub type Alphabet = u64;
 
 pub const DIGITS: Alphabet = (1 << 10) - 1;
 pub const HEX_DIGITS: Alphabet = (1 << 16) - 1;
+pub const LETTERS: Alphabet = NON_ASCII - 1 - DIGITS;
 const NON_ASCII: Alphabet = 1 << 36;
 /// A shorter word is hashed in a register.
 pub const SHORT_WORD_BYTES: usize = 16;
@@ -65,7 +66,7 @@ pub fn get_word_key(word: &[u8], alphabet: Alphabet) -> u32 {
 
 /// The first [`SHORT_WORD_BYTES`] of `text` in little-endian order, with zeros for those that are missing.
 #[inline(always)]
-pub fn load_short_word(text: &[u8]) -> u128 {
+fn load_short_word(text: &[u8]) -> u128 {
     let length = text.len();
     if let Some(bytes) = text.first_chunk() {
         u128::from_le_bytes(*bytes)
@@ -79,7 +80,7 @@ pub fn load_short_word(text: &[u8]) -> u128 {
     }
 }
 
-/// The directory key of a folded word below [`SHORT_WORD_BYTES`], from its [`load_short_word`].
+/// The directory key of a folded word below [`SHORT_WORD_BYTES`], in little-endian order and padded with zeros.
 #[inline(always)]
 pub fn get_short_word_key(word: u128) -> u32 {
     // Neither constant is valid UTF-8, so no word makes a factor 0.
@@ -146,6 +147,11 @@ pub struct Variables {
 }
 
 impl Variables {
+    /// Whether some word is as long as an ID that [`is_hex_id`] accepts.
+    pub fn may_have_hex_id(&self) -> bool {
+        (self.indexed.lengths | self.unindexed.lengths) & (1 << 16 | 1 << 32) != 0
+    }
+
     pub fn extend(&mut self, other: Variables) {
         self.indexed.extend(other.indexed);
         self.unindexed.extend(other.unindexed);

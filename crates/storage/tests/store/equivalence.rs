@@ -78,6 +78,14 @@ fn random_logs_give_one_answer() {
 }
 
 #[test]
+fn repetitive_logs_give_one_answer() {
+    for seed in 0..get_seed_count(6) {
+        let content = LogGenerator::new(seed).create_repetitive_log(seed as u32 % 6, 1_200_000);
+        check_files(seed, &[("app.log.1".into(), content)], 8);
+    }
+}
+
+#[test]
 fn a_scan_equals_a_direct_parse() {
     for seed in 0..get_seed_count(6) {
         let content = LogGenerator::new(seed).create_log(seed as u32 % 6, 700_000);

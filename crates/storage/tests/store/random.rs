@@ -6,6 +6,7 @@ use insitu_query::syntax::parse_filter;
 use insitu_query::time::{SECOND, Window};
 use insitu_query::words::find_words;
 use rand::prelude::*;
+use regex::bytes::{Captures, Regex};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -155,6 +156,26 @@ impl LogGenerator {
         };
         output.extend_from_slice(line.as_bytes());
         output.push(b'\n');
+    }
+
+    /// Repeats a few lines with other digits and IDs, so that nearly all match the parser's skeletons.
+    pub fn create_repetitive_log(&mut self, style: u32, length: usize) -> Vec<u8> {
+        let models = self.create_log(style, 8_000);
+        let models: Vec<&[u8]> = models.split_inclusive(|&byte| byte == b'\n').collect();
+        let variables = Regex::new(r"(2023-11-15T[0-9:.]+Z)|([0-9a-f]{16,})|[0-9]").unwrap();
+        let mut content = Vec::new();
+        while content.len() < length {
+            let model = models.choose(&mut self.random).unwrap();
+            content.extend_from_slice(&variables.replace_all(model, |captures: &Captures<'_>| {
+                let digits: &[u8] =
+                    if captures.get(2).is_some() { b"0123456789abcdef" } else { b"0123456789" };
+                let vary = |&byte| {
+                    *digits.choose(&mut self.random).filter(|_| captures.get(1).is_none()).unwrap_or(&byte)
+                };
+                captures[0].iter().map(vary).collect::<Vec<u8>>()
+            }));
+        }
+        content
     }
 
     pub fn create_log(&mut self, style: u32, length: usize) -> Vec<u8> {

@@ -1,19 +1,25 @@
 //! The first pass of a build: turns each event into a row and a list of value IDs.
 
 mod fields;
+mod layout;
 mod opaque;
+mod plan;
 mod values;
 
+use super::padded::Padded;
 use super::short_key::ShortCache;
 use super::tokens::Tokens;
 use crate::content::LocatedEvent;
 use crate::index::decimal::Decimal;
 use crate::index::dictionary::{Attributes, FieldKey, Kind};
 pub use fields::ANONYMOUS_FIELD;
-use fields::{Field, FieldCache, MAX_OCCURRENCE, Usage};
+use fields::{Field, MAX_OCCURRENCE};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use insitu_formats::{Event, Micros, Role, TimeSource, fingerprint_trace_id};
+use insitu_formats::scan::find_any;
+use insitu_formats::{Event, Micros, TimeSource, fingerprint_trace_id};
+use layout::{Action, LayoutCache};
+use plan::PlanCache;
 use std::hash::BuildHasher;
 use values::Effect;
 pub use values::{MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, split_prefix};
@@ -39,8 +45,18 @@ pub struct Collector {
     pub numbers: Vec<Decimal>,
     pub tokens: Tokens,
     masked_text: Vec<u8>,
-    field_cache: FieldCache,
+    /// The number of layouts that have been created.
+    layout_count: usize,
     effect_cache: ShortCache<Effect, 2048>,
+}
+
+/// What a collector remembers about the events of one parser, whose name and skeleton IDs no other shares.
+#[derive(Default)]
+pub struct StreamContext {
+    layouts: LayoutCache,
+    plans: PlanCache,
+    /// For a value that needs padding.
+    scratch: Vec<u8>,
 }
 
 fn hash_text(text: &[u8], tag: u8) -> u64 {
@@ -60,7 +76,7 @@ impl Collector {
             numbers: Vec::new(),
             tokens: Tokens::default(),
             masked_text: Vec::new(),
-            field_cache: FieldCache::new(),
+            layout_count: 0,
             effect_cache: ShortCache::default(),
         };
         let targets = FieldKey::ANONYMOUS | FieldKey::ANY_VALUE;
@@ -78,11 +94,6 @@ impl Collector {
             + 3 * (size_of_val(self.values.as_slice()) + self.template_bytes)
     }
 
-    /// Must precede the events of another parser, whose name IDs differ.
-    pub fn start_stream(&mut self) {
-        self.field_cache.clear();
-    }
-
     /// Makes room for `factor` times the rows so far, which saves copies and the allocator's garbage.
     pub fn reserve(&mut self, factor: usize) {
         self.rows.reserve_exact(self.rows.len() * factor);
@@ -97,48 +108,73 @@ impl Collector {
         let discarded_ids = self.value_ids.drain(self.rows.last().map_or(0, |row| row.values_end as usize)..);
         let number_count = discarded_ids.filter(|&id| self.values[id as usize].kind == Kind::Number).count();
         self.numbers.truncate(self.numbers.len() - number_count);
-        self.fields.iter_mut().for_each(|field| field.row_mark = 0);
     }
 
-    /// Returns whether all values are slices of the event's bytes, and whether one is its timestamp.
+    /// Sets the count of each value. Call it after the last row.
+    pub fn count_values(&mut self) {
+        let mut counts = vec![0; self.values.len()];
+        self.value_ids.iter().for_each(|&id| counts[id as usize] += 1);
+        self.values.iter_mut().zip(counts).for_each(|(value, count)| value.count = count);
+    }
+
+    /// Adds `logged`, a value of `event`, to the field `index`. Returns its ID, unless it adds only words.
+    #[inline(always)]
+    fn take_step(
+        &mut self,
+        index: usize,
+        action: Action,
+        logged: &insitu_formats::Field<'_>,
+        event: &Event<'_>,
+        buffer: &[u8],
+        scratch: &mut Vec<u8>,
+    ) -> Option<u32> {
+        match action {
+            Action::AddValue => {
+                Some(self.add_value(index, Padded::new(logged.value, buffer, scratch), event))
+            }
+            Action::Summarize => Some(self.add_opaque_value(index, logged, event)),
+            Action::AddWords => {
+                let text = Padded::new(logged.value, buffer, scratch);
+                self.add_text(index, self.fields[index].text_id, text, event);
+                None
+            }
+        }
+    }
+
+    /// Adds each value of `event`, whose bytes are in `buffer`. Returns whether one is its timestamp.
     #[inline(never)]
-    fn add_fields(&mut self, event: &Event<'_>) -> (bool, bool) {
-        let (mut message, mut service) = (Some(event.message).filter(|text| !text.is_empty()), event.service);
-        let get_offset = |text: &[u8]| text.as_ptr().addr().wrapping_sub(event.raw.as_ptr().addr());
-        let (mut max_offset, mut has_time_field) = (0, false);
-        for field in event.fields {
-            if !field.value.is_empty() {
-                max_offset = max_offset.max(get_offset(field.value));
-            }
-            let is_value = |text: &mut &[u8]| std::ptr::eq(*text, field.value);
-            let usage = match field.role {
-                Role::Time | Role::TraceId | Role::SpanId | Role::ParentSpanId => {
-                    has_time_field |= field.role == Role::Time;
-                    let index = self.find_field(field, Usage::Opaque);
-                    self.add_opaque_value(index, field.value, event);
-                    continue;
-                }
-                Role::Message if message.take_if(is_value).is_some() => Usage::Message,
-                Role::Service if service.take_if(is_value).is_some() => Usage::Service,
-                _ => Usage::Ordinary,
-            };
-            let index = self.find_field(field, usage);
-            self.add_value(index, field.value, event);
+    fn add_values(&mut self, event: &Event<'_>, buffer: &[u8], context: &mut StreamContext) -> bool {
+        let (layout, start) = (self.find_layout(event, &mut context.layouts), self.value_ids.len());
+        for (step, logged) in layout.steps.iter().zip(event.fields) {
+            let id =
+                self.take_step(step.field as usize, step.action, logged, event, buffer, &mut context.scratch);
+            self.value_ids.extend(id);
         }
-        for (text, targets) in [(message, FieldKey::MESSAGE), (service, FieldKey::SERVICE)] {
-            if let Some(text) = text {
-                max_offset = max_offset.max(get_offset(text));
-                let index = self.look_up_field(b"", targets, false);
-                self.add_value(index, text, event);
-            }
+        if let Some(skeleton) = event.skeleton {
+            context.plans.insert(self.create_plan(&layout, event, skeleton, &self.value_ids[start..]));
         }
-        (max_offset < event.raw.len(), has_time_field)
+        layout.has_time_field
     }
 
-    pub fn add_event(&mut self, located: &LocatedEvent<'_, '_>) {
+    pub fn add_event(&mut self, located: &LocatedEvent<'_, '_>, context: &mut StreamContext) {
         let event = located.event;
+        let has_time_field = match event.skeleton.and_then(|skeleton| context.plans.find(skeleton)) {
+            Some(plan) => {
+                self.follow_plan(plan, event, located.buffer, &mut context.scratch);
+                plan.has_time_field
+            }
+            None => self.add_values(event, located.buffer, context),
+        };
+        let mut values = event.fields.iter().rev().map(|field| field.value).filter(|value| !value.is_empty());
+        let is_in_raw =
+            |text: &[u8]| text.as_ptr().addr().wrapping_sub(event.raw.as_ptr().addr()) < event.raw.len();
+        // The values of a skeleton are parts of one text.
+        let is_borrowed = if event.skeleton.is_some() {
+            values.next().is_none_or(is_in_raw)
+        } else {
+            values.all(is_in_raw)
+        };
         let fingerprint = event.trace_id.and_then(|id| fingerprint_trace_id(self.fingerprint_seed, id));
-        let (is_borrowed, has_time_field) = self.add_fields(event);
         let flags = [
             (Attributes::HAS_FINGERPRINT, fingerprint.is_some()),
             (Attributes::HAS_TRACE_ID, event.trace_id.is_some()),
@@ -166,6 +202,13 @@ impl Collector {
 
 /// Whether `raw` is one line in which no escape or colour code can hide a letter or digit.
 fn has_only_simple_escapes(raw: &[u8]) -> bool {
-    memchr::memchr3_iter(b'\\', 0x1b, b'\n', raw)
-        .all(|index| raw[index] == b'\\' && raw.get(index + 1).is_some_and(|next| b"\"\\/ntr".contains(next)))
+    let mut index = 0;
+    loop {
+        index = find_any(raw, index, [b'\\', 0x1b, b'\n']);
+        match raw[index..] {
+            [] => return true,
+            [b'\\', b'"' | b'\\' | b'/' | b'n' | b't' | b'r', ..] => index += 1,
+            _ => return false,
+        }
+    }
 }

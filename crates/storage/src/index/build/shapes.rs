@@ -5,10 +5,10 @@ use super::collect::{ANONYMOUS_FIELD, Collector};
 use super::generalize::{Detail, FieldPlan, MAX_FIELD_TEMPLATES};
 use crate::index::dictionary::{Attributes, Kind};
 use foldhash::HashMap;
-use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use std::cmp::Reverse;
-use std::hash::BuildHasher;
+
+const ANONYMOUS_TEMPLATE: u32 = 0;
 
 pub struct Shapes {
     pub plans: Vec<FieldPlan>,
@@ -48,9 +48,9 @@ impl Shapes {
         }
     }
 
-    /// The anonymous template gets 0.
     fn number_templates(&mut self, collector: &Collector) {
-        let mut ids: HashMap<_, u32> = HashMap::from_iter([((ANONYMOUS_FIELD, Kind::Text, None), 0)]);
+        let mut ids: HashMap<_, u32> =
+            HashMap::from_iter([((ANONYMOUS_FIELD, Kind::Text, None), ANONYMOUS_TEMPLATE)]);
         self.template_ids.resize(collector.values.len(), 0);
         for (&value_id, mapping) in
             self.plans.iter().flat_map(|plan| plan.value_ids.iter().zip(&plan.mappings))
@@ -62,10 +62,13 @@ impl Shapes {
 
     /// Returns false as soon as there are more than `max_count` shapes.
     fn group_rows(&mut self, collector: &Collector, max_count: usize) -> bool {
-        let hash_shape = |attributes: Attributes, templates: &[u32]| {
-            FixedState::default().hash_one((attributes.flags, attributes.level, templates))
-        };
-        let mut table: HashTable<u32> = HashTable::new();
+        let is_anonymous = |&id: &u32| id == ANONYMOUS_TEMPLATE;
+        let has_anonymous = self
+            .template_ids
+            .iter()
+            .zip(&collector.values)
+            .any(|(id, value)| is_anonymous(id) && value.count > 0);
+        let mut table: HashTable<(u64, u32)> = HashTable::new();
         let (mut templates, mut start) = (Vec::new(), 0);
         self.shapes.clear();
         self.shape_ids.clear();
@@ -74,24 +77,25 @@ impl Shapes {
                 [std::mem::replace(&mut start, row.values_end as usize)..row.values_end as usize];
             templates.clear();
             templates.extend(value_ids.iter().map(|&id| self.template_ids[id as usize]));
-            if templates.contains(&0) {
-                templates.retain(|&id| id != 0);
-                templates.push(0);
+            if has_anonymous && templates.iter().any(is_anonymous) {
+                templates.retain(|id| !is_anonymous(id));
+                templates.push(ANONYMOUS_TEMPLATE);
             }
             let hash = hash_shape(row.attributes, &templates);
-            let is_match = |&id: &u32| {
-                self.shapes[id as usize].0 == row.attributes && self.shapes[id as usize].1 == templates
+            let is_match = |&(_, id): &(u64, u32)| {
+                let (attributes, known) = &self.shapes[id as usize];
+                *attributes == row.attributes && *known == templates
             };
-            let id = table.find(hash, is_match).copied().unwrap_or_else(|| {
-                self.shapes.push((row.attributes, templates.clone()));
-                let get_hash =
-                    |&id: &u32| hash_shape(self.shapes[id as usize].0, &self.shapes[id as usize].1);
-                *table.insert_unique(hash, self.shapes.len() as u32 - 1, get_hash).get()
-            });
-            self.shape_ids.push(id);
-            if self.shapes.len() > max_count {
+            if let Some(&(_, id)) = table.find(hash, is_match) {
+                self.shape_ids.push(id);
+                continue;
+            }
+            if self.shapes.len() == max_count {
                 return false;
             }
+            table.insert_unique(hash, (hash, self.shapes.len() as u32), |&(hash, _)| hash);
+            self.shape_ids.push(self.shapes.len() as u32);
+            self.shapes.push((row.attributes, templates.clone()));
         }
         true
     }
@@ -135,6 +139,19 @@ impl Shapes {
         }
         !candidates.is_empty()
     }
+}
+
+#[inline(always)]
+fn hash_shape(attributes: Attributes, templates: &[u32]) -> u64 {
+    let mix = |hash: u64, value: u64| (hash ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+    let (pairs, rest) = templates.as_chunks();
+    let first = u64::from(attributes.flags) << 32 | u64::from(rest.first().copied().unwrap_or(0));
+    mix(
+        pairs
+            .iter()
+            .fold(mix(0, first), |hash, &[low, high]| mix(hash, u64::from(high) << 32 | u64::from(low))),
+        0,
+    )
 }
 
 /// Keeps the smallest numeric columns that fit in `max_bytes`.

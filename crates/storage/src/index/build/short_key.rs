@@ -1,7 +1,11 @@
 //! A cache for short byte strings, whose lookups need no loop and no call.
 
-/// A string of up to 32 bytes with a tag. The overlapping loads cover all its bytes.
-#[derive(Clone, Copy, PartialEq, Eq)]
+use super::padded::Padded;
+
+const MAX_KEY_BYTES: usize = 32;
+
+/// A string of up to [`MAX_KEY_BYTES`] with a tag.
+#[derive(Clone, Copy)]
 pub struct ShortKey {
     words: [u64; 4],
     tag_and_length: u64,
@@ -9,17 +13,10 @@ pub struct ShortKey {
 
 impl ShortKey {
     #[inline(always)]
-    pub fn new(text: &[u8], tag: u32) -> Option<ShortKey> {
-        let length = text.len();
-        let words = if length >= 8 {
-            let load = |start: usize| Some(u64::from_le_bytes(*text[start.min(length - 8)..].first_chunk()?));
-            (length <= 32).then_some([load(0)?, load(8)?, load(16)?, load(24)?])?
-        } else if let (Some(first), Some(last)) = (text.first_chunk(), text.last_chunk()) {
-            [u64::from(u32::from_le_bytes(*first)) << 32 | u64::from(u32::from_le_bytes(*last)), 0, 0, 0]
-        } else {
-            let load = |index: usize| text.get(index).map_or(0, |&byte| u64::from(byte));
-            [load(0) << 16 | load(length / 2) << 8 | load(length.wrapping_sub(1)), 0, 0, 0]
-        };
+    pub fn new(text: Padded<'_>, tag: u32) -> Option<ShortKey> {
+        let length = Some(text.get_text().len()).filter(|&length| length <= MAX_KEY_BYTES)?;
+        let (low, high) = (text.load_exact(0, length as isize), text.load_exact(16, length as isize - 16));
+        let words = [low as u64, (low >> 64) as u64, high as u64, (high >> 64) as u64];
         Some(ShortKey { words, tag_and_length: u64::from(tag) << 32 | length as u64 })
     }
 
@@ -34,7 +31,7 @@ impl ShortKey {
 }
 
 /// Direct-mapped, with `N` slots, which is a power of two.
-pub struct ShortCache<T, const N: usize>(Vec<Slot<T>>);
+pub struct ShortCache<T, const N: usize>(Box<[Slot<T>; N]>);
 
 #[derive(Clone)]
 #[repr(align(64))]
@@ -42,16 +39,17 @@ struct Slot<T>(ShortKey, T);
 
 impl<T: Copy + Default, const N: usize> Default for ShortCache<T, N> {
     fn default() -> ShortCache<T, N> {
-        ShortCache(vec![Slot(ShortKey { words: [0; 4], tag_and_length: u64::MAX }, T::default()); N])
+        let slots = vec![Slot(ShortKey { words: [0; 4], tag_and_length: u64::MAX }, T::default()); N];
+        ShortCache(slots.try_into().ok().expect("there are N slots"))
     }
 }
 
 impl<T: Copy, const N: usize> ShortCache<T, N> {
     #[inline(always)]
-    pub fn get(&self, key: ShortKey) -> Option<T> {
+    pub fn get(&self, key: ShortKey) -> Option<&T> {
         let Slot(known, value) = &self.0[key.get_slot(N)];
         let difference = known.words.iter().zip(key.words).fold(0, |bits, (known, word)| bits | known ^ word);
-        (difference | known.tag_and_length ^ key.tag_and_length == 0).then_some(*value)
+        (difference | known.tag_and_length ^ key.tag_and_length == 0).then_some(value)
     }
 
     pub fn insert(&mut self, key: ShortKey, value: T) {

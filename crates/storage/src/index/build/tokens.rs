@@ -1,6 +1,6 @@
 //! The entries of the word directory while a segment is built.
 
-use crate::index::directory::{Entry, KEY_BITS};
+use crate::index::directory::{Entry, KEY_BITS, sort_by_directory_key};
 use crate::index::words::{Alphabet, DIGITS, Variables, get_length_class, get_word_key};
 use foldhash::HashMap;
 
@@ -112,7 +112,7 @@ impl Tokens {
     /// Leaves out the costliest classes until the rest fits in about `max_bytes`. Returns the sorted entries,
     /// and for each field the mask of the length classes that were left out.
     pub fn finish(mut self, field_count: usize, max_bytes: u64) -> (Vec<Entry>, Vec<u64>) {
-        self.tokens.sort_unstable();
+        sort_by_directory_key(&mut self.tokens, Token::get_key);
         let mut dropped_lengths = vec![0u64; field_count];
         while let excess_bits @ 1.. = self.estimate_bits(|_, _| {}).saturating_sub(8 * max_bytes) {
             let mut class_bits: HashMap<u32, u64> = HashMap::default();

@@ -1,19 +1,24 @@
 //! Splits values into words, and records those that their templates leave out.
 //!
-//! ASCII text is classified 16 bytes at a time, so that most words take no loop over their bytes.
+//! ASCII text is classified 64 bytes at a time into bit masks, so that no word takes a loop over its bytes.
 
-use super::tokens::Tokens;
+use super::padded::{PADDING_BYTES, Padded};
+use super::tokens::{Token, Tokens};
 use crate::index::dictionary::PLACEHOLDER;
 use crate::index::words::{
-    Alphabet, DIGITS, HEX_DIGITS, SHORT_WORD_BYTES, Variables, get_alphabet, get_short_word_key, is_hex_id,
-    load_short_word, visit_words,
+    Alphabet, DIGITS, HEX_DIGITS, LETTERS, SHORT_WORD_BYTES, Variables, get_alphabet, get_short_word_key,
+    is_hex_id, visit_words,
 };
 use insitu_formats::Event;
-use insitu_formats::scan::{find_digit, is_lowercase_hex, match_range, skip_alphanumeric};
+use insitu_formats::scan::{is_lowercase_hex, match_range};
+use std::ops::Range;
 use wide::u8x16;
 
-/// Makes ASCII letters lower case, and leaves digits as they are.
-const CASE_BITS: u128 = u128::from_le_bytes([0x20; SHORT_WORD_BYTES]);
+const WINDOW_BYTES: usize = u64::BITS as usize;
+/// Up to this many bytes are copied by one store.
+const SHORT_COPY_BYTES: usize = 32;
+/// A text that has this many different letters before its end is assumed to have all.
+const MANY_LETTERS: u32 = 18;
 
 /// Appends `text` to `output` with a placeholder for each word that `is_variable` accepts.
 #[inline]
@@ -27,6 +32,97 @@ pub fn mask_words(text: &[u8], output: &mut Vec<u8>, mut is_variable: impl FnMut
         }
     });
     output.extend_from_slice(&text[copied_length..]);
+}
+
+/// Where a value has a short ASCII word that the directory should have.
+pub struct WordSlot {
+    start: usize,
+    length: usize,
+    class: Token,
+}
+
+impl WordSlot {
+    #[inline(always)]
+    pub fn get_token(&self, text: Padded<'_>) -> Token {
+        // Bit 5 makes a letter lower case, and digits have it already. Bit 6 is set only in letters.
+        let word = text.load_exact(self.start, self.length as isize);
+        let folded = word | word >> 1 & u128::from_le_bytes([0x20; SHORT_WORD_BYTES]);
+        self.class.with_key(get_short_word_key(folded))
+    }
+}
+
+/// The words for which [`VariableCollector::mask_digits`] adds tokens. Returns `None` unless they are at the
+/// same offsets, and the variables are the same, for each value that differs from `text` in digits and IDs.
+pub fn find_word_slots(text: &[u8], field: usize, event: &Event<'_>) -> Option<Vec<WordSlot>> {
+    let mut slots = text.is_ascii().then(Vec::new);
+    visit_words(text, |range, alphabet| {
+        let word = &text[range.clone()];
+        if alphabet & DIGITS == 0 {
+            return;
+        }
+        if word.len() < SHORT_WORD_BYTES {
+            let class = Tokens::find_class(&mut Variables::default(), field, word, alphabet);
+            let slot = class.map(|class| WordSlot { start: range.start, length: word.len(), class });
+            slots.iter_mut().zip(slot).for_each(|(slots, slot)| slots.push(slot));
+        } else if !(is_hex_id(word, alphabet) && alphabet & LETTERS != 0 && is_own_id(word, event)) {
+            slots = None;
+        }
+    });
+    slots
+}
+
+/// Whether `word` is the very text that supplies one of the event's IDs.
+fn is_own_id(word: &[u8], event: &Event<'_>) -> bool {
+    let ids = [event.trace_id, event.span_id, event.parent_span_id];
+    find_id(word, ids).and_then(|index| ids[index]).is_some_and(|id| std::ptr::eq(id, word))
+}
+
+/// One bit for each of up to [`WINDOW_BYTES`] bytes.
+#[derive(Default)]
+struct Window {
+    digits: u64,
+    letters: u64,
+    non_ascii: u64,
+}
+
+impl Window {
+    /// Classifies the bytes of `text` from `start` on, which is within it.
+    #[inline(always)]
+    fn new(text: Padded<'_>, start: usize) -> Window {
+        let length = WINDOW_BYTES.min(text.get_text().len() - start);
+        let mut window = Window::default();
+        for (index, &chunk) in text.load::<WINDOW_BYTES>(start).as_chunks().0.iter().enumerate() {
+            let (chunk, shift) = (u8x16::from_array(chunk), 16 * index);
+            let get_bits = |matches: u8x16| u64::from(matches.to_bitmask()) << shift;
+            window.digits |= get_bits(match_range(chunk, b'0', b'9'));
+            window.letters |= get_bits(match_range(chunk | u8x16::splat(0x20), b'a', b'z'));
+            window.non_ascii |= get_bits(chunk);
+            if shift + 16 >= length {
+                break;
+            }
+        }
+        window.truncate(length);
+        window
+    }
+
+    /// `length` is from 1 to [`WINDOW_BYTES`].
+    #[inline(always)]
+    fn truncate(&mut self, length: usize) {
+        let mask = u64::MAX >> (WINDOW_BYTES - length);
+        self.digits &= mask;
+        self.letters &= mask;
+        self.non_ascii &= mask;
+    }
+}
+
+/// Which words of a text are variables.
+#[derive(Clone, Copy)]
+enum Selection {
+    WithDigit,
+    /// `letters` is a superset of the text's ASCII letters.
+    All {
+        letters: Alphabet,
+    },
 }
 
 /// Collects the variable words of one value of `field`.
@@ -44,96 +140,162 @@ impl<'a> VariableCollector<'a> {
 
     /// Adds all words of `text`.
     #[inline]
-    pub fn add_words(&mut self, text: &[u8]) {
-        if !text.is_ascii() {
-            return visit_words(text, |range, alphabet| self.add_word(&text[range], alphabet));
-        }
-        let (letters, mut index) = (get_alphabet(text) & !DIGITS, 0);
-        while let Some(byte) = text.get(index) {
-            if byte.is_ascii_alphanumeric() {
-                index += self.add_first_word(&text[index..], |_| letters);
+    pub fn add_words(&mut self, text: Padded<'_>) {
+        let mut letters = 0;
+        for chunk in text.get_text().chunks(2 * WINDOW_BYTES) {
+            if letters != 0 && Alphabet::count_ones(letters) >= MANY_LETTERS {
+                letters = LETTERS;
+                break;
             }
-            index += 1;
+            letters |= get_alphabet(chunk) & LETTERS;
         }
+        self.add_selected_words(text, Selection::All { letters }, |_| {});
     }
 
-    /// Adds the words of `text` that have a digit, and returns whether there are any. Appends `text` to
-    /// `output` with a placeholder for each.
+    /// Adds the words of `text` that have a digit. If there are any, returns `text` with a placeholder for
+    /// each, in `buffer`.
     #[inline]
-    pub fn mask_digits(&mut self, text: &[u8], output: &mut Vec<u8>) -> bool {
-        if !text.is_ascii() {
-            let mut has_variable = false;
-            mask_words(text, output, |word, alphabet| {
-                if alphabet & DIGITS != 0 {
-                    has_variable = true;
-                    self.add_word(word, alphabet);
-                }
-                alphabet & DIGITS != 0
-            });
-            return has_variable;
+    pub fn mask_digits<'b>(&mut self, text: Padded<'_>, buffer: &'b mut Vec<u8>) -> Option<&'b [u8]> {
+        let text_length = text.get_text().len();
+        if buffer.len() < text_length + PADDING_BYTES {
+            buffer.resize(text_length + PADDING_BYTES, 0);
         }
-        let mut end = 0;
-        while let digit = find_digit(text, end)
-            && digit < text.len()
-        {
-            let start = text[..digit]
-                .iter()
-                .rposition(|byte| !byte.is_ascii_alphabetic())
-                .map_or(0, |index| index + 1);
-            output.extend_from_slice(&text[end..start]);
-            output.push(PLACEHOLDER);
-            end = start + self.add_first_word(&text[start..], get_alphabet);
-        }
-        output.extend_from_slice(&text[end..]);
-        end > 0
+        let output = buffer.as_mut_slice();
+        let (mut copied_length, mut masked_length) = (0, 0);
+        self.add_selected_words(
+            text,
+            Selection::WithDigit,
+            #[inline(always)]
+            |word| {
+                masked_length = copy_range(text, copied_length..word.start, output, masked_length);
+                output[masked_length] = PLACEHOLDER;
+                (copied_length, masked_length) = (word.end, masked_length + 1);
+            },
+        );
+        (copied_length > 0).then_some(())?;
+        let masked_length = copy_range(text, copied_length..text_length, output, masked_length);
+        Some(&output[..masked_length])
     }
 
-    /// Adds the word that the ASCII `text` starts with, and returns its length. `get_letters` returns a
-    /// superset of a word's letters, and has no digit unless the word has one.
+    /// Adds the words of `selection`, and visits their ranges in order.
     #[inline(always)]
-    fn add_first_word(&mut self, text: &[u8], get_letters: impl Fn(&[u8]) -> Alphabet) -> usize {
-        let block = load_short_word(text);
-        let digits = match_range(u8x16::from_array(block.to_le_bytes()), b'0', b'9').to_bitmask();
-        let folded = block | CASE_BITS;
-        let letters = match_range(u8x16::from_array(folded.to_le_bytes()), b'a', b'z').to_bitmask();
-        let length = (digits | letters).trailing_ones() as usize;
-        if length == SHORT_WORD_BYTES {
-            return self.add_long_word(text);
+    fn add_selected_words(
+        &mut self,
+        text: Padded<'_>,
+        selection: Selection,
+        mut visit: impl FnMut(Range<usize>),
+    ) {
+        let (bytes, mut position) = (text.get_text(), 0);
+        while position < bytes.len() {
+            let mut window = Window::new(text, position);
+            // A word at the window's end may go on, so the next window starts with it.
+            let length = WINDOW_BYTES - (window.digits | window.letters).leading_ones() as usize;
+            if window.non_ascii != 0 || length == 0 {
+                break;
+            }
+            window.truncate(length);
+            let words = window.digits | window.letters;
+            let mut starts = match selection {
+                Selection::WithDigit => window.digits,
+                Selection::All { .. } => words,
+            };
+            while starts != 0 {
+                let below = starts.wrapping_sub(1) & !starts;
+                // The addition's carry stops at the end of the word.
+                let after = words.wrapping_add(below + 1) & !words;
+                let start = match selection {
+                    Selection::WithDigit => ((!words & below) << 1 | 1).ilog2(),
+                    Selection::All { .. } => starts.trailing_zeros(),
+                };
+                let (bits, end) = (after - (1 << start), after.trailing_zeros());
+                starts &= !bits;
+                let range = position + start as usize..position + end as usize;
+                let classes = [window.digits & bits != 0, window.letters & bits != 0];
+                self.add_ascii_word(text, range.clone(), classes, selection);
+                visit(range);
+            }
+            position += length;
         }
-        let (word, mask) = (&text[..length], (1 << length) - 1);
-        let alphabet = if digits & mask == 0 { 0 } else { DIGITS }
-            | if letters & mask == 0 { 0 } else { get_letters(word) };
-        if let Some(class) = Tokens::find_class(&mut self.variables, self.field, word, alphabet) {
-            self.tokens.add(class.with_key(get_short_word_key(folded & ((1 << (8 * length)) - 1))));
+        if position < bytes.len() {
+            visit_words(&bytes[position..], |range, alphabet| {
+                if alphabet & DIGITS != 0 || matches!(selection, Selection::All { .. }) {
+                    let range = position + range.start..position + range.end;
+                    self.add_word(&bytes[range.clone()], alphabet);
+                    visit(range);
+                }
+            });
         }
-        length
     }
 
-    /// Like [`Self::add_first_word`], for a word that may be an ID.
-    #[inline(never)]
-    fn add_long_word(&mut self, text: &[u8]) -> usize {
-        let word = &text[..skip_alphanumeric(text, SHORT_WORD_BYTES, [])];
-        let (chunks, rest) = word.as_chunks();
-        let is_mixed_hex = rest.is_empty()
-            && chunks.iter().all(is_lowercase_hex)
-            && matches!(match_range(u8x16::from_array(chunks[0]), b'0', b'9').to_bitmask(), 1..0xffff);
-        self.add_word(word, if is_mixed_hex { HEX_DIGITS } else { get_alphabet(word) });
-        word.len()
+    #[inline(always)]
+    fn add_ascii_word(
+        &mut self,
+        text: Padded<'_>,
+        range: Range<usize>,
+        [has_digit, has_letter]: [bool; 2],
+        selection: Selection,
+    ) {
+        let word = &text.get_text()[range.clone()];
+        if word.len() >= SHORT_WORD_BYTES {
+            let (chunks, rest) = word.as_chunks();
+            let is_hex = has_digit && has_letter && rest.is_empty() && chunks.iter().all(is_lowercase_hex);
+            return self.add_word(word, if is_hex { HEX_DIGITS } else { get_alphabet(word) });
+        }
+        let letters = match selection {
+            _ if !has_letter => 0,
+            Selection::WithDigit => get_alphabet(word),
+            Selection::All { letters } => letters,
+        };
+        let alphabet = letters & LETTERS | if has_digit { DIGITS } else { 0 };
+        if let Some(class) = Tokens::find_class(&mut self.variables, self.field, word, alphabet) {
+            self.tokens.add(WordSlot { start: range.start, length: word.len(), class }.get_token(text));
+        }
     }
 
     /// The event's trace ID is already in the trace directory, and span IDs would fill the word directory.
-    #[inline]
+    #[inline(always)]
     fn add_word(&mut self, word: &[u8], alphabet: Alphabet) {
-        let is_id = |id: Option<&[u8]>| {
-            is_hex_id(word, alphabet)
-                && id.is_some_and(|id| std::ptr::eq(id, word) || id.eq_ignore_ascii_case(word))
-        };
-        if is_id(self.event.trace_id) {
-            self.variables.indexed.insert(word, alphabet);
-        } else if is_id(self.event.span_id) || is_id(self.event.parent_span_id) {
-            self.variables.unindexed.insert(word, alphabet);
-        } else if let Some(token) = Tokens::classify(&mut self.variables, self.field, word, alphabet) {
-            self.tokens.add(token);
+        let ids = [self.event.trace_id, self.event.span_id, self.event.parent_span_id];
+        let id_index = if is_hex_id(word, alphabet) { find_id(word, ids) } else { None };
+        match id_index {
+            Some(0) => self.variables.indexed.insert(word, alphabet),
+            Some(_) => self.variables.unindexed.insert(word, alphabet),
+            None => {
+                if let Some(token) = Tokens::classify(&mut self.variables, self.field, word, alphabet) {
+                    self.tokens.add(token);
+                }
+            }
         }
     }
+}
+
+/// The index in `ids` of the hex ID `word`, in any letter case.
+#[inline]
+fn find_id(word: &[u8], ids: [Option<&[u8]>; 3]) -> Option<usize> {
+    let fold = |chunk: &[u8; 16]| u128::from_le_bytes(*chunk) | u128::from_le_bytes([0x20; 16]);
+    // The IDs of an event have their hex digits in lower case.
+    let is_equal = |id: &[u8]| {
+        id.len() == word.len()
+            && word
+                .as_chunks()
+                .0
+                .iter()
+                .zip(id.as_chunks().0)
+                .all(|(word, id)| fold(word) == u128::from_le_bytes(*id))
+    };
+    ids.into_iter().position(|id| id.is_some_and(is_equal))
+}
+
+/// Copies `range` of `text` to `output` at `position`, and returns the position after it. The padding of
+/// `output` may be overwritten.
+#[inline(always)]
+fn copy_range(text: Padded<'_>, range: Range<usize>, output: &mut [u8], position: usize) -> usize {
+    let end = position + (range.end - range.start);
+    if range.end - range.start <= SHORT_COPY_BYTES {
+        output[position..position + SHORT_COPY_BYTES]
+            .copy_from_slice(text.load::<SHORT_COPY_BYTES>(range.start));
+    } else {
+        output[position..end].copy_from_slice(&text.get_text()[range]);
+    }
+    end
 }

@@ -10,18 +10,6 @@ const MAX_FIELD_COUNT: usize = 1000;
 pub const ANONYMOUS_FIELD: usize = 0;
 /// Later fields of an event with the same name share one text field.
 pub const MAX_OCCURRENCE: u8 = 8;
-/// What a logged value is to the index. One name has a field for each.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Usage {
-    Ordinary,
-    Opaque,
-    Message,
-    Service,
-}
-
-/// By the parser's name ID, the [`Usage`] and whether the value is derived: the first field, or 0 if that is
-/// not known yet.
-pub type FieldCache = Vec<[[u16; 2]; 4]>;
 
 pub struct Field {
     pub key: FieldKey,
@@ -29,7 +17,8 @@ pub struct Field {
     is_opaque: bool,
     /// The number of [`Kind::Exact`] values that contain digits.
     pub exact_count: u32,
-    pub row_count: u32,
+    /// The number of rows with the field, unless it is opaque.
+    pub(super) row_count: u32,
     pub(super) template_bytes: usize,
     /// Some value with digits did not become a [`Kind::Exact`] value.
     pub has_overflowed: bool,
@@ -39,52 +28,35 @@ pub struct Field {
     pub(super) text_id: u32,
     pub(super) number_id: u32,
     pub(super) summary: OpaqueSummary,
-    /// One more than the last row that had the field.
-    pub(super) row_mark: u32,
+    /// The [`Collector::layout_count`] of the last layout that had the field.
+    pub(super) last_layout: usize,
     /// The field for the next occurrence of the name within an event.
     repeat: Option<usize>,
 }
 
 impl Collector {
-    /// The field for `logged`, which is a value of the current event.
-    #[inline(always)]
-    pub(super) fn find_field(&mut self, logged: &insitu_formats::Field<'_>, usage: Usage) -> usize {
-        let entry = self.field_cache.get(usize::from(logged.name_id));
-        let index = match entry.map(|entry| entry[usage as usize][usize::from(logged.is_derived)]) {
-            // The empty name takes the entry of ID 0.
-            Some(index @ 1..) if logged.name_id != 0 || logged.name.is_empty() => usize::from(index),
-            _ => self.find_uncached_field(logged, usage),
-        };
-        debug_assert!(index == ANONYMOUS_FIELD || *self.fields[index].key.name == *logged.name);
-        if self.is_in_current_row(index) { self.find_repeat(index) } else { index }
-    }
-
-    #[inline(always)]
-    fn is_in_current_row(&self, index: usize) -> bool {
-        self.fields[index].row_mark as usize > self.rows.len()
-    }
-
-    #[inline(never)]
-    fn find_uncached_field(&mut self, logged: &insitu_formats::Field<'_>, usage: Usage) -> usize {
-        let canonical_target = match usage {
-            Usage::Message => FieldKey::MESSAGE,
-            Usage::Service => FieldKey::SERVICE,
-            Usage::Ordinary | Usage::Opaque => 0,
-        };
-        let targets =
-            canonical_target | FieldKey::NAMED | if logged.is_derived { 0 } else { FieldKey::ANY_VALUE };
-        let (index, id) =
-            (self.look_up_field(logged.name, targets, usage == Usage::Opaque), usize::from(logged.name_id));
-        if id != 0 || logged.name.is_empty() {
-            self.field_cache.resize(self.field_cache.len().max(id + 1), Default::default());
-            self.field_cache[id][usage as usize][usize::from(logged.is_derived)] =
-                u16::try_from(index).unwrap_or(0);
+    /// The field for the first occurrence of `name` that the newest layout has not used.
+    pub(super) fn find_field(&mut self, name: &[u8], targets: u8, is_opaque: bool) -> usize {
+        let mut index = self.find_first_field(name, targets, is_opaque);
+        while let field = &self.fields[index]
+            && field.last_layout == self.layout_count
+            && field.key.occurrence < MAX_OCCURRENCE
+        {
+            index = match field.repeat {
+                Some(repeat) => repeat,
+                None if self.is_full(targets) => return ANONYMOUS_FIELD,
+                None => {
+                    let key = FieldKey { occurrence: field.key.occurrence + 1, ..field.key.clone() };
+                    let repeat = self.create_field(key, is_opaque);
+                    *self.fields[index].repeat.insert(repeat)
+                }
+            };
         }
         index
     }
 
     /// The field for the first occurrence of `name` in an event.
-    pub(super) fn look_up_field(&mut self, name: &[u8], targets: u8, is_opaque: bool) -> usize {
+    fn find_first_field(&mut self, name: &[u8], targets: u8, is_opaque: bool) -> usize {
         let is_match = |field: &Field| {
             field.key.targets == targets && field.is_opaque == is_opaque && *field.key.name == *name
         };
@@ -100,24 +72,6 @@ impl Collector {
                 *self.field_indexes.insert_unique(hash, index, get_hash).get()
             }
         }
-    }
-
-    /// The first occurrence after the field `index` that the current event has not used.
-    #[inline(never)]
-    fn find_repeat(&mut self, mut index: usize) -> usize {
-        while self.is_in_current_row(index) && self.fields[index].key.occurrence < MAX_OCCURRENCE {
-            let field = &self.fields[index];
-            index = match field.repeat {
-                Some(repeat) => repeat,
-                None if self.is_full(field.key.targets) => return ANONYMOUS_FIELD,
-                None => {
-                    let key = FieldKey { occurrence: field.key.occurrence + 1, ..field.key.clone() };
-                    let repeat = self.create_field(key, field.is_opaque);
-                    *self.fields[index].repeat.insert(repeat)
-                }
-            };
-        }
-        index
     }
 
     /// The anonymous field cannot stand for the message or the service.
@@ -142,7 +96,7 @@ impl Collector {
             text_id,
             number_id,
             summary: OpaqueSummary::default(),
-            row_mark: 0,
+            last_layout: 0,
             repeat: None,
         });
         index

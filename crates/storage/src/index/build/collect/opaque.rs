@@ -1,46 +1,60 @@
 //! Summarizes the words of timestamps and IDs, which get neither a template nor directory entries.
 
 use crate::index::words::{DIGITS, HEX_DIGITS, Variables, visit_words};
-use insitu_formats::Event;
 use insitu_formats::scan::{is_lowercase_hex, match_range};
+use insitu_formats::{Event, Field, Role};
 use wide::u8x16;
+
+/// Loggers that trim trailing zeros write timestamps of several lengths.
+const FORM_COUNT: usize = 4;
 
 /// The values that a field's variables are known to cover.
 #[derive(Default)]
 pub struct OpaqueSummary {
     /// The length of the last hex ID, and whether it was the trace ID.
-    last_id: Option<(usize, bool)>,
-    /// The last other value. All that differ from it only in their digits are covered too.
-    last_text: Vec<u8>,
+    last_id: (usize, bool),
+    /// The last other values, by their length. All that differ from one only in their digits are covered too.
+    last_texts: [Vec<u8>; FORM_COUNT],
 }
 
 impl OpaqueSummary {
-    /// Extends `variables` to cover `text`, which is a value of `event`.
+    /// Returns variables that cover `logged`, which is a value of `event`, unless earlier ones do.
     #[inline(always)]
-    pub fn add(&mut self, variables: &mut Variables, text: &[u8], event: &Event<'_>) {
+    pub fn add(&mut self, logged: &Field<'_>, event: &Event<'_>) -> Option<Variables> {
+        let text = logged.value;
         let is_id = match text.as_chunks() {
             ([low], []) => is_lowercase_hex(low),
             ([high, low], []) => is_lowercase_hex(high) && is_lowercase_hex(low),
             _ => false,
         };
         if is_id {
-            let is_trace_id = event.trace_id.is_some_and(|id| std::ptr::eq(id, text) || id == text);
-            if self.last_id.replace((text.len(), is_trace_id)) != Some((text.len(), is_trace_id)) {
-                let words = if is_trace_id { &mut variables.indexed } else { &mut variables.unindexed };
-                words.insert(text, HEX_DIGITS);
-                words.insert(text, HEX_DIGITS & !DIGITS);
-            }
-        } else if !differs_only_in_digits(text, &self.last_text) {
-            self.add_other(variables, text);
+            let is_trace_id =
+                logged.role == Role::TraceId && event.trace_id.is_some_and(|id| std::ptr::eq(id, text));
+            (self.last_id != (text.len(), is_trace_id)).then(|| self.add_id(text, is_trace_id))
+        } else {
+            let last_text = &mut self.last_texts[text.len() % FORM_COUNT];
+            (!differs_only_in_digits(text, last_text)).then(|| summarize_text(text, last_text))
         }
     }
 
-    #[inline(never)]
-    fn add_other(&mut self, variables: &mut Variables, text: &[u8]) {
-        let widen = |alphabet| if alphabet & DIGITS == 0 { alphabet } else { alphabet | DIGITS };
-        visit_words(text, |range, alphabet| variables.unindexed.insert(&text[range], widen(alphabet)));
-        text.clone_into(&mut self.last_text);
+    #[cold]
+    fn add_id(&mut self, text: &[u8], is_trace_id: bool) -> Variables {
+        self.last_id = (text.len(), is_trace_id);
+        let mut variables = Variables::default();
+        let words = if is_trace_id { &mut variables.indexed } else { &mut variables.unindexed };
+        words.insert(text, HEX_DIGITS);
+        words.insert(text, HEX_DIGITS & !DIGITS);
+        variables
     }
+}
+
+#[inline(never)]
+fn summarize_text(text: &[u8], last_text: &mut Vec<u8>) -> Variables {
+    let mut variables = Variables::default();
+    let widen = |alphabet| if alphabet & DIGITS == 0 { alphabet } else { alphabet | DIGITS };
+    visit_words(text, |range, alphabet| variables.unindexed.insert(&text[range], widen(alphabet)));
+    text.clone_into(last_text);
+    variables
 }
 
 #[inline]

@@ -1,7 +1,8 @@
 //! Finds the provisional template of a value, and records its number and variable words.
 
-use super::fields::{ANONYMOUS_FIELD, Field, MAX_OCCURRENCE};
+use super::fields::{Field, MAX_OCCURRENCE};
 use super::{Collector, hash_text};
+use crate::index::build::padded::Padded;
 use crate::index::build::short_key::ShortKey;
 use crate::index::build::tokens::Token;
 use crate::index::build::variables::VariableCollector;
@@ -26,14 +27,6 @@ pub const SHORT_TEMPLATE_BYTES: usize = 96;
 const SAMPLE_BYTES: usize = 128 << 10;
 
 impl Field {
-    /// Counts the row `row_index`, and returns whether it did not have the field yet.
-    #[inline(always)]
-    fn mark_row(&mut self, row_index: usize) -> bool {
-        let is_first = std::mem::replace(&mut self.row_mark, row_index as u32 + 1) as usize <= row_index;
-        self.row_count += u32::from(is_first);
-        is_first
-    }
-
     /// Whether filters can name the field, and a column of choices would serve them.
     pub fn allows_choices(&self) -> bool {
         !self.key.name.is_empty() && self.key.targets & FieldKey::MESSAGE == 0
@@ -61,6 +54,7 @@ pub struct Value {
     pub field: usize,
     pub kind: Kind,
     pub text: Box<[u8]>,
+    /// The number of rows, once [`Collector::count_values`] has set it.
     pub count: u32,
     pub variables: Variables,
     /// The text before masking, while it has been the same in every row.
@@ -97,13 +91,12 @@ impl Collector {
         self.values.len() as u32 - 1
     }
 
-    fn insert_value(&mut self, field: usize, kind: Kind, text: Box<[u8]>) -> u32 {
-        let hash = hash_text(&text, kind as u8);
+    fn insert_value(&mut self, field: usize, kind: Kind, text: &[u8]) -> u32 {
         self.fields[field].template_bytes += text.len();
-        let id = self.create_value(field, kind, text);
+        let id = self.create_value(field, kind, text.into());
         let get_hash =
             |&id: &u32| hash_text(&self.values[id as usize].text, self.values[id as usize].kind as u8);
-        *self.fields[field].value_ids.insert_unique(hash, id, get_hash).get()
+        *self.fields[field].value_ids.insert_unique(hash_text(text, kind as u8), id, get_hash).get()
     }
 
     #[inline(always)]
@@ -113,68 +106,59 @@ impl Collector {
         self.fields[field].value_ids.find(hash_text(text, kind as u8), is_match).copied()
     }
 
-    /// Adds `text` to the field `index` of the current row.
+    /// Adds `text` to the field `index` of the current row, and returns its value ID.
     #[inline(always)]
-    pub(super) fn add_value(&mut self, index: usize, text: &[u8], event: &Event<'_>) {
-        let is_first = self.fields[index].mark_row(self.rows.len());
-        let id = if let Some(key) = ShortKey::new(text, index as u32)
-            && let Some(effect) = self.effect_cache.get(key)
-        {
-            if effect.has_number {
-                self.numbers.push(effect.number);
-            }
-            if effect.has_token {
-                self.tokens.add(effect.token);
-            }
-            effect.value_id
-        } else {
-            self.add_uncached_value(index, text, event)
+    pub(super) fn add_value(&mut self, index: usize, text: Padded<'_>, event: &Event<'_>) -> u32 {
+        self.fields[index].row_count += 1;
+        let Some(effect) = ShortKey::new(text, index as u32).and_then(|key| self.effect_cache.get(key))
+        else {
+            return self.add_uncached_value(index, text, event);
         };
-        if is_first {
-            self.values[id as usize].count += 1;
-            self.value_ids.push(id);
+        if effect.has_number {
+            self.numbers.push(effect.number);
         }
+        if effect.has_token {
+            self.tokens.add(effect.token);
+        }
+        effect.value_id
     }
 
-    /// Like [`Collector::add_value`], for a timestamp or an ID. An event has one of each.
+    /// Like [`Collector::add_value`], for a timestamp or an ID.
     #[inline(always)]
-    pub(super) fn add_opaque_value(&mut self, index: usize, text: &[u8], event: &Event<'_>) {
-        if index == ANONYMOUS_FIELD {
-            return self.add_anonymous_value(text, event);
-        }
+    pub(super) fn add_opaque_value(
+        &mut self,
+        index: usize,
+        logged: &insitu_formats::Field<'_>,
+        event: &Event<'_>,
+    ) -> u32 {
         let field = &mut self.fields[index];
-        field.mark_row(self.rows.len());
-        let value = &mut self.values[field.text_id as usize];
-        field.summary.add(&mut value.variables, text, event);
-        value.count += 1;
-        self.value_ids.push(field.text_id);
-    }
-
-    #[cold]
-    fn add_anonymous_value(&mut self, text: &[u8], event: &Event<'_>) {
-        self.add_value(ANONYMOUS_FIELD, text, event);
+        if let Some(variables) = field.summary.add(logged, event) {
+            self.values[field.text_id as usize].variables.extend(variables);
+        }
+        field.text_id
     }
 
     #[inline(never)]
-    fn add_uncached_value(&mut self, index: usize, text: &[u8], event: &Event<'_>) -> u32 {
-        let (field, number_count, token_count) =
-            (&self.fields[index], self.numbers.len(), self.tokens.added_count);
+    fn add_uncached_value(&mut self, index: usize, padded: Padded<'_>, event: &Event<'_>) -> u32 {
+        let (field, text) = (&self.fields[index], padded.get_text());
+        let (number_count, token_count) = (self.numbers.len(), self.tokens.added_count);
         let value_id = if field.key.occurrence == MAX_OCCURRENCE {
-            self.add_text(index, field.text_id, text, event)
+            self.add_text(index, field.text_id, padded, event)
         } else if text.len() > SHORT_TEMPLATE_BYTES && text.len() > field.get_max_template_bytes() {
-            self.add_long_value(index, text, event)
-        } else if field.has_overflowed
-            && let Some(number) = Decimal::parse(text)
+            self.add_long_value(index, padded, event)
+        } else if !field.has_overflowed
+            && let Some(id) = self.add_exact_value(index, text)
         {
-            self.add_number(index, number, text, event)
+            id
+        } else if let Some(number) = Decimal::parse(text) {
+            self.add_number(index, number, padded, event)
         } else {
-            self.find_value(index, Kind::Exact, text)
-                .unwrap_or_else(|| self.add_unknown_value(index, text, event))
+            self.add_masked_value(index, padded, event)
         };
         // What becomes of a word as long as an ID depends on the event.
-        if let Some(key) = ShortKey::new(text, index as u32)
+        if let Some(key) = ShortKey::new(padded, index as u32)
             && self.tokens.added_count <= token_count + 1
-            && (text.len() < 16 || self.values[value_id as usize].kind == Kind::Exact)
+            && (text.len() < 16 || !self.values[value_id as usize].variables.may_have_hex_id())
         {
             let effect = Effect {
                 value_id,
@@ -188,62 +172,74 @@ impl Collector {
         value_id
     }
 
-    fn add_long_value(&mut self, index: usize, text: &[u8], event: &Event<'_>) -> u32 {
-        let (prefix, rest) = split_prefix(text, self.fields[index].get_max_template_bytes());
-        let variables = self.mask_digits(index, prefix, event).unwrap_or_default();
-        let id = self.find_value(index, Kind::Prefix, &self.masked_text);
-        let id =
-            id.unwrap_or_else(|| self.insert_value(index, Kind::Prefix, self.masked_text.as_slice().into()));
-        self.values[id as usize].variables.extend(variables);
+    /// Returns `None` if `text` makes the field overflow.
+    #[inline(always)]
+    fn add_exact_value(&mut self, index: usize, text: &[u8]) -> Option<u32> {
+        self.find_value(index, Kind::Exact, text).or_else(|| {
+            let (field, has_digit) = (&mut self.fields[index], find_digit(text, 0) < text.len());
+            if has_digit && field.exact_count >= MAX_EXACT_VALUES && !field.accepts_choice(text) {
+                field.has_overflowed = true;
+                return None;
+            }
+            field.exact_count += u32::from(has_digit);
+            Some(self.insert_value(index, Kind::Exact, text))
+        })
+    }
+
+    #[inline(never)]
+    fn add_long_value(&mut self, index: usize, text: Padded<'_>, event: &Event<'_>) -> u32 {
+        let (prefix, _) = split_prefix(text.get_text(), self.fields[index].get_max_template_bytes());
+        let (prefix, rest) = text.split_at(prefix.len());
+        let (id, _) = self.add_template(index, [Kind::Prefix; 2], prefix, event);
         self.add_text(index, id, rest, event)
     }
 
-    fn add_number(&mut self, index: usize, number: Decimal, text: &[u8], event: &Event<'_>) -> u32 {
+    fn add_number(&mut self, index: usize, number: Decimal, text: Padded<'_>, event: &Event<'_>) -> u32 {
         self.numbers.push(number);
         self.fields[index].number_bits |= number.0 >> FORMAT_BITS;
         self.add_text(index, self.fields[index].number_id, text, event)
     }
 
     /// Adds all words of `text` to the variables of the value `id`.
-    fn add_text(&mut self, index: usize, id: u32, text: &[u8], event: &Event<'_>) -> u32 {
+    #[inline(never)]
+    pub(super) fn add_text(&mut self, index: usize, id: u32, text: Padded<'_>, event: &Event<'_>) -> u32 {
         let mut collector = VariableCollector::new(&mut self.tokens, index, event);
         collector.add_words(text);
         self.values[id as usize].variables.extend(collector.variables);
         id
     }
 
-    /// Sets `masked_text` to `text` with placeholders for its words with digits, and returns those, if any.
-    fn mask_digits(&mut self, index: usize, text: &[u8], event: &Event<'_>) -> Option<Variables> {
-        let mut collector = VariableCollector::new(&mut self.tokens, index, event);
-        self.masked_text.clear();
-        collector.mask_digits(text, &mut self.masked_text).then_some(collector.variables)
+    fn add_masked_value(&mut self, index: usize, text: Padded<'_>, event: &Event<'_>) -> u32 {
+        let (id, is_new) = self.add_template(index, [Kind::Exact, Kind::Masked], text, event);
+        let (value, text) = (&mut self.values[id as usize], text.get_text());
+        if is_new && value.kind == Kind::Masked {
+            value.only_text = Some(text.into());
+            self.template_bytes += text.len();
+        } else {
+            value.only_text.take_if(|only_text| **only_text != *text);
+        }
+        id
     }
 
-    fn add_unknown_value(&mut self, index: usize, text: &[u8], event: &Event<'_>) -> u32 {
-        let field = &mut self.fields[index];
-        if !field.has_overflowed {
-            let has_digit = find_digit(text, 0) < text.len();
-            if !has_digit || field.exact_count < MAX_EXACT_VALUES || field.accepts_choice(text) {
-                field.exact_count += u32::from(has_digit);
-                return self.insert_value(index, Kind::Exact, text.into());
-            }
-            field.has_overflowed = true;
-            if let Some(number) = Decimal::parse(text) {
-                return self.add_number(index, number, text, event);
-            }
-        }
-        let Some(variables) = self.mask_digits(index, text, event) else {
-            return self.insert_value(index, Kind::Exact, text.into());
-        };
-        let id = self.find_value(index, Kind::Masked, &self.masked_text).unwrap_or_else(|| {
-            let id = self.insert_value(index, Kind::Masked, self.masked_text.as_slice().into());
-            self.values[id as usize].only_text = Some(text.into());
-            self.template_bytes += text.len();
-            id
-        });
-        let value = &mut self.values[id as usize];
-        value.only_text.take_if(|only_text| **only_text != *text);
-        value.variables.extend(variables);
-        id
+    /// Adds the value that has a placeholder for each word of `text` with a digit. Its kind is the first of
+    /// `kinds` if there is no such word, and else the second. Returns its ID and whether it is new.
+    #[inline(never)]
+    fn add_template(
+        &mut self,
+        index: usize,
+        kinds: [Kind; 2],
+        text: Padded<'_>,
+        event: &Event<'_>,
+    ) -> (u32, bool) {
+        let mut buffer = std::mem::take(&mut self.masked_text);
+        let mut collector = VariableCollector::new(&mut self.tokens, index, event);
+        let masked = collector.mask_digits(text, &mut buffer);
+        let variables = collector.variables;
+        let (kind, template) = (kinds[usize::from(masked.is_some())], masked.unwrap_or(text.get_text()));
+        let known_id = self.find_value(index, kind, template);
+        let id = known_id.unwrap_or_else(|| self.insert_value(index, kind, template));
+        self.values[id as usize].variables.extend(variables);
+        self.masked_text = buffer;
+        (id, known_id.is_none())
     }
 }

@@ -1,0 +1,245 @@
+//! Parses a text by comparing it with an earlier one that differs only in digits and hex IDs.
+//!
+//! A program writes few kinds of line, and lines of one kind and length have their fields at the same offsets.
+//! A *skeleton* has the fields of one parsed text as ranges, and the bytes that each position may have without
+//! changing those ranges. A text that stays within them needs only its timestamp parsed.
+//!
+//! The result is always that of the parsers. `variation` has the rules that ensure this.
+
+mod cache;
+mod variation;
+
+pub use cache::SkeletonCache;
+
+use crate::fields::canonical::Canonical;
+use crate::fields::names::priority;
+use crate::fields::record::Record;
+use crate::text::header::Header;
+use crate::time::timestamp::{Date, Timestamp, Zone};
+use crate::{Field, Level, LineFormat, Role};
+use std::mem::{Discriminant, discriminant};
+use std::ops::Range;
+use variation::{CHUNK_BYTES, Variation, is_mixed_hex};
+use wide::u8x16;
+
+const MAX_FIELD_COUNT: usize = 64;
+/// The time and the stream of a container record.
+const ENVELOPE_FIELD_COUNT: usize = 2;
+
+/// How the value of a field can differ between the events of one skeleton.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Variability {
+    Constant,
+    /// A digit may become another digit. A word of 16 or 32 lower-case hex digits, with both digits and
+    /// letters, may become another such word.
+    Digits,
+    Any,
+}
+
+/// What events with the same fields at the same offsets have in common.
+pub struct Skeleton {
+    id: u64,
+    length: usize,
+    /// For each chunk of [`visit_chunks`]: the least value of each byte, and how far above that it may be.
+    bounds: Box<[[u8x16; 2]]>,
+    /// The starts of the chunks that cover the text's hex IDs.
+    id_chunks: Box<[usize]>,
+    /// The number of fields that the record has before the text is parsed.
+    envelope_field_count: usize,
+    fields: Box<[FieldPattern]>,
+    format: LineFormat,
+    level: Option<Level>,
+    /// The message, the service, and the trace, span and parent span IDs.
+    canonical_ranges: [Option<Range<usize>>; 5],
+    /// For plain text: the length of the first line, and the form of its header's timestamp.
+    header: Option<(usize, Option<TimeForm>)>,
+    time_origin: TimeOrigin,
+}
+
+struct FieldPattern {
+    name: Box<[u8]>,
+    value: Range<u16>,
+    name_id: u16,
+    role: Role,
+    is_derived: bool,
+    variability: Variability,
+}
+
+/// All that the rest of a header depends on.
+#[derive(PartialEq)]
+struct TimeForm {
+    range: Range<usize>,
+    date: Discriminant<Date>,
+    zone: Discriminant<Zone>,
+}
+
+impl TimeForm {
+    #[inline]
+    fn new((timestamp, range): &(Timestamp, Range<usize>)) -> TimeForm {
+        TimeForm {
+            range: range.clone(),
+            date: discriminant(&timestamp.date),
+            zone: discriminant(&timestamp.zone),
+        }
+    }
+}
+
+enum TimeOrigin {
+    /// The envelope has the time, or nothing does.
+    OutsideText,
+    Header,
+    Value(Range<usize>),
+}
+
+/// Visits chunks that cover `text`, which has at least [`CHUNK_BYTES`]. The last may overlap the one before it.
+#[inline(always)]
+fn visit_chunks(text: &[u8], mut visit: impl FnMut(u8x16)) {
+    text.as_chunks().0.iter().chain(text.last_chunk()).for_each(|&chunk| visit(u8x16::from_array(chunk)));
+}
+
+/// Where `part` is in `text`, unless it is stored elsewhere.
+fn locate(text: &[u8], part: &[u8]) -> Option<Range<usize>> {
+    let start = if part.is_empty() { 0 } else { part.as_ptr().addr().wrapping_sub(text.as_ptr().addr()) };
+    (start < text.len()).then(|| start..start + part.len())
+}
+
+/// The number of fields that `record` has before its text is parsed, unless they can affect that parse in more
+/// ways than by supplying the time.
+#[inline]
+fn count_envelope_fields(record: &Record<'_>) -> Option<usize> {
+    let count = record.fields.len();
+    (count == 0 || count == ENVELOPE_FIELD_COUNT && record.get_priority(Role::Time) == priority::ENVELOPE)
+        .then_some(count)
+}
+
+impl Skeleton {
+    /// Unique among the skeletons of one reader. Those that are in use have nearly consecutive IDs.
+    #[inline]
+    pub fn get_id(&self) -> u64 {
+        self.id
+    }
+
+    /// `field_index` is an index into the fields of an event with this skeleton.
+    pub fn get_variability(&self, field_index: usize) -> Variability {
+        let index = field_index.checked_sub(self.envelope_field_count);
+        index.map_or(Variability::Any, |index| self.fields[index].variability)
+    }
+
+    /// The skeleton of `text`, which the parsers have added to `record` after `envelope_field_count` fields.
+    fn create(id: u64, record: &Record<'_>, envelope_field_count: usize, text: &[u8]) -> Option<Skeleton> {
+        let Record { format, canonical, .. } = *record;
+        let fields = &record.fields[envelope_field_count..];
+        if record.depends_on_digits || fields.len() > MAX_FIELD_COUNT || !canonical.is_self_contained() {
+            return None;
+        }
+        let line_length = memchr::memchr(b'\n', text).unwrap_or(text.len());
+        let header = match format {
+            LineFormat::Json | LineFormat::Logfmt | LineFormat::Ltsv => None,
+            LineFormat::Text | LineFormat::Syslog | LineFormat::Access => {
+                Some((line_length, Header::parse_time(&text[..line_length]).as_ref().map(TimeForm::new)))
+            }
+            LineFormat::Journal | LineFormat::Otlp | LineFormat::Regex => return None,
+        };
+        let ranges: Vec<Range<usize>> =
+            fields.iter().map(|field| locate(text, field.value)).collect::<Option<_>>()?;
+        let variation = Variation::find(text, format, fields, &ranges)?;
+        let find_supplier = |role| fields.iter().zip(&ranges).find(|(field, _)| field.role == role);
+        let time_origin = match (find_supplier(Role::Time), &header) {
+            (None, _) => TimeOrigin::OutsideText,
+            (Some((field, _)), Some(_)) if field.name.is_empty() && !field.is_derived => TimeOrigin::Header,
+            (Some((_, range)), _) => TimeOrigin::Value(range.clone()),
+        };
+        let Canonical { message, service, trace_id, span_id, parent_span_id, .. } = canonical;
+        let values = [message, service, trace_id, span_id, parent_span_id];
+        let canonical_ranges =
+            [Role::Message, Role::Service, Role::TraceId, Role::SpanId, Role::ParentSpanId]
+                .map(|role| find_supplier(role).map(|(_, range)| range.clone()));
+        // An ID that is spelled in another way than it is logged has no range.
+        if !values
+            .iter()
+            .zip(&canonical_ranges)
+            .all(|(value, range)| *value == range.clone().map(|range| &text[range]))
+        {
+            return None;
+        }
+        let create_pattern = |(field, range): (&Field<'_>, Range<usize>)| FieldPattern {
+            name: field.name.into(),
+            value: range.start as u16..range.end as u16,
+            name_id: field.name_id,
+            role: field.role,
+            is_derived: field.is_derived,
+            variability: variation.get_variability(range),
+        };
+        Some(Skeleton {
+            id,
+            length: text.len(),
+            bounds: variation.get_bounds(),
+            id_chunks: variation.list_id_chunks(),
+            envelope_field_count,
+            fields: fields.iter().zip(ranges).map(create_pattern).collect(),
+            format,
+            level: canonical.level,
+            canonical_ranges,
+            header,
+            time_origin,
+        })
+    }
+
+    fn get_memory_size(&self) -> usize {
+        let name_bytes: usize = self.fields.iter().map(|field| field.name.len().next_multiple_of(8)).sum();
+        size_of::<Skeleton>() + size_of_val(&*self.bounds) + size_of_val(&*self.fields) + name_bytes
+    }
+
+    #[inline(always)]
+    fn is_within_bounds(&self, text: &[u8]) -> bool {
+        let measure_excess =
+            |&chunk, [least, range]: &[u8x16; 2]| (u8x16::from_array(chunk) - *least).saturating_sub(*range);
+        let (Some(last_chunk), [bounds @ .., last_bounds]) = (text.last_chunk(), &*self.bounds) else {
+            return false;
+        };
+        let chunks = text.as_chunks().0.iter().zip(bounds);
+        let excess = chunks.fold(measure_excess(last_chunk, last_bounds), |excess, (chunk, bounds)| {
+            excess | measure_excess(chunk, bounds)
+        });
+        text.len() == self.length
+            && excess == u8x16::ZERO
+            && self
+                .id_chunks
+                .iter()
+                .all(|&start| text[start..].first_chunk::<CHUNK_BYTES>().is_some_and(is_mixed_hex))
+    }
+
+    /// Adds the fields of `text`, which is within the bounds, to `record`. Changes nothing and returns `None`
+    /// if the digits of a timestamp make the parsers take another way.
+    #[inline(always)]
+    fn add_fields<'a>(&'a self, record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
+        let mut header_time = None;
+        if let Some((line_length, form)) = &self.header {
+            header_time = Header::parse_time(&text[..*line_length]);
+            (header_time.as_ref().map(TimeForm::new) == *form).then_some(())?;
+        }
+        let canonical = &mut record.canonical;
+        match &self.time_origin {
+            TimeOrigin::OutsideText => {}
+            TimeOrigin::Header => canonical.timestamp = Some(header_time?.0),
+            TimeOrigin::Value(range) => {
+                canonical.timestamp = Some(Timestamp::parse_value(&text[range.clone()])?)
+            }
+        }
+        let get_value = |index: usize| self.canonical_ranges[index].clone().map(|range| &text[range]);
+        (canonical.message, canonical.service) = (get_value(0), get_value(1));
+        (canonical.trace_id, canonical.span_id, canonical.parent_span_id) =
+            (get_value(2), get_value(3), get_value(4));
+        (canonical.level, record.format) = (self.level, self.format);
+        let create_field =
+            |&FieldPattern { ref name, ref value, name_id, role, is_derived, .. }: &'a FieldPattern| Field {
+                name,
+                name_id,
+                value: &text[value.start.into()..value.end.into()],
+                role,
+                is_derived,
+            };
+        record.append_fields(self.fields.iter().map(create_field));
+        Some(())
+    }
+}

@@ -1,0 +1,144 @@
+//! Finds the skeleton of a text, and creates skeletons for the texts that recur.
+
+use super::variation::CHUNK_BYTES;
+use super::{Skeleton, count_envelope_fields, visit_chunks};
+use crate::fields::record::Record;
+use crate::format::{Format, Syntax};
+use crate::scan::find_digit;
+use hashbrown::HashTable;
+use wide::bytemuck::cast;
+use wide::{u8x16, u16x8};
+
+/// A longer text seldom has the length of an earlier one of its kind.
+const MAX_TEXT_BYTES: usize = 2 << 10;
+/// A reader of fewer texts, such as those of one trace, allocates nothing.
+const WARM_UP_TEXT_COUNT: usize = 16;
+/// The most skeletons with one hash, which differ in bytes that the hash ignores.
+const MAX_CANDIDATE_COUNT: usize = 8;
+const MISS_COUNTER_COUNT: usize = 1 << 13;
+const DEFAULT_CAPACITY_BYTES: usize = 512 << 10;
+/// A full table starts afresh after this many texts without a skeleton, since a program's output changes.
+const MAX_MISSES_WHEN_FULL: usize = 1 << 17;
+
+/// A record borrows the table while the admission counts its text.
+pub struct SkeletonCache {
+    pub table: SkeletonTable,
+    pub admission: Admission,
+}
+
+pub struct SkeletonTable {
+    is_enabled: bool,
+    pub capacity_bytes: usize,
+    skeletons: HashTable<(u64, Box<Skeleton>)>,
+    memory_size: usize,
+    next_id: u64,
+}
+
+/// Decides which texts get a skeleton.
+#[derive(Default)]
+pub struct Admission {
+    /// Direct-mapped by hash: more bits of the hash, and how many texts with it had no skeleton.
+    miss_counters: Vec<(u16, u16)>,
+    /// The texts without a skeleton since the last that was admitted.
+    miss_count: usize,
+}
+
+#[derive(Clone, Copy)]
+pub struct Key {
+    hash: u64,
+    envelope_field_count: usize,
+}
+
+/// Equal for all texts of a skeleton, because it ignores the difference between the bytes from `0` to `f`.
+#[inline(always)]
+fn hash_text(text: &[u8]) -> u64 {
+    let mut sums = u16x8::splat(text.len() as u16);
+    visit_chunks(text, |chunk| {
+        let distances = chunk.saturating_sub(u8x16::splat(b'f')) - u8x16::splat(b'0').saturating_sub(chunk);
+        sums = sums * u16x8::splat(0x9e35) + cast::<_, u16x8>(distances);
+    });
+    let [low, high]: [u64; 2] = cast(sums);
+    let product = u128::from(low ^ 0xff51_afd7_ed55_8ccd) * u128::from(high ^ 0xc4ce_b9fe_1a85_ec53);
+    product as u64 ^ (product >> 64) as u64
+}
+
+impl SkeletonCache {
+    pub fn new(format: &Format) -> SkeletonCache {
+        // A regex or a configured name can look for certain digits.
+        let is_enabled = !matches!(format.syntax, Syntax::Regex(_))
+            && format.configured_names.iter().all(|(name, _)| find_digit(name, 0) == name.len());
+        let (capacity_bytes, skeletons) = (DEFAULT_CAPACITY_BYTES, HashTable::new());
+        let table = SkeletonTable { is_enabled, capacity_bytes, skeletons, memory_size: 0, next_id: 0 };
+        SkeletonCache { table, admission: Admission::default() }
+    }
+}
+
+impl SkeletonTable {
+    /// The key under which to look for the skeleton of `text`, unless `text` cannot have one.
+    #[inline(always)]
+    pub fn create_key(&self, record: &Record<'_>, text: &[u8]) -> Option<Key> {
+        (self.is_enabled && (CHUNK_BYTES..=MAX_TEXT_BYTES).contains(&text.len())).then_some(())?;
+        Some(Key { envelope_field_count: count_envelope_fields(record)?, hash: hash_text(text) })
+    }
+
+    /// If `text` has a skeleton, adds its fields to `record` and returns it.
+    #[inline(always)]
+    pub fn add_fields<'a>(
+        &'a self,
+        key: Key,
+        record: &mut Record<'a>,
+        text: &'a [u8],
+    ) -> Option<&'a Skeleton> {
+        let (_, skeleton) = self.skeletons.find(key.hash, |(hash, skeleton)| {
+            *hash == key.hash
+                && skeleton.envelope_field_count == key.envelope_field_count
+                && skeleton.is_within_bounds(text)
+        })?;
+        skeleton.add_fields(record, text).map(|()| &**skeleton)
+    }
+
+    /// The skeleton of `text`, which the parsers have added to `record`.
+    #[inline(never)]
+    pub fn create_skeleton(&self, key: Key, record: &Record<'_>, text: &[u8]) -> Option<Box<Skeleton>> {
+        Skeleton::create(self.next_id, record, key.envelope_field_count, text).map(Box::new)
+    }
+
+    /// A full table starts afresh.
+    pub fn insert(&mut self, key: Key, skeleton: Box<Skeleton>) {
+        if self.is_full() {
+            (self.skeletons, self.memory_size) = Default::default();
+        }
+        self.memory_size += skeleton.get_memory_size();
+        self.next_id += 1;
+        self.skeletons.insert_unique(key.hash, (key.hash, skeleton), |(hash, _)| *hash);
+    }
+
+    fn is_full(&self) -> bool {
+        self.memory_size >= self.capacity_bytes
+    }
+}
+
+impl Admission {
+    /// Counts a text without a skeleton, and returns whether to create one. The intervals double for each hash,
+    /// so texts that never match cost little.
+    #[inline(never)]
+    pub fn count_miss(&mut self, key: Key, table: &SkeletonTable) -> bool {
+        self.miss_count += 1;
+        if self.miss_count <= WARM_UP_TEXT_COUNT && self.miss_counters.is_empty()
+            || self.miss_count <= MAX_MISSES_WHEN_FULL && table.is_full()
+        {
+            return false;
+        }
+        self.miss_counters.resize(MISS_COUNTER_COUNT, (0, 0));
+        let (counter, tag) =
+            (&mut self.miss_counters[key.hash as usize % MISS_COUNTER_COUNT], (key.hash >> 48) as u16);
+        *counter = (tag, if counter.0 == tag { counter.1.wrapping_add(1) } else { 1 });
+        let is_admitted = counter.1 > 1
+            && counter.1.is_power_of_two()
+            && table.skeletons.iter_hash(key.hash).count() < MAX_CANDIDATE_COUNT;
+        if is_admitted {
+            self.miss_count = 0;
+        }
+        is_admitted
+    }
+}
