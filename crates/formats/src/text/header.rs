@@ -159,19 +159,19 @@ impl<'a> Header<'a> {
             }
             let column = Column::parse(line, index);
             index = column.end;
-            let is_padded = line[index..].starts_with(b"  ") || column.is_delimited;
-            if self.level.is_none()
-                && ((word_count == 0 && self.take_letter_level(&column, column_index > 0 || is_padded))
-                    || self.take_level(&column, is_first_word, word_count == 0))
-            {
-                if self.message_start != column.end {
-                    return;
+            if self.level.is_none() {
+                if (word_count == 0 && self.take_letter_level(line, &column, column_index == 0))
+                    || self.take_level(&column, is_first_word, word_count == 0)
+                {
+                    if self.message_start != column.end {
+                        return;
+                    }
+                    previous = None;
+                    continue;
                 }
-                previous = None;
-                continue;
+                // PHP puts its own name before the level.
+                is_first_word &= column.is_bracketed || column.text == b"PHP";
             }
-            // PHP puts its own name before the level.
-            is_first_word &= column.is_bracketed || column.text == b"PHP";
             match &line[column.start.saturating_sub(1)..column.end] {
                 // The columns between the level and a separator are header, unless they may be a sentence.
                 separator @ (b" -" | b" :" | b" --") if self.level.is_some() && word_count == 0 => {
@@ -210,15 +210,17 @@ impl<'a> Header<'a> {
                 parse_klog_prefix(line).map(|(level, ..)| (level, &line[..0]))
             }
             [b',', ..] => find_csv_level(rest),
-            _ => None,
+            _ => return false,
         };
         self.level.is_some()
     }
 
-    /// Android and others write the level as one letter. `is_set_apart` tells it from the word `I`.
-    fn take_letter_level(&mut self, column: &Column<'a>, is_set_apart: bool) -> bool {
+    /// Android and others write the level as one letter. As the first column, it may also be the word `I`.
+    fn take_letter_level(&mut self, line: &[u8], column: &Column<'a>, is_first: bool) -> bool {
         let [letter] = column.text else { return false };
-        let is_header = self.time.is_some() && self.syslog.is_none() && (column.is_bracketed || is_set_apart);
+        let is_set_apart =
+            column.is_bracketed || column.is_delimited || line[column.end..].starts_with(b"  ");
+        let is_header = self.time.is_some() && self.syslog.is_none() && (is_set_apart || !is_first);
         let Some(level) = Level::from_letter(*letter).filter(|_| is_header) else { return false };
         (self.level, self.message_start) = (Some((level, column.text)), column.end);
         self.is_level_leading = true;
@@ -258,6 +260,7 @@ fn parse_klog_prefix(line: &[u8]) -> Option<(Level, Timestamp, usize)> {
 }
 
 /// In Postgres's CSV log, the level precedes the five characters of the SQLSTATE code.
+#[inline(never)]
 fn find_csv_level(row: &[u8]) -> Option<(Level, &[u8])> {
     let cells = row.split(|&byte| byte == b',');
     let is_code = |cell: &[u8]| cell.len() == 5 && cell.iter().all(u8::is_ascii_alphanumeric);

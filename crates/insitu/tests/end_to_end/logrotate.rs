@@ -27,7 +27,7 @@ const SAMPLE_STRIDE: u64 = 997;
 const CLIENTS_PER_MODE: u64 = 2;
 
 /// The node's name, and its directives besides `rotate`.
-const MODES: [(&str, &str); 10] = [
+const MODES: [(&str, &str); 11] = [
     ("create", "create"),
     ("compress", "create\ncompress"),
     ("delaycompress", "nocreate\ncompress\ndelaycompress"),
@@ -37,6 +37,7 @@ const MODES: [(&str, &str); 10] = [
     ("renamecopy", "renamecopy\ncompress"),
     ("copy", "copy\nrotate 2"),
     ("copytruncate", "copytruncate\ncompress"),
+    ("copytruncate-olddir", "copytruncate\nolddir previous\ncompress\ndelaycompress"),
     // Its writer does not append, so each truncation leaves a hole.
     ("copytruncate-hole", "copytruncate"),
 ];
@@ -80,7 +81,9 @@ impl RotatedNode {
     fn new(root: &Path, name: &'static str, directives: &str) -> RotatedNode {
         let (log_directory, control_directory) =
             (root.join("logs").join(name), root.join("control").join(name));
-        fs::create_dir_all(log_directory.join("archive")).unwrap();
+        for name in ["archive", "previous"] {
+            fs::create_dir_all(log_directory.join(name)).unwrap();
+        }
         fs::create_dir_all(&control_directory).unwrap();
         let (log, request) = (log_directory.join("app.log"), control_directory.join("reopen"));
         File::create(&log).unwrap();
@@ -214,8 +217,10 @@ impl RotatedNode {
             return Vec::new();
         }
         let mut is_on_disk = vec![false; self.written_count.load(SeqCst) as usize];
-        for path in fs::read_dir(&self.log_directory)
-            .unwrap()
+        let directories = [self.log_directory.clone(), self.log_directory.join("previous")];
+        for path in directories
+            .iter()
+            .flat_map(|directory| fs::read_dir(directory).unwrap())
             .map(|entry| entry.unwrap().path())
             .filter(|path| path.is_file())
         {
