@@ -5,6 +5,7 @@ mod errors;
 mod exports;
 mod generate;
 mod index_faults;
+mod isolation;
 mod logrotate;
 mod notices;
 mod operations;

@@ -1,7 +1,7 @@
 //! What the query commands print, and how they end.
 
 use crate::support::{share_machine, start_cluster};
-use insitu_testkit::{LocalCluster, Output, wait_until};
+use insitu_testkit::{Answer, LocalCluster, Output, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::fs::{self, File};
@@ -123,6 +123,41 @@ fn a_saved_result_renders_like_the_live_one() {
             format!("insitu {} '{}'\n\n{}", arguments[0], arguments[1], run(&cluster, arguments).0);
         assert_eq!((shown.exit_code, String::from_utf8(shown.stdout).unwrap()), (0, expected));
     }
+}
+
+#[test]
+fn raw_output_is_the_source_bytes_with_coverage_on_stderr() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let line = b"2026-05-01T10:00:01Z INFO caf\xe9 \x1b[31mred\r\n";
+    fs::create_dir(logs.path().join("alpha")).unwrap();
+    fs::write(logs.path().join("alpha/app.log"), line).unwrap();
+    let cluster = start_cluster(logs.path());
+    let output = cluster.client.run(&["search", "red", SINCE, "--output=raw"]).unwrap();
+    assert_eq!((output.exit_code, output.stdout.as_slice()), (0, line.as_slice()));
+    assert_contains(&output.stderr, &["showing 1 of 1 event", "1/1 nodes"]);
+}
+
+#[test]
+fn an_interrupt_prints_the_summary_of_what_is_covered() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    write_logs(logs.path());
+    let cluster = start_cluster(logs.path());
+    cluster.pause_agent("beta").unwrap();
+    let arguments =
+        ["search", "retrying", SINCE, "--coordinator=alpha", "--stall-timeout=5m", "--output=ndjson"];
+    let child = cluster.client.build_command(&arguments).stdout(Stdio::piped()).stderr(Stdio::null()).spawn();
+    let (child, audit_path) =
+        (child.unwrap(), cluster.get_node_directory("alpha").join("audit/queries.ndjson"));
+    let is_running = || Ok(fs::read_to_string(&audit_path).is_ok_and(|text| text.contains("retrying")));
+    wait_until("the query is running", Duration::from_secs(60), is_running).unwrap();
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    let output = child.wait_with_output().unwrap();
+    let answer =
+        Answer::parse(str::from_utf8(&output.stdout).unwrap(), output.status.code().unwrap()).unwrap();
+    assert_eq!((answer.exit_code, answer.summary.reason.as_deref()), (3, Some("the query was interrupted")));
+    assert!(answer.get_uncovered_nodes().contains(&"beta"));
 }
 
 #[test]
