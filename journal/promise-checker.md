@@ -39,12 +39,31 @@ An independent review found that this rule was right in kind but looser than the
 matches on nodes that had never answered, which cannot have won. It accepted the same placeholder twice. And placeholders that
 filled the limit excused every newer match. Now a placeholder needs a match on `partial` nodes alone, must be distinct, and lowers
 the limit's cutoff to the time of such a match. The run's records were checked again with that rule: 0 violations, with 98
-placeholders. A placeholder's `certain` flag and its position among the other results are still not checked.
+placeholders. That rule only counted placeholders; see the next section.
 
 **Certainty.** The machines' own clocks differ by tens of milliseconds before the shift, which the schedule does not know,
 so a 10 ms gap may be reversed in the agents' time. That is why the report counts only matches with a margin. On one machine
 with no faults, 1,231 of 1,231 true matches are certain. With an agent killed every two seconds or so it is 82% to 86%, and
 on the real machines the share fell with the age of the window. The guess, not verified, is that a restart loses offset history.
+
+## Identifying placeholders
+
+A second review planted 35 faults in right answers. For 9 of them it first turned an answer into the right one for the loss of
+eight of nine nodes during the fetch. The counting rule missed 6 of those 9: a repeated placeholder under another ID, one with a
+time at which nothing matches, placeholders out of order, near misses called `certain`, a placeholder for a trace with events on a
+covered node, and placeholders from nodes that were not lost between rounds. It also missed 5 of the other 26: a wrong `match_time`, an
+absence that is certain before it has settled, a count that includes a missing node, lines excused by a gap in the node's other
+stream, and a `possible` match without a reason.
+
+The checker had not recorded `match_time`, which has microseconds and so nearly identifies a trace. Now each placeholder is resolved to
+an unused trace that matches at exactly that time with events on lost nodes, and then passes every rule for a normal result. If the count
+is exact, the matches on nodes that were lost in the fetch are required too. All 35 faults are caught, and 3 more in `stats`, which the load now sends.
+
+The first version searched all traces near each placeholder's time, and the test of one export of 24,000 traces took 50 s. With one pass that
+lists the candidates by time, it takes under 9 s. That test exists because random faults seldom hit between the join and the
+fetch: 100 s of kills and pauses on 6 local agents gave no placeholder in 1,936 answers, and 70 s on 200 agents gave 4 in 438. Neither run had a violation.
+
+Not checked: the fingerprint in a placeholder's ID, since the checker does not know the cluster's seed, and the order of ties.
 
 ## What the tests found in the engine
 
@@ -64,6 +83,10 @@ A stress test written for it passed on the faulty build too, so the storage crat
 
 ## Where the tests were wrong
 
+- A test of the text output failed once on a loaded machine. With 100 copies on one core, 300 of 300 runs failed, each with a node named `stalled`:
+  threads that read logs have nice 10, and got no CPU for 700 ms. The answers were rightly `partial`, so the test held a speed target. With a
+  stall timeout of 30 s in the tests that are not about stalls, 0 of 300 fail. The failures also showed a real fault: the explanation of a zero
+  asked nodes that the query had missed, and claimed that a step's events lack a trace ID.
 - The check that a trace's `matched` events prove the match assumed that an absence is certain, also with a dead node (seed 40).
 - A dead node that the filter excludes was expected to be `missing` (seed 44). Now the reference reads that node instead, so a wrong exclusion still fails.
 - Up to 64 nodes the planner uses no relays, so the first stall tests paused no relay. The fault tests now override the plan.

@@ -14,6 +14,22 @@ flagship query may cost about 3 KB per node on the network, and the CLI may spen
 The grant costs a second signature check, so an agent remembers the grants that it has verified. Revocation and expiry are checked
 on every request, after that cache.
 
+## Replay
+
+Every node receives the signed query, and an agent remembered only the last 256 queries that had ended. So after 256 others, any node could send
+an old query again until it expired, 10 minutes later. Verification is on every query's critical path.
+
+| Option | Cost | Outcome |
+| --- | --- | --- |
+| A nonce from each node | A round trip | Not built |
+| A short-lived signature of the coordinator | A second verification on every node | Not built |
+| A shorter expiry | Refuses clients whose clock is off, and still allows a replay | Not built |
+| Keep each served query's ID until it expires | One set lookup when a session opens | Chosen |
+
+A query counts as served when it ends, or when a link that got a reply closes. Marking it at the start would refuse the relay that replaces one which
+failed before any reply. The set holds 65,536 queries for each user; past that, everything that expires before the last evicted one counts as served.
+It is not written to disk, so a restarted agent would serve a query once more. A stored lower bound would refuse a user with two machines whose clocks differ.
+
 ## Revocation
 
 Revoking by name alone would burn the name. Revoking "credentials issued before time T" depends on the operator's clock. A grant
