@@ -3,12 +3,14 @@
 mod blocks;
 mod columns;
 mod decide;
+mod groups;
 mod lines;
 mod locate;
 mod output;
 mod plan;
 mod predicates;
 mod prefilter;
+mod projector;
 mod report;
 mod scan;
 mod select;

@@ -78,7 +78,7 @@ impl NodeSnapshot {
                         .for_each(|(sum, count)| *sum += count);
                     continue;
                 }
-                Demand::Groups if plan.is_grouped(task) && output.add_postings(&view) => {}
+                Demand::Groups if plan.is_grouped(task) && output.add_postings(task) => {}
                 demand => {
                     self.report_progress()?;
                     let counts = (demand == Demand::Counts && task.is_contained(view.block))
@@ -132,9 +132,6 @@ impl BlockView<'_> {
     pub fn load_columns(&mut self, columns: &[Column]) -> Result<()> {
         let (plan, shapes) = (self.plan, self.plan.decider.get_shapes());
         if self.task.stored.is_empty() {
-            if columns.contains(&Column::Numbers) {
-                self.reader.needed_templates.get_or_insert_with(|| plan.decider.list_projected_templates());
-            }
             self.reader.load_columns(
                 &plan.segment.reader,
                 &self.snapshot.work,
@@ -193,11 +190,13 @@ impl BlockView<'_> {
             self.find_column_hits()?;
         }
         if task.may_match_without_hits || !self.column_hits.rows.is_empty() {
-            self.select_candidates(matches, counts.is_some())?;
+            let needs_only_shapes =
+                counts.is_some() || task.is_contained(self.block) && output.ignores_times(task.window);
+            self.select_candidates(matches, needs_only_shapes)?;
             if task.unknown_count > task.prefiltered_count {
                 self.decide_matches(matches, verifier);
             }
-            output.move_unprojected(self, matches, verifier);
+            output.move_unprojected(&self.get_rows().shapes, matches, verifier);
         }
         verifier.verify_rows(self, matches, output)?;
         let Some(counts) = counts else { return output.add_matches(self, matches, verifier) };
@@ -228,9 +227,9 @@ impl BlockView<'_> {
     }
 
     /// Replaces `matches` with the rows that may match and are not prefiltered, and loads their columns.
-    fn select_candidates(&mut self, matches: &mut Vec<RowMatch>, is_counting: bool) -> Result<()> {
+    fn select_candidates(&mut self, matches: &mut Vec<RowMatch>, needs_only_shapes: bool) -> Result<()> {
         let (task, table) = (self.task, self.table);
-        let mut columns = if is_counting { Vec::new() } else { self.list_output_columns() };
+        let mut columns = if needs_only_shapes { Vec::new() } else { self.list_output_columns() };
         if task.unknown_count > task.prefiltered_count {
             let infos = &self.plan.decider.predicates.infos;
             columns.extend(infos.iter().any(|info| info.fingerprint.is_some()).then_some(Column::Traces));

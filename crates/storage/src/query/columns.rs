@@ -8,7 +8,7 @@ use crate::index::decimal::{Decimal, DecimalText};
 use crate::index::dictionary::Kind;
 use insitu_query::filter::Test;
 use insitu_query::number::Number;
-use std::sync::OnceLock;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// The hits of the integers and choices below this are cached.
@@ -22,8 +22,6 @@ struct ColumnTest {
     predicates: Vec<usize>,
     /// By value: the complement of its hits, or 0 until they are known.
     cache: Box<[AtomicU64]>,
-    /// By shape: whether its rows have a value in the column.
-    has_value: OnceLock<Vec<bool>>,
 }
 
 /// The tests of one segment, by ascending template.
@@ -33,8 +31,10 @@ pub struct ColumnTests(Vec<ColumnTest>);
 #[derive(Default)]
 pub struct ColumnHits {
     pub columns: NumberColumns,
-    /// A test, the index of a value in its column, and the value's hits. By test, and then by index.
-    values: Vec<(usize, u32, PredicateMask)>,
+    /// The index in its column and the hits of each value that has any, and the range of those for each test.
+    values: Vec<(u32, PredicateMask)>,
+    ranges: Vec<Range<usize>>,
+    /// The row of each value of one column.
     column_rows: Vec<u32>,
     /// The rows that have a hit, in file order.
     pub rows: Vec<u32>,
@@ -56,6 +56,23 @@ impl ColumnTest {
         }
     }
 
+    /// Puts the index and the hits of each value of `column` that has any at the start of `found`, and returns their
+    /// number. No branch depends on a hit.
+    fn list_hits(
+        &self,
+        decider: &Decider<'_>,
+        column: &[Decimal],
+        found: &mut [(u32, PredicateMask)],
+    ) -> usize {
+        let mut count = 0;
+        for (index, &value) in (0..).zip(column) {
+            let hits = self.get_hits(decider, value);
+            found[count] = (index, hits);
+            count += usize::from(hits != 0);
+        }
+        count
+    }
+
     #[inline(never)]
     fn compute_hits(&self, decider: &Decider<'_>, value: Decimal) -> PredicateMask {
         let dictionary = &decider.table.dictionary;
@@ -67,20 +84,6 @@ impl ColumnTest {
         let passed =
             self.predicates.iter().filter(|&&index| passes(&decider.predicates.infos[index].predicate.test));
         passed.fold(0, |hits, &index| hits | get_hit_bit(index))
-    }
-
-    /// Replaces `rows` with those that have a value in the column, without a branch that depends on a row.
-    fn list_rows(&self, decider: &Decider<'_>, shapes: &[u32], rows: &mut Vec<u32>) {
-        let has_value = self.has_value.get_or_init(|| {
-            decider.get_shapes().iter().map(|shape| shape.number_templates.contains(&self.template)).collect()
-        });
-        rows.resize(shapes.len(), 0);
-        let mut count = 0;
-        for (row, &shape) in (0..).zip(shapes) {
-            rows[count] = row;
-            count += usize::from(has_value[shape as usize]);
-        }
-        rows.truncate(count);
     }
 }
 
@@ -101,7 +104,7 @@ impl ColumnTests {
             (!predicates.is_empty()).then(|| {
                 let cache_length = (row_count / ROWS_PER_CACHED_VALUE).min(MAX_CACHED_VALUES);
                 let cache = (0..cache_length).map(|_| AtomicU64::new(0)).collect();
-                ColumnTest { template: template as u32, predicates, cache, has_value: OnceLock::new() }
+                ColumnTest { template: template as u32, predicates, cache }
             })
         };
         ColumnTests(row_counts.into_iter().enumerate().filter_map(create_test).collect())
@@ -118,7 +121,7 @@ impl ColumnTests {
 
 impl ColumnHits {
     pub fn clear(&mut self) {
-        self.values.clear();
+        self.ranges.clear();
         self.rows.clear();
         self.masks.clear();
     }
@@ -130,15 +133,15 @@ impl ColumnHits {
 
     /// Tests the loaded columns, and returns whether any value has a hit.
     pub fn test_columns(&mut self, tests: &ColumnTests, decider: &Decider<'_>) -> bool {
-        for (test_index, test) in tests.0.iter().enumerate() {
-            for (index, &value) in (0..).zip(self.columns.get_column(test.template)) {
-                let hits = test.get_hits(decider, value);
-                if hits != 0 {
-                    self.values.push((test_index, index, hits));
-                }
-            }
+        let mut count = 0;
+        for test in &tests.0 {
+            let (column, start) = (self.columns.get_column(test.template), count);
+            // It only grows, so that it is zeroed only once.
+            self.values.resize(self.values.len().max(start + column.len()), (0, 0));
+            count += test.list_hits(decider, column, &mut self.values[start..]);
+            self.ranges.push(start..count);
         }
-        !self.values.is_empty()
+        count > 0
     }
 
     /// Gives the hits of [`Self::test_columns`] to their rows, which have `shapes`.
@@ -149,15 +152,15 @@ impl ColumnHits {
         shapes: &[u32],
     ) -> Result<()> {
         self.masks.resize(shapes.len(), 0);
-        for values in self.values.chunk_by(|left, right| left.0 == right.0) {
-            let test = &tests.0[values[0].0];
-            test.list_rows(decider, shapes, &mut self.column_rows);
-            ensure(self.column_rows.len() == self.columns.get_column(test.template).len(), "number column")?;
-            for &(_, index, hits) in values {
-                let row = self.column_rows[index as usize];
+        for (test, range) in tests.0.iter().zip(&self.ranges).filter(|(_, range)| !range.is_empty()) {
+            let column_rows =
+                list_column_rows(shapes, decider.get_column_shapes(test.template), &mut self.column_rows);
+            ensure(column_rows.len() == self.columns.get_column(test.template).len(), "number column")?;
+            self.rows.extend(self.values[range.clone()].iter().map(|&(index, hits)| {
+                let row = column_rows[index as usize];
                 self.masks[row as usize] |= hits;
-                self.rows.push(row);
-            }
+                row
+            }));
         }
         // The stable sort merges the columns' ascending runs.
         self.rows.sort();
@@ -177,4 +180,15 @@ impl ColumnHits {
             self.rows.extend((hits != 0).then_some(row as u32));
         }
     }
+}
+
+/// The rows whose shapes have a value in a column, without a branch that depends on a row.
+fn list_column_rows<'a>(shapes: &[u32], has_value: &[bool], buffer: &'a mut Vec<u32>) -> &'a [u32] {
+    buffer.resize(shapes.len(), 0);
+    let (rows, mut count) = (buffer.as_mut_slice(), 0);
+    for (row, &shape) in (0..).zip(shapes) {
+        rows[count] = row;
+        count += usize::from(has_value[shape as usize]);
+    }
+    &rows[..count]
 }

@@ -1,14 +1,13 @@
 //! Evaluates a selection on a shape, in three-valued logic, from whatever is known about a block or a row.
 
-use super::predicates::{Outcome, Predicates, is_target};
+use super::predicates::{Outcome, Predicates};
 use super::prefilter::Prefilter;
-use super::select::{Value, join_field_names};
-use crate::index::dictionary::{Attributes, FieldKey, Kind, Shape, Template};
+use crate::index::dictionary::{Attributes, FieldKey, Shape, Template};
 use crate::index::segment::ShapeTable;
-use insitu_query::filter::{SourceFields, Target, Test};
+use insitu_query::filter::{Target, Test};
 use insitu_query::pattern::StepMask;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 
 /// With this many borrowed rows for each other row, a regex is a better prefilter than its literals.
 const MIN_BORROWED_RATIO: f64 = 20.0;
@@ -59,18 +58,13 @@ impl Verdict {
     }
 }
 
-/// Where a projected value comes from.
-pub enum Projected {
-    Constant(Value),
-    /// The index among the row's numbers.
-    Number(usize),
-}
-
 pub struct Decider<'a> {
     pub predicates: &'a Predicates<'a>,
     pub table: Arc<ShapeTable>,
     /// By predicate and template: 0 until the outcome is needed, and then its code.
     outcomes: Vec<AtomicU32>,
+    /// By template.
+    column_shapes: Vec<OnceLock<Box<[bool]>>>,
     /// Nearly all rows have their values as substrings, so a regex can search their raw bytes.
     is_borrowed: bool,
 }
@@ -90,7 +84,9 @@ impl<'a> Decider<'a> {
             .map(|(is_borrowed, count)| if is_borrowed { count } else { -MIN_BORROWED_RATIO * count })
             .sum::<f64>()
             >= 0.0;
-        Decider { predicates, table, is_borrowed, outcomes: (0..count).map(|_| AtomicU32::new(0)).collect() }
+        let outcomes = (0..count).map(|_| AtomicU32::new(0)).collect();
+        let column_shapes = vec![OnceLock::new(); table.dictionary.templates.len()];
+        Decider { predicates, table, outcomes, column_shapes, is_borrowed }
     }
 
     #[inline]
@@ -143,14 +139,11 @@ impl<'a> Decider<'a> {
         outcome
     }
 
-    /// The templates whose columns the projection may need.
-    pub fn list_projected_templates(&self) -> Vec<u32> {
-        let targets = &self.predicates.selection.projection.targets;
-        let is_needed = |template: &Template| {
-            template.kind.has_column() && targets.iter().any(|target| is_target(target, &template.field))
-        };
-        let templates = (0..).zip(&self.table.dictionary.templates);
-        templates.filter(|(_, template)| is_needed(template)).map(|(id, _)| id).collect()
+    /// By shape: whether its rows have a value in the column of `template`.
+    pub fn get_column_shapes(&self, template: u32) -> &[bool] {
+        self.column_shapes[template as usize].get_or_init(|| {
+            self.get_shapes().iter().map(|shape| shape.number_templates.contains(&template)).collect()
+        })
     }
 
     pub fn decide_shape(&self, shape: &Shape, block: &BlockFacts, row: RowFacts) -> Verdict {
@@ -233,48 +226,6 @@ impl<'a> Decider<'a> {
             false => result,
         }
     }
-
-    /// `None` if some value must be read from the log.
-    pub fn project_shape(&self, shape: &Shape, source: &SourceFields) -> Option<Vec<Projected>> {
-        let projection = &self.predicates.selection.projection;
-        let templates =
-            || shape.templates.iter().map(|&id| (id, &self.table.dictionary.templates[id as usize]));
-        let is_anonymous = templates().any(|(_, template)| template.field.targets & FieldKey::ANONYMOUS != 0);
-        let project = |target: &Target| {
-            let constant = |value: Option<&[u8]>| Some(Projected::Constant(value.map(Arc::from)));
-            match (target, get_presence(target, shape.attributes)) {
-                (Target::Level, _) => {
-                    return constant(shape.attributes.level.map(|level| level.as_str().as_bytes()));
-                }
-                (_, Some(is_present)) => return constant(None).filter(|_| !is_present),
-                (Target::Named(_), _) if is_anonymous => return None,
-                _ => {}
-            }
-            match templates().find(|(_, template)| is_target(target, &template.field)) {
-                None => constant(target.get_source_value(source)),
-                Some((_, template)) if template.kind == Kind::Exact => constant(Some(&template.text)),
-                Some((id, _)) => shape
-                    .number_templates
-                    .iter()
-                    .position(|&number_id| number_id == id)
-                    .map(Projected::Number),
-            }
-        };
-        let mut values = projection.targets.iter().map(project).collect::<Option<Vec<_>>>()?;
-        if projection.has_field_names() {
-            let has_value = |target: &Target| {
-                get_presence(target, shape.attributes).unwrap_or_else(|| {
-                    target.get_source_value(source).is_some()
-                        || templates().any(|(_, template)| is_target(target, &template.field))
-                })
-            };
-            let names = templates().map(|(_, template)| &*template.field.name);
-            values.push(Projected::Constant(
-                (!is_anonymous).then(|| join_field_names(names, source, has_value))?,
-            ));
-        }
-        Some(values)
-    }
 }
 
 /// Whether a column of the row passes `predicate`. If that is unknown for `template`, notes in `open` what would
@@ -292,7 +243,7 @@ fn decide_column(predicate: usize, template: &Template, row: RowFacts, open: &mu
 
 /// Whether an event has a value for `target`, if that target has no template.
 #[inline]
-fn get_presence(target: &Target, attributes: Attributes) -> Option<bool> {
+pub fn get_presence(target: &Target, attributes: Attributes) -> Option<bool> {
     Some(match target {
         Target::Raw => true,
         Target::Level => attributes.level.is_some(),

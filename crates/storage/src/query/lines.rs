@@ -5,14 +5,28 @@ use super::locate::LocatorFinder;
 use crate::content::{LocatedEvent, LocatedReader, Locator};
 use crate::index::codec::IndexError;
 use crate::layout::{LogFile, Part};
+use crate::pool::{Cost, TASK_COST};
 use foldhash::HashMap;
 use insitu_formats::Event;
 use insitu_logfiles::ReadError;
 use insitu_query::filter::Filter;
 use insitu_query::record::{self, ContentFields, EventId, Line, LineKey};
 use insitu_query::time::Window;
-use std::collections::BTreeMap;
 use std::ops::Range;
+
+/// About the length of a block.
+const BLOCK_BYTES: u64 = 1 << 20;
+/// Decoding the offsets and times of a block, and also inflating it.
+const BLOCK_COST: Cost = 25_000;
+const COMPRESSED_BLOCK_COST: Cost = 1_000_000;
+const LINE_COST: Cost = 1_500;
+/// Each task may scan the unindexed part of its file for its lines.
+const MAX_REPEATED_SCAN_BYTES: u64 = 4 << 20;
+
+/// The index of a file, and an offset in it.
+type Position = (usize, u64);
+/// The position of a key's line, and the index of the key.
+type Request = (Position, usize);
 
 impl NodeSnapshot {
     /// Visits the events of `locators`, which ascend. What cannot be read becomes a gap.
@@ -35,52 +49,93 @@ impl NodeSnapshot {
     pub(super) fn read_keyed_lines(&self, keys: &[LineKey], context: usize) -> Vec<Line> {
         let file_indexes: HashMap<u64, usize> =
             self.files.iter().enumerate().map(|(index, file)| (file.content.generation.id, index)).collect();
-        let mut positions: Vec<(usize, u64)> = keys
-            .iter()
-            .filter_map(|key| Some((*file_indexes.get(&key.id.generation)?, key.id.offset)))
-            .collect();
-        positions.sort_unstable();
-        // Each key's neighbourhood, newest first, and the locators of all of them by file and offset.
-        let mut groups: HashMap<(usize, u64), Vec<(usize, u64)>> = HashMap::default();
-        let mut locators: BTreeMap<usize, BTreeMap<u64, Locator>> = BTreeMap::new();
-        let mut finder = LocatorFinder::new(self);
-        for &position in &positions {
-            let mut group = Vec::new();
-            for (file_index, locator) in finder.find_neighbours(position, context).into_iter().rev() {
-                group.push((file_index, locator.offset));
-                locators.entry(file_index).or_default().insert(locator.offset, locator);
-            }
-            groups.insert(position, group);
+        let find_position = |key: &LineKey| Some((*file_indexes.get(&key.id.generation)?, key.id.offset));
+        let mut requests: Vec<(Position, usize)> =
+            keys.iter().enumerate().filter_map(|(index, key)| Some((find_position(key)?, index))).collect();
+        requests.sort_unstable();
+        let (tasks, cost) = self.split_requests(&requests, context);
+        let results =
+            self.shared.pool.map(&tasks, cost, |requests| self.read_neighbourhoods(requests, context));
+        let mut lines: Vec<(usize, Line)> = results.into_iter().flatten().collect();
+        // The stable sort keeps each neighbourhood in order, and takes a reversed sequence in linear time.
+        lines.sort_by_key(|(key_index, _)| *key_index);
+        let mut found_indexes =
+            lines.iter().filter(|(_, line)| !line.is_context).map(|(index, _)| *index).peekable();
+        for (_, key) in keys.iter().enumerate().filter(|(index, _)| found_indexes.next_if_eq(index).is_none())
+        {
+            let path = find_position(key).map(|(index, _)| self.files[index].get_fields().path.clone());
+            let window = Window { since: key.time, until: key.time.saturating_add(1) };
+            self.findings.lock().add_gap(path, window, &ReadError::Gone);
         }
-        let mut lines: HashMap<(usize, u64), Line> = HashMap::default();
+        lines.into_iter().map(|(_, line)| line).collect()
+    }
+
+    /// Divides `requests`, which ascend, into tasks, and estimates their total cost.
+    fn split_requests<'a>(&self, requests: &'a [Request], context: usize) -> (Vec<&'a [Request]>, Cost) {
+        let (mut tasks, mut start, mut task_cost, mut total_cost) = (Vec::new(), 0, 0, 0);
+        for (index, &((file_index, offset), _)) in requests.iter().enumerate() {
+            let file = &self.files[file_index];
+            let next = requests.get(index + 1).map(|request| request.0).filter(|next| next.0 == file_index);
+            let distance = next.map_or(BLOCK_BYTES, |next| (next.1 - offset).min(BLOCK_BYTES));
+            let block_cost =
+                if file.content.generation.is_compressed { COMPRESSED_BLOCK_COST } else { BLOCK_COST };
+            task_cost += block_cost * distance / BLOCK_BYTES + LINE_COST * (2 * context as Cost + 1);
+            // A file without an index or checkpoints is read in order.
+            if next.is_none() || task_cost >= 2 * block_cost.max(TASK_COST) && is_random_access(file) {
+                tasks.push(&requests[start..=index]);
+                (start, total_cost) = (index + 1, total_cost + std::mem::take(&mut task_cost));
+            }
+        }
+        (tasks, total_cost)
+    }
+
+    /// The line of each of `requests` among its neighbours, newest first and with the index of its key.
+    fn read_neighbourhoods(&self, requests: &[Request], context: usize) -> Vec<(usize, Line)> {
+        let mut finder = LocatorFinder::new(self);
+        let (mut members, mut locators) = (Vec::new(), Vec::new());
+        for &request in requests {
+            for (file_index, locator) in finder.find_neighbours(request.0, context).into_iter().rev() {
+                members.push(((file_index, locator.offset), request));
+                locators.push((file_index, locator));
+            }
+        }
+        let (positions, lines) = self.read_located_lines(locators, requests);
+        let find_line = |position: Position| positions.binary_search(&position).ok();
+        // Without context, no line is needed twice.
+        if context == 0 && members.iter().map(|(position, _)| position).eq(&positions) {
+            return members.into_iter().map(|(_, request)| request.1).zip(lines).collect();
+        }
+        let copy_line = |(position, (key_position, key_index)): (Position, Request)| {
+            let line = &lines[find_line(key_position).and(find_line(position))?];
+            Some((key_index, Line { is_context: position != key_position, ..line.clone() }))
+        };
+        members.into_iter().filter_map(copy_line).collect()
+    }
+
+    /// The distinct lines of `locators` that can be read, and their positions, which ascend.
+    fn read_located_lines(&self, mut locators: Vec<(usize, Locator)>, requests: &[Request]) -> (Vec<Position>, Vec<Line>) {
+        locators.sort_by_key(|(file_index, locator)| (*file_index, locator.offset));
+        locators.dedup_by_key(|(file_index, locator)| (*file_index, locator.offset));
+        let (mut positions, mut lines) =
+            (Vec::with_capacity(locators.len()), Vec::with_capacity(locators.len()));
         let filter = self.searched_filter.lock().clone();
-        for (file_index, locators) in locators {
-            let (file, locators) = (&self.files[file_index], Vec::from_iter(locators.into_values()));
+        for group in locators.chunk_by(|left, right| left.0 == right.0) {
+            let (file_index, file) = (group[0].0, &self.files[group[0].0]);
+            let locators: Vec<Locator> = group.iter().map(|(_, locator)| locator.clone()).collect();
             let mut reader = LocatedReader::new(&file.content, &self.work);
             self.read_events(file, &mut reader, &locators, |located| {
-                let is_key = || positions.binary_search(&(file_index, located.locator.offset)).is_ok();
+                let position = (file_index, located.locator.offset);
+                let is_key = || requests.binary_search_by_key(&position, |request| request.0).is_ok();
                 if filter.as_ref().is_some_and(|filter| is_mismatch(filter, file, &located)) && is_key() {
                     let cause = format!("the content at offset {} has changed", located.locator.offset);
                     return self.discard_index(file, &ReadError::Damaged(cause));
                 }
                 self.add_event_notices(file, &located);
-                lines.insert((file_index, located.locator.offset), create_line(file, &located));
+                positions.push(position);
+                lines.push(create_line(file, &located));
             });
         }
-        let mut result = Vec::new();
-        for key in keys {
-            let position = file_indexes.get(&key.id.generation).map(|&index| (index, key.id.offset));
-            let Some(position) = position.filter(|position| lines.contains_key(position)) else {
-                let path = position.map(|(index, _)| self.files[index].get_fields().path.clone());
-                let window = Window { since: key.time, until: key.time.saturating_add(1) };
-                self.findings.lock().add_gap(path, window, &ReadError::Gone);
-                continue;
-            };
-            result.extend(groups[&position].iter().filter_map(|member| {
-                Some(Line { is_context: *member != position, ..lines.get(member)?.clone() })
-            }));
-        }
-        result
+        (positions, lines)
     }
 
     /// Reports that `file` was overwritten after it was indexed, and has it indexed again.
@@ -98,6 +153,11 @@ impl NodeSnapshot {
 fn is_mismatch(filter: &Filter, file: &LogFile, located: &LocatedEvent<'_, '_>) -> bool {
     let event = Event { time: located.locator.time, frame: located.event.frame.clone(), ..*located.event };
     !filter.matches(&event, file.get_fields())
+}
+
+fn is_random_access(file: &LogFile) -> bool {
+    let is_long_scan = file.get_unindexed_length() > MAX_REPEATED_SCAN_BYTES;
+    file.content.generation.is_seekable() && !is_long_scan
 }
 
 fn get_window(locators: &[Locator]) -> Window {

@@ -11,7 +11,6 @@ use insitu_query::store::{FoundLines, LineSearch, MAX_RUN_TUPLES, StepCounts, Tu
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
@@ -119,7 +118,8 @@ pub struct NewestSink<'a> {
     search: &'a LineSearch<'a>,
     node: &'a str,
     count: AtomicU64,
-    newest: Mutex<BinaryHeap<Reverse<(Micros, EventId)>>>,
+    /// In no order, and up to a quarter more than the limit.
+    newest: Mutex<Vec<Reverse<(Micros, EventId)>>>,
     /// No older event can be among the newest.
     min_time: AtomicI64,
 }
@@ -131,7 +131,9 @@ impl<'a> NewestSink<'a> {
     }
 
     pub fn into_found_lines(self) -> FoundLines {
-        let newest = self.newest.into_inner().into_sorted_vec().into_iter();
+        let mut newest = self.newest.into_inner();
+        newest.sort_unstable();
+        let newest = newest.into_iter().take(self.search.limit);
         FoundLines {
             count: if self.search.needs_count { self.count.into_inner() } else { 0 },
             keys: newest.map(|Reverse((time, id))| LineKey { time, node: self.node.into(), id }).collect(),
@@ -142,24 +144,21 @@ impl<'a> NewestSink<'a> {
 impl Sink for NewestSink<'_> {
     fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
         self.count.fetch_add(batch.tuples.len() as u64, Ordering::Relaxed);
-        let mut newest = self.newest.lock();
-        let mut min_time = self.min_time.load(Ordering::Relaxed);
+        let (mut newest, &LineSearch { limit, before, .. }) = (self.newest.lock(), self.search);
+        let min_time = self.min_time.load(Ordering::Relaxed);
         for (tuple, &offset) in batch.tuples.iter().zip(&batch.offsets).rev() {
             let (time, id) = (tuple.time, EventId { generation: file.content.generation.id, offset });
             let is_on_page =
                 |before: &LineKey| (time, self.node, id) < (before.time, before.node.as_str(), before.id);
-            if time < min_time || !self.search.before.is_none_or(is_on_page) {
-                continue;
-            }
-            newest.push(Reverse((time, id)));
-            if newest.len() > self.search.limit {
-                newest.pop();
-            }
-            if newest.len() == self.search.limit {
-                min_time = newest.peek().map_or(Micros::MAX, |Reverse((time, _))| *time);
+            if time >= min_time && before.is_none_or(is_on_page) {
+                newest.push(Reverse((time, id)));
             }
         }
-        self.min_time.store(min_time, Ordering::Relaxed);
+        if limit > 0 && newest.len() >= limit.saturating_add(limit / 4) {
+            let (_, &mut Reverse((time, _)), _) = newest.select_nth_unstable(limit - 1);
+            self.min_time.store(time, Ordering::Relaxed);
+            newest.truncate(limit);
+        }
         ControlFlow::Continue(())
     }
 
@@ -238,5 +237,10 @@ impl Sink for AggregateSink<'_> {
         let is_one_bucket =
             self.spec.get_bucket(window.since) == self.spec.get_bucket(window.until.saturating_sub(1));
         if is_one_bucket { Demand::Groups } else { Demand::Matches }
+    }
+
+    /// Each task adds its own groups to the aggregate.
+    fn get_task_cost(&self) -> Cost {
+        16 * TASK_COST
     }
 }

@@ -8,9 +8,6 @@ use crate::index::section::SectionReader;
 use insitu_query::store::Work;
 use std::ops::Range;
 
-/// Up to this many columns are given to their rows by one pass each, and more by one slower pass.
-const MAX_SCATTERED_COLUMNS: usize = 4;
-
 /// The columns of one block at a time. Each has the values of the rows with its template, in file order.
 #[derive(Default)]
 pub struct NumberColumns {
@@ -69,27 +66,15 @@ impl NumberColumns {
         self.ranges.get(template as usize).map_or(&[], |range| &self.values[range.clone()])
     }
 
-    /// Sets the numbers of `rows`, which has its shapes. Those of other templates than `needed` may be left out.
+    /// Sets all numbers of `rows`, which has its shapes.
     pub(super) fn decode_rows(
         &mut self,
         decoder: Decoder<'_>,
-        needed: Option<&[u32]>,
         shapes: &[Shape],
         rows: &mut Rows,
     ) -> Result<()> {
-        let needed = needed.filter(|needed| needed.len() <= MAX_SCATTERED_COLUMNS);
-        self.decode(decoder, rows.shapes.len(), |template| {
-            needed.is_none_or(|needed| needed.contains(&template))
-        })?;
-        let number_count = rows.extend_first_numbers(shapes);
-        if let Some(needed) = needed {
-            // The last slot takes the stores of the rows that lack a template.
-            rows.numbers.resize(number_count + 1, Decimal::NONE);
-            for &template in needed.iter().filter(|&&template| !self.get_column(template).is_empty()) {
-                scatter_column(self.get_column(template), template, shapes, rows);
-            }
-            return Ok(());
-        }
+        self.decode(decoder, rows.shapes.len(), |_| true)?;
+        rows.extend_first_numbers(shapes);
         for template in rows.shapes.iter().flat_map(|&shape| &shapes[shape as usize].number_templates) {
             let index = self.ranges.get_mut(*template as usize).and_then(Iterator::next);
             rows.numbers.push(self.values[index.ok_or(IndexError::Corrupt("number column"))?]);
@@ -120,22 +105,4 @@ fn decode_column(
         value.0 |= u64::from(format);
     }
     Ok(())
-}
-
-/// Gives `values`, which is not empty, to the rows that have `template`, without a branch that depends on a
-/// row.
-fn scatter_column(values: &[Decimal], template: u32, shapes: &[Shape], rows: &mut Rows) {
-    let find_position = |shape: &Shape| {
-        shape.number_templates.iter().position(|&id| id == template).unwrap_or(rows.numbers.len())
-    };
-    let positions: Vec<usize> = shapes[..=rows.shapes.iter().copied().max().unwrap_or(0) as usize]
-        .iter()
-        .map(find_position)
-        .collect();
-    let (last_slot, mut next) = (rows.numbers.len() - 1, 0);
-    for (&shape, &first) in rows.shapes.iter().zip(&rows.first_numbers) {
-        let slot = (first as usize + positions[shape as usize]).min(last_slot);
-        rows.numbers[slot] = values[next.min(values.len() - 1)];
-        next += usize::from(slot < last_slot);
-    }
 }

@@ -11,8 +11,6 @@ use multiversion::multiversion;
 #[derive(Default)]
 pub struct BlockReader {
     pub rows: Rows,
-    /// If set, the numbers of other templates may be left undecoded. It ascends.
-    pub needed_templates: Option<Vec<u32>>,
     bytes: Vec<u8>,
     numbers: NumberColumns,
 }
@@ -47,9 +45,7 @@ impl BlockReader {
                 Column::Starts => decode_starts(decoder, block, shapes, rows)?,
                 Column::Times => decode_times(decoder, row_count, rows)?,
                 Column::Traces => decode_traces(decoder, row_count, rows)?,
-                Column::Numbers => {
-                    self.numbers.decode_rows(decoder, self.needed_templates.as_deref(), shapes, rows)?
-                }
+                Column::Numbers => self.numbers.decode_rows(decoder, shapes, rows)?,
             }
         }
         self.bytes = bytes;

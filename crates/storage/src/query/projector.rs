@@ -1,0 +1,213 @@
+//! Finds the projected values of rows in the index.
+
+use super::blocks::{BlockView, RowMatch};
+use super::decide::{Decider, get_presence};
+use super::predicates::is_target;
+use super::select::{Value, join_field_names};
+use crate::index::block::NumberColumns;
+use crate::index::codec::Result;
+use crate::index::decimal::{Decimal, DecimalText};
+use crate::index::dictionary::{FieldKey, Kind, Shape};
+use foldhash::HashMap;
+use insitu_query::filter::{SourceFields, Target};
+use std::sync::Arc;
+
+/// In place of a shape's class: some value must be read from the log, or the shape has not occurred yet.
+const NEEDS_LOG: u32 = u32::MAX - 1;
+const UNRESOLVED: u32 = u32::MAX;
+
+/// Where a projected value comes from.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Projected {
+    Constant(Value),
+    /// The column of this template.
+    Column(u32),
+}
+
+/// The shapes whose values come from the same constants and columns.
+pub struct Class {
+    values: Vec<Projected>,
+    /// For each value from a column, the index of that in [`Projector::templates`] plus 1.
+    pub columns: Vec<usize>,
+}
+
+/// Serves the blocks of one file in one segment.
+pub struct Projector<'a> {
+    decider: &'a Decider<'a>,
+    source: &'a SourceFields,
+    /// By shape.
+    class_ids: Vec<u32>,
+    pub classes: Vec<Class>,
+    class_ids_by_values: HashMap<Vec<Projected>, u32>,
+    /// Those whose columns a class needs.
+    templates: Vec<u32>,
+    columns: NumberColumns,
+    /// Of the current block: `row_count` zeros, and as many numbers for each of `templates`. A row without a value
+    /// has an arbitrary one.
+    numbers: Vec<Decimal>,
+    row_count: usize,
+}
+
+impl<'a> Projector<'a> {
+    pub fn new(decider: &'a Decider<'a>, source: &'a SourceFields) -> Projector<'a> {
+        Projector {
+            decider,
+            source,
+            class_ids: vec![UNRESOLVED; decider.get_shapes().len()],
+            classes: Vec::new(),
+            class_ids_by_values: HashMap::default(),
+            templates: Vec::new(),
+            columns: NumberColumns::default(),
+            numbers: Vec::new(),
+            row_count: 0,
+        }
+    }
+
+    /// `None` if a value of `shape` must be read from the log.
+    #[inline]
+    pub fn find_class(&mut self, shape: u32) -> Option<usize> {
+        let id = self.class_ids[shape as usize];
+        if id < NEEDS_LOG { Some(id as usize) } else { self.resolve_class(shape) }
+    }
+
+    /// Whether [`Self::find_class`] has found a class for each of `shapes`.
+    pub fn has_classes(&self, shapes: impl Iterator<Item = u32>) -> bool {
+        shapes.map(|shape| self.class_ids[shape as usize]).max().is_none_or(|id| id < NEEDS_LOG)
+    }
+
+    /// For a shape that [`Self::find_class`] has found a class for.
+    #[inline]
+    pub fn get_class(&self, shape: u32) -> usize {
+        self.class_ids[shape as usize] as usize
+    }
+
+    #[cold]
+    fn resolve_class(&mut self, shape: u32) -> Option<usize> {
+        if std::mem::replace(&mut self.class_ids[shape as usize], NEEDS_LOG) == NEEDS_LOG {
+            return None;
+        }
+        let values = self.project_shape(&self.decider.get_shapes()[shape as usize])?;
+        let id = *self.class_ids_by_values.entry(values).or_insert_with_key(|values| {
+            let mut columns = Vec::new();
+            for value in values {
+                if let Projected::Column(template) = value {
+                    self.templates.extend((!self.templates.contains(template)).then_some(template));
+                    columns.extend(
+                        self.templates.iter().position(|known| known == template).map(|index| index + 1),
+                    );
+                }
+            }
+            self.classes.push(Class { values: values.clone(), columns });
+            self.classes.len() as u32 - 1
+        });
+        self.class_ids[shape as usize] = id;
+        Some(id as usize)
+    }
+
+    fn project_shape(&self, shape: &Shape) -> Option<Vec<Projected>> {
+        let (projection, source) = (&self.decider.predicates.selection.projection, self.source);
+        let templates =
+            || shape.templates.iter().map(|&id| (id, &self.decider.table.dictionary.templates[id as usize]));
+        let is_anonymous = templates().any(|(_, template)| template.field.targets & FieldKey::ANONYMOUS != 0);
+        let project = |target: &Target| {
+            let constant = |value: Option<&[u8]>| Some(Projected::Constant(value.map(Arc::from)));
+            match (target, get_presence(target, shape.attributes)) {
+                (Target::Level, _) => {
+                    return constant(shape.attributes.level.map(|level| level.as_str().as_bytes()));
+                }
+                (_, Some(is_present)) => return constant(None).filter(|_| !is_present),
+                (Target::Named(_), _) if is_anonymous => return None,
+                _ => {}
+            }
+            match templates().find(|(_, template)| is_target(target, &template.field)) {
+                None => constant(target.get_source_value(source)),
+                Some((_, template)) if template.kind == Kind::Exact => constant(Some(&template.text)),
+                Some((id, _)) => shape.number_templates.contains(&id).then_some(Projected::Column(id)),
+            }
+        };
+        let mut values = projection.targets.iter().map(project).collect::<Option<Vec<_>>>()?;
+        if projection.has_field_names() {
+            let has_value = |target: &Target| {
+                get_presence(target, shape.attributes).unwrap_or_else(|| {
+                    target.get_source_value(source).is_some()
+                        || templates().any(|(_, template)| is_target(target, &template.field))
+                })
+            };
+            let names = templates().map(|(_, template)| &*template.field.name);
+            values.push(Projected::Constant(
+                (!is_anonymous).then(|| join_field_names(names, source, has_value))?,
+            ));
+        }
+        Some(values)
+    }
+
+    /// Loads the numbers that `matches` need, whose shapes have classes.
+    pub fn load_numbers(&mut self, view: &BlockView<'_>, matches: &[RowMatch]) -> Result<()> {
+        let rows = view.get_rows();
+        self.row_count = rows.shapes.len();
+        self.numbers.resize((1 + self.templates.len()) * self.row_count, Decimal::default());
+        self.numbers[..self.row_count].fill(Decimal::default());
+        let has_column = |found: &RowMatch| {
+            !self.classes[self.get_class(rows.shapes[found.row as usize])].columns.is_empty()
+        };
+        if self.templates.is_empty() || !matches.iter().any(has_column) {
+            return Ok(());
+        }
+        let is_stored = !view.task.stored.is_empty();
+        if !is_stored {
+            let is_needed = |template| self.templates.contains(&template);
+            self.columns.load(&view.plan.segment.reader, &view.snapshot.work, view.block, is_needed)?;
+        }
+        for (&template, numbers) in self.templates.iter().zip(self.numbers.chunks_mut(self.row_count).skip(1))
+        {
+            if is_stored {
+                for (row, number) in numbers.iter_mut().enumerate() {
+                    let shape = &self.decider.get_shapes()[rows.shapes[row] as usize];
+                    let position = shape.number_templates.iter().position(|&id| id == template);
+                    *number = position.map_or(*number, |position| rows.get_numbers(row, shape)[position]);
+                }
+            } else {
+                let has_value = self.decider.get_column_shapes(template);
+                spread_column(self.columns.get_column(template), has_value, &rows.shapes, numbers);
+            }
+        }
+        Ok(())
+    }
+
+    /// `column` is one of [`Class::columns`], or 0 for the number 0.
+    #[inline]
+    pub fn get_number(&self, column: usize, row: usize) -> Decimal {
+        self.numbers[column * self.row_count + row]
+    }
+
+    /// The numbers of `row`, one for each of the columns of `class`.
+    #[inline]
+    pub fn list_numbers(&self, class: usize, row: usize) -> impl Iterator<Item = Decimal> {
+        self.classes[class].columns.iter().map(move |&column| self.get_number(column, row))
+    }
+
+    /// Appends the values of a row of `class` with `numbers`.
+    pub fn add_values(
+        &self,
+        class: usize,
+        mut numbers: impl Iterator<Item = Decimal>,
+        values: &mut Vec<Value>,
+    ) {
+        let dictionary = &self.decider.table.dictionary;
+        values.extend(self.classes[class].values.iter().map(|projected| match projected {
+            Projected::Constant(value) => value.clone(),
+            Projected::Column(template) => {
+                Some(dictionary.get_text(*template, numbers.next()?, &mut DecimalText::default()).into())
+            }
+        }));
+    }
+}
+
+/// Gives `values` to the rows whose shapes have one, without a branch that depends on a row.
+fn spread_column(values: &[Decimal], has_value: &[bool], shapes: &[u32], numbers: &mut [Decimal]) {
+    let (Some(last_index), mut index) = (values.len().checked_sub(1), 0) else { return };
+    for (number, &shape) in numbers.iter_mut().zip(shapes) {
+        *number = values[index.min(last_index)];
+        index += usize::from(has_value[shape as usize]);
+    }
+}
