@@ -19,6 +19,7 @@ pub enum IndexError {
 
 pub type Result<T> = std::result::Result<T, IndexError>;
 
+#[inline]
 pub fn ensure(condition: bool, subject: &'static str) -> Result<()> {
     if condition { Ok(()) } else { Err(IndexError::Corrupt(subject)) }
 }
@@ -64,7 +65,9 @@ pub struct Decoder<'a>(pub &'a [u8]);
 impl<'a> Decoder<'a> {
     #[inline]
     pub fn read_bytes(&mut self, length: usize) -> Result<&'a [u8]> {
-        self.0.split_off(..length).ok_or(IndexError::Corrupt("length"))
+        // `ok_or` would call the destructor of the unused error.
+        let Some(bytes) = self.0.split_off(..length) else { return Err(IndexError::Corrupt("length")) };
+        Ok(bytes)
     }
 
     #[inline]
@@ -77,7 +80,8 @@ impl<'a> Decoder<'a> {
 
     #[inline]
     pub fn read_varint(&mut self) -> Result<u64> {
-        read_varint(&mut self.0).ok_or(IndexError::Corrupt("integer"))
+        let Some(value) = read_varint(&mut self.0) else { return Err(IndexError::Corrupt("integer")) };
+        Ok(value)
     }
 
     #[inline]

@@ -50,9 +50,9 @@ pub struct PostingsWriter {
     /// By shape.
     postings: Vec<List>,
     stored_lists: Vec<StoredList<List>>,
-    /// Of the current block: the rows of each shape, and the stored rows with their lists.
+    /// Of the current block: the rows of each shape, and the list, rank and row of each stored row.
     row_counts: Vec<usize>,
-    stored_rows: Vec<(u32, u32)>,
+    stored_rows: Vec<(u32, u64, usize)>,
     buffer: Vec<u8>,
 }
 
@@ -71,7 +71,8 @@ impl PostingsWriter {
         self.stored_rows.clear();
         for (row, &shape) in rows.shapes.iter().enumerate() {
             self.row_counts[shape as usize] += 1;
-            self.stored_rows.extend(shapes[shape as usize].stored_list.map(|list| (list, row as u32)));
+            let rank = self.stored_rows.len() as u64;
+            self.stored_rows.extend(shapes[shape as usize].stored_list.map(|list| (list, rank, row)));
         }
         for &shape in &rows.shapes {
             if let row_count @ 1.. = std::mem::take(&mut self.row_counts[shape as usize]) {
@@ -80,10 +81,10 @@ impl PostingsWriter {
         }
         self.stored_rows.sort_unstable();
         for group in self.stored_rows.chunk_by(|left, right| left.0 == right.0) {
-            let selected: Vec<usize> = group.iter().map(|&(_, row)| row as usize).collect();
+            let selected: Vec<usize> = group.iter().map(|&(_, _, row)| row).collect();
             let StoredList { keys, details } = &mut self.stored_lists[group[0].0 as usize];
             keys.add_payload(block_index, &mut self.buffer, |bytes| {
-                encode_keys(&selected, block, rows, bytes)
+                encode_keys(&selected, group.iter().map(|&(_, rank, _)| rank), block, rows, bytes)
             });
             details.add_payload(block_index, &mut self.buffer, |bytes| {
                 encode_details(&selected, block, rows, shapes, bytes)

@@ -10,14 +10,24 @@ use insitu_formats::Micros;
 use insitu_query::varint::write_varint;
 
 pub struct RowKey {
+    /// The number of stored rows of all lists before it in the block.
+    pub rank: u32,
     /// Not validated.
     pub shape: u32,
     pub time: Micros,
     pub fingerprint: u64,
 }
 
-pub fn encode_keys(selected: &[usize], block: &Block, rows: &Rows, output: &mut Vec<u8>) {
+/// `selected` has the rows, and `ranks` the rank of each.
+pub fn encode_keys(
+    selected: &[usize],
+    ranks: impl Iterator<Item = u64> + Clone,
+    block: &Block,
+    rows: &Rows,
+    output: &mut Vec<u8>,
+) {
     write_varint(output, selected.len() as u64);
+    write_fixed_column(output, ranks);
     write_fixed_column(output, selected.iter().map(|&row| rows.shapes[row].into()));
     write_fixed_column(
         output,
@@ -43,14 +53,15 @@ pub fn encode_details(
 }
 
 /// The keys that start at `bytes`, in file order.
-#[inline]
+#[inline(always)]
 pub fn decode_keys(bytes: &[u8], block: &Block) -> Result<impl ExactSizeIterator<Item = RowKey>> {
     let (mut decoder, min_time) = (Decoder(bytes), block.times.min);
     let count = decoder.read_varint()? as usize;
     ensure(count <= block.row_count.min(block.length) as usize, "stored row count")?;
-    let shapes = decoder.read_fixed_column(count)?;
+    let (ranks, shapes) = (decoder.read_fixed_column(count)?, decoder.read_fixed_column(count)?);
     let (times, fingerprints) = (decoder.read_fixed_column(count)?, decoder.read_fixed_column(count)?);
     Ok((0..count).map(move |row| RowKey {
+        rank: ranks.get(row) as u32,
         shape: shapes.get(row) as u32,
         time: min_time.wrapping_add(times.get(row) as i64),
         fingerprint: fingerprints.get(row),

@@ -65,7 +65,7 @@ impl NodeSnapshot {
         };
         let (mut output, mut verifier, mut matches) =
             (Output::new(plan, first.file), Verifier::default(), Vec::new());
-        let mut counts = vec![0; selection.steps.len()];
+        let (mut counts, mut ranked_tuples) = (vec![0; selection.steps.len()], Vec::new());
         for index in group.tasks.clone().filter(|&index| plan.tasks[index].row_count > 0) {
             let task = &plan.tasks[index];
             (view.task, view.block, view.table) = (task, &plan.blocks[task.block], &plan.tables[task.table]);
@@ -84,7 +84,7 @@ impl NodeSnapshot {
                     let counts = (demand == Demand::Counts && task.is_contained(view.block))
                         .then_some(&mut counts[..]);
                     let result = match plan.has_tuple_keys(task) {
-                        true => plan.add_stored_tuples(task, &mut output.batch),
+                        true => plan.add_stored_tuples(task, &mut output.batch, &mut ranked_tuples),
                         false => view.find_matches(&mut matches, &mut verifier, &mut output, counts),
                     };
                     if let Err(error) = result {

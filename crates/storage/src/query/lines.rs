@@ -113,7 +113,11 @@ impl NodeSnapshot {
     }
 
     /// The distinct lines of `locators` that can be read, and their positions, which ascend.
-    fn read_located_lines(&self, mut locators: Vec<(usize, Locator)>, requests: &[Request]) -> (Vec<Position>, Vec<Line>) {
+    fn read_located_lines(
+        &self,
+        mut locators: Vec<(usize, Locator)>,
+        requests: &[Request],
+    ) -> (Vec<Position>, Vec<Line>) {
         locators.sort_by_key(|(file_index, locator)| (*file_index, locator.offset));
         locators.dedup_by_key(|(file_index, locator)| (*file_index, locator.offset));
         let (mut positions, mut lines) =

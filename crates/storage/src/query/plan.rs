@@ -102,7 +102,8 @@ impl<'a> SegmentPlan<'a> {
         }
         let list_ids = plan.add_postings(&task_indexes, work)?;
         sink.expect_matches(plan.counts.iter().sum());
-        plan.add_stored_rows(&list_ids, &task_indexes, work, sink)?;
+        plan.apply_demand(sink);
+        plan.add_stored_rows(&list_ids, &task_indexes, work)?;
         plan.group_tasks(sink);
         Ok(Some(plan))
     }
@@ -143,6 +144,9 @@ impl<'a> SegmentPlan<'a> {
             self.tables.iter().flat_map(|table| &table.verdicts).any(|verdict| verdict.unknown != 0);
         let probes = &self.decider.predicates.probes;
         let found = has_unknown.then(|| run_probes(used, probes, &snapshot.work)).transpose()?;
+        if found.is_none() {
+            self.tasks.reserve(extents.iter().map(|extent| extent.blocks.len()).sum());
+        }
         for CandidateExtent { file, table: file_table, blocks } in extents {
             let default_table = match found {
                 Some(_) => self.tables.find_block_table(&self.decider, file_table, Vec::new()),
@@ -218,14 +222,15 @@ impl<'a> SegmentPlan<'a> {
         self.column_tests.get_or_init(|| ColumnTests::new(&self.decider))
     }
 
-    /// Whether `sink`, as it is now, needs more than the postings of `task`.
-    pub fn needs_rows(&self, task: &BlockTask<'_>, sink: &dyn Sink) -> bool {
-        task.row_count > 0
-            && match sink.get_demand(task.window) {
+    /// Marks the tasks of which `sink`, as it is now, needs more than the postings.
+    fn apply_demand(&mut self, sink: &dyn Sink) {
+        for task in self.tasks.iter_mut().filter(|task| task.row_count > 0) {
+            task.needs_rows = match sink.get_demand(task.window) {
                 Demand::Nothing => false,
                 Demand::Counts => !task.is_counted(&self.blocks[task.block]),
                 Demand::Groups | Demand::Matches => true,
-            }
+            };
+        }
     }
 
     /// Whether an aggregate can take the postings of `task`. It needs the rows of the oldest match's block.
@@ -233,9 +238,9 @@ impl<'a> SegmentPlan<'a> {
         task.is_counted(&self.blocks[task.block]) && task.window.since >= self.first_match_bound
     }
 
-    fn estimate_cost(&self, task: &BlockTask<'_>, sink: &dyn Sink) -> Cost {
+    fn estimate_cost(&self, task: &BlockTask<'_>) -> Cost {
         let block = &self.blocks[task.block];
-        if !self.needs_rows(task, sink) {
+        if !task.needs_rows {
             return 0;
         }
         let row_cost = match task.stored.is_empty() {
@@ -250,7 +255,7 @@ impl<'a> SegmentPlan<'a> {
     }
 
     fn group_tasks(&mut self, sink: &dyn Sink) {
-        let costs: Vec<Cost> = self.tasks.iter().map(|task| self.estimate_cost(task, sink)).collect();
+        let costs: Vec<Cost> = self.tasks.iter().map(|task| self.estimate_cost(task)).collect();
         let min_cost = sink.get_task_cost().max(costs.iter().sum::<Cost>() / MAX_GROUPS_PER_SEGMENT);
         let may_read_log = self.decider.predicates.selection.projection.get_width() > 0
             || self.tasks.iter().any(|task| task.log_row_count > 0);

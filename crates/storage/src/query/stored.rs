@@ -1,9 +1,9 @@
 //! Reads the stored lists of a plan, and turns their keys straight into tuples where that is enough.
 
 use super::plan::{SegmentPlan, group_by_task};
-use super::select::{Batch, Sink};
+use super::select::Batch;
 use super::task::BlockTask;
-use crate::index::codec::{IndexError, Result, ensure};
+use crate::index::codec::{Result, ensure};
 use crate::index::postings::{StoredList, read_stored_list};
 use crate::index::section::Section;
 use crate::index::stored_rows::{RowKey, decode_keys};
@@ -38,12 +38,11 @@ impl SegmentPlan<'_> {
         list_ids: &BTreeSet<u32>,
         task_indexes: &[u32],
         work: &Work,
-        sink: &dyn Sink,
     ) -> Result<()> {
         let lists = list_ids.iter().map(|&id| self.decider.table.lists.stored[id as usize]);
         let (keys, details): (Vec<Section>, Vec<Section>) =
             lists.map(|list| (list.keys, list.details)).unzip();
-        if self.sum_column_bytes(sink, |task| !task.needs_columns) <= sum_sizes(&keys) + sum_sizes(&details) {
+        if self.sum_column_bytes(|task| !task.needs_columns) <= sum_sizes(&keys) + sum_sizes(&details) {
             return Ok(());
         }
         self.stored.keys = self.read_entries(&keys, task_indexes, work)?;
@@ -52,7 +51,7 @@ impl SegmentPlan<'_> {
         }
         let needs_details =
             |plan: &Self, task: &BlockTask<'_>| !task.stored.is_empty() && !plan.has_tuple_keys(task);
-        if self.sum_column_bytes(sink, |task| needs_details(self, task)) <= sum_sizes(&details) {
+        if self.sum_column_bytes(|task| needs_details(self, task)) <= sum_sizes(&details) {
             for index in 0..self.tasks.len() {
                 if needs_details(self, &self.tasks[index]) {
                     self.tasks[index].stored = 0..0;
@@ -68,9 +67,9 @@ impl SegmentPlan<'_> {
         ensure(key_tasks.eq(detail_tasks), "stored list")
     }
 
-    /// The size of the blocks of the tasks that pass `is_selected` and whose rows `sink` needs.
-    fn sum_column_bytes(&self, sink: &dyn Sink, is_selected: impl Fn(&BlockTask<'_>) -> bool) -> u64 {
-        let tasks = self.tasks.iter().filter(|task| is_selected(task) && self.needs_rows(task, sink));
+    /// The size of the blocks of the tasks that pass `is_selected` and whose rows are needed.
+    fn sum_column_bytes(&self, is_selected: impl Fn(&BlockTask<'_>) -> bool) -> u64 {
+        let tasks = self.tasks.iter().filter(|task| is_selected(task) && task.needs_rows);
         tasks.flat_map(|task| self.blocks[task.block].column_sizes).map(u64::from).sum()
     }
 
@@ -92,12 +91,11 @@ impl SegmentPlan<'_> {
         keys.list_entries(task.stored.clone()).zip(details.list_entries(task.stored.clone()))
     }
 
-    /// Whether the keys of one list give all that is needed of `task`. Several lists need the details for
-    /// their order.
+    /// Whether the keys of its stored rows give all that is needed of `task`.
     #[inline]
     pub fn has_tuple_keys(&self, task: &BlockTask<'_>) -> bool {
         let (selection, block) = (self.decider.predicates.selection, &self.blocks[task.block]);
-        task.stored.len() == 1
+        !task.stored.is_empty()
             && task.unknown_count == 0
             && !selection.needs_offsets
             && selection.projection.is_empty()
@@ -106,29 +104,40 @@ impl SegmentPlan<'_> {
     }
 
     /// Adds the matches of a task that [`Self::has_tuple_keys`] to `batch`, or nothing if it returns an error.
-    pub fn add_stored_tuples(&self, task: &BlockTask<'_>, batch: &mut Batch) -> Result<()> {
-        let (block, selection) = (&self.blocks[task.block], self.decider.predicates.selection);
-        let (shape_steps, shapes) = (&self.tables[task.table].visited_steps, self.decider.get_shapes());
-        let (_, position) = self.stored.keys.positions[task.stored.start];
-        let keys = decode_keys(&self.stored.keys.bytes[position..], block)?;
+    pub fn add_stored_tuples(
+        &self,
+        task: &BlockTask<'_>,
+        batch: &mut Batch,
+        buffer: &mut Vec<(u32, Tuple)>,
+    ) -> Result<()> {
         let first_index = batch.tuples.len();
         if first_index == 0 {
-            batch.start_offset = block.start.offset;
+            batch.start_offset = self.blocks[task.block].start.offset;
         }
-        batch.tuples.reserve(keys.len());
-        for RowKey { shape, time, fingerprint } in keys {
-            let Some((steps, shape)) = shape_steps.get(shape as usize).zip(shapes.get(shape as usize)) else {
-                batch.tuples.truncate(first_index);
-                return Err(IndexError::Corrupt("stored shape"));
-            };
-            let steps = steps & task.get_steps_at(time, selection);
-            if steps != 0 {
-                batch.tuples.push(Tuple {
-                    fingerprint,
-                    time,
-                    steps,
-                    resolution: shape.attributes.resolution,
-                });
+        if task.stored.len() == 1 {
+            let result = self.visit_stored_tuples(task, |_, tuple| batch.tuples.push(tuple));
+            return result.inspect_err(|_| batch.tuples.truncate(first_index));
+        }
+        buffer.clear();
+        self.visit_stored_tuples(task, |rank, tuple| buffer.push((rank, tuple)))?;
+        buffer.sort_unstable_by_key(|(rank, _)| *rank);
+        batch.tuples.extend(buffer.iter().map(|(_, tuple)| *tuple));
+        Ok(())
+    }
+
+    /// Visits the matches of `task` with their ranks, one list after the other.
+    #[inline(always)]
+    fn visit_stored_tuples(&self, task: &BlockTask<'_>, mut visit: impl FnMut(u32, Tuple)) -> Result<()> {
+        let (selection, shapes) = (self.decider.predicates.selection, self.decider.get_shapes());
+        let shape_steps = &self.tables[task.table].visited_steps[..shapes.len()];
+        for entry in self.stored.keys.list_entries(task.stored.clone()) {
+            for RowKey { rank, shape, time, fingerprint } in decode_keys(entry, &self.blocks[task.block])? {
+                ensure((shape as usize) < shapes.len(), "stored shape")?;
+                let steps = shape_steps[shape as usize] & task.get_steps_at(time, selection);
+                if steps != 0 {
+                    let resolution = shapes[shape as usize].attributes.resolution;
+                    visit(rank, Tuple { fingerprint, time, steps, resolution });
+                }
             }
         }
         Ok(())

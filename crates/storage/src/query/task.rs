@@ -31,6 +31,8 @@ pub struct BlockTask<'a> {
     pub log_row_count: u32,
     /// The predicates that are unknown for a prefiltered row.
     pub prefiltered_predicates: PredicateMask,
+    /// The sink needed more than the postings when the plan was made.
+    pub needs_rows: bool,
     /// Some row that may match is in no stored list.
     pub needs_columns: bool,
     pub needs_numbers: bool,
@@ -70,6 +72,7 @@ impl<'a> BlockTask<'a> {
             prefiltered_count: 0,
             log_row_count: 0,
             prefiltered_predicates: 0,
+            needs_rows: false,
             needs_columns: false,
             needs_numbers: false,
             may_match_without_hits: false,
