@@ -13,6 +13,9 @@ const POWERS_OF_TEN: [f64; 16] =
 pub type DecimalText = [u8; 24];
 
 impl Decimal {
+    /// Equal to no parsed number.
+    pub const NONE: Decimal = Decimal(u64::MAX);
+
     pub fn from_integer(integer: u64) -> Decimal {
         Decimal(integer << FORMAT_BITS)
     }
