@@ -4,6 +4,7 @@
 
 #![expect(unsafe_code, reason = "jemalloc is configured through an exported symbol and a C function")]
 
+use std::ffi::CString;
 use std::ptr::null_mut;
 
 #[global_allocator]
@@ -15,10 +16,21 @@ static OPTIONS: &u8 =
     &c"background_thread:true,max_background_threads:1,dirty_decay_ms:1000,muzzy_decay_ms:0,narenas:32"
         .to_bytes_with_nul()[0];
 
-/// Returns all freed pages to the host now, instead of within the decay time.
-pub fn purge_freed_pages() {
-    // SAFETY: the name is NUL-terminated, and this control reads and writes no value. Arena 4096 means all.
-    unsafe {
-        tikv_jemalloc_sys::mallctl(c"arena.4096.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0)
-    };
+/// The values in [`OPTIONS`].
+const ARENA_COUNT: usize = 32;
+const DECAY_MS: isize = 1_000;
+
+/// Sets whether freed pages return to the host at once, instead of within the decay time.
+pub fn set_immediate_purge(is_enabled: bool) {
+    let mut decay_ms = if is_enabled { 0 } else { DECAY_MS };
+    // The extra arena holds huge allocations. One that does not exist yet fails, and later takes the default.
+    let arenas = (0..=ARENA_COUNT).map(|index| format!("arena.{index}"));
+    for prefix in std::iter::once("arenas".into()).chain(arenas) {
+        let name = CString::new(prefix + ".dirty_decay_ms").expect("the name has no NUL");
+        let value = (&raw mut decay_ms).cast();
+        // SAFETY: the name is NUL-terminated, and this control takes an `ssize_t`.
+        unsafe {
+            tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), value, size_of::<isize>())
+        };
+    }
 }

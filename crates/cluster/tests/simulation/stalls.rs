@@ -91,12 +91,12 @@ async fn measure_staggered_stalls(
     spread_ms: u64,
     request: &Request,
 ) -> Duration {
-    const NODE_COUNT: usize = 100;
-    let (fleet, mut rng) = (&Fleet::start(seed, NODE_COUNT, 500).await, StdRng::seed_from_u64(seed));
-    (0..NODE_COUNT).for_each(|node| fleet.slow_down_scans(node, Duration::from_millis(40)));
+    const FLEET_SIZE: usize = 100;
+    let (fleet, mut rng) = (&Fleet::start(seed, FLEET_SIZE, 500).await, StdRng::seed_from_u64(seed));
+    (0..FLEET_SIZE).for_each(|node| fleet.slow_down_scans(node, Duration::from_millis(40)));
     let healthy_time = fleet.run_query(0, request).await.elapsed;
-    let stalled = rand::seq::index::sample(&mut rng, NODE_COUNT, stalled_count).into_vec();
-    let coordinator = if seed.is_multiple_of(4) { stalled[0] } else { rng.random_range(0..NODE_COUNT) };
+    let stalled = rand::seq::index::sample(&mut rng, FLEET_SIZE, stalled_count).into_vec();
+    let coordinator = if seed.is_multiple_of(4) { stalled[0] } else { rng.random_range(0..FLEET_SIZE) };
     let first_delay = healthy_time.mul_f64(rng.random());
     let pauses = stalled.iter().map(|&node| {
         let delay = first_delay + Duration::from_millis(rng.random_range(0..=spread_ms));

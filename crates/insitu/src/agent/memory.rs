@@ -3,29 +3,33 @@
 //! The allocator keeps freed pages for a second, which saves the next query its page faults. Under many large
 //! queries those pages would double the resident size.
 
-use crate::allocator::purge_freed_pages;
+use crate::allocator::set_immediate_purge;
 use insitu_cluster::Metrics;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{fs, io, thread};
 
-const ACTIVE_CHECK_PERIOD: Duration = Duration::from_millis(10);
+const ACTIVE_CHECK_PERIOD: Duration = Duration::from_millis(20);
 const IDLE_CHECK_PERIOD: Duration = Duration::from_millis(100);
 
-/// Starts a thread that purges freed pages whenever queries run and over `max_resident_bytes` are resident.
-/// Call it before the priority is lowered.
+/// Starts a thread that makes the allocator purge at once from when over `max_resident_bytes` are resident,
+/// until half as many are. Call it before the priority is lowered.
 pub fn start_purge_thread(metrics: Arc<Metrics>, max_resident_bytes: u64) -> io::Result<()> {
-    let purge_periodically = move || {
+    let watch_resident_size = move || {
+        let mut is_purging = false;
         loop {
             let is_active = metrics.active_query_count.load(Relaxed) > 0;
-            if is_active && read_resident_bytes().is_some_and(|byte_count| byte_count > max_resident_bytes) {
-                purge_freed_pages();
+            let threshold = max_resident_bytes / if is_purging { 2 } else { 1 };
+            let must_purge =
+                is_active && read_resident_bytes().is_some_and(|byte_count| byte_count > threshold);
+            if std::mem::replace(&mut is_purging, must_purge) != must_purge {
+                set_immediate_purge(must_purge);
             }
             thread::sleep(if is_active { ACTIVE_CHECK_PERIOD } else { IDLE_CHECK_PERIOD });
         }
     };
-    thread::Builder::new().name("jemalloc-purge".into()).spawn(purge_periodically).map(drop)
+    thread::Builder::new().name("jemalloc-purge".into()).spawn(watch_resident_size).map(drop)
 }
 
 fn read_resident_bytes() -> Option<u64> {
