@@ -16,6 +16,10 @@ use std::path::Path;
 const VALIDITY: Micros = 30 * SECOND;
 /// What two disciplined clocks may drift apart between pings.
 const DRIFT_MARGIN: Micros = 200;
+/// A ping this slow that misses the last segment by at most [`MAX_DRIFT`] shows no jump of the clock. Its wide
+/// interval would make matches possible that the configured bound rules out.
+const MIN_SLOW_ROUND_TRIP: Micros = 20_000;
+const MAX_DRIFT: Micros = 5_000;
 const MAX_SEGMENTS_PER_PEER: usize = 128;
 /// A history does not start with a slower ping, whose interval could be wider than the configured bound.
 const MAX_FIRST_ROUND_TRIP: Micros = 100_000;
@@ -43,17 +47,25 @@ impl ClockHistory {
             return;
         }
         let window = Window { since: sent, until: received }.widen(VALIDITY, VALIDITY);
+        let round_trip = received.saturating_sub(sent);
         let segments = self.0.entry(peer.into()).or_default();
         match segments.last_mut() {
             Some(last) if last.window.overlaps(window) && low <= last.high && last.low <= high => {
                 (last.low, last.high) = (last.low.max(low), last.high.min(high));
                 last.window.until = last.window.until.max(window.until);
             }
-            // A jump of the clock must be recorded however imprecise the sample is.
-            Some(last) if last.window.overlaps(window) => segments.push(Segment { low, high, window }),
-            _ if received.saturating_sub(sent) <= MAX_FIRST_ROUND_TRIP => {
+            Some(last)
+                if last.window.overlaps(window)
+                    && round_trip >= MIN_SLOW_ROUND_TRIP
+                    && low.saturating_sub(last.high).max(last.low.saturating_sub(high)) <= MAX_DRIFT =>
+            {
+                let low = low.max(last.low.saturating_sub(2 * MAX_DRIFT));
+                let high = high.min(last.high.saturating_add(2 * MAX_DRIFT));
                 segments.push(Segment { low, high, window })
             }
+            // A jump of the clock must be recorded however imprecise the sample is.
+            Some(last) if last.window.overlaps(window) => segments.push(Segment { low, high, window }),
+            _ if round_trip <= MAX_FIRST_ROUND_TRIP => segments.push(Segment { low, high, window }),
             _ => {}
         }
         if segments.len() > MAX_SEGMENTS_PER_PEER {
@@ -178,6 +190,15 @@ mod tests {
         history.add_sample("a", 2 * SECOND, 2 * SECOND, 2 * SECOND);
         history.add_sample("a", 50 * SECOND, 50 * SECOND, 51 * SECOND);
         assert_eq!(get_offset(&history, 60, 70).map(|offset| offset.high), Some(DRIFT_MARGIN));
+    }
+
+    #[test]
+    fn slow_ping_widens_the_offset_only_if_the_clock_has_jumped() {
+        for (offset, expected_low) in [(-1_000, -10_300), (-SECOND, -21 * SECOND - DRIFT_MARGIN)] {
+            let mut history = build_history([(0, 0)].into_iter());
+            history.add_sample("a", 15 * SECOND, 35 * SECOND - offset, 35 * SECOND);
+            assert_eq!(get_offset(&history, 0, 60).map(|offset| offset.low), Some(expected_low));
+        }
     }
 
     #[test]

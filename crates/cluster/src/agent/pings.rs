@@ -73,6 +73,10 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
         if !matches!(result, Ok(Ok(()))) && wire.take().is_some() {
             period = FIRST_PING_PERIOD;
         }
+        // The next ping narrows the wide interval of offsets that a slow one leaves.
+        if started.elapsed() >= FIRST_PING_PERIOD {
+            period = FIRST_PING_PERIOD;
+        }
         let jitter = period.mul_f64((agent.runtime.get_random() % 256) as f64 / 1024.0);
         let delay = if agent.peers.is_suspect(peer) { FIRST_PING_PERIOD } else { period - jitter };
         run_until(sleep(delay), wakeup.notified()).await;
