@@ -6,7 +6,7 @@ use super::{Agent, find_node};
 use crate::fanout::{CallControl, Tree};
 use crate::owner::join_partition;
 use crate::protocol::{
-    Call, Hello, NodeIndex, Open, Reply, Start, Task, ToCallee, ToCaller, Wire, WireError, WireWriter,
+    Batch, Call, Hello, NodeIndex, Open, Reply, Start, Task, ToCallee, ToCaller, Wire, WireError, WireWriter,
     split_leading_parts,
 };
 use crate::runtime::to_duration;
@@ -14,14 +14,13 @@ use crate::timing::run_until;
 use insitu_query::coverage::GapReason;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::{sleep, timeout};
 
 /// How long a session outlives a link that closed without an end, so that a new relay finds the snapshot.
 const LINGER_DURATION: Duration = Duration::from_secs(10);
 /// How long a link outlives its query's timeout, which covers the rounds that follow the deadline.
 const IDLE_MARGIN: Duration = Duration::from_secs(5);
-/// A batch of this size gets its own frame, which saves three copies of it on each hop.
-const MIN_BATCH_FRAME_BYTES: usize = 8 << 10;
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) async fn serve_caller(agent: &Arc<Agent>, caller: &str, mut open: Open, mut wire: Wire) {
@@ -128,7 +127,11 @@ impl Callee<'_> {
     }
 
     async fn run_call(&mut self, call: &Call) -> Option<Result<Reply, GapReason>> {
-        let (session, control) = (self.session, CallControl::default());
+        let (session, mut control) = (self.session, CallControl::default());
+        let (batch_sender, mut early_batches) = unbounded_channel();
+        // A relay must go on polling its links while its caller is slow to read.
+        let is_leaf_pull = matches!(call.task, Task::ReadPartition(_)) && call.targets == [session.own_node];
+        control.early_batches = is_leaf_pull.then_some(batch_sender);
         if !call.task.is_part_of(&session.get_request().operation, session.inventory.fingerprint_seed) {
             session.agent.record_refusal(self.caller, "the task is no part of the signed request");
             return Some(Err(GapReason::Unauthorized));
@@ -146,7 +149,17 @@ impl Callee<'_> {
             let message = tokio::select! {
                 biased;
                 message = self.wire.reader.receive() => message.ok()?,
-                result = &mut work => return Some(result),
+                Some(batch) = early_batches.recv() => {
+                    let send = send_batch(&mut self.wire.writer, batch);
+                    run_until(send, wait_for_idle_timeout(session, self.caller)).await?.ok();
+                    continue;
+                }
+                mut result = &mut work => {
+                    if let Ok(reply) = &mut result {
+                        reply.output.batches.extend(std::iter::from_fn(|| early_batches.try_recv().ok()));
+                    }
+                    return Some(result);
+                }
                 () = wait_for_idle_timeout(session, self.caller) => return None,
             };
             match message {
@@ -169,14 +182,18 @@ async fn send_result(writer: &mut WireWriter, result: Result<Reply, GapReason>) 
         Ok(reply) => reply,
         Err(reason) => return writer.send(&ToCaller::Refusal(reason)).await,
     };
-    for batch in reply.output.batches.extract_if(.., |batch| batch.bytes.len() >= MIN_BATCH_FRAME_BYTES) {
-        writer.send(&ToCaller::Batch(batch.node)).await?;
-        writer.send_frame(batch.bytes).await?;
+    for batch in reply.output.batches.extract_if(.., |batch| batch.needs_own_frame()) {
+        send_batch(writer, batch).await?;
     }
     for lines in split_leading_parts(&mut reply.output.trace_lines, |entry| &entry.1) {
         writer.send(&ToCaller::TraceLines(lines)).await?;
     }
     writer.send(&ToCaller::Reply(Box::new(reply))).await
+}
+
+async fn send_batch(writer: &mut WireWriter, batch: Batch) -> Result<(), WireError> {
+    writer.send(&ToCaller::Batch(batch.node)).await?;
+    writer.send_frame(batch.bytes).await
 }
 
 /// Always `None`.

@@ -94,6 +94,8 @@ impl Link {
                 Some(ToCaller::Refusal(reason)) => return Err(reason),
                 Some(ToCaller::Reply(mut reply)) => {
                     reply.output.batches.append(&mut batches);
+                    // A node may fail after it has sent some of its batches.
+                    reply.output.batches.retain(|batch| reply.lost.iter().all(|lost| lost.0 != batch.node));
                     reply.output.add_trace_lines(trace_lines);
                     self.move_byte_counts(&mut reply);
                     return Ok(*reply);

@@ -12,13 +12,14 @@ pub(crate) use hedge::{Links, race_attempts};
 pub(crate) use link::Link;
 pub(crate) use tree::Tree;
 
-use crate::protocol::{NodeIndex, Pending, ToCaller};
+use crate::protocol::{Batch, NodeIndex, Pending, ToCaller};
 use crate::runtime::to_micros;
 use insitu_query::Micros;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::sync::Notify;
+use tokio::sync::mpsc::UnboundedSender;
 use tokio_util::sync::CancellationToken;
 
 const MAX_NAMED_PENDING_NODES: usize = 5;
@@ -30,6 +31,8 @@ const MAX_REPORTED_SILENCES: usize = 32;
 pub(crate) struct CallControl {
     /// Once cancelled, the call returns what it has.
     pub stop: CancellationToken,
+    /// Set if the batches of this node may go to the caller ahead of the reply.
+    pub early_batches: Option<UnboundedSender<Batch>>,
     /// By the first target of each unfinished branch.
     pending: Mutex<BTreeMap<NodeIndex, Pending>>,
     /// The nodes that have left a poll unanswered since the last [`Self::take_silences`].
@@ -40,6 +43,14 @@ pub(crate) struct CallControl {
 impl CallControl {
     pub fn with_stop(stop: CancellationToken) -> CallControl {
         CallControl { stop, ..CallControl::default() }
+    }
+
+    /// Returns `batch` if it has to wait for the reply.
+    pub fn send_early(&self, batch: Batch) -> Option<Batch> {
+        match &self.early_batches {
+            Some(sender) if batch.needs_own_frame() => sender.send(batch).err().map(|error| error.0),
+            _ => Some(batch),
+        }
     }
 
     pub fn get_pending(&self) -> Pending {

@@ -110,7 +110,9 @@ async fn call_leaf(
 ) -> BranchResult {
     let (node, mut leaves) = (call.targets[0], Vec::new());
     let result = if node == session.own_node {
-        run_until(run_task(session, call), control.stop.cancelled()).await.unwrap_or(Err(GapReason::Deadline))
+        run_until(run_task(session, call, control), control.stop.cancelled())
+            .await
+            .unwrap_or(Err(GapReason::Deadline))
     } else {
         let mut link = link.unwrap_or_else(|| Link::new(session, node));
         let result = link.call_leaf(call, control).await;

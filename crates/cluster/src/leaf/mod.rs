@@ -1,6 +1,7 @@
 //! Answers a task from this node's own logs.
 
 mod lines;
+mod partitions;
 mod store_calls;
 mod traces;
 mod tuples;
@@ -13,6 +14,7 @@ use crate::agent::Agent;
 use crate::agent::admission::Budget;
 use crate::agent::session::Session;
 use crate::config::Metrics;
+use crate::fanout::CallControl;
 use crate::protocol::{Call, NodeIndex, Output, Reply, Task};
 use crate::statement::{Statement, describe_operation};
 use insitu_join::{ClockOffset, get_negated_window, get_step_scans};
@@ -45,16 +47,22 @@ pub(crate) struct Leaf {
     /// The last scan's call number and result, so that a hedged call does not scan again.
     last_scan: tokio::sync::Mutex<Option<(u32, Result<Reply, GapReason>)>>,
     selection: Mutex<Option<Arc<tuples::Selection>>>,
-    partitions: tokio::sync::Mutex<tuples::EncodedPass>,
+    partitions: tokio::sync::Mutex<partitions::PendingPass>,
 }
 
-pub(crate) async fn run_task(session: &Session, call: Call) -> Result<Reply, GapReason> {
+pub(crate) async fn run_task(
+    session: &Arc<Session>,
+    call: Call,
+    control: &CallControl,
+) -> Result<Reply, GapReason> {
     let leaf = session.leaf.clone();
     match call.task {
         Task::SelectTuples { .. } | Task::CountLines { .. } | Task::Aggregate => {
             run_scan(session, call).await
         }
-        Task::ReadPartition(partition) => tuples::read_partition(session, call.number, partition).await,
+        Task::ReadPartition(partition) => {
+            partitions::read_partition(session, call.number, partition, control).await
+        }
         Task::Probe => Ok(Reply::default()),
         Task::GetStatus => get_status(session).await,
         Task::ListQueries => Ok(list_queries(session, None)),

@@ -1,11 +1,9 @@
 //! A node's share of the count and join rounds: selects its tuples, and encodes them for their owners.
 
-use super::store_calls::call_store;
-use super::{Leaf, get_searched_window};
+use super::Leaf;
 use crate::agent::admission::Reservation;
-use crate::agent::session::Session;
-use crate::protocol::{Batch, NodeTuples, Output, Partition, Reply, SemiJoinFilter};
-use insitu_join::{BatchWriter, IdFilter, MAX_PARTITIONS, filter_run, get_existence_steps};
+use crate::protocol::{Batch, NodeTuples, Output, SemiJoinFilter};
+use insitu_join::{BatchWriter, IdFilter, filter_run, get_existence_steps};
 use insitu_query::Micros;
 use insitu_query::aggregate::GroupBy;
 use insitu_query::coverage::GapReason;
@@ -15,34 +13,21 @@ use insitu_query::store::{StepCounts, StepScan, Tuple, TupleRun};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::time::timeout;
 
 pub(crate) const ENCODED_TUPLE_BYTES: u64 = 11;
 /// A selection up to this size stays in memory, so that a rare step is scanned only once.
 const MAX_HELD_TUPLES: u64 = 1 << 17;
-/// How long a pull waits for the memory to encode its whole pass, before each pull scans for itself.
-const PASS_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The tuples that a node contributes to the join.
 pub(super) struct Selection {
     pub window: Window,
     scans: Vec<StepScan>,
     filter: Option<(StepMask, IdFilter)>,
-    tuple_count: u64,
+    pub tuple_count: u64,
     /// Without them, the tuples are read from the snapshot again.
     held_runs: Option<(Vec<TupleRun>, Reservation)>,
-}
-
-/// The encoded partitions of one pass that their owners have not pulled yet.
-#[derive(Default)]
-pub(super) struct EncodedPass {
-    call_number: u32,
-    partitions: BTreeMap<u32, Vec<Batch>>,
-    reservation: Option<Reservation>,
 }
 
 impl Selection {
@@ -143,7 +128,7 @@ impl Leaf {
         fields.first().map(String::as_str)
     }
 
-    fn get_selection(&self) -> Result<Arc<Selection>, GapReason> {
+    pub(super) fn get_selection(&self) -> Result<Arc<Selection>, GapReason> {
         self.selection.lock().clone().ok_or(GapReason::Failed)
     }
 
@@ -153,24 +138,24 @@ impl Leaf {
 
     /// The selected tuples that have one of `steps`, for a single owner.
     fn encode_steps(&self, selection: &Selection, steps: StepMask) -> Vec<Batch> {
-        self.encode_tuples(selection, 1, 0..1, steps).into_values().flatten().collect()
+        let batches = Mutex::new(Vec::new());
+        self.encode_tuples(selection, 1, 0..1, steps, |_, batch| batches.lock().push(batch));
+        batches.into_inner()
     }
 
-    /// The batches of each of `partitions`, with the selected tuples that have one of `steps`.
-    fn encode_tuples(
+    /// Emits the batches of `partitions`, with the selected tuples that have one of `steps`.
+    pub(super) fn encode_tuples(
         &self,
         selection: &Selection,
         partition_count: u32,
         partitions: Range<u32>,
         steps: StepMask,
-    ) -> BTreeMap<u32, Vec<Batch>> {
+        emit: impl Fn(u32, Batch) + Sync,
+    ) {
         let existence_steps =
             self.statement.get_pattern().map_or(0, |pattern| get_existence_steps(&pattern.root));
-        let batches =
-            Mutex::new(partitions.clone().map(|index| (index, Vec::new())).collect::<BTreeMap<_, _>>());
         let emit = |partition, bytes: Vec<u8>| {
-            let batch = Batch { node: self.node, bytes: bytes.into() };
-            batches.lock().entry(partition as u32).or_default().push(batch);
+            emit(partition as u32, Batch { node: self.node, bytes: bytes.into() })
         };
         let partitions = partitions.start as usize..partitions.end as usize;
         let writer = BatchWriter::new(partition_count as usize, partitions, existence_steps, &emit);
@@ -179,55 +164,5 @@ impl Leaf {
             _ => writer.push_run(&filter_run(run, |_, tuple| tuple.steps & steps != 0)),
         });
         writer.finish();
-        batches.into_inner()
-    }
-}
-
-/// The first owner's pull encodes all partitions of the pass. A repeated pull encodes its partition again.
-pub(super) async fn read_partition(
-    session: &Session,
-    call_number: u32,
-    partition: Partition,
-) -> Result<Reply, GapReason> {
-    let (leaf, Partition { index, count, count_per_pass }) = (session.leaf.clone(), partition);
-    if index >= count || count as usize > MAX_PARTITIONS || count.checked_rem(count_per_pass) != Some(0) {
-        return Err(GapReason::Failed);
-    }
-    let selection = leaf.get_selection()?;
-    let mut pass = session.leaf.partitions.lock().await;
-    if let Some(batches) = pass.take_batches(call_number, index) {
-        return Ok(Reply { output: Output { batches, ..Output::default() }, ..Reply::default() });
-    }
-    let mut reservation = None;
-    if pass.call_number < call_number {
-        *pass = EncodedPass { call_number, ..EncodedPass::default() };
-        let byte_count =
-            selection.tuple_count * ENCODED_TUPLE_BYTES / u64::from(count) * u64::from(count_per_pass);
-        let reserve = session.agent.budgets.pass_memory.reserve(session.get_rank(), byte_count);
-        reservation = timeout(PASS_MEMORY_TIMEOUT, reserve).await.ok().and_then(Result::ok);
-    }
-    let first_index = index - index % count_per_pass;
-    let range =
-        if reservation.is_some() { first_index..first_index + count_per_pass } else { index..index + 1 };
-    let encode = move || {
-        let mut partitions = leaf.encode_tuples(&selection, count, range, StepMask::MAX);
-        let output = Output { batches: partitions.remove(&index).unwrap_or_default(), ..Output::default() };
-        Ok((
-            leaf.build_reply(output, get_searched_window(&leaf.request, &leaf.statement), false)?,
-            partitions,
-        ))
-    };
-    let (reply, partitions) = call_store(session, encode).await?;
-    if !partitions.is_empty() {
-        *pass = EncodedPass { call_number, partitions, reservation };
-    }
-    Ok(reply)
-}
-
-impl EncodedPass {
-    fn take_batches(&mut self, call_number: u32, index: u32) -> Option<Vec<Batch>> {
-        let batches = (self.call_number == call_number).then(|| self.partitions.remove(&index))?;
-        self.reservation.take_if(|_| self.partitions.is_empty());
-        batches
     }
 }

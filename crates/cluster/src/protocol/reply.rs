@@ -70,6 +70,14 @@ pub(crate) struct Batch {
     pub bytes: Bytes,
 }
 
+impl Batch {
+    /// A frame of its own saves three copies of a large batch on each hop.
+    pub fn needs_own_frame(&self) -> bool {
+        const MIN_FRAME_BYTES: usize = 8 << 10;
+        self.bytes.len() >= MIN_FRAME_BYTES
+    }
+}
+
 /// A line's key with its node's index in place of the name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CompactKey {
