@@ -14,27 +14,26 @@
 //! The header is a [`Header`] in postcard's encoding. Each slice but the first has the index of its first record
 //! in 2 bytes, and a group offset has 4. Integers in brackets are LEB128, and the others are little-endian.
 
-use crate::clocks::TraceEvent;
-use crate::{DecodeError, scale_hash};
 use insitu_query::pattern::StepMask;
 use insitu_query::store::Tuple;
 use insitu_query::time::MILLISECOND;
-use insitu_query::varint::{read_varint, write_varint};
+use insitu_query::varint::write_varint;
 use insitu_query::{Micros, Resolution};
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) const MAX_BATCH_TUPLES: usize = u16::MAX as usize;
 pub(crate) const MAX_SLICE_BITS: u8 = 6;
 /// A record is read and written as one `u128`, and the padding completes that of the last record.
-const WORD_BYTES: usize = size_of::<u128>();
+pub(crate) const WORD_BYTES: usize = size_of::<u128>();
 const MAX_HEADER_BYTES: usize = 64;
 const RESOLUTION_BITS: u32 = 2;
+/// A tuple's *attributes* are its steps above its resolution. The spare bit takes the overflow of a malformed one.
+pub(crate) const ATTRIBUTE_BITS: u32 = RESOLUTION_BITS + StepMask::BITS + 1;
 /// By discriminant. No encoder writes the last.
 const RESOLUTIONS: [Resolution; 1 << RESOLUTION_BITS] =
     [Resolution::Microsecond, Resolution::Millisecond, Resolution::Second, Resolution::Second];
-const MALFORMED: DecodeError = DecodeError("tuple batch");
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -63,8 +62,18 @@ fn get_attributes(tuple: &Tuple) -> u32 {
     u32::from(tuple.steps) << RESOLUTION_BITS | tuple.resolution as u32
 }
 
+#[inline(always)]
+pub(crate) fn get_steps(attributes: u32) -> StepMask {
+    (attributes >> RESOLUTION_BITS) as StepMask
+}
+
+#[inline(always)]
+pub(crate) fn get_resolution(attributes: u32) -> Resolution {
+    RESOLUTIONS[attributes as usize % RESOLUTIONS.len()]
+}
+
 #[inline]
-fn get_mask(bit_count: u32) -> u64 {
+pub(crate) fn get_mask(bit_count: u32) -> u64 {
     !u64::MAX.unbounded_shl(bit_count)
 }
 
@@ -86,7 +95,13 @@ impl FieldLayout {
             FieldLayout { min_time, is_in_milliseconds, time_bits: 0, min_attributes, attribute_bits: 0 };
         layout.time_bits = count_bits(max_time.abs_diff(min_time) / layout.get_time_unit());
         layout.attribute_bits = count_bits((max_attributes - min_attributes).into());
-        (layout.count_bits() < u64::BITS).then_some(layout)
+        layout.is_valid().then_some(layout)
+    }
+
+    pub fn is_valid(&self) -> bool {
+        let max_attributes =
+            u64::from(self.min_attributes).saturating_add(get_mask(self.attribute_bits.into()));
+        self.count_bits() < u64::BITS && max_attributes < 1 << ATTRIBUTE_BITS
     }
 
     #[inline]
@@ -95,11 +110,11 @@ impl FieldLayout {
     }
 
     #[inline]
-    fn count_bits(&self) -> u32 {
+    pub fn count_bits(&self) -> u32 {
         u32::from(self.time_bits) + u32::from(self.attribute_bits)
     }
 
-    #[inline]
+    #[inline(always)]
     fn encode_record(&self, tuple: &Tuple) -> u128 {
         let time = tuple.time.wrapping_sub(self.min_time).cast_unsigned();
         // A constant divisor compiles to a multiplication.
@@ -108,33 +123,32 @@ impl FieldLayout {
         u128::from(tuple.fingerprint) << (self.count_bits() % u64::BITS) | u128::from(fields)
     }
 
-    #[inline]
-    fn decode_fields(&self, record: u64) -> (Micros, StepMask, Resolution) {
-        let time = (record & get_mask(self.time_bits.into())).wrapping_mul(self.get_time_unit());
-        let attributes = (record >> self.time_bits & get_mask(self.attribute_bits.into())) as u32;
-        let attributes = attributes.wrapping_add(self.min_attributes);
-        let resolution = RESOLUTIONS[attributes as usize % RESOLUTIONS.len()];
-        (self.min_time.wrapping_add_unsigned(time), (attributes >> RESOLUTION_BITS) as StepMask, resolution)
+    /// The time and the attributes.
+    #[inline(always)]
+    pub fn decode_fields(&self, record: u128) -> (Micros, u32) {
+        let time = (record as u64 & get_mask(self.time_bits.into())).wrapping_mul(self.get_time_unit());
+        let attributes = (record as u64 >> self.time_bits & get_mask(self.attribute_bits.into())) as u32;
+        (self.min_time.wrapping_add_unsigned(time), attributes.wrapping_add(self.min_attributes))
     }
 }
 
 impl Header {
     /// The number of slices in all partitions.
-    fn count_all_slices(&self) -> u64 {
+    pub fn count_all_slices(&self) -> u64 {
         u64::from(self.partition_count) << self.slice_bits
     }
 
     /// As many low bits as tell apart the fingerprints of one slice.
-    fn count_fingerprint_bits(&self) -> u32 {
+    pub fn count_fingerprint_bits(&self) -> u32 {
         u64::BITS - self.count_all_slices().ilog2()
     }
 
-    fn count_record_bytes(&self) -> usize {
+    pub fn count_record_bytes(&self) -> usize {
         (self.fields.count_bits() + self.count_fingerprint_bits()).div_ceil(8) as usize
     }
 
     /// Includes the padding.
-    fn count_all_record_bytes(&self) -> usize {
+    pub fn count_all_record_bytes(&self) -> usize {
         (usize::from(self.tuple_count) - 1) * self.count_record_bytes() + WORD_BYTES
     }
 }
@@ -151,18 +165,29 @@ pub(crate) fn encode_batch(
     let mut bytes = Vec::with_capacity(capacity);
     postcard::to_extend(header, &mut bytes).expect("a vector can grow");
     bytes.extend(slice_starts.flat_map(u16::to_le_bytes));
-    let (start, record_bytes, fields) = (bytes.len(), header.count_record_bytes(), header.fields);
+    let start = bytes.len();
     bytes.resize(start + header.count_all_record_bytes(), 0);
-    let mut rest = &mut bytes[start..];
-    for &index in indexes {
-        let record = fields.encode_record(&tuples[usize::from(index)]);
-        rest[..WORD_BYTES].copy_from_slice(&record.to_le_bytes());
-        rest = &mut rest[record_bytes..];
-    }
+    write_records(header.fields, header.count_record_bytes(), indexes, tuples, &mut bytes[start..]);
     if !groups.is_empty() {
         append_groups(indexes.iter().map(|&index| groups[usize::from(index)].as_deref()), &mut bytes);
     }
     bytes
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2"))]
+fn write_records(
+    fields: FieldLayout,
+    record_bytes: usize,
+    indexes: &[u16],
+    tuples: &[Tuple],
+    output: &mut [u8],
+) {
+    let mut start = 0;
+    for &index in indexes {
+        let record = fields.encode_record(&tuples[usize::from(index)]);
+        output[start..start + WORD_BYTES].copy_from_slice(&record.to_le_bytes());
+        start += record_bytes;
+    }
 }
 
 fn append_groups<'a>(groups: impl Iterator<Item = Option<&'a [u8]>>, bytes: &mut Vec<u8>) {
@@ -177,163 +202,4 @@ fn append_groups<'a>(groups: impl Iterator<Item = Option<&'a [u8]>>, bytes: &mut
         bytes.extend(offset.to_le_bytes());
     }
     bytes.extend(values);
-}
-
-/// One of the `1 << bits` equal parts of a partition.
-#[derive(Clone, Copy)]
-pub(crate) struct HashRange {
-    pub index: usize,
-    pub bits: u8,
-}
-
-/// The tuples of a hash range, by column.
-#[derive(Default)]
-pub(crate) struct DecodedTuples<'a> {
-    pub fingerprints: Vec<u64>,
-    pub events: Vec<TraceEvent>,
-    /// The tuples past its end have no group.
-    pub groups: Vec<Option<&'a [u8]>>,
-}
-
-impl DecodedTuples<'_> {
-    pub fn truncate(&mut self, length: usize) {
-        self.fingerprints.truncate(length);
-        self.events.truncate(length);
-        self.groups.truncate(length);
-    }
-
-    /// Removes those tuples from index `start` on whose fingerprint `is_included` rejects.
-    fn retain_from(&mut self, start: usize, is_included: impl Fn(u64) -> bool) {
-        let mut length = start;
-        for index in start..self.fingerprints.len() {
-            let fingerprint = self.fingerprints[index];
-            (self.fingerprints[length], self.events[length]) = (fingerprint, self.events[index]);
-            if let Some(&group) = self.groups.get(index) {
-                self.groups[length] = group;
-            }
-            length += usize::from(is_included(fingerprint));
-        }
-        self.truncate(length);
-    }
-}
-
-/// A batch whose header and length are valid.
-pub(crate) struct BatchReader<'a> {
-    pub header: Header,
-    node: u32,
-    /// The number of fingerprints in a slice, rounded down.
-    slice_width: u64,
-    record_bytes: usize,
-    slice_starts: &'a [[u8; 2]],
-    records: &'a [u8],
-    groups: &'a [u8],
-}
-
-impl<'a> BatchReader<'a> {
-    pub fn parse(node: u32, bytes: &'a [u8]) -> Result<BatchReader<'a>, DecodeError> {
-        let (header, mut rest) = postcard::take_from_bytes::<Header>(bytes).map_err(|_| MALFORMED)?;
-        if header.partition >= header.partition_count
-            || header.slice_bits > MAX_SLICE_BITS
-            || header.tuple_count == 0
-            || header.fields.count_bits() >= u64::BITS
-        {
-            return Err(MALFORMED);
-        }
-        let slice_starts = rest.split_off(..(2 << header.slice_bits) - 2).ok_or(MALFORMED)?.as_chunks().0;
-        let records = rest.split_off(..header.count_all_record_bytes()).ok_or(MALFORMED)?;
-        let slice_width = ((1 << u64::BITS) / u128::from(header.count_all_slices())) as u64;
-        let record_bytes = header.count_record_bytes();
-        Ok(BatchReader { header, node, slice_width, record_bytes, slice_starts, records, groups: rest })
-    }
-
-    /// Loads the records of `range` into the CPU's cache. Done for many batches in a row, the cache misses
-    /// overlap, which those of [`Self::decode_range`] do not.
-    #[inline]
-    pub fn prefetch_range(&self, range: HashRange) {
-        const CACHE_LINE_BYTES: usize = 64;
-        let slices = self.find_slices(range);
-        let [start, end] =
-            [slices.start, slices.end].map(|slice| self.get_slice_start(slice) * self.record_bytes);
-        let (mut position, mut checksum) = (start, 0);
-        while position < end + CACHE_LINE_BYTES {
-            checksum ^= self.records.get(position.min(end)).unwrap_or(&0);
-            position += CACHE_LINE_BYTES;
-        }
-        std::hint::black_box(checksum);
-    }
-
-    /// Appends the tuples of `range`.
-    pub fn decode_range(&self, range: HashRange, tuples: &mut DecodedTuples<'a>) -> Result<(), DecodeError> {
-        let start = tuples.events.len();
-        self.find_slices(range).try_for_each(|slice| self.decode_slice(slice, tuples))?;
-        if range.bits > self.header.slice_bits {
-            let expected = (self.header.partition as usize) << range.bits | range.index;
-            let range_count = (self.header.partition_count as usize) << range.bits;
-            tuples.retain_from(start, |fingerprint| scale_hash(fingerprint, range_count) == expected);
-        }
-        Ok(())
-    }
-
-    /// The slices that overlap `range`.
-    #[inline]
-    fn find_slices(&self, range: HashRange) -> Range<usize> {
-        let first = range.index << self.header.slice_bits >> range.bits;
-        first..first + (1 << self.header.slice_bits.saturating_sub(range.bits))
-    }
-
-    #[inline]
-    fn get_slice_start(&self, slice: usize) -> usize {
-        let Some(index) = slice.checked_sub(1) else { return 0 };
-        self.slice_starts
-            .get(index)
-            .map_or(self.header.tuple_count, |&start| u16::from_le_bytes(start))
-            .into()
-    }
-
-    fn decode_slice(&self, slice: usize, tuples: &mut DecodedTuples<'a>) -> Result<(), DecodeError> {
-        let (Header { stream, position, fields, .. }, node) = (self.header, self.node);
-        let indexes = self.get_slice_start(slice)..self.get_slice_start(slice + 1);
-        if indexes.start > indexes.end || indexes.end > self.header.tuple_count.into() {
-            return Err(MALFORMED);
-        }
-        if !self.groups.is_empty() {
-            tuples.groups.resize(tuples.events.len(), None);
-            for index in indexes.clone() {
-                tuples.groups.push(self.read_group(index).ok_or(MALFORMED)?);
-            }
-        }
-        let (records, record_bytes) = (self.records, self.record_bytes);
-        let read_record = move |index: usize| {
-            u128::from_le_bytes(*records[index * record_bytes..].first_chunk().expect("records are padded"))
-        };
-        let slice_number = u64::from(self.header.partition) << self.header.slice_bits | slice as u64;
-        let min_fingerprint = slice_number * self.slice_width;
-        let mask = get_mask(self.header.count_fingerprint_bits());
-        tuples.fingerprints.extend(indexes.clone().map(move |index| {
-            let low_bits = (read_record(index) >> (fields.count_bits() % u64::BITS)) as u64;
-            min_fingerprint.wrapping_add(low_bits.wrapping_sub(min_fingerprint) & mask)
-        }));
-        tuples.events.extend(indexes.map(move |index| {
-            let (time, steps, resolution) = fields.decode_fields(read_record(index) as u64);
-            TraceEvent {
-                time,
-                node,
-                stream,
-                position: position.wrapping_add(index as u64),
-                steps,
-                resolution,
-            }
-        }));
-        Ok(())
-    }
-
-    /// The outer `None` stands for a malformed batch.
-    fn read_group(&self, index: usize) -> Option<Option<&'a [u8]>> {
-        let (offsets, values) = self.groups.split_at_checked(4 * usize::from(self.header.tuple_count))?;
-        let mut value = values.get(u32::from_le_bytes(offsets.as_chunks().0[index]) as usize..)?;
-        match read_varint(&mut value)?.checked_sub(1) {
-            None => Some(None),
-            Some(length) => value.get(..length as usize).map(Some),
-        }
-    }
 }

@@ -1,13 +1,18 @@
 //! Counts and ranks the matches of a join.
 
 use crate::evaluator::Verdict;
-use crate::owner::JoinRequest;
+use crate::owner::{JoinRequest, Pass};
+use crate::steps::get_positive_steps;
 use insitu_query::Micros;
 use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
+use insitu_query::pattern::StepMask;
 use insitu_query::record::Count;
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
+/// The traces that are evaluated together, whose tuples stay in the L1 cache from one loop to the next.
+pub(crate) const MAX_MATCHES: usize = 256;
 const MAX_TIME_COUNTS: usize = 1 << 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,12 +70,38 @@ impl JoinResult {
     }
 }
 
+/// The matches among at most [`MAX_MATCHES`] traces of a pass, by column.
+pub(crate) struct Matches {
+    count: usize,
+    traces: [u32; MAX_MATCHES],
+    times: [Micros; MAX_MATCHES],
+    verdicts: [Verdict; MAX_MATCHES],
+}
+
+impl Matches {
+    pub fn new() -> Matches {
+        Matches { count: 0, traces: [0; _], times: [0; _], verdicts: [Verdict::Possible; _] }
+    }
+
+    /// Each candidate has whether it is a match, on which no branch depends, its trace, match time and verdict.
+    #[inline(always)]
+    pub fn replace_with(&mut self, candidates: impl Iterator<Item = (bool, u32, Micros, Verdict)>) {
+        self.count = candidates.fold(0, |count, (is_match, trace, time, verdict)| {
+            let index = count % MAX_MATCHES;
+            (self.traces[index], self.times[index], self.verdicts[index]) = (trace, time, verdict);
+            count + usize::from(is_match)
+        });
+    }
+}
+
 /// Builds the result of one thread.
 pub(crate) struct Collector<'a> {
     request: &'a JoinRequest<'a>,
     result: JoinResult,
-    /// The matches that an aggregate without groups has yet to get: by time bucket, their count and oldest time.
-    time_counts: foldhash::HashMap<Micros, (u64, Micros)>,
+    /// The matches that an aggregate without groups has yet to get: their number by time bucket.
+    time_counts: foldhash::HashMap<Micros, u64>,
+    /// The steps that are not negated.
+    positive_steps: StepMask,
     min_match_time: Micros,
     /// The number of winners at which they are truncated again.
     winner_capacity: usize,
@@ -80,6 +111,7 @@ impl<'a> Collector<'a> {
     pub fn new(request: &'a JoinRequest<'a>) -> Collector<'a> {
         Collector {
             request,
+            positive_steps: get_positive_steps(request.context.pattern),
             result: JoinResult::default(),
             time_counts: foldhash::HashMap::default(),
             min_match_time: Micros::MIN,
@@ -91,33 +123,41 @@ impl<'a> Collector<'a> {
         self.result.undecided_count += 1;
     }
 
-    /// `get_group` gets an index into `matches`.
-    pub fn add_matches<'g>(&mut self, matches: &[Winner], get_group: impl Fn(usize) -> Option<&'g [u8]>) {
-        let (mut counts, mut first_time, mut last_time) = ([0; 3], Micros::MAX, Micros::MIN);
-        for found in matches {
-            (0..)
-                .zip(&mut counts)
-                .for_each(|(verdict, count)| *count += u64::from(found.verdict as u8 == verdict));
-            (first_time, last_time) = (first_time.min(found.match_time), last_time.max(found.match_time));
-        }
-        self.result.add_counts(counts, matches.first().map(|_| first_time));
+    pub fn add_matches(&mut self, matches: &Matches, pass: &Pass<'_>) {
+        let (times, verdicts) = (&matches.times[..matches.count], &matches.verdicts[..matches.count]);
+        let Some((first_time, last_time)) = find_min_and_max(times) else { return };
+        let count_verdict =
+            |expected| verdicts.iter().map(|&verdict| u16::from(verdict == expected)).sum::<u16>();
+        let counts = [Verdict::Possible, Verdict::CertainIfCovered, Verdict::Certain].map(count_verdict);
+        self.result.add_counts(counts.map(u64::from), Some(first_time));
         match self.request.aggregate {
             None => {}
-            Some(spec) if spec.by == GroupBy::Nothing => self.add_time_counts(spec, matches),
+            Some(spec) if spec.by == GroupBy::Nothing => self.add_time_counts(spec, times),
             Some(spec) => {
-                for (index, found) in matches.iter().enumerate() {
-                    self.result.aggregate.add(spec, found.match_time, &[get_group(index)], 1, None);
+                for (&trace, &time) in matches.traces.iter().zip(times) {
+                    self.result.aggregate.add(
+                        spec,
+                        time,
+                        &[pass.find_group(trace, self.positive_steps)],
+                        1,
+                        None,
+                    );
                 }
             }
         }
         if last_time >= self.min_match_time {
-            self.add_winners(matches);
+            self.add_winners(matches, pass);
         }
     }
 
-    fn add_winners(&mut self, matches: &[Winner]) {
+    fn add_winners(&mut self, matches: &Matches, pass: &Pass<'_>) {
         let times = self.min_match_time..=self.request.max_match_time;
-        self.result.winners.extend(matches.iter().filter(|found| times.contains(&found.match_time)));
+        let indexes = (0..matches.count).filter(|&index| times.contains(&matches.times[index]));
+        self.result.winners.extend(indexes.map(|index| Winner {
+            match_time: matches.times[index],
+            fingerprint: pass.get_trace(matches.traces[index]).fingerprint,
+            verdict: matches.verdicts[index],
+        }));
         if self.result.winners.len() > self.winner_capacity {
             self.min_match_time = self.result.truncate_winners(self.request.limit);
             self.winner_capacity = 2 * self.result.winners.len();
@@ -125,19 +165,16 @@ impl<'a> Collector<'a> {
     }
 
     /// The matches from one batch are close in time, so consecutive ones usually share a bucket.
-    fn add_time_counts(&mut self, spec: &AggregateSpec, mut matches: &[Winner]) {
-        while let Some(first) = matches.first() {
-            let (bucket, width) = match spec.get_bucket(first.match_time).zip(spec.step) {
+    fn add_time_counts(&mut self, spec: &AggregateSpec, mut times: &[Micros]) {
+        while let Some((&first_time, later_times)) = times.split_first() {
+            let (bucket, width) = match spec.get_bucket(first_time).zip(spec.step) {
                 Some((bucket, step)) => (bucket, step.cast_unsigned()),
                 None => (Micros::MIN, u64::MAX),
             };
-            let is_in_bucket = |time: &Micros| time.wrapping_sub(bucket).cast_unsigned() < width;
-            let times = matches[1..].iter().map(|found| found.match_time).take_while(is_in_bucket);
-            let (count, oldest_time) =
-                times.fold((1, first.match_time), |(count, oldest), time| (count + 1, time.min(oldest)));
-            let entry = self.time_counts.entry(bucket).or_insert((0, oldest_time));
-            *entry = (entry.0 + count as u64, entry.1.min(oldest_time));
-            matches = &matches[count..];
+            let is_in_bucket = |time: &&Micros| time.wrapping_sub(bucket).cast_unsigned() < width;
+            let count = 1 + later_times.iter().take_while(is_in_bucket).count();
+            *self.time_counts.entry(bucket).or_default() += count as u64;
+            times = &times[count..];
         }
         if self.time_counts.len() >= MAX_TIME_COUNTS {
             self.flush_time_counts();
@@ -146,8 +183,10 @@ impl<'a> Collector<'a> {
 
     fn flush_time_counts(&mut self) {
         let Some(spec) = self.request.aggregate else { return };
-        for (_, (count, time)) in self.time_counts.drain() {
-            self.result.aggregate.add(spec, time, &[], count, None);
+        // An aggregate keeps the oldest time that it gets, so none may lie before the first match.
+        let first_time = self.result.first_match_time.unwrap_or(Micros::MIN);
+        for (bucket, count) in self.time_counts.drain() {
+            self.result.aggregate.add(spec, bucket.max(first_time), &[], count, None);
         }
     }
 
@@ -156,4 +195,13 @@ impl<'a> Collector<'a> {
         self.result.truncate_winners(self.request.limit);
         self.result
     }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn find_min_and_max(times: &[Micros]) -> Option<(Micros, Micros)> {
+    let (mut min, mut max) = (*times.first()?, Micros::MIN);
+    for &time in times {
+        (min, max) = (min.min(time), max.max(time));
+    }
+    Some((min, max))
 }

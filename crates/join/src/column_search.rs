@@ -3,34 +3,24 @@
 //! Most traces of a broad join are such. They have only one assignment of events to steps, so there is nothing
 //! to search, and no branch depends on a trace.
 
-use crate::clocks::{Clocks, TestResult, TraceEvent};
+use crate::clocks::{Clocks, TestResult};
+use crate::collector::{MAX_MATCHES, Matches};
 use crate::constraints::{PairTest, iterate_constraints};
-use crate::trace_table::TraceTable;
+use crate::evaluator::{MatchContext, Verdict};
+use crate::owner::Pass;
 use insitu_query::Micros;
 use insitu_query::pattern::{Expression, Pattern};
 use std::collections::BTreeMap;
 
-/// The traces that are evaluated together, whose events stay in the L1 cache from one column to the next.
-pub(crate) const MAX_TRACES: usize = 256;
-
 pub(crate) struct ColumnSearch {
     /// By the steps of the first and the second event.
     tests: BTreeMap<(usize, usize), PairTest>,
-    /// By step and trace, the index of the event.
-    columns: Vec<[u32; MAX_TRACES]>,
-}
-
-/// By trace.
-pub(crate) struct ColumnResults {
-    pub outcomes: [TestResult; MAX_TRACES],
-    pub match_times: [Micros; MAX_TRACES],
 }
 
 impl ColumnSearch {
     /// `None` unless a match of `pattern` has exactly one event for each step.
     pub fn new(pattern: &Pattern) -> Option<ColumnSearch> {
-        let mut search =
-            ColumnSearch { tests: BTreeMap::new(), columns: vec![[0; MAX_TRACES]; pattern.steps.len()] };
+        let mut search = ColumnSearch { tests: BTreeMap::new() };
         search.add_tests(&pattern.root).then_some(search)
     }
 
@@ -55,34 +45,49 @@ impl ColumnSearch {
         }
     }
 
-    /// `traces` has the last tuples of at most [`MAX_TRACES`] traces with exactly one event for each step.
-    pub fn evaluate_traces(
-        &mut self,
+    /// `traces` has at most [`MAX_MATCHES`] indexes of traces with exactly one event for each step.
+    pub fn find_matches(
+        &self,
+        context: &MatchContext<'_>,
+        pass: &Pass<'_>,
         traces: &[u32],
-        table: &TraceTable,
-        events: &[TraceEvent],
-        clocks: &Clocks,
-    ) -> ColumnResults {
-        let mut match_times = [Micros::MIN; MAX_TRACES];
-        let mut tuples = [0; MAX_TRACES];
-        let (tuples, columns) = (&mut tuples[..traces.len()], &mut self.columns[..]);
-        tuples.copy_from_slice(traces);
-        for _ in 0..columns.len() {
-            for (trace, (tuple, match_time)) in tuples.iter_mut().zip(&mut match_times).enumerate() {
-                let event = &events[*tuple as usize];
-                columns[event.steps.trailing_zeros() as usize][trace] = *tuple;
-                (*tuple, *match_time) = (table.get_previous(*tuple), event.time.max(*match_time));
+        matches: &mut Matches,
+    ) {
+        let mut match_times = [Micros::MIN; MAX_MATCHES];
+        for step in 0..context.pattern.steps.len() {
+            for (match_time, &trace) in match_times.iter_mut().zip(traces) {
+                *match_time = pass.tuples[pass.table.get_step_tuple(trace, step)].time.max(*match_time);
             }
         }
-        let mut outcomes = [TestResult { is_possible: true, is_certain: true }; MAX_TRACES];
-        for (&(first_step, second_step), &test) in &self.tests {
-            let pairs = columns[first_step].iter().zip(&columns[second_step]);
-            for (outcome, (&first, &second)) in outcomes[..traces.len()].iter_mut().zip(pairs) {
-                let result = clocks.test_pair(test, &events[first as usize], &events[second as usize]);
-                outcome.is_possible &= result.is_possible;
-                outcome.is_certain &= result.is_certain;
-            }
+        let mut results = [TestResult { is_possible: true, is_certain: true }; MAX_MATCHES];
+        for (&steps, &test) in &self.tests {
+            test_pairs(context.clocks, test, steps, pass, traces, &mut results);
         }
-        ColumnResults { outcomes, match_times }
+        let window = context.window;
+        matches.replace_with(traces.iter().zip(&results).zip(&match_times).map(
+            |((&trace, result), &time)| {
+                let verdict = if result.is_certain { Verdict::Certain } else { Verdict::Possible };
+                (result.is_possible & window.contains(time), trace, time, verdict)
+            },
+        ));
+    }
+}
+
+/// Lowers the result of each of `traces` by `test` on its events of two steps.
+#[inline(never)]
+fn test_pairs(
+    clocks: &Clocks,
+    test: PairTest,
+    (first_step, second_step): (usize, usize),
+    pass: &Pass<'_>,
+    traces: &[u32],
+    results: &mut [TestResult],
+) {
+    for (result, &trace) in results.iter_mut().zip(traces) {
+        let first = pass.get_event(pass.table.get_step_tuple(trace, first_step));
+        let second = pass.get_event(pass.table.get_step_tuple(trace, second_step));
+        let TestResult { is_possible, is_certain } = clocks.test_pair(test, &first, &second);
+        result.is_possible &= is_possible;
+        result.is_certain &= is_certain;
     }
 }

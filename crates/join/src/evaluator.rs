@@ -1,6 +1,7 @@
 //! Decides whether one trace matches a pattern, and how certainly.
 
 use crate::clocks::{Clocks, TraceEvent};
+use crate::steps::get_positive_steps;
 use crate::{large_search, small_search};
 use insitu_query::Micros;
 use insitu_query::pattern::{Expression, Group, Pattern, Sequence, StepMask};
@@ -131,7 +132,7 @@ fn describe_pair(first: &TraceEvent, second: &TraceEvent, clocks: &Clocks) -> St
 pub(crate) struct Evaluator<'a> {
     context: MatchContext<'a>,
     /// The steps that are not negated.
-    pub positive_steps: StepMask,
+    positive_steps: StepMask,
     max_skew: Micros,
     /// The events of the last match.
     witness: Vec<u32>,
@@ -139,8 +140,7 @@ pub(crate) struct Evaluator<'a> {
 
 impl<'a> Evaluator<'a> {
     pub fn new(context: MatchContext<'a>) -> Evaluator<'a> {
-        let steps = context.pattern.steps.iter().enumerate();
-        let positive_steps = steps.filter(|(_, step)| !step.is_negated).map(|(index, _)| 1 << index).sum();
+        let positive_steps = get_positive_steps(context.pattern);
         Evaluator { context, positive_steps, max_skew: context.clocks.get_max_skew(), witness: Vec::new() }
     }
 

@@ -8,6 +8,7 @@
 //! 4. [`find_match`] marks the events of one match in a fetched timeline, with the same evaluator.
 
 mod batch;
+mod batch_reader;
 mod batch_writer;
 mod clocks;
 mod collector;

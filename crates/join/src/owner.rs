@@ -3,14 +3,14 @@
 //! Batches stay encoded until all have arrived. Each *pass* then decodes one hash range of every batch, which
 //! is small enough for its tuples and its hash table to stay in the CPU's cache.
 
-use crate::DecodeError;
-use crate::batch::{BatchReader, DecodedTuples, HashRange};
+use crate::batch_reader::{BatchReader, DecodedTuple, HashRange};
 use crate::clocks::TraceEvent;
-use crate::collector::{Collector, JoinResult, Winner};
-use crate::column_search::{ColumnResults, ColumnSearch, MAX_TRACES};
-use crate::evaluator::{Evaluator, MatchContext, Outcome, Verdict};
+use crate::collector::{Collector, JoinResult, MAX_MATCHES, Matches};
+use crate::column_search::ColumnSearch;
+use crate::evaluator::{Evaluator, MatchContext, Outcome};
 use crate::steps::{could_match, get_required_steps};
-use crate::trace_table::{SelectedTraces, TraceTable};
+use crate::trace_table::{Trace, TraceTable};
+use crate::{DecodeError, select_indexes};
 use insitu_query::Micros;
 use insitu_query::aggregate::AggregateSpec;
 use insitu_query::pattern::StepMask;
@@ -38,11 +38,10 @@ pub struct JoinRequest<'a> {
 
 /// The distinct fingerprints of the tuples that have one of `steps`, to build an [`crate::IdFilter`] from.
 pub fn read_fingerprints(batches: &[(u32, &[u8])], steps: StepMask) -> Result<Vec<u64>, DecodeError> {
-    let (mut fingerprints, mut selection) = (Vec::new(), SelectedTraces::default());
-    visit_passes(batches, &AtomicUsize::new(0), &Work::default(), |tuples, table| {
-        table.select_traces(0, false, &mut selection);
-        let traces = selection.others.iter().filter(|&&trace| table.get_steps(trace) & steps != 0);
-        fingerprints.extend(traces.map(|&trace| tuples.fingerprints[trace as usize]));
+    let mut fingerprints = Vec::new();
+    visit_passes(batches, 0, &AtomicUsize::new(0), &Work::default(), |pass| {
+        let traces = pass.table.get_traces().iter().filter(|trace| trace.get_steps() & steps != 0);
+        fingerprints.extend(traces.map(|trace| trace.fingerprint));
     })?;
     Ok(fingerprints)
 }
@@ -65,53 +64,72 @@ pub fn join_passes(
     batches: &[(u32, &[u8])],
     next_pass: &AtomicUsize,
 ) -> Result<JoinResult, DecodeError> {
-    let mut joiner = Joiner::new(request);
-    visit_passes(batches, next_pass, request.work, |tuples, table| joiner.evaluate_traces(tuples, table))?;
+    let (mut joiner, step_count) = (Joiner::new(request), request.context.pattern.steps.len());
+    visit_passes(batches, step_count, next_pass, request.work, |pass| joiner.evaluate_traces(pass))?;
     Ok(joiner.collector.finish())
+}
+
+/// The tuples of one hash range, grouped by trace. Tuples and traces are named by index.
+pub(crate) struct Pass<'a> {
+    reader: &'a BatchReader<'a>,
+    pub tuples: &'a [DecodedTuple],
+    pub table: &'a TraceTable,
+}
+
+impl Pass<'_> {
+    #[inline(always)]
+    pub fn get_event(&self, tuple: usize) -> TraceEvent {
+        self.reader.get_event(&self.tuples[tuple])
+    }
+
+    #[inline]
+    pub fn get_trace(&self, trace: u32) -> &Trace {
+        &self.table.get_traces()[trace as usize]
+    }
+
+    /// The group of the latest event of `trace` that has a group and one of `steps`.
+    pub fn find_group(&self, trace: u32, steps: StepMask) -> Option<&[u8]> {
+        let tuples = self.table.iterate_tuples(self.get_trace(trace)).map(|tuple| &self.tuples[tuple]);
+        let groups = tuples
+            .filter(|tuple| tuple.get_steps() & steps != 0)
+            .filter_map(|tuple| Some((self.reader.get_event(tuple), self.reader.get_group(tuple)?)));
+        groups.max().map(|(_, group)| group)
+    }
 }
 
 /// Decodes and groups each pass that `next_pass` gives this thread, until `work` is cancelled.
 fn visit_passes(
     batches: &[(u32, &[u8])],
+    step_count: usize,
     next_pass: &AtomicUsize,
     work: &Work,
-    mut visit: impl FnMut(&DecodedTuples<'_>, &TraceTable),
+    mut visit: impl FnMut(&Pass<'_>),
 ) -> Result<(), DecodeError> {
-    let readers = batches.iter().map(|&(node, batch)| BatchReader::parse(node, batch));
-    let readers = readers.collect::<Result<Vec<_>, _>>()?;
-    let pass_bits = choose_pass_bits(&readers);
-    let (mut tuples, mut table) = (DecodedTuples::default(), TraceTable::default());
-    while let pass = next_pass.fetch_add(1, Relaxed)
-        && pass < 1 << pass_bits
+    let reader = &BatchReader::parse(batches)?;
+    let bits = choose_pass_bits(reader);
+    let (mut buffer, mut table) = (Vec::new(), TraceTable::new(step_count));
+    while let index = next_pass.fetch_add(1, Relaxed)
+        && index < 1 << bits
         && !work.is_cancelled.load(Relaxed)
     {
-        tuples.truncate(0);
-        let range = HashRange { index: pass, bits: pass_bits };
-        readers.iter().for_each(|reader| reader.prefetch_range(range));
-        readers.iter().try_for_each(|reader| reader.decode_range(range, &mut tuples))?;
-        table.group_tuples(&tuples.fingerprints, &tuples.events);
-        visit(&tuples, &table);
+        let tuples = reader.decode_range(HashRange { index, bits }, &mut buffer);
+        table.group_tuples(tuples);
+        visit(&Pass { reader, tuples, table: &table });
         work.progress.fetch_add(1, Relaxed);
     }
     Ok(())
 }
 
 /// The logarithm of the number of passes. A batch with fewer slices than passes is decoded several times.
-fn choose_pass_bits(readers: &[BatchReader<'_>]) -> u8 {
-    let count_decoded_tuples = |pass_bits: u8| -> usize {
-        let headers = readers.iter().map(|reader| &reader.header);
-        headers
-            .map(|header| usize::from(header.tuple_count) << pass_bits.saturating_sub(header.slice_bits))
-            .sum()
-    };
-    let (tuple_count, mut pass_bits) = (count_decoded_tuples(0), 0);
-    while tuple_count >> pass_bits > MAX_PASS_TUPLES
-        || tuple_count >> pass_bits > CACHED_PASS_TUPLES
-            && count_decoded_tuples(pass_bits + 1) <= tuple_count + tuple_count / 2
+fn choose_pass_bits(reader: &BatchReader<'_>) -> u8 {
+    let (tuple_count, mut bits) = (reader.count_decoded_tuples(0), 0);
+    while tuple_count >> bits > MAX_PASS_TUPLES
+        || tuple_count >> bits > CACHED_PASS_TUPLES
+            && reader.count_decoded_tuples(bits + 1) <= tuple_count + tuple_count / 2
     {
-        pass_bits += 1;
+        bits += 1;
     }
-    pass_bits
+    bits
 }
 
 /// Evaluates the traces of one thread's passes.
@@ -121,25 +139,8 @@ struct Joiner<'a> {
     column_search: Option<ColumnSearch>,
     collector: Collector<'a>,
     required_steps: StepMask,
-    selection: SelectedTraces,
+    selected_traces: Vec<u32>,
     events: Vec<TraceEvent>,
-}
-
-/// The matches among at most [`MAX_TRACES`] traces.
-struct Matches {
-    winners: [Winner; MAX_TRACES],
-    last_tuples: [u32; MAX_TRACES],
-    count: usize,
-}
-
-impl Matches {
-    /// Does nothing unless `is_match`, but has no branch on it.
-    #[inline]
-    fn push_if(&mut self, is_match: bool, winner: Winner, last_tuple: u32) {
-        let index = self.count % MAX_TRACES;
-        (self.winners[index], self.last_tuples[index]) = (winner, last_tuple);
-        self.count += usize::from(is_match);
-    }
 }
 
 impl<'a> Joiner<'a> {
@@ -151,82 +152,42 @@ impl<'a> Joiner<'a> {
             column_search: ColumnSearch::new(context.pattern),
             collector: Collector::new(request),
             required_steps: get_required_steps(&context.pattern.root),
-            selection: SelectedTraces::default(),
+            selected_traces: Vec::new(),
             events: Vec::new(),
         }
     }
 
-    fn evaluate_traces(&mut self, tuples: &DecodedTuples<'_>, table: &TraceTable) {
-        let mut selection = std::mem::take(&mut self.selection);
-        table.select_traces(self.required_steps, self.column_search.is_some(), &mut selection);
-        self.collect_matches(&selection.one_to_one, tuples, table, Joiner::match_by_column);
-        self.collect_matches(&selection.others, tuples, table, Joiner::match_by_trace);
-        self.selection = selection;
-    }
-
-    fn collect_matches(
-        &mut self,
-        traces: &[u32],
-        tuples: &DecodedTuples<'_>,
-        table: &TraceTable,
-        find_matches: fn(&mut Self, &[u32], &DecodedTuples<'_>, &TraceTable, &mut Matches),
-    ) {
-        let placeholder = Winner { match_time: 0, fingerprint: 0, verdict: Verdict::Possible };
-        let mut matches =
-            Matches { winners: [placeholder; MAX_TRACES], last_tuples: [0; MAX_TRACES], count: 0 };
-        let positive_steps = self.evaluator.positive_steps;
-        for chunk in traces.chunks(MAX_TRACES) {
-            matches.count = 0;
-            find_matches(self, chunk, tuples, table, &mut matches);
-            self.collector.add_matches(&matches.winners[..matches.count], |index| {
-                let groups = table.iterate_tuples(matches.last_tuples[index]).filter_map(|tuple| {
-                    let event =
-                        Some(tuples.events[tuple]).filter(|event| event.steps & positive_steps != 0)?;
-                    Some((event, (*tuples.groups.get(tuple)?)?))
-                });
-                groups.max().map(|(_, group)| group)
-            });
-        }
-    }
-
-    fn match_by_column(
-        &mut self,
-        traces: &[u32],
-        tuples: &DecodedTuples<'_>,
-        table: &TraceTable,
-        matches: &mut Matches,
-    ) {
-        let Some(search) = &mut self.column_search else { return };
-        let ColumnResults { outcomes, match_times } =
-            &search.evaluate_traces(traces, table, &tuples.events, self.context.clocks);
-        let window = self.context.window;
-        for ((&trace, outcome), &match_time) in traces.iter().zip(outcomes).zip(match_times) {
-            let verdict = if outcome.is_certain { Verdict::Certain } else { Verdict::Possible };
-            let winner = Winner { match_time, fingerprint: tuples.fingerprints[trace as usize], verdict };
-            matches.push_if(outcome.is_possible & window.contains(match_time), winner, trace);
-        }
-    }
-
-    fn match_by_trace(
-        &mut self,
-        traces: &[u32],
-        tuples: &DecodedTuples<'_>,
-        table: &TraceTable,
-        matches: &mut Matches,
-    ) {
-        let root = &self.context.pattern.root;
-        let has_alternatives = !could_match(root, self.required_steps);
-        for &trace in
-            traces.iter().filter(|&&trace| !has_alternatives || could_match(root, table.get_steps(trace)))
-        {
-            self.events.clear();
-            self.events.extend(table.iterate_tuples(trace).map(|tuple| tuples.events[tuple]));
-            let Some((outcome, match_time)) = self.evaluator.evaluate(&mut self.events) else { continue };
-            if outcome == Outcome::Undecided {
-                self.collector.add_undecided_match();
+    fn evaluate_traces(&mut self, pass: &Pass<'_>) {
+        let (traces, steps, mut matches) = (pass.table.get_traces(), self.required_steps, Matches::new());
+        let has_columns = self.column_search.is_some();
+        if let Some(search) = &self.column_search {
+            select_indexes(traces.iter().map(|trace| trace.is_one_to_one(steps)), &mut self.selected_traces);
+            for chunk in self.selected_traces.chunks(MAX_MATCHES) {
+                search.find_matches(&self.context, pass, chunk, &mut matches);
+                self.collector.add_matches(&matches, pass);
             }
-            let fingerprint = tuples.fingerprints[trace as usize];
-            matches.push_if(true, Winner { match_time, fingerprint, verdict: outcome.get_verdict() }, trace);
+        }
+        let needs_search = |trace: &Trace| {
+            (trace.get_steps() & steps == steps) & !(has_columns & trace.is_one_to_one(steps))
+        };
+        select_indexes(traces.iter().map(needs_search), &mut self.selected_traces);
+        let root = &self.context.pattern.root;
+        if !could_match(root, steps) {
+            self.selected_traces.retain(|&trace| could_match(root, pass.get_trace(trace).get_steps()));
+        }
+        for chunk in self.selected_traces.chunks(MAX_MATCHES) {
+            matches.replace_with(chunk.iter().filter_map(|&trace| {
+                self.events.clear();
+                pass.table
+                    .iterate_tuples(pass.get_trace(trace))
+                    .for_each(|tuple| self.events.push(pass.get_event(tuple)));
+                let (outcome, match_time) = self.evaluator.evaluate(&mut self.events)?;
+                if outcome == Outcome::Undecided {
+                    self.collector.add_undecided_match();
+                }
+                Some((true, trace, match_time, outcome.get_verdict()))
+            }));
+            self.collector.add_matches(&matches, pass);
         }
     }
 }

@@ -51,6 +51,12 @@ pub fn get_existence_steps(expression: &Expression) -> StepMask {
     }
 }
 
+/// The steps that are not negated.
+pub(crate) fn get_positive_steps(pattern: &Pattern) -> StepMask {
+    let steps = pattern.steps.iter().enumerate();
+    steps.filter(|(_, step)| !step.is_negated).map(|(index, _)| 1 << index).sum()
+}
+
 /// The steps of which every match has an event.
 pub(crate) fn get_required_steps(expression: &Expression) -> StepMask {
     let is_required = |step: &u32| !could_match(expression, !(1 << step));

@@ -21,19 +21,27 @@ const RUN_TUPLES: usize = 16 << 10;
 /// Counts the matches of each step, and keeps them while they are few.
 pub struct CountSink {
     max_tuple_count: u64,
-    /// A lower bound on the sum of the final counts, from the index.
+    /// Two lower bounds on the sum of the final counts: from the index, and from the matches so far.
     expected_count: AtomicU64,
+    accepted_count: AtomicU64,
     totals: Mutex<StepCounts>,
 }
 
 impl CountSink {
     pub fn new(step_count: usize, max_tuple_count: u64) -> CountSink {
         let totals = Mutex::new(StepCounts { counts: vec![0; step_count], runs: Some(Vec::new()) });
-        CountSink { max_tuple_count, expected_count: AtomicU64::new(0), totals }
+        CountSink { max_tuple_count, expected_count: 0.into(), accepted_count: 0.into(), totals }
     }
 
     pub fn into_counts(self) -> StepCounts {
-        self.totals.into_inner()
+        let keeps_runs = self.keeps_runs();
+        let StepCounts { counts, runs } = self.totals.into_inner();
+        StepCounts { counts, runs: runs.filter(|_| keeps_runs) }
+    }
+
+    fn keeps_runs(&self) -> bool {
+        self.expected_count.load(Ordering::Relaxed).max(self.accepted_count.load(Ordering::Relaxed))
+            <= self.max_tuple_count
     }
 }
 
@@ -42,7 +50,8 @@ impl Sink for CountSink {
         visit_runs(file, batch, |run| {
             let StepCounts { counts, runs } = &mut *self.totals.lock();
             run.add_step_counts(counts);
-            runs.take_if(|_| counts.iter().sum::<u64>() > self.max_tuple_count);
+            self.accepted_count.store(counts.iter().sum(), Ordering::Relaxed);
+            runs.take_if(|_| !self.keeps_runs());
             if let Some(runs) = runs {
                 runs.push(std::mem::take(run));
             }
@@ -51,9 +60,7 @@ impl Sink for CountSink {
     }
 
     fn expect_matches(&self, count: u64) {
-        if self.expected_count.fetch_add(count, Ordering::Relaxed) + count > self.max_tuple_count {
-            self.totals.lock().runs = None;
-        }
+        self.expected_count.fetch_add(count, Ordering::Relaxed);
     }
 
     fn add_counts(&self, counts: &[u64]) {
@@ -61,7 +68,7 @@ impl Sink for CountSink {
     }
 
     fn get_demand(&self, _window: Window) -> Demand {
-        if self.totals.lock().runs.is_some() { Demand::Matches } else { Demand::Counts }
+        if self.keeps_runs() { Demand::Matches } else { Demand::Counts }
     }
 
     fn get_batch_length(&self) -> usize {
