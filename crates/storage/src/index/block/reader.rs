@@ -112,11 +112,22 @@ fn decode_traces(mut decoder: Decoder<'_>, row_count: usize, rows: &mut Rows) ->
     let (fingerprints, _) = decoder.read_bytes(count.saturating_mul(8))?.as_chunks();
     rows.fingerprints.extend(fingerprints.iter().copied().map(u64::from_le_bytes));
     decoder.read_column(row_count, &mut rows.traces, truncate_value)?;
+    rows.traces.resize(row_count.next_multiple_of(8), 0);
     let mut seen_count = 0u32;
-    for slot in &mut rows.traces {
-        let code = *slot;
-        *slot = std::hint::select_unpredictable(code == 0, 0, (seen_count + 2).wrapping_sub(code));
-        seen_count += u32::from(code == 1);
+    for codes in rows.traces.as_chunks_mut::<8>().0 {
+        let mut is_new = [0; 8];
+        for index in 0..8 {
+            is_new[index] = u8::from(codes[index] == 1);
+        }
+        // One multiplication sums each prefix of the eight bytes, which leaves the rest to vector instructions.
+        let new_counts = u64::from_le_bytes(is_new).wrapping_mul(0x0101_0101_0101_0101);
+        let earlier_counts = (new_counts << 8).to_le_bytes();
+        for index in 0..8 {
+            let trace = (seen_count + 2 + u32::from(earlier_counts[index])).wrapping_sub(codes[index]);
+            codes[index] = if codes[index] == 0 { 0 } else { trace };
+        }
+        seen_count += (new_counts >> 56) as u32;
     }
+    rows.traces.truncate(row_count);
     ensure(are_all_below(&rows.traces, rows.fingerprints.len()), "trace index")
 }
