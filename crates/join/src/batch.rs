@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 pub(crate) const MAX_BATCH_TUPLES: usize = u16::MAX as usize;
-pub(crate) const MAX_SLICE_BITS: u8 = 6;
+pub(crate) const MAX_SLICE_BITS: u8 = 7;
 /// A record is read and written as one `u128`, and the padding completes that of the last record.
 pub(crate) const WORD_BYTES: usize = size_of::<u128>();
 const MAX_HEADER_BYTES: usize = 64;

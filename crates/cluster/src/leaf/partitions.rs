@@ -10,6 +10,7 @@ use crate::timing::run_until;
 use insitu_join::MAX_PARTITIONS;
 use insitu_query::coverage::GapReason;
 use insitu_query::pattern::StepMask;
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use tokio::time::timeout;
 
 /// How long a pull waits for the memory to encode its whole pass, before each pull scans for itself.
 const PASS_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
+const BURST_BYTES: usize = 1 << 20;
 
 /// The partitions of the latest pass that their owners have not pulled yet.
 #[derive(Default)]
@@ -37,6 +39,22 @@ enum ScanEvent {
     Batch(Batch),
     /// What the scan has read and could not read is in the reply of one partition only.
     End(Result<Box<Reply>, GapReason>),
+}
+
+/// Batches with their partitions, which are sent together to wake the network threads less often.
+#[derive(Default)]
+struct Burst {
+    batches: Vec<(u32, Batch)>,
+    byte_count: usize,
+}
+
+impl Burst {
+    /// Returns the burst once it is full, and starts another.
+    fn add_batch(&mut self, index: u32, batch: Batch) -> Option<Burst> {
+        self.byte_count += batch.bytes.len();
+        self.batches.push((index, batch));
+        (self.byte_count >= BURST_BYTES).then(|| std::mem::take(self))
+    }
 }
 
 pub(super) async fn read_partition(
@@ -101,8 +119,17 @@ fn start_scan(
     }
     let (leaf, batch_senders) = (session.leaf.clone(), senders.clone());
     let encode = move || {
-        let emit = |index, batch| drop(batch_senders[&index].send(ScanEvent::Batch(batch)));
-        leaf.encode_tuples(&*leaf.get_selection()?, pulled.count, indexes, StepMask::MAX, emit);
+        let send = |burst: Burst| {
+            for (index, batch) in burst.batches {
+                batch_senders[&index].send(ScanEvent::Batch(batch)).ok();
+            }
+        };
+        let burst = Mutex::new(Burst::default());
+        leaf.encode_tuples(&*leaf.get_selection()?, pulled.count, indexes, StepMask::MAX, |index, batch| {
+            let full_burst = burst.lock().add_batch(index, batch);
+            full_burst.into_iter().for_each(send);
+        });
+        send(burst.into_inner());
         leaf.build_reply(Output::default(), get_searched_window(&leaf.request, &leaf.statement), false)
     };
     let scan_session = session.clone();

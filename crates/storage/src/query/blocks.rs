@@ -104,21 +104,28 @@ impl NodeSnapshot {
     }
 }
 
-/// Replaces `matches` with the rows whose shapes have a step in `get_steps`. It has no branch that depends on
-/// a row.
+/// Replaces `matches` with the rows whose shapes `is_selected` accepts, and gives each the steps of its shape
+/// from `get_steps`. It has no branch that depends on a row.
 #[inline]
-pub fn select_rows(shapes: &[u32], matches: &mut Vec<RowMatch>, get_steps: impl Fn(usize) -> StepMask) {
-    const CHUNK_ROWS: usize = 256;
-    let mut selected = [RowMatch::default(); CHUNK_ROWS];
+pub fn select_rows(
+    shapes: &[u32],
+    matches: &mut Vec<RowMatch>,
+    is_selected: impl Fn(usize) -> bool,
+    get_steps: impl Fn(usize) -> StepMask,
+) {
+    const CHUNK_ROWS: usize = 1 << u8::BITS;
+    let mut indexes = [0u8; CHUNK_ROWS];
     matches.clear();
     for (first_row, chunk) in (0..).step_by(CHUNK_ROWS).zip(shapes.chunks(CHUNK_ROWS)) {
         let mut count = 0;
-        for (row, &shape) in (first_row..).zip(chunk) {
-            let steps = get_steps(shape as usize);
-            selected[count % CHUNK_ROWS] = RowMatch { row, steps };
-            count += usize::from(steps != 0);
+        for (index, &shape) in chunk.iter().enumerate() {
+            indexes[count % CHUNK_ROWS] = index as u8;
+            count += usize::from(is_selected(shape as usize));
         }
-        matches.extend_from_slice(&selected[..count]);
+        matches.extend(indexes[..count].iter().map(|&index| RowMatch {
+            row: first_row + u32::from(index),
+            steps: get_steps(chunk[usize::from(index)] as usize),
+        }));
     }
 }
 
@@ -236,12 +243,13 @@ impl BlockView<'_> {
         }
         self.load_columns(&columns)?;
         let shapes = &self.reader.rows.shapes;
-        let get_steps = |steps: &[StepMask], shape: usize| steps[shape] & task.overlapping_steps;
+        let overlapping_steps = task.overlapping_steps;
+        let get_steps = move |steps: &[StepMask], shape: usize| steps[shape] & overlapping_steps;
         if task.may_match_without_hits {
-            select_rows(shapes, matches, |shape| match get_steps(&table.steps_without_hits, shape) {
-                0 => 0,
-                _ => get_steps(&table.visited_steps, shape),
-            });
+            let (steps_without_hits, visited_steps) =
+                (&table.steps_without_hits[..], &table.visited_steps[..]);
+            let is_selected = move |shape| get_steps(steps_without_hits, shape) != 0;
+            select_rows(shapes, matches, is_selected, move |shape| get_steps(visited_steps, shape));
         }
         let selected_count = matches.len();
         matches.extend(self.column_hits.rows.iter().filter_map(|&row| {

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
 const MAX_THREAD_AGGREGATE_BYTES: usize = 512 << 10;
 /// Each run costs a header in every hash partition, and the owners decode long runs faster.
-const RUN_TUPLES: usize = 16 << 10;
+const RUN_TUPLES: usize = 24 << 10;
 
 /// Counts the matches of each step, and keeps them while they are few.
 pub struct CountSink {
@@ -91,7 +91,7 @@ impl Sink for TupleSink<'_> {
 
     /// No run is longer than its task.
     fn get_task_cost(&self) -> Cost {
-        4 * TASK_COST
+        8 * TASK_COST
     }
 }
 

@@ -116,9 +116,13 @@ impl Verifier {
             }
         } else {
             let prefiltered_shapes = if task.prefiltered_count > 0 { rows.shapes.as_slice() } else { &[] };
-            select_rows(prefiltered_shapes, &mut self.prefiltered_rows, |shape| {
-                view.table.get_prefiltered_steps(shape)
-            });
+            let get_steps = |shape| view.table.get_prefiltered_steps(shape);
+            select_rows(
+                prefiltered_shapes,
+                &mut self.prefiltered_rows,
+                |shape| get_steps(shape) != 0,
+                get_steps,
+            );
             let all_rows =
                 self.prefiltered_rows.iter().chain(self.pending.iter().map(|pending| &pending.candidate));
             let mut all_rows: Vec<usize> = all_rows.map(|candidate| candidate.row as usize).collect();

@@ -112,22 +112,28 @@ fn decode_traces(mut decoder: Decoder<'_>, row_count: usize, rows: &mut Rows) ->
     let (fingerprints, _) = decoder.read_bytes(count.saturating_mul(8))?.as_chunks();
     rows.fingerprints.extend(fingerprints.iter().copied().map(u64::from_le_bytes));
     decoder.read_column(row_count, &mut rows.traces, truncate_value)?;
-    rows.traces.resize(row_count.next_multiple_of(8), 0);
-    let mut seen_count = 0u32;
-    for codes in rows.traces.as_chunks_mut::<8>().0 {
-        let mut is_new = [0; 8];
-        for index in 0..8 {
-            is_new[index] = u8::from(codes[index] == 1);
+    let (mut seen_count, mut new_counts) = (0u32, [0u8; 128]);
+    for codes in rows.traces.chunks_mut(new_counts.len()) {
+        for (is_new, &code) in new_counts.iter_mut().zip(&*codes) {
+            *is_new = u8::from(code == 1);
         }
-        // One multiplication sums each prefix of the eight bytes, which leaves the rest to vector instructions.
-        let new_counts = u64::from_le_bytes(is_new).wrapping_mul(0x0101_0101_0101_0101);
-        let earlier_counts = (new_counts << 8).to_le_bytes();
-        for index in 0..8 {
-            let trace = (seen_count + 2 + u32::from(earlier_counts[index])).wrapping_sub(codes[index]);
-            codes[index] = if codes[index] == 0 { 0 } else { trace };
+        sum_prefixes(&mut new_counts[..codes.len().next_multiple_of(8)]);
+        for (code, &new_count) in codes.iter_mut().zip(&new_counts) {
+            let trace = (seen_count + u32::from(new_count) + 2).wrapping_sub((*code).max(2));
+            *code = if *code == 0 { 0 } else { trace };
         }
-        seen_count += (new_counts >> 56) as u32;
+        seen_count += u32::from(new_counts[codes.len() - 1]);
     }
-    rows.traces.truncate(row_count);
     ensure(are_all_below(&rows.traces, rows.fingerprints.len()), "trace index")
+}
+
+/// Replaces each of `bytes` with the sum up to it, which is right while that is below 256. One multiplication
+/// does eight bytes, so only the caller's other loops run per row, and those vectorize.
+#[inline(always)]
+fn sum_prefixes(bytes: &mut [u8]) {
+    let mut total = 0;
+    for word in bytes.as_chunks_mut().0 {
+        let sums = u64::from_le_bytes(*word).wrapping_add(total).wrapping_mul(0x0101_0101_0101_0101);
+        (*word, total) = (sums.to_le_bytes(), sums >> 56);
+    }
 }
