@@ -134,6 +134,10 @@ impl<'a> BatchReader<'a> {
         Ok(BatchReader { batches: batches.collect::<Result<_, _>>()? })
     }
 
+    pub fn count_batches(&self) -> usize {
+        self.batches.len()
+    }
+
     /// The tuples that `1 << range_bits` ranges decode in all. A slice is decoded for each range that it overlaps.
     pub fn count_decoded_tuples(&self, range_bits: u8) -> usize {
         let headers = self.batches.iter().map(|batch| &batch.header);

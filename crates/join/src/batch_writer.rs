@@ -11,7 +11,7 @@ use std::ops::Range;
 /// The slots of the table that finds repeated tuples. A trace's events are near each other in a file.
 const RECENT_TRACE_SLOTS: usize = 1 << 12;
 /// A smaller slice would cost more to find than to decode.
-const MIN_SLICE_TUPLES: usize = 24;
+const MIN_SLICE_TUPLES: usize = 32;
 /// A run with fewer tuples for each partition is deferred, to be concatenated with its neighbours.
 const MIN_BATCH_TUPLES: usize = 256;
 const MAX_DEFERRED_TUPLES: usize = 1 << 18;

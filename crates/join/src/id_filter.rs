@@ -9,6 +9,17 @@ const BLOOM_TAG: u8 = 1;
 const BLOOM_BITS_PER_KEY: usize = 12;
 const MALFORMED: DecodeError = DecodeError("ID filter");
 
+/// Pseudo-random words with five bits each. A lookup is several times faster than setting the bits one by one.
+static BLOOM_MASKS: [u64; 256] = {
+    let (mut masks, mut index, mut state) = ([0u64; 256], 0, 0u64);
+    while index < masks.len() {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        masks[index] |= 1 << (state >> 58);
+        index += (masks[index].count_ones() == 5) as usize;
+    }
+    masks
+};
+
 pub struct IdFilter(Set);
 
 enum Set {
@@ -22,9 +33,11 @@ impl IdFilter {
     /// The Rice-coded gaps between the sorted keys, at 1.2 bytes per key: the key count (4 bytes), each
     /// gap's low byte, then each gap's quotient in unary.
     pub fn encode_sorted_set(fingerprints: &[u64]) -> Vec<u8> {
+        let mut fingerprints = fingerprints.to_vec();
+        fingerprints.sort_unstable_by_key(|fingerprint| fingerprint.rotate_left(32));
+        fingerprints.dedup();
         let key_count = fingerprints.len();
-        let mut keys: Vec<usize> = fingerprints.iter().map(|&id| get_sorted_key(id, key_count)).collect();
-        keys.sort_unstable();
+        let keys = fingerprints.iter().map(|&fingerprint| get_sorted_key(fingerprint, key_count));
         let mut bytes = vec![SORTED_SET_TAG];
         bytes.extend(u32::try_from(key_count).expect("a filter has under 2^32 keys").to_le_bytes());
         let mut quotient_bits: Vec<u8> = Vec::new();
@@ -85,10 +98,11 @@ fn get_sorted_key(fingerprint: u64, key_count: usize) -> usize {
     scale_hash(fingerprint.rotate_left(32), key_count << 8)
 }
 
+/// The index of a key's word, and its bits there: one of [`BLOOM_MASKS`], rotated.
+#[inline]
 fn get_bloom_bits(fingerprint: u64, word_count: usize) -> (usize, u64) {
-    let rotated = fingerprint.rotate_left(32);
-    let mixed = fingerprint.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 34;
-    (scale_hash(rotated, word_count), (0..5).fold(0, |bits, probe| bits | 1 << (mixed >> (6 * probe) & 63)))
+    let mask = BLOOM_MASKS[fingerprint as usize % BLOOM_MASKS.len()].rotate_left(fingerprint as u32 >> 8);
+    (scale_hash(fingerprint << 16, word_count), mask)
 }
 
 fn decode_sorted_set(bytes: &[u8]) -> Result<Set, DecodeError> {

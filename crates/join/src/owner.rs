@@ -8,7 +8,7 @@ use crate::clocks::TraceEvent;
 use crate::collector::{Collector, JoinResult, MAX_MATCHES, Matches};
 use crate::column_search::ColumnSearch;
 use crate::evaluator::{Evaluator, MatchContext, Outcome};
-use crate::steps::{could_match, get_required_steps};
+use crate::steps::{could_match, get_repeated_steps, get_required_steps};
 use crate::trace_table::{Trace, TraceTable};
 use crate::{DecodeError, select_indexes};
 use insitu_query::Micros;
@@ -19,7 +19,9 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// A pass of this many tuples fits the L2 cache.
-const CACHED_PASS_TUPLES: usize = 12 << 10;
+const CACHED_PASS_TUPLES: usize = 20 << 10;
+/// A smaller pass is faster still, as long as it takes this many tuples from the average batch.
+const MIN_PIECE_TUPLES: usize = 256;
 /// Bounds the memory of all threads to about 40 MB.
 const MAX_PASS_TUPLES: usize = 128 << 10;
 const MIN_THREAD_BYTES: usize = 192 << 10;
@@ -36,13 +38,18 @@ pub struct JoinRequest<'a> {
     pub work: &'a Work,
 }
 
-/// The distinct fingerprints of the tuples that have one of `steps`, to build an [`crate::IdFilter`] from.
+/// The fingerprints of the tuples that have one of `steps`, to build an [`crate::IdFilter`] from. A few may repeat.
 pub fn read_fingerprints(batches: &[(u32, &[u8])], steps: StepMask) -> Result<Vec<u64>, DecodeError> {
-    let mut fingerprints = Vec::new();
-    visit_passes(batches, 0, &AtomicUsize::new(0), &Work::default(), |pass| {
-        let traces = pass.table.get_traces().iter().filter(|trace| trace.get_steps() & steps != 0);
-        fingerprints.extend(traces.map(|trace| trace.fingerprint));
-    })?;
+    let reader = BatchReader::parse(batches)?;
+    let (mut fingerprints, mut buffer) = (Vec::with_capacity(reader.count_decoded_tuples(0)), Vec::new());
+    let bits = choose_pass_bits(&reader);
+    for index in 0..1 << bits {
+        let tuples = reader.decode_range(HashRange { index, bits }, &mut buffer).iter();
+        fingerprints
+            .extend(tuples.filter(|tuple| tuple.get_steps() & steps != 0).map(|tuple| tuple.fingerprint));
+    }
+    // The events of a trace are close in a file, and so usually adjacent in a slice.
+    fingerprints.dedup();
     Ok(fingerprints)
 }
 
@@ -64,8 +71,18 @@ pub fn join_passes(
     batches: &[(u32, &[u8])],
     next_pass: &AtomicUsize,
 ) -> Result<JoinResult, DecodeError> {
-    let (mut joiner, step_count) = (Joiner::new(request), request.context.pattern.steps.len());
-    visit_passes(batches, step_count, next_pass, request.work, |pass| joiner.evaluate_traces(pass))?;
+    let reader = &BatchReader::parse(batches)?;
+    let (bits, mut joiner) = (choose_pass_bits(reader), Joiner::new(request));
+    let (mut buffer, mut table) = (Vec::new(), TraceTable::new(request.context.pattern.steps.len()));
+    while let index = next_pass.fetch_add(1, Relaxed)
+        && index < 1 << bits
+        && !request.work.is_cancelled.load(Relaxed)
+    {
+        let tuples = reader.decode_range(HashRange { index, bits }, &mut buffer);
+        table.group_tuples(tuples);
+        joiner.evaluate_traces(&Pass { reader, tuples, table: &table });
+        request.work.progress.fetch_add(1, Relaxed);
+    }
     Ok(joiner.collector.finish())
 }
 
@@ -97,35 +114,13 @@ impl Pass<'_> {
     }
 }
 
-/// Decodes and groups each pass that `next_pass` gives this thread, until `work` is cancelled.
-fn visit_passes(
-    batches: &[(u32, &[u8])],
-    step_count: usize,
-    next_pass: &AtomicUsize,
-    work: &Work,
-    mut visit: impl FnMut(&Pass<'_>),
-) -> Result<(), DecodeError> {
-    let reader = &BatchReader::parse(batches)?;
-    let bits = choose_pass_bits(reader);
-    let (mut buffer, mut table) = (Vec::new(), TraceTable::new(step_count));
-    while let index = next_pass.fetch_add(1, Relaxed)
-        && index < 1 << bits
-        && !work.is_cancelled.load(Relaxed)
-    {
-        let tuples = reader.decode_range(HashRange { index, bits }, &mut buffer);
-        table.group_tuples(tuples);
-        visit(&Pass { reader, tuples, table: &table });
-        work.progress.fetch_add(1, Relaxed);
-    }
-    Ok(())
-}
-
 /// The logarithm of the number of passes. A batch with fewer slices than passes is decoded several times.
 fn choose_pass_bits(reader: &BatchReader<'_>) -> u8 {
     let (tuple_count, mut bits) = (reader.count_decoded_tuples(0), 0);
+    let preferred_count = CACHED_PASS_TUPLES.min(2 * MIN_PIECE_TUPLES * reader.count_batches());
     while tuple_count >> bits > MAX_PASS_TUPLES
-        || tuple_count >> bits > CACHED_PASS_TUPLES
-            && reader.count_decoded_tuples(bits + 1) <= tuple_count + tuple_count / 2
+        || tuple_count >> bits > preferred_count
+            && reader.count_decoded_tuples(bits + 1) <= tuple_count + tuple_count / 4
     {
         bits += 1;
     }
@@ -139,6 +134,7 @@ struct Joiner<'a> {
     column_search: Option<ColumnSearch>,
     collector: Collector<'a>,
     required_steps: StepMask,
+    repeated_steps: StepMask,
     selected_traces: Vec<u32>,
     events: Vec<TraceEvent>,
 }
@@ -152,6 +148,7 @@ impl<'a> Joiner<'a> {
             column_search: ColumnSearch::new(context.pattern),
             collector: Collector::new(request),
             required_steps: get_required_steps(&context.pattern.root),
+            repeated_steps: get_repeated_steps(&context.pattern.root),
             selected_traces: Vec::new(),
             events: Vec::new(),
         }
@@ -167,8 +164,9 @@ impl<'a> Joiner<'a> {
                 self.collector.add_matches(&matches, pass);
             }
         }
+        let repeated_steps = self.repeated_steps;
         let needs_search = |trace: &Trace| {
-            (trace.get_steps() & steps == steps) & !(has_columns & trace.is_one_to_one(steps))
+            trace.may_have(steps, repeated_steps) & !(has_columns & trace.is_one_to_one(steps))
         };
         select_indexes(traces.iter().map(needs_search), &mut self.selected_traces);
         let root = &self.context.pattern.root;

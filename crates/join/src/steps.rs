@@ -63,6 +63,18 @@ pub(crate) fn get_required_steps(expression: &Expression) -> StepMask {
     (0..StepMask::BITS).filter(is_required).map(|step| 1 << step).sum()
 }
 
+/// Steps of which every match has several events.
+pub(crate) fn get_repeated_steps(expression: &Expression) -> StepMask {
+    match expression {
+        Expression::Sequence(sequence) => {
+            sequence.groups.iter().filter(|group| group.count > 1).map(|group| 1 << group.step).sum()
+        }
+        Expression::And(left, right) => get_repeated_steps(left) | get_repeated_steps(right),
+        Expression::AndNot(left, _) => get_repeated_steps(left),
+        Expression::Or(..) => 0,
+    }
+}
+
 /// Whether a trace with events of exactly these steps could match.
 pub(crate) fn could_match(expression: &Expression, steps: StepMask) -> bool {
     match expression {

@@ -14,7 +14,7 @@ const NONE: u32 = u32::MAX;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Trace {
     pub fingerprint: u64,
-    /// The trace's steps. The bits above are 0 if each event has one step, and each step at most one event.
+    /// The trace's steps. Above them are the steps that have several events, and all but the first of each event.
     step_bits: u32,
     last_tuple: u32,
 }
@@ -23,6 +23,13 @@ impl Trace {
     #[inline]
     pub fn get_steps(&self) -> StepMask {
         self.step_bits as StepMask
+    }
+
+    /// False if the trace lacks one of `steps`, and usually if it has only one event for one of `repeated_steps`.
+    #[inline]
+    pub fn may_have(&self, steps: StepMask, repeated_steps: StepMask) -> bool {
+        let expected = u32::from(repeated_steps) << StepMask::BITS | u32::from(steps);
+        self.step_bits & expected == expected
     }
 
     /// Whether the trace has exactly one event for each of `steps`, and no other.

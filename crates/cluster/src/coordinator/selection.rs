@@ -14,6 +14,9 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 const MAX_WINDOW_REDUCTIONS: usize = 4;
+/// A Bloom filter from this many bytes of tuples is built on the network thread, in about the time of two
+/// thread switches.
+const MAX_QUICK_BUILD_BYTES: usize = 400 << 10;
 
 /// What the nodes have selected for the join.
 #[derive(Default)]
@@ -111,12 +114,15 @@ impl Coordinator<'_> {
         batches.extend(selections.batches.iter().cloned());
         let is_bloom = choose_filter_kind(overrides, &source, total, targets.len()) == SemiJoin::Bloom;
         let encode_ids = if is_bloom { IdFilter::encode_bloom } else { IdFilter::encode_sorted_set };
+        let is_quick =
+            is_bloom && batches.iter().map(|batch| batch.bytes.len()).sum::<usize>() <= MAX_QUICK_BUILD_BYTES;
         let build =
             move || read_fingerprints(&borrow_batches(&batches), source_steps).map(|ids| encode_ids(&ids));
-        let Ok(Ok(encoded_ids)) = run_blocking(&*self.session.agent.runtime, JobKind::Compute, build).await
-        else {
-            return;
+        let result = match is_quick {
+            true => Ok(build()),
+            false => run_blocking(&*self.session.agent.runtime, JobKind::Compute, build).await,
         };
+        let Ok(Ok(encoded_ids)) = result else { return };
         let (kind, byte_count) = (if is_bloom { "Bloom filter" } else { "sorted ID set" }, encoded_ids.len());
         let filter = Some(SemiJoinFilter { source_steps, encoded_ids: encoded_ids.into() });
         let max_inline_tuples = get_max_inline_tuples(overrides, selections.by_node.len());

@@ -12,5 +12,6 @@ mod operations;
 mod random_faults;
 mod runtime;
 mod scale;
+mod shuffle;
 mod stalls;
 mod store;

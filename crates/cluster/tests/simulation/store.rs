@@ -30,6 +30,8 @@ pub struct Logs {
     /// The bytes that each line has after its word.
     pub padding: AtomicUsize,
     pub panics: AtomicBool,
+    /// A scan for tuples panics when it has emitted all runs but one.
+    pub panics_in_last_run: AtomicBool,
 }
 
 pub struct Store(pub Arc<Logs>);
@@ -141,6 +143,7 @@ impl Snapshot for StoreSnapshot {
         emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
     ) {
         for (index, events) in self.logs.events.chunks(RUN_LENGTH).enumerate().rev() {
+            assert!(index > 0 || !self.logs.panics_in_last_run.load(Relaxed), "planted panic in a scan");
             let matching = events
                 .iter()
                 .map(|event| (event, self.logs.get_steps(event, steps)))

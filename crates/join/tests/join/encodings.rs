@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicUsize;
 
 fn generate_runs(
@@ -162,7 +162,7 @@ fn damaged_encodings_are_rejected_or_decoded_without_a_panic() {
     run.groups = run.tuples.iter().map(|tuple| (tuple.steps == 1).then(|| b"value"[..].into())).collect();
     let batch = encode_runs(&[(0, run)], 1, 0, random).remove(0).remove(0).1;
     let keys = read_fingerprints(&[(0, &batch)], 1).unwrap();
-    assert_eq!(keys.len(), 20);
+    assert_eq!(BTreeSet::from_iter(&keys).len(), 20);
     let (pattern, clocks) = (parse_pattern("{a} times 2 within 1s then {b}").unwrap(), Clocks::default());
     let context = create_context(&pattern, &clocks);
     let request =
