@@ -54,9 +54,15 @@ impl Head {
     fn parse(content: &Content, bytes: &[u8], max_length: usize, state: ReadState) -> Head {
         let has_assumed_start = state.is_date_assumed();
         let (mut parser, mut times) = (content.create_parser(state), Vec::new());
+        let mut event_count = 0;
         parse_events(&mut parser, bytes, 0, bytes.len() < max_length, |LocatedEvent { event, .. }| {
             times.extend((event.time_source == TimeSource::Own).then_some(event.time));
+            event_count += 1;
         });
+        // A few times of day among other lines do not date those lines.
+        if has_assumed_start && 2 * times.len() < event_count {
+            times.clear();
+        }
         let first_time = times.first().copied();
         times.sort_unstable();
         Head {

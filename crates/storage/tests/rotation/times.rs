@@ -107,3 +107,12 @@ fn times_of_day_take_their_dates_from_the_modification_time() {
         check_times(&mut node, &times);
     }
 }
+
+#[test]
+fn one_time_of_day_among_lines_without_a_time_dates_none_of_them() {
+    let mut node = Node::new(false);
+    let path = node.get_log_path("a.log");
+    append(&path, b"msg=placed\n03:00:00 backup begins\nlevel=info msg=placed\nlevel=info msg=placed\n");
+    set_modified(&path, MIDNIGHT + 12 * HOUR);
+    check_times(&mut node, &[MIDNIGHT + 12 * HOUR; 3]);
+}
