@@ -7,7 +7,6 @@ use crate::fanout::{CallControl, Tree};
 use crate::owner::join_partition;
 use crate::protocol::{
     Batch, Call, Hello, NodeIndex, Open, Reply, Start, Task, ToCallee, ToCaller, Wire, WireError, WireWriter,
-    split_leading_parts,
 };
 use crate::runtime::to_duration;
 use crate::timing::run_until;
@@ -185,7 +184,7 @@ async fn send_result(writer: &mut WireWriter, result: Result<Reply, GapReason>) 
     for batch in reply.output.batches.extract_if(.., |batch| batch.needs_own_frame()) {
         send_batch(writer, batch).await?;
     }
-    for lines in split_leading_parts(&mut reply.output.trace_lines, |entry| &entry.1) {
+    for lines in reply.output.trace_lines.split_leading_parts() {
         writer.send(&ToCaller::TraceLines(lines)).await?;
     }
     writer.send(&ToCaller::Reply(Box::new(reply))).await

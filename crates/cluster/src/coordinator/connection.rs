@@ -185,7 +185,7 @@ async fn write_messages(
 fn split_message(message: ToClient) -> Vec<ToClient> {
     let ToClient::Records(mut records) = message else { return vec![message] };
     if let [Record::Trace(trace)] = &mut records[..] {
-        let parts = split_leading_parts(&mut trace.events, |line| line);
+        let parts = split_leading_parts(&mut trace.events);
         return parts.into_iter().map(ToClient::Events).chain([ToClient::Records(records)]).collect();
     }
     let mut records = records.into_iter();

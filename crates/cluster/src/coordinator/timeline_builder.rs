@@ -3,7 +3,7 @@
 use crate::agent::session::Session;
 use crate::leaf::get_trace_event;
 use crate::owner::Matcher;
-use crate::protocol::{NodeIndex, TraceSize};
+use crate::protocol::{NodeIndex, TraceLines, TraceSize};
 use foldhash::HashMap;
 use insitu_join::{Match, TraceEvent, Winner, find_match};
 use insitu_query::normalize_trace_id;
@@ -39,15 +39,14 @@ pub(super) struct TimelineBuilder {
 }
 
 /// Splits `page` into chunks of about `line_count` lines.
-pub(super) fn split_page(page: &[Winner], lines: Vec<([u8; 8], Line)>, line_count: usize) -> Vec<Chunk> {
-    let mut by_fingerprint = group_by_fingerprint(lines);
+pub(super) fn split_page(page: &[Winner], mut lines: TraceLines, line_count: usize) -> Vec<Chunk> {
     let (mut chunks, mut chunk) = (Vec::new(), Chunk::default());
     for ties in page.chunk_by(|left, right| left.match_time == right.match_time) {
         if chunk.line_count >= line_count {
             chunks.push(std::mem::take(&mut chunk));
         }
         for winner in ties {
-            let lines = by_fingerprint.remove(&winner.fingerprint).unwrap_or_default();
+            let lines = lines.remove_trace(winner.fingerprint);
             chunk.line_count += lines.len();
             chunk.winners.push((*winner, lines));
         }
@@ -122,18 +121,13 @@ impl TimelineBuilder {
     }
 
     fn build_trace(&self, winner: &Winner, mut lines: Vec<Line>, reason: Option<String>) -> Trace {
-        let mut size = TraceSize::default();
-        lines.iter().for_each(|line| size.add_line(line));
-        let trace_id =
-            if lines.is_empty() { format!("unknown-{:016x}", winner.fingerprint) } else { size.trace_id };
+        let trace_id = lines.first().and_then(|line| line.content.get_trace_id());
+        let trace_id = trace_id.map_or_else(|| format!("unknown-{:016x}", winner.fingerprint), Into::into);
         let max_events = self.session.get_request().options.max_timeline_events as usize;
         let is_truncated = self.sampled_match.is_some() || lines.len() > max_events;
         if lines.len() > max_events {
             lines.sort_by(|left, right| (right.is_matched, &left.key).cmp(&(left.is_matched, &right.key)));
             lines.truncate(max_events.max(lines.partition_point(|line| line.is_matched)));
-        }
-        for line in lines.iter_mut().filter(|line| line.content.get_trace_id() != Some(&trace_id)) {
-            line.content = ContentFields { trace_id: Some(&trace_id), ..line.content.get_fields() }.into();
         }
         let certainty = winner.verdict.get_certainty(self.is_covered);
         let reason = (certainty == Certainty::Possible).then(|| {
@@ -144,31 +138,28 @@ impl TimelineBuilder {
     }
 }
 
-/// Counts first, so that each line is moved once and no vector has spare capacity.
-fn group_by_fingerprint(lines: Vec<([u8; 8], Line)>) -> HashMap<u64, Vec<Line>> {
-    let mut line_counts: HashMap<[u8; 8], usize> = HashMap::default();
-    lines.iter().for_each(|(fingerprint, _)| *line_counts.entry(*fingerprint).or_default() += 1);
-    let mut groups: HashMap<u64, Vec<Line>> = HashMap::default();
-    for (fingerprint, line) in lines {
-        let create_group = || Vec::with_capacity(line_counts[&fingerprint]);
-        groups.entry(u64::from_le_bytes(fingerprint)).or_insert_with(create_group).push(line);
-    }
-    groups
-}
-
-/// By normalized ID.
+/// By normalized ID. The lines of a group get one spelling of it.
 fn group_by_trace_id(lines: Vec<Line>) -> BTreeMap<Vec<u8>, Vec<Line>> {
     let normalize = |line: &Line| {
         line.content.get_trace_id().and_then(|id| normalize_trace_id(id.as_bytes())).unwrap_or_default()
     };
-    if let Some(first) = lines.first()
-        && lines.iter().all(|line| line.content.get_trace_id() == first.content.get_trace_id())
+    if let [first, others @ ..] = &lines[..]
+        && let first_id = first.content.get_trace_id()
+        && others.iter().all(|line| line.content.get_trace_id() == first_id)
     {
         return BTreeMap::from([(normalize(first), lines)]);
     }
     let mut groups: BTreeMap<Vec<u8>, Vec<Line>> = BTreeMap::new();
     for line in lines {
         groups.entry(normalize(&line)).or_default().push(line);
+    }
+    for lines in groups.values_mut() {
+        let mut size = TraceSize::default();
+        lines.iter().for_each(|line| size.add_line(line));
+        let trace_id = Some(size.trace_id.as_str());
+        for line in lines.iter_mut().filter(|line| line.content.get_trace_id() != trace_id) {
+            line.content = ContentFields { trace_id, ..line.content.get_fields() }.into();
+        }
     }
     groups
 }

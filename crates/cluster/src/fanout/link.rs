@@ -4,7 +4,7 @@ use super::CallControl;
 use super::stall::{get_earlier_wait, wait_for_stall};
 use crate::agent::session::Session;
 use crate::protocol::{
-    Batch, Call, Hello, NodeIndex, Open, Poll, Reply, ToCallee, ToCaller, Wire, WireError,
+    Batch, Call, Hello, NodeIndex, Open, Poll, Reply, ToCallee, ToCaller, TraceLines, Wire, WireError,
 };
 use crate::runtime::to_duration;
 use crate::timing::{Silence, Ticker, Timing, run_until};
@@ -71,7 +71,7 @@ impl Link {
         let (session, node, first_target) = (self.session.clone(), self.node, call.targets[0]);
         let wire = self.send_call(call).await?;
         let mut poller = Poller::new(control, silence, poll_period, session.timing);
-        let (mut batches, mut trace_lines) = (Vec::new(), Vec::new());
+        let (mut batches, mut trace_lines) = (Vec::new(), TraceLines::default());
         loop {
             let message = poller.receive_part(wire).await?;
             session.agent.peers.clear_suspect(node);
@@ -90,13 +90,13 @@ impl Link {
                 Some(ToCaller::Batch(node)) => {
                     batches.push(Batch { node, bytes: wire.reader.receive_frame().await? })
                 }
-                Some(ToCaller::TraceLines(lines)) => trace_lines.extend(lines),
+                Some(ToCaller::TraceLines(lines)) => trace_lines.merge(lines),
                 Some(ToCaller::Refusal(reason)) => return Err(reason),
                 Some(ToCaller::Reply(mut reply)) => {
                     reply.output.batches.append(&mut batches);
                     // A node may fail after it has sent some of its batches.
                     reply.output.batches.retain(|batch| reply.lost.iter().all(|lost| lost.0 != batch.node));
-                    reply.output.add_trace_lines(trace_lines);
+                    reply.output.trace_lines.merge(trace_lines);
                     self.move_byte_counts(&mut reply);
                     return Ok(*reply);
                 }

@@ -22,7 +22,7 @@ impl Leaf {
             FetchMode::Lines { max_bytes, .. } => {
                 self.fold_lines(fingerprints, |output: &mut Output, fingerprint, line| {
                     output.trace_bytes += TraceSize::measure_line(&line);
-                    output.trace_lines.push((fingerprint.to_le_bytes(), line));
+                    output.trace_lines.add_line(fingerprint, line);
                     output.limit_trace_lines(*max_bytes);
                 })
             }
@@ -47,7 +47,7 @@ impl Leaf {
         let required: BTreeSet<_> = required.iter().filter(|(node, ..)| *node == self.node).collect();
         let add_line = |(output, oldest): &mut (Output, BTreeMap<_, _>), fingerprint: u64, line: Line| {
             if required.contains(&(self.node, line.stream, line.position)) {
-                output.trace_lines.push((fingerprint.to_le_bytes(), line));
+                output.trace_lines.add_line(fingerprint, line);
                 return;
             }
             output.trace_bytes += TraceSize::measure_line(&line);
@@ -60,9 +60,7 @@ impl Leaf {
             }
         };
         let (mut output, oldest) = self.fold_lines(fingerprints, add_line);
-        output
-            .trace_lines
-            .extend(oldest.into_values().map(|(fingerprint, line)| (fingerprint.to_le_bytes(), *line)));
+        oldest.into_values().for_each(|(fingerprint, line)| output.trace_lines.add_line(fingerprint, *line));
         output
     }
 

@@ -2,12 +2,12 @@
 
 mod reply;
 mod task;
+mod trace_lines;
 mod wire;
 
-pub(crate) use reply::{
-    Batch, CompactKey, NodeKeys, NodeTuples, Output, Reply, TraceSize, split_leading_parts,
-};
+pub(crate) use reply::{Batch, CompactKey, NodeKeys, NodeTuples, Output, Reply, TraceSize};
 pub(crate) use task::{FetchMode, JoinTask, KeyPage, Partition, SemiJoinFilter, Task};
+pub(crate) use trace_lines::{TraceLines, split_leading_parts};
 pub(crate) use wire::{Wire, WireError, WireReader, WireWriter, decode, encode};
 
 use bytes::Bytes;
@@ -168,7 +168,7 @@ pub(crate) enum ToCaller {
     /// The next frame is a tuple batch of this node, and belongs to the reply that follows.
     Batch(NodeIndex),
     /// Some of the trace lines of the reply that follows.
-    TraceLines(Vec<([u8; 8], Line)>),
+    TraceLines(TraceLines),
     Reply(Box<Reply>),
     /// The callee cannot take its role.
     Refusal(GapReason),

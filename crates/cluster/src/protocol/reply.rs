@@ -1,6 +1,6 @@
 //! What a node or a subtree answers to a call, and how two answers merge.
 
-use super::{FetchMode, NodeIndex, Task};
+use super::{FetchMode, NodeIndex, Task, TraceLines};
 use bytes::Bytes;
 use insitu_join::{ClockOffset, JoinResult, TraceEvent};
 use insitu_query::Micros;
@@ -33,8 +33,7 @@ pub(crate) struct Output {
     pub tuples: Vec<NodeTuples>,
     pub batches: Vec<Batch>,
     pub join_result: Option<Box<JoinResult>>,
-    /// Each with its trace's fingerprint.
-    pub trace_lines: Vec<([u8; 8], Line)>,
+    pub trace_lines: TraceLines,
     /// The size of `trace_lines` by [`TraceSize::measure_line`].
     pub trace_bytes: u64,
     /// Not empty if `trace_lines` were dropped for their size.
@@ -158,7 +157,7 @@ impl Output {
         self.tuples.extend(other.tuples);
         self.batches.extend(other.batches);
         self.join_result = self.join_result.take().or(other.join_result);
-        self.add_trace_lines(other.trace_lines);
+        self.trace_lines.merge(other.trace_lines);
         self.trace_bytes += other.trace_bytes;
         for (fingerprint, size) in other.trace_sizes {
             let total = self.trace_sizes.entry(fingerprint).or_default();
@@ -187,41 +186,13 @@ impl Output {
         }
     }
 
-    /// The order of trace lines is free, so only the shorter list is copied.
-    pub fn add_trace_lines(&mut self, mut lines: Vec<([u8; 8], Line)>) {
-        if lines.len() > self.trace_lines.len() {
-            std::mem::swap(&mut self.trace_lines, &mut lines);
-        }
-        self.trace_lines.append(&mut lines);
-    }
-
     /// Replaces the trace lines by their sizes if they exceed `max_bytes`, or if others already did.
     pub fn limit_trace_lines(&mut self, max_bytes: u64) {
         if self.trace_bytes > max_bytes || !self.trace_sizes.is_empty() {
             self.trace_bytes = 0;
-            for (fingerprint, line) in std::mem::take(&mut self.trace_lines) {
-                self.trace_sizes.entry(u64::from_le_bytes(fingerprint)).or_default().add_line(&line);
+            for (fingerprint, line) in std::mem::take(&mut self.trace_lines).into_lines() {
+                self.trace_sizes.entry(fingerprint).or_default().add_line(&line);
             }
         }
     }
-}
-
-/// Removes and returns all but the last part of `items`. A large result is sent as such parts, so that it is
-/// never in memory both decoded and encoded.
-pub(crate) fn split_leading_parts<T>(items: &mut Vec<T>, get_line: impl Fn(&T) -> &Line) -> Vec<Vec<T>> {
-    const PART_BYTES: u64 = 1 << 20;
-    let mut parts = Vec::new();
-    if items.iter().map(|item| TraceSize::measure_line(get_line(item))).sum::<u64>() <= PART_BYTES {
-        return parts;
-    }
-    let mut byte_count = 0;
-    for item in std::mem::take(items) {
-        if byte_count >= PART_BYTES {
-            parts.push(std::mem::take(items));
-            byte_count = 0;
-        }
-        byte_count += TraceSize::measure_line(get_line(&item));
-        items.push(item);
-    }
-    parts
 }

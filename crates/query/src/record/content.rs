@@ -7,9 +7,10 @@ use crate::varint::{read_varint, write_varint};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// The strings in the order of [`ContentFields::list_strings`], and then the text. Each string follows its
-/// length plus 1, and an absent one is a 0. A malformed string reads as absent.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// The strings in the order of [`ContentFields::list_strings`], and then the text. A string is 0 if absent, or
+/// twice its length plus 1 and its bytes, or twice its length plus 2 and its distance from the end of the text
+/// that it is part of. A malformed string reads as absent.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct LineContent(#[serde(with = "serde_bytes")] Box<[u8]>);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,6 +25,7 @@ pub struct ContentFields<'a> {
 }
 
 const STRING_COUNT: usize = 5;
+const USUAL_STRING_BYTES: usize = 192;
 
 impl<'a> ContentFields<'a> {
     fn list_strings(&self) -> [Option<&'a str>; STRING_COUNT] {
@@ -33,15 +35,21 @@ impl<'a> ContentFields<'a> {
 
 impl From<ContentFields<'_>> for LineContent {
     fn from(fields: ContentFields<'_>) -> LineContent {
-        let strings = fields.list_strings();
-        let string_bytes: usize = strings.iter().flatten().map(|string| string.len()).sum();
-        let mut bytes = Vec::with_capacity(STRING_COUNT + string_bytes + fields.text.len());
-        for string in strings {
-            write_varint(&mut bytes, string.map_or(0, |string| string.len() as u64 + 1));
-            bytes.extend_from_slice(string.unwrap_or_default().as_bytes());
+        let mut strings = Vec::with_capacity(USUAL_STRING_BYTES);
+        for string in fields.list_strings() {
+            let Some(string) = string.map(str::as_bytes) else {
+                strings.push(0);
+                continue;
+            };
+            let (range, text_range) = (string.as_ptr_range(), fields.text.as_ptr_range());
+            let is_in_text = text_range.start <= range.start && range.end <= text_range.end;
+            write_varint(&mut strings, 2 * string.len() as u64 + 1 + u64::from(is_in_text));
+            match is_in_text {
+                true => write_varint(&mut strings, (text_range.end.addr() - range.start.addr()) as u64),
+                false => strings.extend_from_slice(string),
+            }
         }
-        bytes.extend_from_slice(fields.text);
-        LineContent(bytes.into())
+        LineContent([&strings, fields.text].concat().into())
     }
 }
 
@@ -101,8 +109,18 @@ impl LineContent {
 
 #[inline]
 fn read_string<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = read_varint(bytes)?.checked_sub(1)?;
-    bytes.split_off(..usize::try_from(length).ok()?)
+    let code = usize::try_from(read_varint(bytes)?).ok()?.checked_sub(1)?;
+    if code % 2 == 0 {
+        return bytes.split_off(..code / 2);
+    }
+    let distance = usize::try_from(read_varint(bytes)?).ok()?;
+    bytes[bytes.len().checked_sub(distance)?..].get(..code / 2)
+}
+
+impl PartialEq for LineContent {
+    fn eq(&self, other: &LineContent) -> bool {
+        self.get_fields() == other.get_fields()
+    }
 }
 
 impl fmt::Debug for LineContent {
@@ -128,14 +146,22 @@ mod tests {
             path: &long_path,
             text: b"\x00\xff text",
         };
-        for fields in [absent, empty, full] {
+        let text = "service=api span=0af7651916cd43dd";
+        let shared = ContentFields {
+            service: &text[8..11],
+            span_id: Some(&text[17..]),
+            text: text.as_bytes(),
+            ..absent
+        };
+        assert!(LineContent::from(shared).get_size_bytes() < text.len() + 10);
+        for fields in [absent, empty, full, shared] {
             assert_eq!(LineContent::from(fields).get_fields(), fields);
         }
     }
 
     #[test]
     fn malformed_strings_are_absent() {
-        for bytes in [&[][..], &[0xff; 20], &[9, b'a'], &[2, 0xff]] {
+        for bytes in [&[][..], &[0xff; 20], &[9, b'a'], &[3, 0xff], &[4, 9, b'a']] {
             assert_eq!(LineContent(bytes.into()).get_span_id(), None);
             assert_eq!(LineContent(bytes.into()).get_path(), "");
         }

@@ -22,7 +22,7 @@ use std::sync::Arc;
 const SEGMENT_COST: Cost = 40_000;
 const KEY_COST: Cost = 1_000;
 /// Searching a block, and reading and parsing about a dozen of its lines.
-const BLOCK_COST: Cost = 40_000;
+const BLOCK_COST: Cost = 120_000;
 /// Lines are emitted when they have this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
 
