@@ -6,6 +6,7 @@ use crate::error::ReadError;
 use crate::file::{LogFile, clip_buffer};
 use crate::fingerprint::Fingerprint;
 use crate::mark::ContentMark;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -41,22 +42,52 @@ impl FileCursor {
     }
 
     pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
-        let result = match &mut self.decompressor {
-            Some(decompressor) => decompressor.read_at(offset, buffer),
-            None => {
-                let buffer = clip_buffer(buffer, offset, self.fingerprint.get_used_size());
-                let count = self.file.read_at(offset, buffer)?;
-                if count == buffer.len() { Ok(count) } else { Err(ReadError::Gone) }
+        let result = self.read_unchecked(offset, buffer);
+        self.check_content()?;
+        result
+    }
+
+    /// Fills `buffer` with the bytes of `ranges`, one after the other, and checks the file only once.
+    pub fn read_ranges(
+        &mut self,
+        ranges: &[Range<u64>],
+        mut buffer: &mut [u8],
+        report_progress: &dyn Fn(),
+    ) -> Result<(), ReadError> {
+        let result = ranges.iter().try_for_each(|range| {
+            let mut rest =
+                buffer.split_off_mut(..(range.end - range.start) as usize).ok_or(ReadError::Gone)?;
+            while !rest.is_empty() {
+                match self.read_unchecked(range.end - rest.len() as u64, rest)? {
+                    0 => return Err(ReadError::Gone),
+                    count => rest = &mut rest[count..],
+                }
             }
+            report_progress();
+            Ok(())
+        });
+        self.check_content()?;
+        result
+    }
+
+    fn read_unchecked(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
+        let Some(decompressor) = &mut self.decompressor else {
+            let buffer = clip_buffer(buffer, offset, self.fingerprint.get_used_size());
+            let count = self.file.read_at(offset, buffer)?;
+            return if count == buffer.len() { Ok(count) } else { Err(ReadError::Gone) };
         };
-        // Checked after the read, since the file may be truncated and regrow at any moment before it.
+        decompressor.read_at(offset, buffer)
+    }
+
+    /// Must follow a read, since the file may be truncated and regrow at any moment before it.
+    fn check_content(&mut self) -> Result<(), ReadError> {
         if !self.fingerprint.matches(&self.file)? {
             return Err(ReadError::Gone);
         }
         if self.decompressor.as_mut().is_some_and(Decompressor::publish_end) {
             self.cache.mark_dirty();
         }
-        result
+        Ok(())
     }
 
     /// Marks the content before `offset`. `None` if the content is shorter.

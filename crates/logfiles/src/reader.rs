@@ -5,6 +5,7 @@ use crate::error::ReadError;
 use crate::file::clip_buffer;
 use crate::generation::Generation;
 use crate::mark::ContentMark;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// How often one call follows its content before it gives up.
@@ -38,6 +39,17 @@ impl ContentReader {
             0 if length.is_some() => Err(ReadError::Gone),
             count => Ok(count),
         }
+    }
+
+    /// Fills `buffer` with the bytes of `ranges`, which ascend and lie within the listed length. A file that is
+    /// being written takes several reads to check, so this is much cheaper than a read of each range.
+    pub fn read_ranges(
+        &mut self,
+        ranges: &[Range<u64>],
+        buffer: &mut [u8],
+        report_progress: &dyn Fn(),
+    ) -> Result<(), ReadError> {
+        self.call_cursor(|cursor| cursor.read_ranges(ranges, buffer, report_progress))
     }
 
     /// Marks the content before `offset`. Cheap just after a read that passed `offset`.

@@ -211,6 +211,27 @@ impl Reader {
         Ok(&buffer[..length])
     }
 
+    /// Like [`Self::read_range`] for each of `ranges`, which ascend. Several need [`Self::can_batch_reads`].
+    pub fn read_ranges<'b>(
+        &mut self,
+        ranges: &[Range<u64>],
+        buffer: &'b mut Vec<u8>,
+    ) -> Result<&'b [u8], ReadError> {
+        if let [range] = ranges {
+            return self.read_range(range.clone(), buffer);
+        }
+        let length = ranges.iter().map(|range| range.end - range.start).sum::<u64>() as usize;
+        buffer.resize(buffer.len().max(length), 0);
+        let report_progress = || _ = self.work.progress.fetch_add(1, Ordering::Relaxed);
+        self.inner.read_ranges(ranges, &mut buffer[..length], &report_progress)?;
+        self.work.log_bytes_read.fetch_add(length as u64, Ordering::Relaxed);
+        Ok(&buffer[..length])
+    }
+
+    pub fn can_batch_reads(&self) -> bool {
+        !self.content.generation.is_compressed && self.content.continuation.is_none()
+    }
+
     /// The first `max_length` bytes from `offset`, or all up to the end.
     pub fn read_prefix(&mut self, offset: u64, max_length: usize) -> Result<Vec<u8>, ReadError> {
         let mut bytes = vec![0; max_length];
@@ -341,80 +362,4 @@ impl EventStream {
         self.pending_length -= length;
         self.offset += length as u64;
     }
-}
-
-/// Copying this many bytes costs about as much as another system call.
-const MAX_SKIPPED_BYTES: u64 = 4 << 10;
-
-/// The number of leading `frames`, which ascend, that one read should fetch, and the range of that read.
-pub fn group_frames(mut frames: impl Iterator<Item = Range<u64>>) -> (usize, Range<u64>) {
-    let Some(mut range) = frames.next() else { return (0, 0..0) };
-    let mut count = 1;
-    for next in frames {
-        if next.start < range.start
-            || next.start > range.end + MAX_SKIPPED_BYTES
-            || next.end > range.end.max(range.start + READ_BYTES as u64)
-        {
-            break;
-        }
-        range.end = range.end.max(next.end);
-        count += 1;
-    }
-    (count, range)
-}
-
-/// Reads scattered events of one generation. Its parser learns their layout, so it is worth keeping.
-pub struct LocatedReader {
-    reader: Reader,
-    parser: EventReader,
-    buffer: Vec<u8>,
-}
-
-impl LocatedReader {
-    pub fn new(content: &Content, work: &Arc<Work>) -> LocatedReader {
-        let parser = content.create_parser(ReadState::default());
-        LocatedReader { reader: content.open_reader(work), parser, buffer: Vec::new() }
-    }
-
-    /// Visits the events of `locators`, which ascend.
-    pub fn read_events(
-        &mut self,
-        mut locators: &[Locator],
-        mut visit: impl FnMut(LocatedEvent<'_, '_>),
-    ) -> Result<(), ReadError> {
-        while !locators.is_empty() {
-            let (count, range) = group_frames(locators.iter().map(|locator| locator.frames.clone()));
-            let bytes = self.reader.read_range(range.clone(), &mut self.buffer)?;
-            parse_located_events(&mut self.parser, bytes, range.start, &locators[..count], |_, event| {
-                visit(event)
-            })?;
-            locators = &locators[count..];
-        }
-        Ok(())
-    }
-}
-
-/// Visits the events of `locators`, each with its index. `bytes` start at `offset` and hold all their frames.
-pub fn parse_located_events(
-    parser: &mut EventReader,
-    bytes: &[u8],
-    offset: u64,
-    locators: &[Locator],
-    mut visit: impl FnMut(usize, LocatedEvent<'_, '_>),
-) -> Result<(), ReadError> {
-    let mut index = 0;
-    while let Some(Locator { frames, .. }) = locators.get(index) {
-        let first_index = index;
-        let frame_bytes = &bytes[(frames.start - offset) as usize..(frames.end - offset) as usize];
-        parse_events(parser, frame_bytes, frames.start, true, |event| {
-            if let Some(locator) = locators.get(index).filter(|next| next.offset == event.locator.offset) {
-                visit(index, LocatedEvent { locator: locator.clone(), ..event });
-                index += 1;
-            }
-        });
-        if index == first_index {
-            return Err(ReadError::Damaged(format!("the content at offset {} has changed", frames.start)));
-        }
-    }
-    Ok(())
 }

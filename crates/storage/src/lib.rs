@@ -21,6 +21,7 @@ mod content;
 mod index;
 mod indexer;
 mod layout;
+mod located;
 mod pool;
 mod query;
 mod scan_cache;

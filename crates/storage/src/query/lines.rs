@@ -2,9 +2,10 @@
 
 use super::NodeSnapshot;
 use super::locate::LocatorFinder;
-use crate::content::{LocatedEvent, LocatedReader, Locator};
+use crate::content::{LocatedEvent, Locator};
 use crate::index::codec::IndexError;
 use crate::layout::{LogFile, Part};
+use crate::located::LocatedReader;
 use crate::pool::{Cost, TASK_COST};
 use foldhash::HashMap;
 use insitu_formats::Event;

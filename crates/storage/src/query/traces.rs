@@ -4,13 +4,14 @@ use super::NodeSnapshot;
 use super::lines::create_line;
 use super::scan::{ScanTask, get_task_bytes};
 use super::select::{Projection, Selection};
-use crate::content::{LocatedEvent, LocatedReader};
+use crate::content::LocatedEvent;
 use crate::index::block::{Block, FingerprintSet, TraceLookup};
 use crate::index::codec::Result;
 use crate::index::directory::{Entry, get_key};
 use crate::index::segment::{Segment, ShapeTable};
 use crate::index::trace_directory::group_by_directory;
 use crate::layout::{LogFile, SegmentUse};
+use crate::located::LocatedReader;
 use crate::pool::{Cost, TASK_COST};
 use insitu_query::record::Line;
 use insitu_query::store::StepScan;
@@ -23,6 +24,8 @@ const SEGMENT_COST: Cost = 40_000;
 const KEY_COST: Cost = 1_000;
 /// Searching a block, and reading and parsing about a dozen of its lines.
 const BLOCK_COST: Cost = 120_000;
+/// Each group opens its file and trains a parser.
+const GROUP_COST: Cost = 5 * BLOCK_COST;
 /// Lines are emitted when they have this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -145,7 +148,7 @@ impl<'a> TraceSearch<'a> {
                     block.start.offset.checked_sub(group.blocks[group.blocks.len() - 1].get_range().end);
                 std::ptr::eq(group.file, file)
                     && distance.is_some()
-                    && (group.estimate_cost() < TASK_COST || get_task_bytes(file) == u64::MAX)
+                    && (group.estimate_cost() < GROUP_COST || get_task_bytes(file) == u64::MAX)
             };
             match groups.last_mut() {
                 Some(group) if has_capacity(group) => group.blocks.push(block),

@@ -1,0 +1,96 @@
+//! Reads and parses scattered events whose locations are known.
+
+use crate::content::{Content, LocatedEvent, Locator, READ_BYTES, Reader, parse_events};
+use insitu_formats::{EventReader, ReadState};
+use insitu_logfiles::ReadError;
+use insitu_query::store::Work;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// The reads that share one check of the file take about this many bytes, which stay in the cache until parsed.
+const BATCH_BYTES: u64 = 64 << 10;
+/// Copying this many bytes costs about as much as another system call.
+const MAX_SKIPPED_BYTES: u64 = 4 << 10;
+
+/// The number of leading `frames`, which ascend, that one read should fetch, and the range of that read.
+pub fn group_frames(mut frames: impl Iterator<Item = Range<u64>>) -> (usize, Range<u64>) {
+    let Some(mut range) = frames.next() else { return (0, 0..0) };
+    let mut count = 1;
+    for next in frames {
+        if next.start < range.start
+            || next.start > range.end + MAX_SKIPPED_BYTES
+            || next.end > range.end.max(range.start + READ_BYTES as u64)
+        {
+            break;
+        }
+        range.end = range.end.max(next.end);
+        count += 1;
+    }
+    (count, range)
+}
+
+/// Reads scattered events of one generation. Its parser learns their layout, so it is worth keeping.
+pub struct LocatedReader {
+    reader: Reader,
+    parser: EventReader,
+    buffer: Vec<u8>,
+}
+
+impl LocatedReader {
+    pub fn new(content: &Content, work: &Arc<Work>) -> LocatedReader {
+        let parser = content.create_parser(ReadState::default());
+        LocatedReader { reader: content.open_reader(work), parser, buffer: Vec::new() }
+    }
+
+    /// Visits the events of `locators`, which ascend.
+    pub fn read_events(
+        &mut self,
+        mut locators: &[Locator],
+        mut visit: impl FnMut(LocatedEvent<'_, '_>),
+    ) -> Result<(), ReadError> {
+        while !locators.is_empty() {
+            let (mut groups, mut ranges, mut byte_count) = (Vec::new(), Vec::new(), 0);
+            while !locators.is_empty()
+                && byte_count < BATCH_BYTES
+                && (groups.is_empty() || self.reader.can_batch_reads())
+            {
+                let (count, range) = group_frames(locators.iter().map(|locator| locator.frames.clone()));
+                byte_count += range.end - range.start;
+                ranges.push(range);
+                groups.extend(locators.split_off(..count));
+            }
+            let mut rest = self.reader.read_ranges(&ranges, &mut self.buffer)?;
+            for (group, range) in groups.into_iter().zip(ranges) {
+                let bytes;
+                (bytes, rest) = rest.split_at((range.end - range.start) as usize);
+                parse_located_events(&mut self.parser, bytes, range.start, group, |_, event| visit(event))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Visits the events of `locators`, each with its index. `bytes` start at `offset` and hold all their frames.
+pub fn parse_located_events(
+    parser: &mut EventReader,
+    bytes: &[u8],
+    offset: u64,
+    locators: &[Locator],
+    mut visit: impl FnMut(usize, LocatedEvent<'_, '_>),
+) -> Result<(), ReadError> {
+    let mut index = 0;
+    while let Some(Locator { frames, .. }) = locators.get(index) {
+        let first_index = index;
+        let frame_bytes = &bytes[(frames.start - offset) as usize..(frames.end - offset) as usize];
+        parse_events(parser, frame_bytes, frames.start, true, |event| {
+            if let Some(locator) = locators.get(index).filter(|next| next.offset == event.locator.offset) {
+                visit(index, LocatedEvent { locator: locator.clone(), ..event });
+                index += 1;
+            }
+        });
+        if index == first_index {
+            return Err(ReadError::Damaged(format!("the content at offset {} has changed", frames.start)));
+        }
+    }
+    Ok(())
+}
