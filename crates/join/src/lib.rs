@@ -18,8 +18,6 @@ mod evaluator;
 mod id_filter;
 mod large_search;
 mod owner;
-mod pruning;
-mod slack;
 mod small_search;
 mod steps;
 mod trace_table;

@@ -116,3 +116,26 @@ fn a_failing_end_of_the_chain_is_searched_once() {
     check_verdict("({a} times 2 within 1s) then ({b} then {c} within 6ms)", &events, None);
     check_verdict("{a} then ({b} times 2 within 21.001ms)", &events, Some(Verdict::Certain));
 }
+
+/// Each of four nodes logs 1,000 events a second, and twice as many during one second of its own.
+fn create_events_with_bursts(burst_spacing: Micros) -> Vec<TraceEvent> {
+    let mut events = create_events(250, 4, |_| 1);
+    for (node, index) in (0..4).flat_map(|node| (0..1_000).map(move |index| (node, index))) {
+        let time = 60_000_000 + Micros::from(node) * burst_spacing + index * 1_000 + 100;
+        events.push(create_event(node, EVENT_COUNT + index as u64, time, 1));
+    }
+    events.push(create_event(4, 0, 1 << 40, 2));
+    events
+}
+
+#[test]
+fn bursts_of_several_nodes_add_up_only_within_the_skew() {
+    for (burst_spacing, expected) in [(400_000, Some(Verdict::Possible)), (10_000_000, None)] {
+        let events = create_events_with_bursts(burst_spacing);
+        check_verdict("{a} times 800 within 100ms", &events, expected);
+        check_verdict("{a} times 800 within 100ms then {b}", &events, expected);
+    }
+    let events = create_events_with_bursts(10_000_000);
+    check_verdict("{a} times 504 within 100ms", &events, Some(Verdict::Possible));
+    check_verdict("{a} times 505 within 100ms", &events, None);
+}

@@ -1,9 +1,10 @@
 //! Linear passes that keep the search in a large trace from trying every pair of events.
 
+use super::context::Search;
 use crate::clocks::TraceEvent;
+use crate::constraints::PairTest;
 use foldhash::HashMap;
 use insitu_query::Micros;
-use std::collections::VecDeque;
 
 /// The two latest ends that have different owners, so that one is left when an owner is excluded.
 #[derive(Clone, Copy, Default)]
@@ -22,7 +23,7 @@ impl LatestTwo {
 }
 
 /// Removes from `earlier` the events that can precede no event of `later`. Both hold indexes into `events`.
-pub(crate) fn retain_predecessors(
+pub(super) fn retain_predecessors(
     events: &[TraceEvent],
     earlier: &mut Vec<u32>,
     later: &[u32],
@@ -49,16 +50,32 @@ pub(crate) fn retain_predecessors(
     });
 }
 
-/// An upper bound on how many of `candidates`, which are indexes into `events` in time order, can lie within
-/// `duration`. Skew can align the bursts of different nodes, but cannot make one node's burst denser.
-pub(crate) fn bound_burst_size(events: &[TraceEvent], candidates: &[u32], duration: Micros) -> usize {
-    // The ends of the node's events in the current window, and the most that any window had.
-    let mut windows_by_node: HashMap<u32, (VecDeque<Micros>, usize)> = HashMap::default();
-    for event in candidates.iter().map(|&index| &events[index as usize]) {
-        let (ends, max_count) = windows_by_node.entry(event.node).or_default();
-        while ends.pop_front_if(|end| end.saturating_add(duration) < event.time).is_some() {}
-        ends.push_back(event.get_end());
-        *max_count = ends.len().max(*max_count);
-    }
-    windows_by_node.values().map(|(_, max_count)| max_count).sum()
+/// Removes from `candidates` the events that fewer than `needed_count` of `successors` follow. Otherwise a `times`
+/// before a failing `then` would try every subset of its events. Both lists are in time order.
+pub(super) fn retain_followed_candidates(
+    search: &mut Search<'_>,
+    candidates: &mut Vec<u32>,
+    successors: &[u32],
+    needed_count: usize,
+) {
+    let Some(&last_needed) = successors.iter().rev().nth(needed_count - 1) else { return candidates.clear() };
+    let slack = search.slack.across_nodes.order;
+    candidates.retain(|&event| {
+        let time = search.get_time(event);
+        if time.saturating_add(slack) < search.get_time(last_needed) {
+            return true;
+        }
+        let mut missing_count = needed_count;
+        for &next in successors.iter().rev() {
+            if missing_count == 0
+                || search.get_time(next) < time.saturating_sub(slack)
+                || !search.consume_steps(1)
+            {
+                break;
+            }
+            missing_count -=
+                usize::from(search.test_pair(PairTest::ORDER, event, next) >= Some(search.required));
+        }
+        missing_count == 0
+    });
 }

@@ -1,22 +1,14 @@
-//! The search for one sequence in a trace of many events, in near-linear time.
-//!
-//! Under clock skew "precedes" is not transitive, so no greedy pass is exact. This search backtracks: it fills
-//! the groups in order, each in time order. It first drops events that have no successor, then looks only at
-//! the time range that the chosen events leave open, and remembers the ranges that failed.
+//! Backtracks over the candidates: fills the groups in order, each in time order. It looks only at the time range
+//! that the chosen events leave open, and remembers the ranges that failed.
 
-use crate::clocks::{Clocks, TraceEvent};
+use super::context::Search;
+use super::pruning::retain_followed_candidates;
 use crate::constraints::{PairTest, iterate_constraints};
-use crate::evaluator::Outcome;
-use crate::pruning::{bound_burst_size, retain_predecessors};
-use crate::slack::TraceSlack;
 use insitu_query::Micros;
-use insitu_query::pattern::{Sequence, Within};
+use insitu_query::pattern::Sequence;
 use insitu_query::record::Certainty;
 use std::ops::Range;
 
-/// A search gives up after this many steps, plus [`SEARCH_STEPS_PER_EVENT`].
-const SEARCH_STEPS: usize = 4_000_000;
-const SEARCH_STEPS_PER_EVENT: usize = 200;
 /// How many events at the end of a `within` are tested in advance against an event at its start.
 const MAX_LOOKAHEAD_EVENTS: usize = 16;
 
@@ -41,100 +33,50 @@ struct GroupState {
 }
 
 /// The state of the search. Events are named by index.
-struct Searcher {
+pub(super) struct Searcher {
     groups: Vec<GroupState>,
     lists: Vec<u32>,
     slots: Vec<Slot>,
-    chosen: Vec<u32>,
+    pub chosen: Vec<u32>,
     is_chosen: Vec<bool>,
 }
 
-/// What is searched, and for how much longer.
-struct Search<'a> {
-    sequence: &'a Sequence,
-    events: &'a [TraceEvent],
-    clocks: &'a Clocks,
-    required: Certainty,
-    slack: TraceSlack,
-    remaining_steps: usize,
-}
-
-/// Finds the most certain match in `events`, which are in time order, and appends it to `witness`.
-pub(crate) fn find(
-    sequence: &Sequence,
-    events: &[TraceEvent],
-    clocks: &Clocks,
-    max_skew: Micros,
-    witness: &mut Vec<u32>,
-) -> Option<Outcome> {
-    let groups = list_candidates(sequence, events, max_skew)?;
-    let is_chosen = vec![false; events.len()];
-    let mut searcher =
-        Searcher { groups, lists: Vec::new(), slots: Vec::new(), chosen: Vec::new(), is_chosen };
-    let search = &mut Search {
-        sequence,
-        events,
-        clocks,
-        required: Certainty::Possible,
-        slack: TraceSlack::new(sequence, events, max_skew),
-        remaining_steps: SEARCH_STEPS + SEARCH_STEPS_PER_EVENT * events.len(),
-    };
-    if !searcher.run(search) {
-        return (search.remaining_steps == 0).then_some(Outcome::Undecided);
-    }
-    let witness_start = witness.len();
-    witness.extend(&searcher.chosen);
-    let Some((first, second)) = searcher.find_uncertain_pair(search) else { return Some(Outcome::Certain) };
-    search.required = Certainty::Certain;
-    if !searcher.run(search) {
-        return Some(Outcome::UncertainPair(first, second));
-    }
-    witness[witness_start..].copy_from_slice(&searcher.chosen);
-    Some(Outcome::Certain)
-}
-
-/// `None` if a group has too few candidates.
-fn list_candidates(sequence: &Sequence, events: &[TraceEvent], max_skew: Micros) -> Option<Vec<GroupState>> {
-    let mut groups: Vec<GroupState> = Vec::new();
-    let mut chosen_end: usize = sequence.groups.iter().map(|group| group.count).sum();
-    for group in sequence.groups.iter().rev() {
-        let mut candidates = (0..)
-            .zip(events)
-            .filter(|(_, event)| event.has_step(group.step))
-            .map(|(index, _)| index)
-            .collect();
-        if let Some(next) = groups.last() {
-            retain_predecessors(events, &mut candidates, &next.candidates, max_skew);
-        }
-        if candidates.len() < group.count {
-            return None;
-        }
-        groups.push(GroupState {
-            candidates,
-            chosen: chosen_end - group.count..chosen_end,
-            failed_from: usize::MAX,
-        });
-        chosen_end -= group.count;
-    }
-    groups.reverse();
-    let is_too_sparse = |&Within { first_group, last_group, duration }: &Within| {
-        first_group == last_group
-            && bound_burst_size(events, &groups[first_group].candidates, duration)
-                < sequence.groups[first_group].count
-    };
-    (!sequence.limits.iter().any(is_too_sparse)).then_some(groups)
-}
-
 impl Searcher {
+    /// `candidates` has each group's events in time order.
+    pub fn new(search: &Search<'_>, candidates: Vec<Vec<u32>>) -> Searcher {
+        let mut chosen_end = 0;
+        let groups = search.sequence.groups.iter().zip(candidates).map(|(group, candidates)| {
+            chosen_end += group.count;
+            GroupState { candidates, chosen: chosen_end - group.count..chosen_end, failed_from: usize::MAX }
+        });
+        let is_chosen = vec![false; search.events.len()];
+        Searcher {
+            groups: groups.collect(),
+            lists: Vec::new(),
+            slots: Vec::new(),
+            chosen: Vec::new(),
+            is_chosen,
+        }
+    }
+
     /// Leaves a match of the required certainty in `chosen`, or returns false.
-    fn run(&mut self, search: &mut Search<'_>) -> bool {
+    pub fn run(&mut self, search: &mut Search<'_>) -> bool {
         self.lists.clear();
         self.slots.clear();
         self.chosen.clear();
         self.is_chosen.fill(false);
         self.groups.iter_mut().for_each(|group| group.failed_from = usize::MAX);
         if search.sequence.groups.iter().any(|group| group.count > 1) {
-            self.retain_followed_candidates(search);
+            for index in (1..self.groups.len()).rev() {
+                let (earlier, later) = self.groups.split_at_mut(index);
+                let needed_count = search.sequence.groups[index].count;
+                retain_followed_candidates(
+                    search,
+                    &mut earlier[index - 1].candidates,
+                    &later[0].candidates,
+                    needed_count,
+                );
+            }
         }
         self.open_group(search, 0);
         while search.consume_steps(1)
@@ -279,38 +221,6 @@ impl Searcher {
         )
     }
 
-    /// Drops the candidates that too few candidates of the next group follow. Otherwise a `times` before a
-    /// failing `then` would try every subset of its events.
-    fn retain_followed_candidates(&mut self, search: &mut Search<'_>) {
-        let slack = search.slack.across_nodes.order;
-        for index in (1..self.groups.len()).rev() {
-            let (earlier, later) = self.groups.split_at_mut(index);
-            let (successors, needed_count) = (&later[0].candidates, search.sequence.groups[index].count);
-            let Some(&last_needed) = successors.iter().rev().nth(needed_count - 1) else {
-                earlier[index - 1].candidates.clear();
-                continue;
-            };
-            earlier[index - 1].candidates.retain(|&event| {
-                let time = search.get_time(event);
-                if time.saturating_add(slack) < search.get_time(last_needed) {
-                    return true;
-                }
-                let mut missing_count = needed_count;
-                for &next in successors.iter().rev() {
-                    if missing_count == 0
-                        || search.get_time(next) < time.saturating_sub(slack)
-                        || !search.consume_steps(1)
-                    {
-                        break;
-                    }
-                    missing_count -=
-                        usize::from(search.test_pair(PairTest::ORDER, event, next) >= Some(search.required));
-                }
-                missing_count == 0
-            });
-        }
-    }
-
     /// The events of `options` that are near enough to `event`, which precedes them in the same group.
     fn narrow_options(
         &mut self,
@@ -341,7 +251,7 @@ impl Searcher {
     }
 
     /// A pair of chosen events on which a test is not certain.
-    fn find_uncertain_pair(&self, search: &Search<'_>) -> Option<(u32, u32)> {
+    pub fn find_uncertain_pair(&self, search: &Search<'_>) -> Option<(u32, u32)> {
         for group in 0..search.sequence.groups.len() {
             let events = self.get_chosen(group);
             for (index, &event) in events.iter().enumerate() {
@@ -372,32 +282,5 @@ impl Searcher {
 
     fn get_chosen(&self, group: usize) -> &[u32] {
         &self.chosen[self.groups[group].chosen.clone()]
-    }
-}
-
-impl Search<'_> {
-    /// Returns false once the step limit is reached.
-    fn consume_steps(&mut self, step_count: usize) -> bool {
-        self.remaining_steps = self.remaining_steps.saturating_sub(step_count);
-        self.remaining_steps > 0
-    }
-
-    fn get_time(&self, event: u32) -> Micros {
-        self.events[event as usize].time
-    }
-
-    /// The limit on the distance from `event` to another event of `group`, and how far timestamps can exceed it.
-    fn get_inner_limit(&self, group: usize, event: u32) -> Option<(Micros, Micros)> {
-        let limits = self.sequence.limits.iter().enumerate();
-        let inner_limits =
-            limits.filter(|(_, limit)| (limit.first_group, limit.last_group) == (group, group));
-        let (index, limit) = inner_limits.min_by_key(|(_, limit)| limit.duration)?;
-        Some((limit.duration, self.slack.get_near(self.sequence, index, self.get_time(event)).distance))
-    }
-
-    fn test_pair(&self, test: PairTest, first: u32, second: u32) -> Option<Certainty> {
-        self.clocks
-            .test_pair(test, &self.events[first as usize], &self.events[second as usize])
-            .get_certainty()
     }
 }

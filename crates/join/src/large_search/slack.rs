@@ -6,7 +6,7 @@ use insitu_query::Micros;
 use insitu_query::pattern::Sequence;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Slack {
+pub(super) struct Slack {
     /// How far a `within` can reach beyond its duration.
     pub distance: Micros,
     /// How far a `then` can go back.
@@ -20,7 +20,7 @@ impl Slack {
     }
 }
 
-pub(crate) struct TraceSlack {
+pub(super) struct TraceSlack {
     /// Holds for any two events.
     pub across_nodes: Slack,
     within_node: Slack,

@@ -1,0 +1,65 @@
+//! What is searched, and for how much longer.
+
+use super::slack::TraceSlack;
+use crate::clocks::{Clocks, TraceEvent};
+use crate::constraints::PairTest;
+use insitu_query::Micros;
+use insitu_query::pattern::Sequence;
+use insitu_query::record::Certainty;
+
+/// A search gives up after this many steps, plus [`SEARCH_STEPS_PER_EVENT`].
+const SEARCH_STEPS: usize = 4_000_000;
+const SEARCH_STEPS_PER_EVENT: usize = 200;
+
+/// Events are named by their index in `events`, which are in time order.
+pub(super) struct Search<'a> {
+    pub sequence: &'a Sequence,
+    pub events: &'a [TraceEvent],
+    pub clocks: &'a Clocks,
+    pub required: Certainty,
+    pub slack: TraceSlack,
+    pub remaining_steps: usize,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(
+        sequence: &'a Sequence,
+        events: &'a [TraceEvent],
+        clocks: &'a Clocks,
+        max_skew: Micros,
+    ) -> Search<'a> {
+        Search {
+            sequence,
+            events,
+            clocks,
+            required: Certainty::Possible,
+            slack: TraceSlack::new(sequence, events, max_skew),
+            remaining_steps: SEARCH_STEPS + SEARCH_STEPS_PER_EVENT * events.len(),
+        }
+    }
+
+    /// Returns false once the step limit is reached.
+    pub fn consume_steps(&mut self, step_count: usize) -> bool {
+        self.remaining_steps = self.remaining_steps.saturating_sub(step_count);
+        self.remaining_steps > 0
+    }
+
+    pub fn get_time(&self, event: u32) -> Micros {
+        self.events[event as usize].time
+    }
+
+    /// The limit on the distance from `event` to another event of `group`, and how far timestamps can exceed it.
+    pub fn get_inner_limit(&self, group: usize, event: u32) -> Option<(Micros, Micros)> {
+        let limits = self.sequence.limits.iter().enumerate();
+        let inner_limits =
+            limits.filter(|(_, limit)| (limit.first_group, limit.last_group) == (group, group));
+        let (index, limit) = inner_limits.min_by_key(|(_, limit)| limit.duration)?;
+        Some((limit.duration, self.slack.get_near(self.sequence, index, self.get_time(event)).distance))
+    }
+
+    pub fn test_pair(&self, test: PairTest, first: u32, second: u32) -> Option<Certainty> {
+        self.clocks
+            .test_pair(test, &self.events[first as usize], &self.events[second as usize])
+            .get_certainty()
+    }
+}
