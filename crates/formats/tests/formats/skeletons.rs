@@ -1,6 +1,6 @@
 //! A reader that recognises a line by its skeleton must give the event of a reader that sees the line first.
 
-use crate::invariants::{OwnedEvent, copy_event};
+use crate::invariants::{OwnedEvent, check_invariants, copy_event};
 use crate::support::{SPAN, TRACE, list_example_lines, make_format};
 use insitu_formats::{EventReader, Format, LineFormat, ReadState, Variability};
 use rand::seq::IndexedRandom;
@@ -163,6 +163,28 @@ fn random_variations_give_the_parsed_events() {
         skeleton_count += check_variations(&format, &model, variations.into_iter().chain([line]));
     }
     assert!(skeleton_count as u64 > seed_count, "only {skeleton_count} lines had a skeleton");
+}
+
+/// The reference evaluator shares the reader, so the end-to-end tests on these logs cannot notice a wrong skeleton.
+#[test]
+fn real_logs_and_their_variations_give_the_parsed_events() {
+    const MODEL_COUNT_PER_FILE: usize = 100;
+    let (format, mut random, mut skeleton_count) = (make_format(), StdRng::seed_from_u64(1), 0);
+    let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/samples");
+    if !directory.is_dir() {
+        return eprintln!("skipped: {} is absent", directory.display());
+    }
+    let entries = walkdir::WalkDir::new(directory).sort_by_file_name().into_iter().map(Result::unwrap);
+    for entry in entries.filter(|entry| entry.file_type().is_file()) {
+        let Ok(text) = std::fs::read_to_string(entry.path()) else { continue };
+        check_invariants(&format, 0, text.as_bytes(), text.len());
+        for line in Vec::from_iter(text.lines().map(str::as_bytes)).sample(&mut random, MODEL_COUNT_PER_FILE)
+        {
+            let variations = Vec::from_iter((0..10).map(|_| vary_line(line, &mut random)));
+            skeleton_count += check_variations(&format, line, variations);
+        }
+    }
+    assert!(skeleton_count > 1_000, "only {skeleton_count} lines had a skeleton");
 }
 
 #[test]
