@@ -25,6 +25,15 @@ pub struct RowMatch {
     pub steps: StepMask,
 }
 
+/// What the rows of one block are decided for.
+enum Goal<'a> {
+    /// Their number for each step, which is added to these.
+    Counts(&'a mut [u64]),
+    /// The groups of those whose values the postings do not give.
+    VaryingGroups,
+    Matches,
+}
+
 /// Everything that the verdict on a row depends on.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct MemoKey {
@@ -69,30 +78,32 @@ impl NodeSnapshot {
         for index in group.tasks.clone().filter(|&index| plan.tasks[index].row_count > 0) {
             let task = &plan.tasks[index];
             (view.task, view.block, view.table) = (task, &plan.blocks[task.block], &plan.tables[task.table]);
-            match sink.get_demand(task.window) {
+            let goal = match sink.get_demand(task.window) {
                 Demand::Nothing => continue,
                 Demand::Counts if task.is_counted(view.block) => {
-                    counts
-                        .iter_mut()
-                        .zip(&plan.counts[index * selection.steps.len()..])
-                        .for_each(|(sum, count)| *sum += count);
+                    let task_counts = &plan.counts[index * selection.steps.len()..];
+                    counts.iter_mut().zip(task_counts).for_each(|(sum, count)| *sum += count);
                     continue;
                 }
-                Demand::Groups if plan.is_grouped(task) && output.add_postings(task) => {}
-                demand => {
-                    self.report_progress()?;
-                    let counts = (demand == Demand::Counts && task.is_contained(view.block))
-                        .then_some(&mut counts[..]);
-                    let result = match plan.has_tuple_keys(task) {
-                        true => plan.add_stored_tuples(task, &mut output.batch, &mut ranked_tuples),
-                        false => view.find_matches(&mut matches, &mut verifier, &mut output, counts),
-                    };
-                    if let Err(error) = result {
-                        plan.segment.mark_damaged(&error);
-                        output.batch.flush(task.file, sink)?;
-                        self.select_by_scan(selection, &ScanTask::from_block(task.file, view.block), sink)?;
-                    }
-                }
+                Demand::Counts if task.is_contained(view.block) => Goal::Counts(&mut counts),
+                Demand::Groups if plan.is_grouped(task) => Goal::VaryingGroups,
+                _ => Goal::Matches,
+            };
+            self.report_progress()?;
+            let is_grouped = matches!(goal, Goal::VaryingGroups);
+            let result = if plan.has_tuple_keys(task) {
+                plan.add_stored_tuples(task, &mut output.batch, &mut ranked_tuples)
+            } else if is_grouped && !output.find_varying_shapes(task) {
+                Ok(())
+            } else {
+                view.find_matches(goal, &mut matches, &mut verifier, &mut output)
+            };
+            if let Err(error) = result {
+                plan.segment.mark_damaged(&error);
+                output.batch.flush(task.file, sink)?;
+                self.select_by_scan(selection, &ScanTask::from_block(task.file, view.block), sink)?;
+            } else if is_grouped {
+                output.add_postings(task);
             }
             if output.batch.tuples.len() >= sink.get_batch_length() {
                 output.batch.flush(task.file, sink)?;
@@ -179,14 +190,13 @@ impl BlockView<'_> {
         self.task.get_steps_at(rows.times[row], self.plan.decider.predicates.selection)
     }
 
-    /// Adds the block's matches to `counts` if that is given and else to `output`, or nothing if it returns an
-    /// error.
+    /// Adds the block's matches to the counts of `goal` or else to `output`, or nothing if it returns an error.
     fn find_matches(
         &mut self,
+        goal: Goal<'_>,
         matches: &mut Vec<RowMatch>,
         verifier: &mut Verifier,
         output: &mut Output<'_>,
-        counts: Option<&mut [u64]>,
     ) -> Result<()> {
         let task = self.task;
         self.reader.rows.clear();
@@ -197,16 +207,20 @@ impl BlockView<'_> {
             self.find_column_hits()?;
         }
         if task.may_match_without_hits || !self.column_hits.rows.is_empty() {
-            let needs_only_shapes =
-                counts.is_some() || task.is_contained(self.block) && output.ignores_times(task.window);
-            self.select_candidates(matches, needs_only_shapes)?;
+            self.load_columns(&self.list_candidate_columns(&goal, output))?;
+            match goal {
+                Goal::VaryingGroups => {
+                    select_rows(&self.get_rows().shapes, matches, |shape| output.is_varying[shape], |_| 1)
+                }
+                _ => self.select_candidates(matches),
+            }
             if task.unknown_count > task.prefiltered_count {
                 self.decide_matches(matches, verifier);
             }
             output.move_unprojected(&self.get_rows().shapes, matches, verifier);
         }
         verifier.verify_rows(self, matches, output)?;
-        let Some(counts) = counts else { return output.add_matches(self, matches, verifier) };
+        let Goal::Counts(counts) = goal else { return output.add_matches(self, matches, verifier) };
         for (step, count) in counts.iter_mut().enumerate() {
             let all_matches = matches.iter().chain(&verifier.parsed_matches);
             *count += all_matches.filter(|found| found.steps >> step & 1 == 1).count() as u64;
@@ -233,23 +247,31 @@ impl BlockView<'_> {
         Ok(())
     }
 
-    /// Replaces `matches` with the rows that may match and are not prefiltered, and loads their columns.
-    fn select_candidates(&mut self, matches: &mut Vec<RowMatch>, needs_only_shapes: bool) -> Result<()> {
-        let (task, table) = (self.task, self.table);
+    fn list_candidate_columns(&self, goal: &Goal<'_>, output: &Output<'_>) -> Vec<Column> {
+        let (task, infos) = (self.task, &self.plan.decider.predicates.infos);
+        let needs_only_shapes = matches!(goal, Goal::Counts(_))
+            || task.is_contained(self.block) && output.ignores_times(task.window);
         let mut columns = if needs_only_shapes { Vec::new() } else { self.list_output_columns() };
-        if task.unknown_count > task.prefiltered_count {
-            let infos = &self.plan.decider.predicates.infos;
-            columns.extend(infos.iter().any(|info| info.fingerprint.is_some()).then_some(Column::Traces));
+        if task.unknown_count > task.prefiltered_count && infos.iter().any(|info| info.fingerprint.is_some())
+        {
+            columns.push(Column::Traces);
         }
-        self.load_columns(&columns)?;
-        let shapes = &self.reader.rows.shapes;
+        columns
+    }
+
+    /// Replaces `matches` with the rows that may match and are not prefiltered.
+    fn select_candidates(&self, matches: &mut Vec<RowMatch>) {
+        let (task, table, shapes) = (self.task, self.table, &self.get_rows().shapes);
         let overlapping_steps = task.overlapping_steps;
         let get_steps = move |steps: &[StepMask], shape: usize| steps[shape] & overlapping_steps;
         if task.may_match_without_hits {
-            let (steps_without_hits, visited_steps) =
-                (&table.steps_without_hits[..], &table.visited_steps[..]);
-            let is_selected = move |shape| get_steps(steps_without_hits, shape) != 0;
-            select_rows(shapes, matches, is_selected, move |shape| get_steps(visited_steps, shape));
+            let steps = &table.steps_without_hits[..];
+            select_rows(
+                shapes,
+                matches,
+                move |shape| get_steps(steps, shape) != 0,
+                move |shape| get_steps(steps, shape),
+            );
         }
         let selected_count = matches.len();
         matches.extend(self.column_hits.rows.iter().filter_map(|&row| {
@@ -267,7 +289,6 @@ impl BlockView<'_> {
                 *steps != 0
             });
         }
-        Ok(())
     }
 
     /// Keeps the rows of `matches` that certainly match, and gives those that stay unknown to `verifier`.

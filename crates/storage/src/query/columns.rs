@@ -15,6 +15,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 const MAX_CACHED_VALUES: u64 = 1 << 13;
 /// A column has one cache entry per this many rows at most, which bounds the memory of many sparse columns.
 const ROWS_PER_CACHED_VALUE: u64 = 32;
+/// This many values are skipped together if the cache has no hit for any.
+const CHUNK_VALUES: usize = 64;
 
 /// The predicates that only the values of one column decide.
 struct ColumnTest {
@@ -57,18 +59,25 @@ impl ColumnTest {
     }
 
     /// Puts the index and the hits of each value of `column` that has any at the start of `found`, and returns their
-    /// number. No branch depends on a hit.
+    /// number. No branch depends on a single hit.
     fn list_hits(
         &self,
         decider: &Decider<'_>,
         column: &[Decimal],
         found: &mut [(u32, PredicateMask)],
     ) -> usize {
+        let get_cached =
+            |value: &Decimal| self.cache.get(value.to_index()).map_or(0, |cell| cell.load(Ordering::Relaxed));
         let mut count = 0;
-        for (index, &value) in (0..).zip(column) {
-            let hits = self.get_hits(decider, value);
-            found[count] = (index, hits);
-            count += usize::from(hits != 0);
+        for (start, chunk) in (0..).step_by(CHUNK_VALUES).zip(column.chunks(CHUNK_VALUES)) {
+            if chunk.iter().map(get_cached).fold(!0, |misses, complement| misses & complement) == !0 {
+                continue;
+            }
+            for (index, &value) in (start..).zip(chunk) {
+                let hits = self.get_hits(decider, value);
+                found[count] = (index, hits);
+                count += usize::from(hits != 0);
+            }
         }
         count
     }

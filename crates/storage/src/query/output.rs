@@ -2,7 +2,7 @@
 
 use super::blocks::{BlockView, RowMatch};
 use super::groups::Groups;
-use super::plan::SegmentPlan;
+use super::plan::{SegmentPlan, TaskPosting};
 use super::projector::Projector;
 use super::select::Batch;
 use super::task::BlockTask;
@@ -18,6 +18,8 @@ pub struct Output<'a> {
     projector: Option<Projector<'a>>,
     /// Only for an aggregate.
     groups: Option<Groups<'a>>,
+    /// By shape: it matches in the current block, and its values differ between rows.
+    pub is_varying: Vec<bool>,
     pub batch: Batch,
 }
 
@@ -28,6 +30,7 @@ impl<'a> Output<'a> {
             plan,
             projector: (!projection.is_empty()).then(|| Projector::new(&plan.decider, file.get_fields())),
             groups: projection.aggregate.map(Groups::new),
+            is_varying: Vec::new(),
             batch: Batch::default(),
         }
     }
@@ -53,21 +56,30 @@ impl<'a> Output<'a> {
         }
     }
 
-    /// Adds the block's matches from its postings alone, or returns false if some shape has varying values.
-    /// They get the block's last time, which is in their bucket and does not lower the oldest time.
-    pub fn add_postings(&mut self, task: &BlockTask<'_>) -> bool {
-        let (Some(projector), Some(groups)) = (&mut self.projector, &mut self.groups) else { return false };
-        let postings = &self.plan.postings[task.postings.clone()];
-        let is_constant = postings.iter().all(|posting| {
-            projector
-                .find_class(posting.shape)
-                .is_some_and(|class| projector.classes[class].columns.is_empty())
-        });
-        for posting in postings.iter().filter(|_| is_constant) {
+    /// Notes which of the shapes in the postings of `task` have varying values, and returns whether any has.
+    pub fn find_varying_shapes(&mut self, task: &BlockTask<'_>) -> bool {
+        let Some(projector) = &mut self.projector else { return true };
+        self.is_varying.clear();
+        self.is_varying.resize(self.plan.decider.get_shapes().len(), false);
+        let mut has_varying = false;
+        for &TaskPosting { shape, .. } in &self.plan.postings[task.postings.clone()] {
+            let is_varying =
+                projector.find_class(shape).is_none_or(|class| !projector.classes[class].columns.is_empty());
+            self.is_varying[shape as usize] = is_varying;
+            has_varying |= is_varying;
+        }
+        has_varying
+    }
+
+    /// Adds the matches of the shapes that [`Self::find_varying_shapes`] has found constant. They get the block's
+    /// last time, which is in their bucket and does not lower the oldest time.
+    pub fn add_postings(&mut self, task: &BlockTask<'_>) {
+        let (Some(projector), Some(groups)) = (&self.projector, &mut self.groups) else { return };
+        let postings = self.plan.postings[task.postings.clone()].iter();
+        for posting in postings.filter(|posting| !self.is_varying[posting.shape as usize]) {
             let (class, time) = (projector.get_class(posting.shape), task.window.until - 1);
             groups.add_constant(class, time, posting.row_count.into(), projector, &mut self.batch);
         }
-        is_constant
     }
 
     pub fn flush_groups(&mut self) {

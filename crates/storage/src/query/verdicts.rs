@@ -21,7 +21,7 @@ pub struct VerdictTable {
     /// By shape: the steps that it may match, or 0 if its rows are prefiltered. Empty until a task uses the
     /// table.
     pub visited_steps: Vec<StepMask>,
-    /// The same for a row without a column hit.
+    /// The same, but 0 if only a row with a column hit can match.
     pub steps_without_hits: Vec<StepMask>,
 }
 
@@ -117,8 +117,9 @@ impl VerdictTables {
             let misses = if verdict.needs_log { decider.find_searchable(verdict.open_predicates) } else { 0 };
             if misses != 0 && get_possible(RowFacts { column_hits: None, misses }) == 0 {
                 (0, 0)
-            } else if verdict.needs_numbers {
-                (verdict.get_possible(), get_possible(RowFacts { column_hits: Some(0), misses: 0 }))
+            } else if verdict.needs_numbers && get_possible(RowFacts { column_hits: Some(0), misses: 0 }) == 0
+            {
+                (verdict.get_possible(), 0)
             } else {
                 (verdict.get_possible(), verdict.get_possible())
             }
