@@ -28,3 +28,18 @@ chose first. That risk is reasoned, not measured.
 
 The cost: `insitu --version` takes 4.6 to 5.0 ms of CPU instead of 3.5 to 4.1 (the jemalloc build had no LTO), an agent with almost no logs
 has about 1.6 MB more anonymous memory, and the build needs `make`.
+
+## Freed pages under many large queries
+
+Sixteen concurrent exports of the broad join peaked at 264 MB. I expected unaccounted pages of timelines. Running with `dirty_decay_ms:0` showed that
+about half was freed pages. Each cell is the highest peak of 8 agents in one run of 15 to 20 s, at a load average of 65 to 90.
+
+| Allocator | All on one coordinator | On any coordinator |
+| --- | --- | --- |
+| 1 s decay | 216 MB | 237 MB |
+| No decay time | 124 MB | 133 MB |
+| 1 s decay, and a thread that purges every 10 ms above 160 MiB | 238, 167 and 201 MB | 204 MB |
+| 1 s decay, and a thread that switches to no decay time above 160 MiB (chosen) | 165 MB | 169 MB |
+
+The timer's purge was probably late on the busy host. After the switch, the thread that frees also purges. No decay time at all would make every query pay its
+page faults again; that cost was not measured. The watching thread takes 0.04% of a core on an idle agent.

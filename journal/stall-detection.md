@@ -42,3 +42,29 @@ The two changes were measured only together.
 A hedge repeats the whole query. At first the coordinator that spoke last won. With a load average of 150, a large `stats` query used 4 to 10
 times its CPU in 5 of 15 runs, probably because a fresh attempt kept replacing one that was briefly silent. Now an older attempt survives until
 another sends a record, and the hedge delay grows with the query's age. That case was not measured again.
+
+## Nodes that stall in different rounds
+
+On 1,000 machines, ten paused nodes once cost a query 1,548 ms. The old test paused them before the query. A new one pauses them at a random point
+of it (`print_stall_costs`), and reproduced the miss: a node that stalls after its count reply is first noticed by the next call, which waits again.
+Each cell is the p50 / p90 / maximum cost of 100 seeds in virtual ms, for the semi-join plan on 100 nodes.
+
+| Change | Ten at once | Within 200 ms | Within 600 ms |
+| --- | --- | --- | --- |
+| Before | 862 / 1,051 / 1,521 | 1,310 / 1,523 / 1,772 | 1,313 / 1,719 / 2,192 |
+| Probes while a node is silent, and one shared silence per peer (only useful together) | 739 / 1,014 / 1,238 | 873 / 1,115 / 1,465 | 1,095 / 1,363 / 2,094 |
+| A 500 ms timeout after one known silence instead of two | not kept | 820 / 1,113 / 1,465 | 1,087 / 1,365 / 2,094 |
+| In a delayed query, hedges after 100 ms and 500 ms in all later calls; the client's hedge delay follows the attempt's work, not the query's age | 667 / 914 / 1,120 | 818 / 1,016 / 1,309 | 1,087 / 1,316 / 1,665 |
+
+I expected the third row to cut the maxima, and it did not move them. Tracing the worst seeds showed that each included the coordinator. In one,
+the next coordinator's first call began 830 ms after the pause, since the client's hedge delay grew with time that the query had spent waiting. The count round
+then took 700 ms, not 500: 200 for a paused relay and 500 for its leaves.
+
+Three designs were reasoned about and not built:
+
+- **Only shorten later timeouts.** Three more calls at 280 ms, some behind a paused relay, still add up to over 1.5 s.
+- **Poll idle links whenever a round is slow.** Under overload every round is slow, and the polls would cost a relay about 3,500 messages a second.
+- **Go on without a silent node after 200 ms, and hold the result until its timeout.** That hides the join and the fetch, about 150 of 890 ms for one
+  stalled node. But every node that answers after 200 to 700 ms would restart the query, which is common under overload and after one TCP retransmission.
+
+So one stalled node still costs its timeout. 700 ms covers two TCP retransmissions (200 and 400 ms), and was not lowered.
