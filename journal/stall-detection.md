@@ -68,3 +68,8 @@ Three designs were reasoned about and not built:
   stalled node. But every node that answers after 200 to 700 ms would restart the query, which is common under overload and after one TCP retransmission.
 
 So one stalled node still costs its timeout. 700 ms covers two TCP retransmissions (200 and 400 ms), and was not lowered.
+
+The probes passed CI's 400 seeds, but 5 of the 8 threads that ran seeds 400 to 4,000 found a healthy node named. A relay that could not send for 720 ms
+blamed its leaves, because every new call counted as 200 ms of contact, and probes kept calling it. My first fix let the shared silence advance only after a
+real confirmation, and left 3 failures. Now that allowance belongs to each wait instead of the session, and a poll says how long ago its sender heard the
+receiver, which halves the time that a cut goes unnoticed.

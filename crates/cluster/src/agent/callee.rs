@@ -142,7 +142,6 @@ impl Callee<'_> {
             }
         };
         tokio::pin!(work);
-        session.confirm_contact();
         loop {
             // The caller comes first, so that a call that it abandoned during a pause is not started.
             let message = tokio::select! {
@@ -163,9 +162,7 @@ impl Callee<'_> {
             };
             match message {
                 ToCallee::Poll(poll) => {
-                    if poll.is_heard {
-                        session.confirm_contact();
-                    }
+                    session.record_poll(&poll);
                     self.wire.writer.send(&control.build_heartbeat()).await.ok();
                 }
                 ToCallee::Stop => control.stop.cancel(),

@@ -5,7 +5,7 @@ use super::sessions::Attachment;
 use super::{Agent, find_node};
 use crate::grid::Grid;
 use crate::leaf::Leaf;
-use crate::protocol::{NodeIndex, Query, Start, decode};
+use crate::protocol::{NodeIndex, Poll, Query, Start, decode};
 use crate::runtime::{JobKind, to_duration};
 use crate::statement::Statement;
 use crate::timing::{MAX_HEDGE_DELAY, Timing};
@@ -37,8 +37,8 @@ pub(crate) struct Session {
     pub ended: CancellationToken,
     /// Set when the query ends.
     pub stalled_nodes: OnceLock<Vec<NodeIndex>>,
-    /// When a caller or the client last confirmed that it hears this node.
-    last_contact: Mutex<Instant>,
+    /// When a caller or the client last heard this node, by its polls.
+    last_heard: Mutex<Option<Instant>>,
 }
 
 /// Why a node does not take part in a query.
@@ -101,7 +101,7 @@ impl Session {
             timing: Timing::new(to_duration(parameters.stall_timeout)),
             ended: CancellationToken::new(),
             stalled_nodes: OnceLock::new(),
-            last_contact: Mutex::new(Instant::now()),
+            last_heard: Mutex::default(),
             user,
             query,
             expiry,
@@ -152,13 +152,15 @@ impl Session {
         self.agent.budgets.working_memory.reserve(self.get_rank(), byte_count).await
     }
 
-    pub fn confirm_contact(&self) {
-        *self.last_contact.lock() = Instant::now();
+    pub fn record_poll(&self, poll: &Poll) {
+        let heard = poll.silence.and_then(|silence| Instant::now().checked_sub(to_duration(silence)));
+        let mut last_heard = self.last_heard.lock();
+        *last_heard = heard.max(*last_heard);
     }
 
-    /// A node that may itself be cut off must not report silent peers as stalled.
-    pub fn is_connected(&self) -> bool {
-        self.last_contact.lock().elapsed() <= MAX_HEDGE_DELAY
+    /// Whether a caller has confirmed that this node's network worked a moment ago.
+    pub fn is_heard(&self) -> bool {
+        self.last_heard.lock().is_some_and(|time| time.elapsed() <= MAX_HEDGE_DELAY)
     }
 
     /// Stops this node's work. Each link of the session passes the end on when it is dropped.

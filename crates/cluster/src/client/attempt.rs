@@ -2,10 +2,10 @@
 
 use super::ClientState;
 use crate::protocol::{FromClient, Hello, Loss, Poll, ToClient, Wire, WireError};
+use crate::runtime::to_micros;
 use crate::timing::{MAX_HEDGE_DELAY, POLLS_PER_HEDGE_DELAY, Ticker};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-
 use insitu_query::record::{Line, Record};
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,7 +32,8 @@ struct Connection {
     /// `None` once it has been sent.
     hello: Option<Hello>,
     poll_ticker: Ticker,
-    silence: Duration,
+    /// `None` until the first message.
+    silence: Option<Duration>,
     interrupt: CancellationToken,
     is_interrupt_sent: bool,
 }
@@ -52,7 +53,7 @@ impl Attempt {
                 wire,
                 hello: Some(hello),
                 poll_ticker,
-                silence: Duration::ZERO,
+                silence: None,
                 interrupt,
                 is_interrupt_sent: false,
             })
@@ -92,12 +93,12 @@ impl Connection {
                     FromClient::Interrupt
                 }
                 message = self.wire.reader.receive_part() => {
-                    self.silence = Duration::ZERO;
+                    self.silence = Some(Duration::ZERO);
                     return message;
                 }
                 elapsed = self.poll_ticker.tick() => {
-                    self.silence += elapsed;
-                    FromClient::Poll(Poll { is_heard: self.silence < MAX_HEDGE_DELAY })
+                    self.silence = self.silence.map(|silence| silence + elapsed);
+                    FromClient::Poll(Poll { silence: self.silence.map(to_micros) })
                 }
             };
             // A coordinator that has closed the channel may have sent its last records before.

@@ -148,8 +148,8 @@ async fn read_messages(
     while let Ok(message) = reader.receive().await {
         match message {
             FromClient::Poll(poll) => {
-                if let Some(session) = session.get().and_then(Weak::upgrade).filter(|_| poll.is_heard) {
-                    session.confirm_contact();
+                if let Some(session) = session.get().and_then(Weak::upgrade) {
+                    session.record_poll(&poll);
                 }
                 polled.notify_one();
             }

@@ -33,7 +33,7 @@ impl Candidate {
     fn add_silence(&self, session: &Session, control: &CallControl, elapsed: Duration) {
         self.silence.add(elapsed);
         let silence = self.silence.get_duration();
-        if !self.has_failed && silence >= session.timing.hedge_delay && session.is_connected() {
+        if !self.has_failed && silence >= session.timing.hedge_delay && session.is_heard() {
             control.report_silence(self.node, silence);
             if !self.is_forwarded {
                 session.agent.peers.add_silence(self.node, session.timing.hedge_delay);

@@ -6,11 +6,12 @@ use crate::agent::session::Session;
 use crate::protocol::{
     Batch, Call, Hello, NodeIndex, Open, Poll, Reply, ToCallee, ToCaller, TraceLines, Wire, WireError,
 };
-use crate::runtime::to_duration;
-use crate::timing::{Silence, Ticker, Timing, run_until};
+use crate::runtime::{to_duration, to_micros};
+use crate::timing::{Silence, Ticker, run_until};
 use insitu_query::coverage::GapReason;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::Instant;
 
 const END_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -70,7 +71,7 @@ impl Link {
     ) -> Result<Reply, GapReason> {
         let (session, node, first_target) = (self.session.clone(), self.node, call.targets[0]);
         let wire = self.send_call(call).await?;
-        let mut poller = Poller::new(control, silence, poll_period, session.timing);
+        let mut poller = Poller::new(control, silence, poll_period);
         let (mut batches, mut trace_lines) = (Vec::new(), TraceLines::default());
         loop {
             let message = poller.receive_part(wire).await?;
@@ -138,26 +139,30 @@ struct Poller<'a> {
     control: &'a CallControl,
     silence: &'a Silence,
     ticker: Ticker,
-    timing: Timing,
+    last_message: Option<Instant>,
     is_stop_sent: bool,
 }
 
 impl<'a> Poller<'a> {
-    fn new(control: &'a CallControl, silence: &'a Silence, period: Duration, timing: Timing) -> Poller<'a> {
-        Poller { control, silence, ticker: Ticker::new(period), timing, is_stop_sent: false }
+    fn new(control: &'a CallControl, silence: &'a Silence, period: Duration) -> Poller<'a> {
+        Poller { control, silence, ticker: Ticker::new(period), last_message: None, is_stop_sent: false }
     }
 
     async fn receive_part(&mut self, wire: &mut Wire) -> Result<Option<ToCaller>, WireError> {
         loop {
             let request = tokio::select! {
                 biased;
-                message = wire.reader.receive_part() => return message.inspect(|_| self.silence.reset()),
+                message = wire.reader.receive_part() => {
+                    self.silence.reset();
+                    self.last_message = Some(Instant::now());
+                    return message;
+                }
                 () = self.control.stop.cancelled(), if !self.is_stop_sent => {
                     self.is_stop_sent = true;
                     ToCallee::Stop
                 }
                 _ = self.ticker.tick() => {
-                    ToCallee::Poll(Poll { is_heard: self.silence.get_duration() < self.timing.hedge_delay })
+                    ToCallee::Poll(Poll { silence: self.last_message.map(|time| to_micros(time.elapsed())) })
                 }
             };
             // A callee that has closed the channel may have sent its reply before.

@@ -22,7 +22,8 @@ pub(super) fn get_earlier_wait(call: &Call, node: NodeIndex, timing: Timing) -> 
 
 /// Returns once `node` has been silent for the stall timeout. The caller resets `silence` on each message.
 ///
-/// All waits of this agent for one peer share their longest silence through the table of suspects.
+/// All waits of this agent for one peer share their longest silence through the table of suspects. That
+/// advances only while this node is heard: each new call would otherwise add to the blame of a node that is cut off.
 pub(super) async fn wait_for_stall(
     session: &Session,
     control: &CallControl,
@@ -36,20 +37,23 @@ pub(super) async fn wait_for_stall(
     let mut own_wait = Duration::ZERO;
     loop {
         let elapsed = ticker.tick().await;
-        if !session.is_connected() {
+        // A node that may itself be cut off must blame no peer. Its caller's first polls take a moment to tell.
+        let is_heard = session.is_heard();
+        if !is_heard && own_wait >= timing.hedge_delay {
             continue;
         }
         own_wait += elapsed;
         silence.add(elapsed);
         suspect_silence = match peers.get_silence(node) {
             Duration::ZERO => Duration::ZERO,
-            shared_silence => shared_silence.max(suspect_silence + elapsed),
+            shared_silence if is_heard => shared_silence.max(suspect_silence + elapsed),
+            shared_silence => shared_silence,
         };
         let total_silence = suspect_silence.max(silence.get_duration());
         if own_wait >= SUSPECT_TIMEOUT && total_silence >= timing.stall_timeout {
             return peers.add_suspect(node, total_silence);
         }
-        if silence.get_duration().min(own_wait) >= timing.hedge_delay {
+        if is_heard && silence.get_duration().min(own_wait) >= timing.hedge_delay {
             peers.add_silence(node, total_silence);
             control.report_silence(node, total_silence);
         }

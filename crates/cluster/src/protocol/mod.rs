@@ -177,8 +177,9 @@ pub(crate) enum ToCaller {
 /// Asks for a heartbeat. None is sent unasked, so a node that cannot receive is silent too.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Poll {
-    /// The sender has heard from the receiver lately, so the receiver's network works in both directions.
-    pub is_heard: bool,
+    /// How long ago the sender last heard from the receiver, whose network then worked in both directions.
+    /// `None` until it has.
+    pub silence: Option<Micros>,
 }
 
 /// The nodes that a call still waits for.

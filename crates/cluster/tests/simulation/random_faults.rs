@@ -131,6 +131,14 @@ fn faults_cost_time_but_never_a_right_answer() {
     });
 }
 
+/// In these seeds a relay cannot send for 720 ms, while probes keep calling it.
+#[test]
+fn relay_that_is_cut_off_blames_no_leaf() {
+    for seed in [399, 640, 2_656, 3_000] {
+        simulate(run_seed(seed));
+    }
+}
+
 #[test]
 fn seed_determines_the_run() {
     for seed in 1..6 {
