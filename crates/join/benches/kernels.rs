@@ -28,14 +28,15 @@ fn measure_kernel<T>(item_count: usize, mut run: impl FnMut() -> T) -> (f64, T) 
     (fastest.min(last), result)
 }
 
-/// One hour in which each trace has one event of each step, each step on its own node, 20 ms apart on average.
-fn measure_join(pattern_text: &str, trace_count: usize, random: &mut StdRng) {
+/// One hour in which each trace has `events_per_step` events of each step, each step on its own node, 20 ms apart on average.
+fn measure_join(pattern_text: &str, trace_count: usize, events_per_step: Micros, random: &mut StdRng) {
     let pattern = parse_pattern(pattern_text).unwrap();
     let fingerprints: Vec<u64> = (0..trace_count).map(|_| random.random()).collect();
     let mut runs = Vec::new();
     for step in 0..pattern.steps.len() as u32 {
         let tuples: Vec<Tuple> = (0..)
             .zip(&fingerprints)
+            .flat_map(|trace| (0..events_per_step).map(move |_| trace))
             .map(|(index, &fingerprint)| Tuple {
                 fingerprint,
                 time: index * 3_600_000_000 / trace_count as Micros
@@ -48,7 +49,7 @@ fn measure_join(pattern_text: &str, trace_count: usize, random: &mut StdRng) {
             runs.push((step, TupleRun { stream: 0, position, tuples: chunk.to_vec(), groups: Vec::new() }));
         }
     }
-    let tuple_count = trace_count * pattern.steps.len();
+    let tuple_count = trace_count * pattern.steps.len() * events_per_step as usize;
     let (encode_time, batches) = measure_kernel(tuple_count, || {
         let batches = Mutex::new(Vec::new());
         for node in 0..pattern.steps.len() as u32 {
@@ -62,7 +63,7 @@ fn measure_join(pattern_text: &str, trace_count: usize, random: &mut StdRng) {
     let byte_count: usize = batches.iter().map(|batch| batch.2.len()).sum();
     let mut partitions = vec![Vec::new(); 8];
     batches.iter().for_each(|(partition, node, bytes)| partitions[*partition].push((*node, &bytes[..])));
-    let clocks = Clocks { skew: 0, offsets: Vec::new() };
+    let clocks = Clocks { skew: 500_000, offsets: Vec::new() };
     let context = MatchContext {
         pattern: &pattern,
         window: Window::ALL,
@@ -102,10 +103,11 @@ fn measure_filter(name: &str, encode: fn(&[u64]) -> Vec<u8>, key_count: usize, r
 
 fn main() {
     let random = &mut StdRng::seed_from_u64(1);
-    measure_join("{a} then {b} within 20ms", 3_600_000, random);
-    measure_join("{a} then {b} then {c}", 2_400_000, random);
-    measure_join("{a}", 5_000_000, random);
-    measure_join("{a} and not {b}", 3_600_000, random);
+    measure_join("{a} then {b} within 20ms", 3_600_000, 1, random);
+    measure_join("{a} then {b} then {c}", 2_400_000, 1, random);
+    measure_join("{a}", 5_000_000, 1, random);
+    measure_join("{a} and not {b}", 3_600_000, 1, random);
+    measure_join("{a} then {b}", 1_200_000, 3, random);
     for key_count in [2_000, 20_000, 1_000_000] {
         measure_filter("sorted set", IdFilter::encode_sorted_set, key_count, random);
         measure_filter("Bloom", IdFilter::encode_bloom, key_count, random);

@@ -59,6 +59,18 @@ pub struct Clocks {
 /// Exceeds the distance between any two timestamps of years 0 to 9999, and adding it to one cannot overflow.
 const MAX_SKEW: Micros = 1 << 61;
 
+/// An event with its clock looked up, for a search that tests it several times.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ResolvedEvent {
+    node: u32,
+    stream: u32,
+    position: u64,
+    /// The first and the last microsecond that the timestamp can stand for.
+    logged: (Micros, Micros),
+    /// The same on the reference clock, if the node's offset was measured at that time.
+    measured: Option<(Micros, Micros)>,
+}
+
 /// Bounds on the true time from one event to another.
 struct Elapsed {
     /// The range that a certain match must pass throughout. The true time may lie up to 1 µs beyond either end,
@@ -83,7 +95,27 @@ impl TestResult {
 
 impl Clocks {
     #[inline(always)]
+    pub(crate) fn resolve_event(&self, event: &TraceEvent) -> ResolvedEvent {
+        let TraceEvent { time: start, node, stream, position, resolution, .. } = *event;
+        let end = start.wrapping_add(resolution.as_micros() - 1);
+        let measured = self
+            .get_offset(event)
+            .map(|offset| (start.wrapping_sub(offset.high), end.wrapping_sub(offset.low)));
+        ResolvedEvent { node, stream, position, logged: (start, end), measured }
+    }
+
+    #[inline(always)]
     pub(crate) fn test_pair(&self, test: PairTest, first: &TraceEvent, second: &TraceEvent) -> TestResult {
+        self.test_resolved_pair(test, &self.resolve_event(first), &self.resolve_event(second))
+    }
+
+    #[inline(always)]
+    pub(crate) fn test_resolved_pair(
+        &self,
+        test: PairTest,
+        first: &ResolvedEvent,
+        second: &ResolvedEvent,
+    ) -> TestResult {
         let Elapsed { worst, best } = self.get_elapsed(first, second);
         let (min, max, is_in_file_order) = match test.is_ordered {
             false => (-test.max_distance, test.max_distance, true),
@@ -108,22 +140,18 @@ impl Clocks {
 
     /// Only a malformed timestamp or offset makes the arithmetic wrap.
     #[inline(always)]
-    fn get_elapsed(&self, first: &TraceEvent, second: &TraceEvent) -> Elapsed {
-        let logged = second.time.wrapping_sub(first.time);
-        let low = logged.wrapping_sub(first.resolution.as_micros() - 1);
-        let high = logged.wrapping_add(second.resolution.as_micros() - 1);
-        if first.node == second.node {
-            return Elapsed { worst: (low, high), best: (low, high) };
-        }
-        let skew = self.skew.min(MAX_SKEW);
-        let bounded = (low.wrapping_sub(skew), high.wrapping_add(skew));
-        let (Some(from), Some(to)) = (self.get_offset(first), self.get_offset(second)) else {
+    fn get_elapsed(&self, first: &ResolvedEvent, second: &ResolvedEvent) -> Elapsed {
+        let subtract = |to: (Micros, Micros), from: (Micros, Micros)| {
+            (to.0.wrapping_sub(from.1), to.1.wrapping_sub(from.0))
+        };
+        let logged = subtract(second.logged, first.logged);
+        let is_one_node = first.node == second.node;
+        let skew = if is_one_node { 0 } else { self.skew.min(MAX_SKEW) };
+        let bounded = subtract(logged, (-skew, skew));
+        let (Some(from), Some(to), false) = (first.measured, second.measured, is_one_node) else {
             return Elapsed { worst: bounded, best: bounded };
         };
-        let worst = (
-            low.wrapping_sub(to.high).wrapping_add(from.low),
-            high.wrapping_sub(to.low).wrapping_add(from.high),
-        );
+        let worst = subtract(to, from);
         Elapsed { worst, best: (worst.0.min(bounded.0), worst.1.max(bounded.1)) }
     }
 

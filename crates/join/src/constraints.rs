@@ -34,7 +34,16 @@ pub(crate) fn iterate_constraints(
     sequence: &Sequence,
     group: usize,
 ) -> impl Iterator<Item = (usize, PairTest)> {
-    let order = group.checked_sub(1).map(|previous| (previous, PairTest::ORDER));
-    let limits = sequence.limits.iter().filter(move |limit| limit.last_group == group);
-    order.into_iter().chain(limits.map(|limit| (limit.first_group, PairTest::from_distance(limit.duration))))
+    let (mut previous_group, mut limits) = (group.checked_sub(1), sequence.limits.iter());
+    // A chain of adapters is not inlined into the searches' loops.
+    std::iter::from_fn(
+        #[inline(always)]
+        move || {
+            if let Some(previous) = previous_group.take() {
+                return Some((previous, PairTest::ORDER));
+            }
+            let limit = limits.find(|limit| limit.last_group == group)?;
+            Some((limit.first_group, PairTest::from_distance(limit.duration)))
+        },
+    )
 }

@@ -1,8 +1,9 @@
 //! Decides whether one trace matches a pattern, and how certainly.
 
 use crate::clocks::{Clocks, TraceEvent};
+use crate::large_search;
+use crate::small_search::{self, SmallSearch};
 use crate::steps::get_positive_steps;
-use crate::{large_search, small_search};
 use insitu_query::Micros;
 use insitu_query::pattern::{Expression, Group, Pattern, Sequence, StepMask};
 use insitu_query::record::Certainty;
@@ -134,6 +135,7 @@ pub(crate) struct Evaluator<'a> {
     /// The steps that are not negated.
     positive_steps: StepMask,
     max_skew: Micros,
+    small_search: SmallSearch<'a>,
     /// The events of the last match.
     witness: Vec<u32>,
 }
@@ -141,7 +143,13 @@ pub(crate) struct Evaluator<'a> {
 impl<'a> Evaluator<'a> {
     pub fn new(context: MatchContext<'a>) -> Evaluator<'a> {
         let positive_steps = get_positive_steps(context.pattern);
-        Evaluator { context, positive_steps, max_skew: context.clocks.get_max_skew(), witness: Vec::new() }
+        Evaluator {
+            context,
+            positive_steps,
+            max_skew: context.clocks.get_max_skew(),
+            small_search: SmallSearch::new(context.clocks),
+            witness: Vec::new(),
+        }
     }
 
     /// The outcome and the match time, if the trace is a result. May sort `events`.
@@ -176,7 +184,7 @@ impl<'a> Evaluator<'a> {
                 Some(Outcome::Certain)
             }
             Expression::Sequence(sequence) if events.len() <= small_search::MAX_EVENTS => {
-                small_search::find(sequence, events, self.context.clocks, &mut self.witness)
+                self.small_search.find_match(sequence, events, &mut self.witness)
             }
             Expression::Sequence(sequence) => {
                 large_search::find(sequence, events, self.context.clocks, self.max_skew, &mut self.witness)

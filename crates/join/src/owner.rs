@@ -73,7 +73,8 @@ pub fn join_passes(
 ) -> Result<JoinResult, DecodeError> {
     let reader = &BatchReader::parse(batches)?;
     let (bits, mut joiner) = (choose_pass_bits(reader), Joiner::new(request));
-    let (mut buffer, mut table) = (Vec::new(), TraceTable::new(request.context.pattern.steps.len()));
+    let column_count = if joiner.column_search.is_some() { request.context.pattern.steps.len() } else { 0 };
+    let (mut buffer, mut table) = (Vec::new(), TraceTable::new(column_count));
     while let index = next_pass.fetch_add(1, Relaxed)
         && index < 1 << bits
         && !request.work.is_cancelled.load(Relaxed)

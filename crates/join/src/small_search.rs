@@ -1,7 +1,7 @@
 //! The search for one sequence in a trace of a few events, which nearly all traces are. It tries every
 //! assignment of events to groups, with sets of events as bit masks and no allocation.
 
-use crate::clocks::{Clocks, TraceEvent};
+use crate::clocks::{Clocks, ResolvedEvent, TraceEvent};
 use crate::constraints::iterate_constraints;
 use crate::evaluator::Outcome;
 use insitu_query::pattern::{MAX_STEPS, Sequence};
@@ -10,67 +10,86 @@ use insitu_query::pattern::{MAX_STEPS, Sequence};
 type EventSet = u8;
 pub(crate) const MAX_EVENTS: usize = EventSet::BITS as usize;
 
-struct Search<'a> {
-    sequence: &'a Sequence,
-    events: &'a [TraceEvent],
+/// Keeps its arrays between traces, so that it does not have to initialize them.
+pub(crate) struct SmallSearch<'a> {
     clocks: &'a Clocks,
+    events: [ResolvedEvent; MAX_EVENTS],
     candidates_by_group: [EventSet; MAX_STEPS],
+    /// All empty between searches.
     chosen_by_group: [EventSet; MAX_STEPS],
-    best: Option<(Outcome, EventSet)>,
+    best: Option<Prefix>,
 }
 
-/// Finds the most certain match in at most [`MAX_EVENTS`] events, and appends it to `witness`.
-pub(crate) fn find(
-    sequence: &Sequence,
-    events: &[TraceEvent],
-    clocks: &Clocks,
-    witness: &mut Vec<u32>,
-) -> Option<Outcome> {
-    let (mut candidates_by_group, chosen_by_group) = ([0; MAX_STEPS], [0; MAX_STEPS]);
-    for (candidates, group) in candidates_by_group.iter_mut().zip(&sequence.groups) {
-        *candidates =
-            events.iter().rev().fold(0, |set, event| set << 1 | EventSet::from(event.has_step(group.step)));
-        if (candidates.count_ones() as usize) < group.count {
-            return None;
+/// The choices so far: their events, and what limits their certainty.
+#[derive(Clone, Copy)]
+struct Prefix {
+    events: EventSet,
+    uncertain_pair: Option<(u8, u8)>,
+}
+
+impl<'a> SmallSearch<'a> {
+    pub fn new(clocks: &'a Clocks) -> SmallSearch<'a> {
+        SmallSearch {
+            clocks,
+            events: Default::default(),
+            candidates_by_group: [0; _],
+            chosen_by_group: [0; _],
+            best: None,
         }
     }
-    let mut search = Search { sequence, events, clocks, candidates_by_group, chosen_by_group, best: None };
-    search.extend_group(0, 0, Outcome::Certain);
-    let (outcome, chosen) = search.best?;
-    witness.extend(iterate_events(chosen));
-    Some(outcome)
-}
 
-impl Search<'_> {
-    /// Fills `group` and the later ones with events outside `chosen`. Returns true once a match is certain.
-    #[inline]
-    fn extend_group(&mut self, group: usize, chosen: EventSet, outcome: Outcome) -> bool {
-        let Some(spec) = self.sequence.groups.get(group) else {
-            self.best = Some((outcome, chosen));
-            return outcome == Outcome::Certain;
-        };
-        self.choose_events(group, spec.count, self.candidates_by_group[group] & !chosen, chosen, outcome)
+    /// Finds the most certain match in at most [`MAX_EVENTS`] events, and appends it to `witness`.
+    pub fn find_match(
+        &mut self,
+        sequence: &Sequence,
+        events: &[TraceEvent],
+        witness: &mut Vec<u32>,
+    ) -> Option<Outcome> {
+        for (candidates, group) in self.candidates_by_group.iter_mut().zip(&sequence.groups) {
+            *candidates = events
+                .iter()
+                .rev()
+                .fold(0, |set, event| set << 1 | EventSet::from(event.has_step(group.step)));
+            if *candidates == 0 || group.count > events.len() {
+                return None;
+            }
+        }
+        for (resolved, event) in self.events.iter_mut().zip(events) {
+            *resolved = self.clocks.resolve_event(event);
+        }
+        let prefix = Prefix { events: 0, uncertain_pair: None };
+        self.choose_events(sequence, 0, sequence.groups[0].count, self.candidates_by_group[0], prefix);
+        let Prefix { events: chosen, uncertain_pair } = self.best.take()?;
+        iterate_events(chosen).for_each(|event| witness.push(event.into()));
+        Some(
+            uncertain_pair.map_or(Outcome::Certain, |(first, second)| {
+                Outcome::UncertainPair(first.into(), second.into())
+            }),
+        )
     }
 
-    /// Tries each way to add `needed_count` of `options` to `group`.
+    /// Tries each way to add `needed_count` of `options` to `group`, and to fill the later groups. Returns true
+    /// once a match is certain.
     fn choose_events(
         &mut self,
+        sequence: &Sequence,
         group: usize,
         needed_count: usize,
         mut options: EventSet,
-        chosen: EventSet,
-        outcome: Outcome,
+        prefix: Prefix,
     ) -> bool {
         for event in iterate_events(options) {
             options ^= 1 << event;
-            let Some(outcome) = self.test_event(group, event, outcome) else { continue };
-            if outcome != Outcome::Certain && self.best.is_some() {
-                continue;
-            }
+            let Some(prefix) = self.add_event(sequence, group, event, prefix) else { continue };
             self.chosen_by_group[group] ^= 1 << event;
-            let is_certain = match needed_count {
-                1 => self.extend_group(group + 1, chosen | 1 << event, outcome),
-                _ => self.choose_events(group, needed_count - 1, options, chosen | 1 << event, outcome),
+            let is_certain = if needed_count > 1 {
+                self.choose_events(sequence, group, needed_count - 1, options, prefix)
+            } else if let Some(next) = sequence.groups.get(group + 1) {
+                let options = self.candidates_by_group[group + 1] & !prefix.events;
+                self.choose_events(sequence, group + 1, next.count, options, prefix)
+            } else {
+                self.best = Some(prefix);
+                prefix.uncertain_pair.is_none()
             };
             self.chosen_by_group[group] ^= 1 << event;
             if is_certain {
@@ -80,27 +99,30 @@ impl Search<'_> {
         false
     }
 
-    /// Lowers `outcome` by the tests between `event` of `group` and the chosen events. `None` if one fails.
+    /// Tests `event` of `group` against the chosen events. `None` if it fails, or cannot improve on `self.best`.
     #[inline(always)]
-    fn test_event(&self, group: usize, event: u32, outcome: Outcome) -> Option<Outcome> {
-        iterate_constraints(self.sequence, group).try_fold(outcome, |outcome, (first_group, test)| {
-            iterate_events(self.chosen_by_group[first_group]).try_fold(outcome, |outcome, first| {
-                let result =
-                    self.clocks.test_pair(test, &self.events[first as usize], &self.events[event as usize]);
-                result.is_possible.then_some(if result.is_certain {
-                    outcome
-                } else {
-                    Outcome::UncertainPair(first, event)
-                })
-            })
-        })
+    fn add_event(&self, sequence: &Sequence, group: usize, event: u8, mut prefix: Prefix) -> Option<Prefix> {
+        let get_event = |index: u8| &self.events[usize::from(index) % MAX_EVENTS];
+        for (first_group, test) in iterate_constraints(sequence, group) {
+            for first in iterate_events(self.chosen_by_group[first_group]) {
+                let result = self.clocks.test_resolved_pair(test, get_event(first), get_event(event));
+                if !result.is_certain {
+                    prefix.uncertain_pair = Some((first, event));
+                    if !result.is_possible || self.best.is_some() {
+                        return None;
+                    }
+                }
+            }
+        }
+        prefix.events |= 1 << event;
+        (prefix.uncertain_pair.is_none() || self.best.is_none()).then_some(prefix)
     }
 }
 
-fn iterate_events(mut set: EventSet) -> impl Iterator<Item = u32> {
+fn iterate_events(mut set: EventSet) -> impl Iterator<Item = u8> {
     std::iter::from_fn(move || {
         let index = (set != 0).then(|| set.trailing_zeros())?;
         set &= set - 1;
-        Some(index)
+        Some(index as u8)
     })
 }

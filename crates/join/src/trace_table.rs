@@ -54,6 +54,7 @@ pub(crate) struct TraceTable {
 }
 
 impl TraceTable {
+    /// [`Self::get_step_tuple`] is available for the steps below `step_count`.
     pub fn new(step_count: usize) -> TraceTable {
         TraceTable { step_count, ..TraceTable::default() }
     }
