@@ -1,6 +1,6 @@
 //! Decodes backslash escapes and removes terminal escape sequences.
 
-use crate::scan::{find_any, skip_while};
+use crate::scan::{find_any, search_each, skip_while};
 use bumpalo::Bump;
 
 pub const ESCAPE: u8 = 0x1b;
@@ -8,31 +8,44 @@ const SHORT_RUN_BYTES: usize = 32;
 
 /// Decodes the escapes of a JSON or Go string and removes color codes. An unknown escape stays as it is.
 pub fn unescape<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
-    let output = arena.alloc_slice_fill_copy(text.len(), 0);
+    let output = arena.alloc_slice_fill_copy(text.len() + SHORT_RUN_BYTES, 0);
     let (mut index, mut length) = (0, 0);
     let mut has_color = false;
-    loop {
-        let backslash = find_any(text, index, [b'\\']);
-        match text[index..].first_chunk::<SHORT_RUN_BYTES>() {
-            // A copy of fixed length needs no call. Later copies overwrite its excess.
-            Some(run) if backslash - index <= run.len() => output[length..][..run.len()].copy_from_slice(run),
-            _ => output[length..][..backslash - index].copy_from_slice(&text[index..backslash]),
-        }
-        length += backslash - index;
-        if backslash == text.len() {
-            break;
-        }
-        if text.get(backslash + 1) == Some(&b'"') {
-            output[length] = b'"';
-            (index, length) = (backslash + 2, length + 1);
-            continue;
-        }
-        let (character, escape_length) = decode_escape(&text[backslash + 1..]).unwrap_or(('\\', 0));
-        has_color |= character == char::from(ESCAPE);
-        length += character.encode_utf8(&mut output[length..]).len();
-        index = backslash + 1 + escape_length;
-    }
+    search_each(
+        text,
+        0,
+        [b'\\'],
+        #[inline(always)]
+        |backslash| {
+            // The second backslash of an escape starts none.
+            let run_length = backslash.checked_sub(index)?;
+            match text[index..].first_chunk::<SHORT_RUN_BYTES>() {
+                // A copy of fixed length needs no call. Later copies overwrite its excess.
+                Some(run) if run_length <= run.len() => output[length..][..run.len()].copy_from_slice(run),
+                _ => copy_run(&text[index..backslash], &mut output[length..]),
+            }
+            length += run_length;
+            if let Some(&byte @ (b'"' | b'\\')) = text.get(backslash + 1) {
+                output[length] = byte;
+                (index, length) = (backslash + 2, length + 1);
+            } else {
+                let (character, escape_length) = decode_escape(&text[backslash + 1..]).unwrap_or(('\\', 0));
+                has_color |= character == char::from(ESCAPE);
+                length += character.encode_utf8(&mut output[length..]).len();
+                index = backslash + 1 + escape_length;
+            }
+            None::<()>
+        },
+    );
+    copy_run(&text[index..], &mut output[length..]);
+    length += text.len() - index;
     if has_color { strip_color(&output[..length], arena) } else { &output[..length] }
+}
+
+/// Not inlined, so that the compiler does not merge the copy of fixed length into it.
+#[inline(never)]
+fn copy_run(run: &[u8], output: &mut [u8]) {
+    output[..run.len()].copy_from_slice(run);
 }
 
 /// Decodes what follows a backslash, and returns the number of bytes that it takes.
@@ -43,7 +56,7 @@ fn decode_escape(text: &[u8]) -> Option<(char, usize)> {
         digits.iter().try_fold(0, |value, &byte| Some(value * 16 + char::from(byte).to_digit(16)?))
     };
     let character = match *text.first()? {
-        byte @ (b'\\' | b'/') => char::from(byte),
+        b'/' => '/',
         b'n' => '\n',
         b't' => '\t',
         b'r' => '\r',

@@ -59,6 +59,35 @@ pub fn find_any<const N: usize>(bytes: &[u8], start: usize, needles: [u8; N]) ->
     )
 }
 
+/// Visits the indexes from `start` on of the bytes that are one of `needles`, until `visit` returns `Some`. Where
+/// they are close together, as escapes are, this takes less than a [`find_any`] for each.
+#[inline(always)]
+pub fn search_each<const N: usize, T>(
+    bytes: &[u8],
+    start: usize,
+    needles: [u8; N],
+    mut visit: impl FnMut(usize) -> Option<T>,
+) -> Option<T> {
+    let mut index = start;
+    while index < bytes.len() {
+        let mut mask = match bytes[index..].first_chunk() {
+            Some(block) => match_any(u8x16::from_array(*block), needles).to_bitmask(),
+            None => {
+                let block = bytes.last_chunk().copied().unwrap_or_else(|| pad_front(bytes));
+                match_any(u8x16::from_array(block), needles).to_bitmask() >> (index + 16 - bytes.len())
+            }
+        };
+        while mask != 0 {
+            if let Some(result) = visit(index + mask.trailing_zeros() as usize) {
+                return Some(result);
+            }
+            mask &= mask - 1;
+        }
+        index += 16;
+    }
+    None
+}
+
 /// The index of the first byte at or after `start` that is at most `max_byte`, or `bytes.len()`. It is made for
 /// distances of a line's length.
 #[inline(always)]
@@ -154,11 +183,23 @@ pub fn parse_decimal(digits: &[u8]) -> Option<u64> {
 /// content has a backslash escape.
 #[inline(always)]
 pub fn find_closing_quote(bytes: &[u8], start: usize) -> Option<(usize, bool)> {
-    let mut index = find_any(bytes, start, [b'"', b'\\']);
-    let mut has_escape = false;
-    while *bytes.get(index)? == b'\\' {
-        has_escape = true;
-        index = find_any(bytes, index + 2, [b'"', b'\\']);
+    let index = find_any(bytes, start, [b'"', b'\\']);
+    match bytes.get(index)? {
+        b'"' => Some((index, false)),
+        _ => Some((find_unescaped_quote(bytes, index)?, true)),
     }
-    Some((index, has_escape))
+}
+
+#[inline(never)]
+fn find_unescaped_quote(bytes: &[u8], start: usize) -> Option<usize> {
+    let mut escaped_index = usize::MAX;
+    search_each(bytes, start, [b'"', b'\\'], |index| {
+        if index != escaped_index {
+            if bytes[index] == b'"' {
+                return Some(index);
+            }
+            escaped_index = index + 1;
+        }
+        None
+    })
 }

@@ -138,8 +138,8 @@ pub fn count_days(year: u32, month: u32, day: u32) -> Option<i32> {
     let count_before =
         |month: u32| DAYS_BEFORE_MONTH[month as usize - 1] + u32::from(is_leap_year && month > 2);
     let leap_days = (year - 1969) / 4 - u32::from(year > 2100);
-    (day >= 1 && day <= count_before(month + 1) - count_before(month))
-        .then(|| ((year - 1970) * 365 + leap_days + count_before(month) + day - 1) as i32)
+    let days = (year - 1970) * 365 + leap_days + count_before(month) + day;
+    (day >= 1 && day <= count_before(month + 1) - count_before(month)).then_some(days as i32 - 1)
 }
 
 /// Seconds since midnight, or `None` if the time does not exist.

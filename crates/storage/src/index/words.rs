@@ -61,7 +61,20 @@ pub fn get_word_key(word: &[u8], alphabet: Alphabet) -> u32 {
         ..SHORT_WORD_BYTES => get_short_word_key(load_short_word(folded)),
         _ => get_key(xxhash_rust::xxh3::xxh3_64(folded)),
     };
-    if alphabet & !DIGITS == 0 { hash(word) } else { with_folded_case(word, hash) }
+    match word.len() {
+        ..SHORT_WORD_BYTES if alphabet & NON_ASCII == 0 => {
+            get_short_word_key(fold_short_word(load_short_word(word)))
+        }
+        _ if alphabet & !DIGITS == 0 => hash(word),
+        _ => with_folded_case(word, hash),
+    }
+}
+
+/// Makes the ASCII letters of `word` lower case. Its other bytes are digits or zeros.
+#[inline(always)]
+pub fn fold_short_word(word: u128) -> u128 {
+    // Only letters have bit 6, and bit 5 is their case.
+    word | word >> 1 & u128::from_le_bytes([0x20; SHORT_WORD_BYTES])
 }
 
 /// The first [`SHORT_WORD_BYTES`] of `text` in little-endian order, with zeros for those that are missing.

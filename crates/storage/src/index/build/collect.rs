@@ -16,7 +16,7 @@ pub use fields::ANONYMOUS_FIELD;
 use fields::{Field, MAX_OCCURRENCE};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use insitu_formats::scan::find_any;
+use insitu_formats::scan::search_each;
 use insitu_formats::{Event, Micros, TimeSource, fingerprint_trace_id};
 use layout::{Action, LayoutCache};
 use plan::PlanCache;
@@ -202,13 +202,7 @@ impl Collector {
 
 /// Whether `raw` is one line in which no escape or colour code can hide a letter or digit.
 fn has_only_simple_escapes(raw: &[u8]) -> bool {
-    let mut index = 0;
-    loop {
-        index = find_any(raw, index, [b'\\', 0x1b, b'\n']);
-        match raw[index..] {
-            [] => return true,
-            [b'\\', b'"' | b'\\' | b'/' | b'n' | b't' | b'r', ..] => index += 1,
-            _ => return false,
-        }
-    }
+    let is_simple =
+        |index: usize| matches!(raw[index..], [b'\\', b'"' | b'\\' | b'/' | b'n' | b't' | b'r', ..]);
+    search_each(raw, 0, [b'\\', 0x1b, b'\n'], |index| (!is_simple(index)).then_some(())).is_none()
 }

@@ -1,15 +1,17 @@
 //! Chooses each field's templates once all values are known, so that any log has a bounded dictionary.
 
+mod words;
+
 use super::collect::{
     ANONYMOUS_FIELD, Collector, MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, split_prefix,
 };
 use super::tokens::{Token, Tokens};
-use super::variables::mask_words;
 use crate::index::decimal::{Decimal, FORMAT_BITS};
-use crate::index::dictionary::{FieldKey, Kind};
-use crate::index::words::{DIGITS, Variables, visit_words};
+use crate::index::dictionary::{FieldKey, Kind, PLACEHOLDER};
+use crate::index::words::{Variables, get_alphabet};
 use foldhash::{HashMap, HashMapExt, HashSet};
 use insitu_formats::scan::find_digit;
+use words::{FieldWords, Word};
 
 /// How much of a field's values its templates keep, from most to least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +29,15 @@ pub enum Detail {
 }
 
 impl Detail {
+    /// A word is a variable if its [`Word::count`] is below this.
+    fn get_min_word_count(self) -> u32 {
+        match self {
+            Detail::Exact | Detail::Choice | Detail::Masked => 1,
+            Detail::Frequent(min_count) => min_count,
+            Detail::Words | Detail::Anonymous => u32::MAX,
+        }
+    }
+
     pub fn reduce(self) -> Detail {
         match self {
             Detail::Exact => Detail::Choice,
@@ -51,6 +62,10 @@ pub struct Mapping {
     pub field: usize,
     pub kind: Kind,
     pub text: Vec<u8>,
+    /// The value's words from this index of its text on are variables, and so are those below `min_word_count`.
+    covered_length: usize,
+    min_word_count: u32,
+    /// Like `tokens`, complete only after [`FieldPlan::collect_variables`].
     pub variables: Variables,
     /// The words that the collector left in the value's text, and that the template leaves out.
     pub tokens: Vec<Token>,
@@ -82,6 +97,8 @@ pub struct FieldPlan {
     has_choices: bool,
     /// The estimated size of the field's numeric column, or 0 if it has none.
     pub column_bytes: u64,
+    /// Set by the first detail that needs them.
+    words: Option<FieldWords>,
 }
 
 impl FieldPlan {
@@ -127,6 +144,7 @@ impl FieldPlan {
             is_message: field.key.targets & FieldKey::MESSAGE != 0,
             is_ordinary: field.key.targets & (FieldKey::MESSAGE | FieldKey::SERVICE) == 0,
             has_choices,
+            words: None,
             column_bytes: (u64::from(column_count) * u64::from((max_number | 1).ilog2() + 1)).div_ceil(8),
         }
     }
@@ -163,26 +181,23 @@ impl FieldPlan {
             return;
         }
         let min_count = if let Detail::Frequent(min_count) = detail { min_count } else { 0 };
-        let mut word_counts: HashMap<&[u8], u32> = HashMap::default();
-        for value in values.iter().filter(|_| min_count > 0) {
-            visit_words(&value.text, |range, _| {
-                *word_counts.entry(&value.text[range]).or_default() += value.count
-            });
-        }
-        let is_rare =
-            |word: &[u8]| min_count > 0 && word_counts.get(word).is_none_or(|&count| count < min_count);
-        let map_value =
-            |value: &Value, detail, max_length| self.map_value(value, detail, max_length, &is_rare);
-        let mut mappings: Vec<Mapping> =
-            values.iter().map(|value| map_value(value, detail, usize::MAX)).collect();
+        let mut words = self.words.take().unwrap_or_else(|| FieldWords::new(&values));
         if min_count > 0 {
+            words.count_rows(&values);
+        }
+        let map_value = |index: usize, detail, max_length| {
+            self.map_value(values[index], words.get_words(index), detail, max_length)
+        };
+        let mut mappings: Vec<Mapping> =
+            (0..values.len()).map(|index| map_value(index, detail, usize::MAX)).collect();
+        if min_count > 0 && values.iter().any(|value| value.text.len() > SHORT_TEMPLATE_BYTES) {
             // A long template must have more rows to pay for its bytes, and else tries its start alone.
             for (index, (row_count, _)) in summarize_templates(&values, &mappings).into_iter().enumerate() {
                 if values[index].text.len() > SHORT_TEMPLATE_BYTES
                     && (row_count as usize)
                         < min_count as usize * mappings[index].text.len().div_ceil(2 * SHORT_TEMPLATE_BYTES)
                 {
-                    mappings[index] = map_value(values[index], detail, SHORT_TEMPLATE_BYTES);
+                    mappings[index] = map_value(index, detail, SHORT_TEMPLATE_BYTES);
                 }
             }
         }
@@ -190,7 +205,7 @@ impl FieldPlan {
         {
             match (mappings[index].kind, only_text) {
                 (Kind::Exact | Kind::Masked | Kind::Prefix, _) if row_count < min_count => {
-                    mappings[index] = map_value(values[index], Detail::Words, usize::MAX);
+                    mappings[index] = map_value(index, Detail::Words, usize::MAX);
                 }
                 (Kind::Masked, Some(text)) if row_count > 1 => {
                     mappings[index] = self.create_mapping(Kind::Exact, text.to_vec())
@@ -201,7 +216,29 @@ impl FieldPlan {
         let templates: HashSet<_> = mappings.iter().map(Mapping::get_template_key).collect();
         (self.template_count, self.template_bytes) =
             (templates.len(), templates.iter().map(|(_, _, text)| text.map_or(0, <[u8]>::len)).sum());
-        self.mappings = mappings;
+        (self.mappings, self.words) = (mappings, Some(words));
+    }
+
+    /// Completes the mappings, once the detail is final.
+    pub fn collect_variables(&mut self, collector: &Collector) {
+        let Some(words) = self.words.take() else { return };
+        for (index, (mapping, &id)) in self.mappings.iter_mut().zip(&self.value_ids).enumerate() {
+            let value = &collector.values[id as usize];
+            // In a masked text, a word with a digit is a placeholder.
+            let is_variable = |word: &&Word| {
+                (word.count < mapping.min_word_count || word.get_range().start >= mapping.covered_length)
+                    && (value.kind == Kind::Exact || word.count > 0)
+            };
+            for word in words.get_words(index).iter().filter(is_variable) {
+                let word = &value.text[word.get_range()];
+                mapping.tokens.extend(Tokens::classify(
+                    &mut mapping.variables,
+                    self.index,
+                    word,
+                    get_alphabet(word),
+                ));
+            }
+        }
     }
 
     fn create_mapping(&self, kind: Kind, text: Vec<u8>) -> Mapping {
@@ -209,19 +246,15 @@ impl FieldPlan {
             field: self.index,
             kind,
             text,
+            covered_length: usize::MAX,
+            min_word_count: 0,
             variables: Variables::default(),
             tokens: Vec::new(),
             number: None,
         }
     }
 
-    fn map_value(
-        &self,
-        value: &Value,
-        detail: Detail,
-        max_length: usize,
-        is_rare: &impl Fn(&[u8]) -> bool,
-    ) -> Mapping {
+    fn map_value(&self, value: &Value, words: &[Word], detail: Detail, max_length: usize) -> Mapping {
         if detail == Detail::Exact && value.kind == Kind::Exact {
             return self.create_mapping(Kind::Exact, value.text.to_vec());
         }
@@ -233,23 +266,13 @@ impl FieldPlan {
             true => split_prefix(&value.text, max_length),
             false => (&*value.text, &[][..]),
         };
-        let mut add_variable = |word: &[u8], alphabet| {
-            // In a masked text, a word with a digit is a placeholder.
-            if value.kind == Kind::Exact || alphabet & DIGITS == 0 {
-                mapping.tokens.extend(Tokens::classify(&mut mapping.variables, self.index, word, alphabet));
-            }
-        };
+        (mapping.covered_length, mapping.min_word_count) = (text.len(), detail.get_min_word_count());
         let mut has_variable = false;
-        mapping.text.reserve_exact(text.len());
-        mask_words(text, &mut mapping.text, |word, alphabet| {
-            let is_variable = alphabet & DIGITS != 0 || detail >= Detail::Words || is_rare(word);
-            if is_variable {
-                has_variable = true;
-                add_variable(word, alphabet);
-            }
-            is_variable
-        });
-        visit_words(rest, |range, alphabet| add_variable(&rest[range], alphabet));
+        if detail < Detail::Words && mapping.number.is_none() {
+            let is_variable =
+                |word: &&Word| word.count < mapping.min_word_count && word.get_range().start < text.len();
+            has_variable = mask_words(text, words.iter().filter(is_variable), &mut mapping.text);
+        }
         mapping.kind = match value.kind {
             Kind::Number if has_column => Kind::Number,
             Kind::Exact if mapping.number.is_some() => Kind::Number,
@@ -270,15 +293,35 @@ impl FieldPlan {
     }
 }
 
+/// Appends `text` to `output` with a placeholder for each of `variables`, and returns whether there is one.
+fn mask_words<'a>(text: &[u8], variables: impl Iterator<Item = &'a Word>, output: &mut Vec<u8>) -> bool {
+    let mut copied_length = 0;
+    output.reserve_exact(text.len());
+    for range in variables.map(|word| word.get_range()) {
+        match text[copied_length..range.start] {
+            [separator] => output.push(separator),
+            ref constant => output.extend_from_slice(constant),
+        }
+        output.push(PLACEHOLDER);
+        copied_length = range.end;
+    }
+    output.extend_from_slice(&text[copied_length..]);
+    copied_length > 0
+}
+
 /// For each of `values`, the rows of its template, and the one text that they all have, if any.
 fn summarize_templates<'a>(values: &[&'a Value], mappings: &[Mapping]) -> Vec<(u32, Option<&'a [u8]>)> {
-    let mut groups: HashMap<_, _> = HashMap::with_capacity(values.len());
-    for (value, mapping) in values.iter().zip(mappings) {
+    let (mut indexes, mut groups) = (HashMap::with_capacity(values.len()), Vec::new());
+    let add_value = |(value, mapping): (&&'a Value, _)| {
         let text = if value.kind == Kind::Exact { Some(&*value.text) } else { value.only_text.as_deref() };
-        let group = groups.entry(mapping.get_template_key()).or_insert((0, text));
-        *group = (group.0 + value.count, text.filter(|_| group.1 == text));
-    }
-    mappings.iter().map(|mapping| groups[&mapping.get_template_key()]).collect()
+        let index = *indexes.entry(Mapping::get_template_key(mapping)).or_insert(groups.len());
+        groups.resize(groups.len().max(index + 1), (0, text));
+        let (row_count, only_text) = groups[index];
+        groups[index] = (row_count + value.count, text.filter(|_| only_text == text));
+        index
+    };
+    let group_indexes: Vec<usize> = values.iter().zip(mappings).map(add_value).collect();
+    group_indexes.into_iter().map(|index| groups[index]).collect()
 }
 
 fn parse_exact_number(value: &Value) -> Option<Decimal> {

@@ -39,13 +39,15 @@ impl Shapes {
             let max_count = 512 + (4 * message_count).min(row_count / 12);
             shapes.number_templates(collector);
             if shapes.group_rows(collector, max_count) {
-                return shapes;
+                break;
             }
             if !shapes.reduce_detail(collector) {
                 shapes.group_rows(collector, usize::MAX);
-                return shapes;
+                break;
             }
         }
+        shapes.plans.iter_mut().for_each(|plan| plan.collect_variables(collector));
+        shapes
     }
 
     fn number_templates(&mut self, collector: &Collector) {
@@ -68,6 +70,7 @@ impl Shapes {
             .iter()
             .zip(&collector.values)
             .any(|(id, value)| is_anonymous(id) && value.count > 0);
+        let template_ids = self.template_ids.as_slice();
         let mut table: HashTable<(u64, u32)> = HashTable::new();
         let (mut templates, mut start) = (Vec::new(), 0);
         self.shapes.clear();
@@ -76,7 +79,7 @@ impl Shapes {
             let value_ids = &collector.value_ids
                 [std::mem::replace(&mut start, row.values_end as usize)..row.values_end as usize];
             templates.clear();
-            templates.extend(value_ids.iter().map(|&id| self.template_ids[id as usize]));
+            templates.extend(value_ids.iter().map(|&id| template_ids[id as usize]));
             if has_anonymous && templates.iter().any(is_anonymous) {
                 templates.retain(|id| !is_anonymous(id));
                 templates.push(ANONYMOUS_TEMPLATE);

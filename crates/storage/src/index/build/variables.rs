@@ -6,8 +6,8 @@ use super::padded::{PADDING_BYTES, Padded};
 use super::tokens::{Token, Tokens};
 use crate::index::dictionary::PLACEHOLDER;
 use crate::index::words::{
-    Alphabet, DIGITS, HEX_DIGITS, LETTERS, SHORT_WORD_BYTES, Variables, get_alphabet, get_short_word_key,
-    is_hex_id, visit_words,
+    Alphabet, DIGITS, HEX_DIGITS, LETTERS, SHORT_WORD_BYTES, Variables, fold_short_word, get_alphabet,
+    get_short_word_key, is_hex_id, visit_words,
 };
 use insitu_formats::Event;
 use insitu_formats::scan::{is_lowercase_hex, match_range};
@@ -20,20 +20,6 @@ const SHORT_COPY_BYTES: usize = 32;
 /// A text that has this many different letters before its end is assumed to have all.
 const MANY_LETTERS: u32 = 18;
 
-/// Appends `text` to `output` with a placeholder for each word that `is_variable` accepts.
-#[inline]
-pub fn mask_words(text: &[u8], output: &mut Vec<u8>, mut is_variable: impl FnMut(&[u8], Alphabet) -> bool) {
-    let mut copied_length = 0;
-    visit_words(text, |range, alphabet| {
-        if is_variable(&text[range.clone()], alphabet) {
-            output.extend_from_slice(&text[copied_length..range.start]);
-            output.push(PLACEHOLDER);
-            copied_length = range.end;
-        }
-    });
-    output.extend_from_slice(&text[copied_length..]);
-}
-
 /// Where a value has a short ASCII word that the directory should have.
 pub struct WordSlot {
     start: usize,
@@ -44,10 +30,8 @@ pub struct WordSlot {
 impl WordSlot {
     #[inline(always)]
     pub fn get_token(&self, text: Padded<'_>) -> Token {
-        // Bit 5 makes a letter lower case, and digits have it already. Bit 6 is set only in letters.
-        let word = text.load_exact(self.start, self.length as isize);
-        let folded = word | word >> 1 & u128::from_le_bytes([0x20; SHORT_WORD_BYTES]);
-        self.class.with_key(get_short_word_key(folded))
+        self.class
+            .with_key(get_short_word_key(fold_short_word(text.load_exact(self.start, self.length as isize))))
     }
 }
 
@@ -115,16 +99,6 @@ impl Window {
     }
 }
 
-/// Which words of a text are variables.
-#[derive(Clone, Copy)]
-enum Selection {
-    WithDigit,
-    /// `letters` is a superset of the text's ASCII letters.
-    All {
-        letters: Alphabet,
-    },
-}
-
 /// Collects the variable words of one value of `field`.
 pub struct VariableCollector<'a> {
     tokens: &'a mut Tokens,
@@ -149,7 +123,7 @@ impl<'a> VariableCollector<'a> {
             }
             letters |= get_alphabet(chunk) & LETTERS;
         }
-        self.add_selected_words(text, Selection::All { letters }, |_| {});
+        self.add_selected_words::<true>(text, letters, |_| {});
     }
 
     /// Adds the words of `text` that have a digit. If there are any, returns `text` with a placeholder for
@@ -162,9 +136,9 @@ impl<'a> VariableCollector<'a> {
         }
         let output = buffer.as_mut_slice();
         let (mut copied_length, mut masked_length) = (0, 0);
-        self.add_selected_words(
+        self.add_selected_words::<false>(
             text,
-            Selection::WithDigit,
+            0,
             #[inline(always)]
             |word| {
                 masked_length = copy_range(text, copied_length..word.start, output, masked_length);
@@ -177,12 +151,13 @@ impl<'a> VariableCollector<'a> {
         Some(&output[..masked_length])
     }
 
-    /// Adds the words of `selection`, and visits their ranges in order.
+    /// Adds all words if `IS_ALL`, and else those with a digit, and visits their ranges in order. If `IS_ALL`,
+    /// `letters` is a superset of the ASCII letters of `text`.
     #[inline(always)]
-    fn add_selected_words(
+    fn add_selected_words<const IS_ALL: bool>(
         &mut self,
         text: Padded<'_>,
-        selection: Selection,
+        letters: Alphabet,
         mut visit: impl FnMut(Range<usize>),
     ) {
         let (bytes, mut position) = (text.get_text(), 0);
@@ -195,30 +170,25 @@ impl<'a> VariableCollector<'a> {
             }
             window.truncate(length);
             let words = window.digits | window.letters;
-            let mut starts = match selection {
-                Selection::WithDigit => window.digits,
-                Selection::All { .. } => words,
-            };
+            let mut starts = if IS_ALL { words } else { window.digits };
             while starts != 0 {
                 let below = starts.wrapping_sub(1) & !starts;
                 // The addition's carry stops at the end of the word.
                 let after = words.wrapping_add(below + 1) & !words;
-                let start = match selection {
-                    Selection::WithDigit => ((!words & below) << 1 | 1).ilog2(),
-                    Selection::All { .. } => starts.trailing_zeros(),
-                };
+                let start =
+                    if IS_ALL { starts.trailing_zeros() } else { ((!words & below) << 1 | 1).ilog2() };
                 let (bits, end) = (after - (1 << start), after.trailing_zeros());
                 starts &= !bits;
                 let range = position + start as usize..position + end as usize;
                 let classes = [window.digits & bits != 0, window.letters & bits != 0];
-                self.add_ascii_word(text, range.clone(), classes, selection);
+                self.add_ascii_word(text, range.clone(), classes, IS_ALL.then_some(letters));
                 visit(range);
             }
             position += length;
         }
         if position < bytes.len() {
             visit_words(&bytes[position..], |range, alphabet| {
-                if alphabet & DIGITS != 0 || matches!(selection, Selection::All { .. }) {
+                if alphabet & DIGITS != 0 || IS_ALL {
                     let range = position + range.start..position + range.end;
                     self.add_word(&bytes[range.clone()], alphabet);
                     visit(range);
@@ -233,23 +203,25 @@ impl<'a> VariableCollector<'a> {
         text: Padded<'_>,
         range: Range<usize>,
         [has_digit, has_letter]: [bool; 2],
-        selection: Selection,
+        text_letters: Option<Alphabet>,
     ) {
         let word = &text.get_text()[range.clone()];
         if word.len() >= SHORT_WORD_BYTES {
-            let (chunks, rest) = word.as_chunks();
-            let is_hex = has_digit && has_letter && rest.is_empty() && chunks.iter().all(is_lowercase_hex);
-            return self.add_word(word, if is_hex { HEX_DIGITS } else { get_alphabet(word) });
+            return self.add_long_word(word, has_digit && has_letter);
         }
-        let letters = match selection {
-            _ if !has_letter => 0,
-            Selection::WithDigit => get_alphabet(word),
-            Selection::All { letters } => letters,
-        };
+        let letters = if has_letter { text_letters.unwrap_or_else(|| get_alphabet(word)) } else { 0 };
         let alphabet = letters & LETTERS | if has_digit { DIGITS } else { 0 };
         if let Some(class) = Tokens::find_class(&mut self.variables, self.field, word, alphabet) {
             self.tokens.add(WordSlot { start: range.start, length: word.len(), class }.get_token(text));
         }
+    }
+
+    /// `is_mixed` says that `word` has digits and letters.
+    #[inline(never)]
+    fn add_long_word(&mut self, word: &[u8], is_mixed: bool) {
+        let (chunks, rest) = word.as_chunks();
+        let is_hex = is_mixed && rest.is_empty() && chunks.iter().all(is_lowercase_hex);
+        self.add_word(word, if is_hex { HEX_DIGITS } else { get_alphabet(word) });
     }
 
     /// The event's trace ID is already in the trace directory, and span IDs would fill the word directory.
@@ -291,10 +263,8 @@ fn find_id(word: &[u8], ids: [Option<&[u8]>; 3]) -> Option<usize> {
 #[inline(always)]
 fn copy_range(text: Padded<'_>, range: Range<usize>, output: &mut [u8], position: usize) -> usize {
     let end = position + (range.end - range.start);
-    if range.end - range.start <= SHORT_COPY_BYTES {
-        output[position..position + SHORT_COPY_BYTES]
-            .copy_from_slice(text.load::<SHORT_COPY_BYTES>(range.start));
-    } else {
+    output[position..position + SHORT_COPY_BYTES].copy_from_slice(text.load::<SHORT_COPY_BYTES>(range.start));
+    if range.end - range.start > SHORT_COPY_BYTES {
         output[position..end].copy_from_slice(&text.get_text()[range]);
     }
     end
