@@ -119,8 +119,8 @@ impl SkeletonTable {
 }
 
 impl Admission {
-    /// Counts a text without a skeleton, and returns whether to create one. The intervals double for each hash,
-    /// so texts that never match cost little.
+    /// Counts a text without a skeleton, and returns whether to create one. It admits the 2nd, 8th, 32nd and so on
+    /// of each hash, so texts that never match cost little.
     #[inline(never)]
     pub fn count_miss(&mut self, key: Key, table: &SkeletonTable) -> bool {
         self.miss_count += 1;
@@ -133,8 +133,8 @@ impl Admission {
         let (counter, tag) =
             (&mut self.miss_counters[key.hash as usize % MISS_COUNTER_COUNT], (key.hash >> 48) as u16);
         *counter = (tag, if counter.0 == tag { counter.1.wrapping_add(1) } else { 1 });
-        let is_admitted = counter.1 > 1
-            && counter.1.is_power_of_two()
+        let is_admitted = counter.1.is_power_of_two()
+            && counter.1.ilog2() % 2 == 1
             && table.skeletons.iter_hash(key.hash).count() < MAX_CANDIDATE_COUNT;
         if is_admitted {
             self.miss_count = 0;

@@ -104,35 +104,40 @@ pub struct BitWriter {
 impl BitWriter {
     const MAX_BIT_COUNT: u32 = 56;
 
-    /// `value` has at most `count` bits, and `count` is at most 32.
+    /// `value` has at most `count` bits, and `count` is at most [`Self::MAX_BIT_COUNT`]. It always stores 8 bytes,
+    /// so that no branch depends on `count`.
     #[inline(always)]
-    pub fn write_bits(&mut self, value: u32, count: u32) {
-        self.write_long_bits(value.into(), count);
-    }
-
-    /// Stores 8 bytes for any `count` up to [`Self::MAX_BIT_COUNT`], which takes no branch that depends on it.
-    #[inline(always)]
-    fn write_long_bits(&mut self, value: u64, count: u32) {
+    fn write_bits(&mut self, value: u64, count: u32) {
         let (word, count) = (self.pending | value << self.pending_count, self.pending_count + count);
-        if self.bytes.len() < self.length + size_of::<u64>() {
-            self.bytes.resize(2 * (self.length + size_of::<u64>()), 0);
+        match self.bytes.get_mut(self.length..).and_then(<[u8]>::first_chunk_mut) {
+            Some(bytes) => *bytes = word.to_le_bytes(),
+            None => self.grow(word),
         }
-        self.bytes[self.length..][..size_of::<u64>()].copy_from_slice(&word.to_le_bytes());
         self.length += (count / 8) as usize;
         (self.pending, self.pending_count) = (word >> (count / 8 * 8), count % 8);
     }
 
-    /// Exponential Golomb code of order `order`, for `value < 2^31`.
+    #[cold]
+    fn grow(&mut self, word: u64) {
+        self.bytes.truncate(self.length);
+        self.bytes.extend(word.to_le_bytes());
+        self.bytes.resize(2 * self.bytes.len(), 0);
+    }
+
+    /// Writes the exponential Golomb code of order `order` for `value < 2^31`, and then the `suffix_width` bits of
+    /// `suffix`.
     #[inline(always)]
-    pub fn write_golomb(&mut self, value: u32, order: u32) {
+    pub fn write_golomb(&mut self, (value, order): (u32, u32), (suffix, suffix_width): (u32, u32)) {
         let shifted = value + (1 << order);
         let width = shifted.ilog2();
-        let mut zero_count = width - order;
-        if zero_count + 1 + width > Self::MAX_BIT_COUNT {
-            self.write_bits(0, std::mem::take(&mut zero_count));
+        let (zero_count, code) = (width - order, u64::from(shifted ^ 1 << width) << 1 | 1);
+        let count = zero_count + 1 + width + suffix_width;
+        if count <= Self::MAX_BIT_COUNT {
+            self.write_bits((code | u64::from(suffix) << (1 + width)) << zero_count, count);
+        } else {
+            let parts = [(0, zero_count), (code, 1 + width), (suffix.into(), suffix_width)];
+            parts.into_iter().for_each(|(part, count)| self.write_bits(part, count));
         }
-        let code = u64::from(shifted - (1 << width)) << 1 | 1;
-        self.write_long_bits(code << zero_count, zero_count + 1 + width);
     }
 
     /// Pads the bits to whole bytes, passes them to `consume` and starts again.
@@ -185,11 +190,12 @@ mod tests {
     fn golomb_codes_round_trip_and_end() {
         let cases = [(0, 0), (1, 0), (5, 3), ((1 << 30) - 1, 0), (7, 30), ((1 << 30) - 1, 30)];
         let mut writer = BitWriter::default();
-        cases.iter().for_each(|&(value, order)| writer.write_golomb(value, order));
+        cases.iter().for_each(|&(value, order)| writer.write_golomb((value, order), (value, 30)));
         let bytes = writer.flush(<[u8]>::to_vec);
         let mut reader = BitReader::new(&bytes);
         for (value, order) in cases {
             assert_eq!(reader.read_golomb(order), Some(value));
+            assert_eq!(reader.read_bits(30), value);
         }
         assert_eq!(reader.read_golomb(0), None);
     }

@@ -131,18 +131,22 @@ impl Directory {
     }
 
     fn encode_run(&mut self, mut previous_key: u32, entries: &[Entry], bits: &mut BitWriter) {
-        for group in entries.chunk_by(|left, right| left.get_key() == right.get_key()) {
-            bits.write_golomb(group[0].get_key() - previous_key, self.gap_order);
-            // The bit after each block says whether another follows.
-            let has_more = |index: usize| u32::from(index < group.len());
-            bits.write_bits(group[0].get_block() | has_more(1) << self.block_bits, self.block_bits + 1);
-            for (index, pair) in group.windows(2).enumerate() {
-                bits.write_golomb(pair[1].get_block() - pair[0].get_block() - 1, 0);
-                bits.write_bits(has_more(index + 2), 1);
-            }
-            previous_key = group[0].get_key();
-            self.key_count += 1;
+        let (gap_order, block_bits, mut key_count) = (self.gap_order, self.block_bits, 0);
+        let mut previous_block = None::<u32>;
+        for (index, entry) in entries.iter().enumerate() {
+            let (key, block) = (entry.get_key(), entry.get_block());
+            let has_more = entries.get(index + 1).is_some_and(|next| next.get_key() == key);
+            let first = (
+                (key - previous_key, gap_order),
+                (block | u32::from(has_more) << block_bits, block_bits + 1),
+            );
+            let (gap, suffix) =
+                previous_block.map_or(first, |previous| ((block - previous - 1, 0), (has_more.into(), 1)));
+            bits.write_golomb(gap, suffix);
+            (previous_key, previous_block) = (key, has_more.then_some(block));
+            key_count += u64::from(!has_more);
         }
+        self.key_count += key_count;
         self.entry_count += entries.len() as u64;
     }
 

@@ -25,11 +25,9 @@ impl Input<'_> {
     /// Gives `rows` the output's shape IDs and choices.
     fn renumber_rows(&self, rows: &mut Rows) {
         if self.choice_numbers.iter().any(|numbers| !numbers.is_empty()) {
-            let templates = rows
-                .shapes
-                .iter()
-                .flat_map(|&shape| &self.dictionary.shapes[shape as usize].number_templates);
-            for (&template, number) in templates.zip(&mut rows.numbers) {
+            for (template, number) in
+                rows.list_number_templates(&self.dictionary.shapes).into_iter().zip(&mut rows.numbers)
+            {
                 *number = *self.choice_numbers[template as usize]
                     .get(number.get_mantissa() as usize)
                     .unwrap_or(number);

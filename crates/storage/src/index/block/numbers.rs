@@ -75,8 +75,8 @@ impl NumberColumns {
     ) -> Result<()> {
         self.decode(decoder, rows.shapes.len(), |_| true)?;
         rows.extend_first_numbers(shapes);
-        for template in rows.shapes.iter().flat_map(|&shape| &shapes[shape as usize].number_templates) {
-            let index = self.ranges.get_mut(*template as usize).and_then(Iterator::next);
+        for template in rows.list_number_templates(shapes) {
+            let index = self.ranges.get_mut(template as usize).and_then(Iterator::next);
             rows.numbers.push(self.values[index.ok_or(IndexError::Corrupt("number column"))?]);
         }
         Ok(())

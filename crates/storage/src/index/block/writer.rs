@@ -84,8 +84,7 @@ impl BlockWriter {
     /// Each number template has a column of mantissas and one of formats.
     fn encode_numbers(&mut self, rows: &Rows, shapes: &[Shape]) {
         let mut columns = std::mem::take(&mut self.number_columns);
-        let templates = rows.shapes.iter().flat_map(|&shape| &shapes[shape as usize].number_templates);
-        for (&template, &number) in templates.zip(&rows.numbers) {
+        for (template, &number) in rows.list_number_templates(shapes).into_iter().zip(&rows.numbers) {
             if columns.len() <= template as usize {
                 columns.resize(template as usize + 1, Vec::new());
             }
