@@ -6,6 +6,7 @@
 //!
 //! The result is always that of the parsers. `variation` has the rules that ensure this.
 
+mod bounds;
 mod cache;
 mod variation;
 
@@ -17,10 +18,11 @@ use crate::fields::record::Record;
 use crate::text::header::Header;
 use crate::time::timestamp::{Date, Timestamp, Zone};
 use crate::{Field, Level, LineFormat, Role};
+use bounds::Bounds;
+use bumpalo::Bump;
 use std::mem::{Discriminant, discriminant};
 use std::ops::Range;
-use variation::{CHUNK_BYTES, Variation, is_mixed_hex};
-use wide::u8x16;
+use variation::{Variation, is_mixed_hex};
 
 const MAX_FIELD_COUNT: usize = 64;
 /// The time and the stream of a container record.
@@ -40,10 +42,9 @@ pub enum Variability {
 pub struct Skeleton {
     id: u64,
     length: usize,
-    /// For each chunk of [`visit_chunks`]: the least value of each byte, and how far above that it may be.
-    bounds: Box<[[u8x16; 2]]>,
+    bounds: Bounds,
     /// The starts of the chunks that cover the text's hex IDs.
-    id_chunks: Box<[usize]>,
+    id_chunks: Box<[u16]>,
     /// The number of fields that the record has before the text is parsed.
     envelope_field_count: usize,
     fields: Box<[FieldPattern]>,
@@ -89,12 +90,6 @@ enum TimeOrigin {
     OutsideText,
     Header,
     Value(Range<usize>),
-}
-
-/// Visits chunks that cover `text`, which has at least [`CHUNK_BYTES`]. The last may overlap the one before it.
-#[inline(always)]
-fn visit_chunks(text: &[u8], mut visit: impl FnMut(u8x16)) {
-    text.as_chunks().0.iter().chain(text.last_chunk()).for_each(|&chunk| visit(u8x16::from_array(chunk)));
 }
 
 /// Where `part` is in `text`, unless it is stored elsewhere.
@@ -187,26 +182,17 @@ impl Skeleton {
 
     fn get_memory_size(&self) -> usize {
         let name_bytes: usize = self.fields.iter().map(|field| field.name.len().next_multiple_of(8)).sum();
-        size_of::<Skeleton>() + size_of_val(&*self.bounds) + size_of_val(&*self.fields) + name_bytes
+        size_of::<Skeleton>() + self.bounds.get_memory_size() + size_of_val(&*self.fields) + name_bytes
     }
 
     #[inline(always)]
     fn is_within_bounds(&self, text: &[u8]) -> bool {
-        let measure_excess =
-            |&chunk, [least, range]: &[u8x16; 2]| (u8x16::from_array(chunk) - *least).saturating_sub(*range);
-        let (Some(last_chunk), [bounds @ .., last_bounds]) = (text.last_chunk(), &*self.bounds) else {
-            return false;
-        };
-        let chunks = text.as_chunks().0.iter().zip(bounds);
-        let excess = chunks.fold(measure_excess(last_chunk, last_bounds), |excess, (chunk, bounds)| {
-            excess | measure_excess(chunk, bounds)
-        });
         text.len() == self.length
-            && excess == u8x16::ZERO
+            && self.bounds.contain(text)
             && self
                 .id_chunks
                 .iter()
-                .all(|&start| text[start..].first_chunk::<CHUNK_BYTES>().is_some_and(is_mixed_hex))
+                .all(|&start| text[start.into()..].first_chunk().is_some_and(is_mixed_hex))
     }
 
     /// Adds the fields of `text`, which is within the bounds, to `record`. Changes nothing and returns `None`
@@ -231,15 +217,16 @@ impl Skeleton {
         (canonical.trace_id, canonical.span_id, canonical.parent_span_id) =
             (get_value(2), get_value(3), get_value(4));
         (canonical.level, record.format) = (self.level, self.format);
-        let create_field =
-            |&FieldPattern { ref name, ref value, name_id, role, is_derived, .. }: &'a FieldPattern| Field {
-                name,
-                name_id,
-                value: &text[value.start.into()..value.end.into()],
-                role,
-                is_derived,
-            };
-        record.append_fields(self.fields.iter().map(create_field));
+        record.fields.extend_from_slice_copy(create_fields(&self.fields, text, record.arena));
         Some(())
     }
+}
+
+/// Not inlined, so that its loop has the registers to itself.
+#[inline(never)]
+fn create_fields<'a>(patterns: &'a [FieldPattern], text: &'a [u8], arena: &'a Bump) -> &'a [Field<'a>] {
+    arena.alloc_slice_fill_iter(patterns.iter().map(|pattern| {
+        let FieldPattern { ref name, ref value, name_id, role, is_derived, .. } = *pattern;
+        Field { name, name_id, value: &text[value.start.into()..value.end.into()], role, is_derived }
+    }))
 }

@@ -115,12 +115,6 @@ impl<'a> Record<'a> {
         }
     }
 
-    /// Adds fields whose roles are already decided.
-    #[inline(always)]
-    pub fn append_fields(&mut self, fields: impl Iterator<Item = Field<'a>>) {
-        self.fields.extend(fields);
-    }
-
     /// Adds unnamed text, whatever the field count.
     pub fn add_column(&mut self, value: &'a [u8]) {
         if !value.is_empty() {

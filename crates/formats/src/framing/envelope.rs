@@ -22,7 +22,7 @@ pub struct Envelope<'a> {
 }
 
 impl<'a> Envelope<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn parse(line: &'a [u8]) -> Option<Envelope<'a>> {
         match line.first_chunk()? {
             b"{\"log\"" | b"{\"stre" | b"{\"attr" => parse_docker(line),
@@ -65,6 +65,7 @@ fn is_stream(name: &[u8]) -> bool {
 }
 
 /// `{"log":"text\n","stream":"stdout","time":"…"}`
+#[inline(never)]
 fn parse_docker(line: &[u8]) -> Option<Envelope<'_>> {
     parse_daemon_layout(line).or_else(|| parse_any_layout(line))
 }
@@ -114,7 +115,7 @@ fn create_docker_envelope<'a>(
 }
 
 /// `2024-01-02T03:04:05.678Z stdout F text`. Further tags may follow the first after a colon.
-#[inline]
+#[inline(never)]
 fn parse_cri(line: &[u8]) -> Option<Envelope<'_>> {
     let (time, rest) = line.split_at(find_any(line, 0, [b' ']));
     let (stream, rest) = rest.get(1..)?.split_at_checked(6).filter(|(stream, _)| is_stream(stream))?;

@@ -1,13 +1,11 @@
 //! Finds the skeleton of a text, and creates skeletons for the texts that recur.
 
-use super::variation::CHUNK_BYTES;
-use super::{Skeleton, count_envelope_fields, visit_chunks};
+use super::bounds::{CHUNK_BYTES, hash_text};
+use super::{Skeleton, count_envelope_fields};
 use crate::fields::record::Record;
 use crate::format::{Format, Syntax};
 use crate::scan::find_digit;
 use hashbrown::HashTable;
-use wide::bytemuck::cast;
-use wide::{u8x16, u16x8};
 
 /// A longer text seldom has the length of an earlier one of its kind.
 const MAX_TEXT_BYTES: usize = 2 << 10;
@@ -47,19 +45,6 @@ pub struct Admission {
 pub struct Key {
     hash: u64,
     envelope_field_count: usize,
-}
-
-/// Equal for all texts of a skeleton, because it ignores the difference between the bytes from `0` to `f`.
-#[inline(always)]
-fn hash_text(text: &[u8]) -> u64 {
-    let mut sums = u16x8::splat(text.len() as u16);
-    visit_chunks(text, |chunk| {
-        let distances = chunk.saturating_sub(u8x16::splat(b'f')) - u8x16::splat(b'0').saturating_sub(chunk);
-        sums = sums * u16x8::splat(0x9e35) + cast::<_, u16x8>(distances);
-    });
-    let [low, high]: [u64; 2] = cast(sums);
-    let product = u128::from(low ^ 0xff51_afd7_ed55_8ccd) * u128::from(high ^ 0xc4ce_b9fe_1a85_ec53);
-    product as u64 ^ (product >> 64) as u64
 }
 
 impl SkeletonCache {

@@ -8,14 +8,16 @@
 //! - Names and syntax with digits. [`is_syntax`] must list each rule of a parser that looks for certain digits.
 //!   The tests change each digit of each example line, and so fail for a rule that it lacks.
 
-use super::{Variability, visit_chunks};
-use crate::scan::{find_digit, is_lowercase_hex, match_range, skip_alphanumeric, skip_while};
+use super::Variability;
+use super::bounds::Bounds;
+use crate::scan::{find_digit, is_lowercase_hex, skip_alphanumeric, skip_while};
 use crate::trace_id::is_uuid;
 use crate::{Field, Level, LineFormat, Role};
 use std::ops::Range;
-use wide::u8x16;
+use wide::bytemuck::cast;
+use wide::i8x16;
 
-pub const CHUNK_BYTES: usize = 16;
+const ID_CHUNK_BYTES: usize = 16;
 const UUID_BYTES: usize = 36;
 
 pub struct Variation {
@@ -27,9 +29,11 @@ pub struct Variation {
 
 /// Whether `chunk`, whose bytes are dashes or from `0` to `f`, has digits, hex letters and no other such byte.
 #[inline(always)]
-pub fn is_mixed_hex(chunk: &[u8; CHUNK_BYTES]) -> bool {
-    let find_range = |first, last| match_range(u8x16::from_array(*chunk), first, last).to_bitmask();
-    find_range(b'0', b'9') != 0 && find_range(b'a', b'f') != 0 && find_range(b'9' + 1, b'a' - 1) == 0
+pub fn is_mixed_hex(chunk: &[u8; ID_CHUNK_BYTES]) -> bool {
+    let chunk: i8x16 = cast(*chunk);
+    let [from_digit, above_digit, from_letter] =
+        [b'/', b'9', b'`'].map(|byte| chunk.simd_gt(i8x16::splat(byte as i8)).to_bitmask());
+    above_digit == from_letter && from_letter != 0 && from_digit != from_letter
 }
 
 impl Variation {
@@ -99,22 +103,18 @@ impl Variation {
         }
     }
 
-    pub fn get_bounds(&self) -> Box<[[u8x16; 2]]> {
-        let mut bounds = Vec::with_capacity(self.least.len() / CHUNK_BYTES + 1);
-        visit_chunks(&self.least, |least| bounds.push([least; 2]));
-        let mut entries = bounds.iter_mut();
-        visit_chunks(&self.ranges, |range| entries.next().into_iter().for_each(|entry| entry[1] = range));
-        bounds.into()
+    pub fn get_bounds(&self) -> Bounds {
+        Bounds::new(&self.least, &self.ranges)
     }
 
-    pub fn list_id_chunks(&self) -> Box<[usize]> {
-        self.ids.iter().flat_map(list_chunk_starts).collect()
+    pub fn list_id_chunks(&self) -> Box<[u16]> {
+        self.ids.iter().flat_map(list_chunk_starts).map(|start| start as u16).collect()
     }
 }
 
 fn list_chunk_starts(id: &Range<usize>) -> impl Iterator<Item = usize> + use<> {
-    let last_start = id.end - CHUNK_BYTES;
-    id.clone().step_by(CHUNK_BYTES).map(move |start| start.min(last_start))
+    let last_start = id.end - ID_CHUNK_BYTES;
+    id.clone().step_by(ID_CHUNK_BYTES).map(move |start| start.min(last_start))
 }
 
 /// The lower-case hex ID or UUID whose first digit is at `digit`, if no parser could take it for a key, a

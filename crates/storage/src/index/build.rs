@@ -154,7 +154,7 @@ impl SegmentBuilder {
                 block.has_shared_frames |= located.locator.offset != located.locator.frames.start
                     || located.event.index_in_frame > 0;
                 block.row_count += 1;
-                self.collector.add_event(&located, &mut self.context);
+                self.collector.add_event(&located, block.start.offset, &mut self.context);
             });
             result.inspect_err(|_| self.discard_blocks(self.blocks.len()))?;
         }
@@ -219,7 +219,7 @@ impl SegmentBuilder {
             (collected, rest) = rest.split_at(block.row_count as usize);
             rows.clear();
             rows.shapes.extend(shape_ids.by_ref().take(collected.len()));
-            rows.starts.extend(collected.iter().map(|row| (row.offset - block.start.offset) as u32));
+            rows.starts.extend(collected.iter().map(|row| row.start));
             rows.times.extend(collected.iter().map(|row| row.time));
             let number_count = rows.extend_first_numbers(&writer.dictionary.shapes);
             rows.numbers.extend_from_slice(&numbers[..number_count]);
@@ -238,7 +238,7 @@ impl SegmentBuilder {
                     .iter()
                     .map(|&fingerprint| Entry::new(get_key(fingerprint), index as u32)),
             );
-            writer.add_block(block, &rows)?;
+            writer.add_block(block, &rows, &[])?;
         }
         Ok(entries)
     }
@@ -269,12 +269,11 @@ impl SegmentBuilder {
         let mut statistics = vec![(0, u32::MAX); shapes.shapes.len()];
         let mut rows = self.collector.rows.iter().zip(&shapes.shape_ids).rev();
         for block in self.blocks.iter().rev() {
-            let mut end = block.get_range().end;
+            let mut end = block.length;
             for (row, &shape_id) in rows.by_ref().take(block.row_count as usize) {
                 let (row_count, min_length) = &mut statistics[shape_id as usize];
                 *row_count += 1;
-                *min_length =
-                    (*min_length).min((std::mem::replace(&mut end, row.offset) - row.offset) as u32);
+                *min_length = (*min_length).min(std::mem::replace(&mut end, row.start) - row.start);
             }
         }
         let ids =

@@ -77,7 +77,7 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], output: W) -> Result<W> {
             )?;
             input.renumber_rows(&mut reader.rows);
             input.block_ids[index as usize] = Some(writer.get_block_count() as u32);
-            writer.add_block(block, &reader.rows)?;
+            writer.add_block(block, &reader.rows, &reader.list_portable_columns())?;
         }
         append_extent(
             &mut extents,

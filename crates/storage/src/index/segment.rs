@@ -7,7 +7,7 @@
 //!
 //! A shared trace directory is a file of the same format with only the last three parts.
 
-use super::block::{Block, BlockWriter, Rows};
+use super::block::{Block, BlockWriter, Column, Rows};
 use super::codec::{IndexError, Result, ensure};
 use super::dictionary::Dictionary;
 use super::directory::Directory;
@@ -215,10 +215,11 @@ impl<W: Write> SegmentWriter<W> {
         u64::from(self.sections.position) + self.postings.get_size() as u64
     }
 
-    pub fn add_block(&mut self, block: &Block, rows: &Rows) -> Result<()> {
+    /// `encoded` has some of the columns of `rows` already encoded.
+    pub fn add_block(&mut self, block: &Block, rows: &Rows, encoded: &[(Column, &[u8])]) -> Result<()> {
         let shapes = &self.dictionary.shapes;
         self.postings.add_block(self.blocks.len() as u32, block, rows, shapes);
-        self.blocks.push(self.block_writer.write_block(&mut self.sections, block, rows, shapes)?);
+        self.blocks.push(self.block_writer.write_block(&mut self.sections, block, rows, shapes, encoded)?);
         Ok(())
     }
 

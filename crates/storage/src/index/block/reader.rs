@@ -6,12 +6,15 @@ use crate::index::dictionary::Shape;
 use crate::index::section::{Section, SectionReader};
 use insitu_query::store::Work;
 use multiversion::multiversion;
+use std::ops::Range;
 
 /// Decodes the columns of one block at a time, and keeps its buffers between blocks.
 #[derive(Default)]
 pub struct BlockReader {
     pub rows: Rows,
+    /// What the last load read, and where each column is in it.
     bytes: Vec<u8>,
+    payloads: Vec<(Column, Range<usize>)>,
     numbers: NumberColumns,
 }
 
@@ -30,16 +33,15 @@ impl BlockReader {
         };
         let columns: Vec<Column> = Column::ALL.into_iter().filter(is_needed).collect();
         let sections: Vec<Section> = columns.iter().map(|&column| block.get_section(column)).collect();
-        let mut bytes = std::mem::take(&mut self.bytes);
-        let ranges = reader.read_payloads(&sections, work, &mut bytes)?;
-        let mut payloads: Vec<(Column, &[u8])> =
-            columns.into_iter().zip(ranges.into_iter().map(|range| &bytes[range])).collect();
+        let ranges = reader.read_payloads(&sections, work, &mut self.bytes)?;
+        self.payloads.clear();
+        self.payloads.extend(columns.into_iter().zip(ranges));
         // The other columns depend on the shapes.
-        payloads.sort_by_key(|(column, _)| *column != Column::Shapes);
+        self.payloads.sort_by_key(|(column, _)| *column != Column::Shapes);
         let row_count = block.row_count as usize;
         ensure(row_count > 0, "row count")?;
-        for (column, payload) in payloads {
-            let (decoder, rows) = (Decoder(payload), &mut self.rows);
+        for (column, range) in &self.payloads {
+            let (decoder, rows) = (Decoder(&self.bytes[range.clone()]), &mut self.rows);
             match column {
                 Column::Shapes => decode_shapes(decoder, row_count, shapes, rows)?,
                 Column::Starts => decode_starts(decoder, block, shapes, rows)?,
@@ -48,8 +50,14 @@ impl BlockReader {
                 Column::Numbers => self.numbers.decode_rows(decoder, shapes, rows)?,
             }
         }
-        self.bytes = bytes;
         Ok(())
+    }
+
+    /// The encoded columns of the last load that are the same with any dictionary.
+    pub fn list_portable_columns(&self) -> Vec<(Column, &[u8])> {
+        let payloads =
+            self.payloads.iter().filter(|(column, _)| matches!(column, Column::Times | Column::Traces));
+        payloads.map(|(column, range)| (*column, &self.bytes[range.clone()])).collect()
     }
 }
 

@@ -19,18 +19,23 @@ pub struct BlockWriter {
 }
 
 impl BlockWriter {
-    /// `rows` is the whole of `block`, and not empty. Returns the block with its position.
+    /// `rows` is the whole of `block`, and not empty. `encoded` has some of its columns already encoded. Returns the
+    /// block with its position.
     pub fn write_block(
         &mut self,
         writer: &mut SectionWriter<impl Write>,
         block: &Block,
         rows: &Rows,
         shapes: &[Shape],
+        encoded: &[(Column, &[u8])],
     ) -> Result<Block> {
         let mut block = Block { position: writer.position, ..block.clone() };
         for column in Column::ALL {
             self.bytes.clear();
             match column {
+                _ if let Some((_, bytes)) = encoded.iter().find(|(known, _)| *known == column) => {
+                    self.bytes.extend_from_slice(bytes)
+                }
                 Column::Numbers => self.encode_numbers(rows, shapes),
                 Column::Starts => self.encode_starts(rows, shapes),
                 Column::Shapes => self.write_values(rows.shapes.iter().map(|&shape| shape.into())),

@@ -20,12 +20,16 @@ use insitu_formats::scan::search_each;
 use insitu_formats::{Event, Micros, TimeSource, fingerprint_trace_id};
 use layout::{Action, LayoutCache};
 use plan::PlanCache;
+pub use plan::{NO_PATTERN, Pattern};
 use std::hash::BuildHasher;
 use values::Effect;
 pub use values::{MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, split_prefix};
 
 pub struct Row {
-    pub offset: u64,
+    /// From the start of the row's block.
+    pub start: u32,
+    /// An index into [`Collector::patterns`], or [`NO_PATTERN`].
+    pub pattern: u32,
     pub time: Micros,
     pub fingerprint: u64,
     pub attributes: Attributes,
@@ -43,6 +47,7 @@ pub struct Collector {
     pub value_ids: Vec<u32>,
     /// One for each [`Kind::Number`] value of `value_ids`.
     pub numbers: Vec<Decimal>,
+    pub patterns: Vec<Pattern>,
     pub tokens: Tokens,
     masked_text: Vec<u8>,
     /// The number of layouts that have been created.
@@ -74,6 +79,7 @@ impl Collector {
             rows: Vec::new(),
             value_ids: Vec::new(),
             numbers: Vec::new(),
+            patterns: Vec::new(),
             tokens: Tokens::default(),
             masked_text: Vec::new(),
             layout_count: 0,
@@ -151,19 +157,27 @@ impl Collector {
             self.value_ids.extend(id);
         }
         if let Some(skeleton) = event.skeleton {
-            context.plans.insert(self.create_plan(&layout, event, skeleton, &self.value_ids[start..]));
+            let mut plan = self.create_plan(&layout, event, skeleton, &self.value_ids[start..]);
+            plan.register_pattern(&mut self.patterns);
+            context.plans.insert(plan);
         }
         layout.has_time_field
     }
 
-    pub fn add_event(&mut self, located: &LocatedEvent<'_, '_>, context: &mut StreamContext) {
+    pub fn add_event(
+        &mut self,
+        located: &LocatedEvent<'_, '_>,
+        block_offset: u64,
+        context: &mut StreamContext,
+    ) {
         let event = located.event;
-        let has_time_field = match event.skeleton.and_then(|skeleton| context.plans.find(skeleton)) {
+        let (has_time_field, pattern) = match event.skeleton.and_then(|skeleton| context.plans.find(skeleton))
+        {
             Some(plan) => {
                 self.follow_plan(plan, event, located.buffer, &mut context.scratch);
-                plan.has_time_field
+                (plan.has_time_field, plan.pattern)
             }
-            None => self.add_values(event, located.buffer, context),
+            None => (self.add_values(event, located.buffer, context), NO_PATTERN),
         };
         let mut values = event.fields.iter().rev().map(|field| field.value).filter(|value| !value.is_empty());
         let is_in_raw =
@@ -191,7 +205,8 @@ impl Collector {
         ];
         let flags = flags.iter().fold(0, |flags, &(flag, is_set)| flags | (flag * u16::from(is_set)));
         self.rows.push(Row {
-            offset: located.locator.offset,
+            start: (located.locator.offset - block_offset) as u32,
+            pattern,
             time: event.time,
             fingerprint: fingerprint.unwrap_or(0),
             attributes: Attributes { level: event.level, resolution: event.resolution, flags },

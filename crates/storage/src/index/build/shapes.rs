@@ -1,7 +1,7 @@
 //! Groups rows into shapes, and reduces the detail of fields until the shapes are few enough.
 
 use super::budget::Budget;
-use super::collect::{ANONYMOUS_FIELD, Collector};
+use super::collect::{ANONYMOUS_FIELD, Collector, NO_PATTERN};
 use super::generalize::{Detail, FieldPlan, MAX_FIELD_TEMPLATES};
 use crate::index::dictionary::{Attributes, Kind};
 use foldhash::HashMap;
@@ -9,6 +9,7 @@ use hashbrown::HashTable;
 use std::cmp::Reverse;
 
 const ANONYMOUS_TEMPLATE: u32 = 0;
+const MAX_PATTERN_SLOTS: usize = 1 << 13;
 
 pub struct Shapes {
     pub plans: Vec<FieldPlan>,
@@ -64,42 +65,36 @@ impl Shapes {
 
     /// Returns false as soon as there are more than `max_count` shapes.
     fn group_rows(&mut self, collector: &Collector, max_count: usize) -> bool {
-        let is_anonymous = |&id: &u32| id == ANONYMOUS_TEMPLATE;
-        let has_anonymous = self
-            .template_ids
-            .iter()
-            .zip(&collector.values)
-            .any(|(id, value)| is_anonymous(id) && value.count > 0);
+        let (mut table, mut start) = (ShapeTable::default(), 0);
         let template_ids = self.template_ids.as_slice();
-        let mut table: HashTable<(u64, u32)> = HashTable::new();
-        let (mut templates, mut start) = (Vec::new(), 0);
-        self.shapes.clear();
+        // Direct-mapped: a pattern, the attributes and the templates that vary, with their shape.
+        let slot_count = (8 * collector.patterns.len()).next_power_of_two().min(MAX_PATTERN_SLOTS);
+        let mut pattern_slots = vec![((NO_PATTERN, Attributes::default(), [0; 4]), 0); slot_count];
         self.shape_ids.clear();
         for row in &collector.rows {
             let value_ids = &collector.value_ids
                 [std::mem::replace(&mut start, row.values_end as usize)..row.values_end as usize];
-            templates.clear();
-            templates.extend(value_ids.iter().map(|&id| template_ids[id as usize]));
-            if has_anonymous && templates.iter().any(is_anonymous) {
-                templates.retain(|id| !is_anonymous(id));
-                templates.push(ANONYMOUS_TEMPLATE);
-            }
-            let hash = hash_shape(row.attributes, &templates);
-            let is_match = |&(_, id): &(u64, u32)| {
-                let (attributes, known) = &self.shapes[id as usize];
-                *attributes == row.attributes && *known == templates
+            let mut find_shape = || table.find_shape(row.attributes, value_ids, template_ids);
+            let id = match collector.patterns.get(row.pattern as usize) {
+                Some(&[a, b, c, d]) => {
+                    let get_template = |index: u8| template_ids[value_ids[usize::from(index)] as usize];
+                    let varying = [get_template(a), get_template(b), get_template(c), get_template(d)];
+                    let key = (row.pattern, row.attributes, varying);
+                    let slot =
+                        &mut pattern_slots[hash_templates(row.pattern, &varying) as usize & (slot_count - 1)];
+                    if slot.0 != key {
+                        *slot = (key, find_shape());
+                    }
+                    slot.1
+                }
+                None => find_shape(),
             };
-            if let Some(&(_, id)) = table.find(hash, is_match) {
-                self.shape_ids.push(id);
-                continue;
-            }
-            if self.shapes.len() == max_count {
+            if id as usize >= max_count {
                 return false;
             }
-            table.insert_unique(hash, (hash, self.shapes.len() as u32), |&(hash, _)| hash);
-            self.shape_ids.push(self.shapes.len() as u32);
-            self.shapes.push((row.attributes, templates.clone()));
+            self.shape_ids.push(id);
         }
+        self.shapes = table.shapes;
         true
     }
 
@@ -144,17 +139,45 @@ impl Shapes {
     }
 }
 
+/// Numbers the distinct shapes.
+#[derive(Default)]
+struct ShapeTable {
+    shapes: Vec<(Attributes, Vec<u32>)>,
+    /// Hashes with indexes into `shapes`.
+    ids: HashTable<(u64, u32)>,
+    templates: Vec<u32>,
+}
+
+impl ShapeTable {
+    /// The ID of a row's shape, which is created if it is new. `template_ids` is by value ID.
+    #[inline(never)]
+    fn find_shape(&mut self, attributes: Attributes, value_ids: &[u32], template_ids: &[u32]) -> u32 {
+        let ShapeTable { shapes, ids, templates } = self;
+        templates.clear();
+        templates.extend(value_ids.iter().map(|&id| template_ids[id as usize]));
+        if templates.contains(&ANONYMOUS_TEMPLATE) {
+            templates.retain(|&id| id != ANONYMOUS_TEMPLATE);
+            templates.push(ANONYMOUS_TEMPLATE);
+        }
+        let hash = hash_templates(attributes.flags.into(), templates);
+        let is_match = |&(_, id): &(u64, u32)| {
+            shapes[id as usize].0 == attributes && shapes[id as usize].1 == *templates
+        };
+        let entry = ids.entry(hash, is_match, |&(hash, _)| hash).or_insert_with(|| {
+            shapes.push((attributes, templates.clone()));
+            (hash, shapes.len() as u32 - 1)
+        });
+        entry.get().1
+    }
+}
+
 #[inline(always)]
-fn hash_shape(attributes: Attributes, templates: &[u32]) -> u64 {
-    let mix = |hash: u64, value: u64| (hash ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+fn hash_templates(tag: u32, templates: &[u32]) -> u64 {
+    let mix = |hash: u64, &[low, high]: &[u32; 2]| {
+        (hash ^ (u64::from(high) << 32 | u64::from(low))).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
+    };
     let (pairs, rest) = templates.as_chunks();
-    let first = u64::from(attributes.flags) << 32 | u64::from(rest.first().copied().unwrap_or(0));
-    mix(
-        pairs
-            .iter()
-            .fold(mix(0, first), |hash, &[low, high]| mix(hash, u64::from(high) << 32 | u64::from(low))),
-        0,
-    )
+    mix(pairs.iter().fold(mix(0, &[tag, rest.first().copied().unwrap_or(0)]), mix), &[0; 2])
 }
 
 /// Keeps the smallest numeric columns that fit in `max_bytes`.

@@ -13,11 +13,16 @@ const CACHE_SLOT_COUNT: usize = 1 << 13;
 /// have overflowed, which makes their templates constant.
 const RENEWAL_FACTOR: u32 = 16;
 
+/// The rows of one plan have the same value IDs, except at these indexes. An index may be listed twice.
+pub type Pattern = [u8; 4];
+pub const NO_PATTERN: u32 = u32::MAX;
+
 pub struct Plan {
     skeleton_id: u64,
     row_count: u32,
     renewal_row_count: u32,
     pub has_time_field: bool,
+    pub pattern: u32,
     /// Those that a [`Repetition`] replaces are placeholders.
     value_ids: Vec<u32>,
     /// The fields whose rows no step counts.
@@ -29,11 +34,24 @@ pub struct Plan {
 
 /// A step of the event's layout that must be taken for each event.
 struct Repetition {
-    /// Into the event's fields, and into [`Plan::value_ids`].
-    value_index: u16,
-    id_index: u16,
+    /// A skeleton has fewer than 256 fields. These are indexes into them, and into [`Plan::value_ids`].
+    value_index: u8,
+    id_index: u8,
     field: u32,
     action: Action,
+}
+
+impl Plan {
+    /// Adds the plan's pattern to `patterns`, unless too many of its value IDs vary.
+    pub fn register_pattern(&mut self, patterns: &mut Vec<Pattern>) {
+        let varying = self.repetitions.iter().filter(|repetition| repetition.action == Action::AddValue);
+        let (mut indexes, mut pattern) = (varying.map(|repetition| repetition.id_index), Pattern::default());
+        pattern.iter_mut().zip(&mut indexes).for_each(|(slot, index)| *slot = index);
+        if indexes.next().is_none() && !self.value_ids.is_empty() {
+            self.pattern = patterns.len() as u32;
+            patterns.push(pattern);
+        }
+    }
 }
 
 /// Direct-mapped by skeleton ID.
@@ -74,6 +92,7 @@ impl Collector {
             row_count: 0,
             renewal_row_count: 0,
             has_time_field: layout.has_time_field,
+            pattern: NO_PATTERN,
             value_ids: value_ids.to_vec(),
             counted_fields: Vec::with_capacity(value_ids.len()),
             repetitions: Vec::new(),
@@ -103,7 +122,7 @@ impl Collector {
                     plan.word_slots.extend((!word_slots.is_empty()).then_some((value_index, word_slots)));
                 }
                 None => {
-                    let (value_index, id_index) = (value_index as u16, id_index as u16);
+                    let (value_index, id_index) = (value_index as u8, id_index as u8);
                     plan.repetitions.push(Repetition {
                         value_index,
                         id_index,
