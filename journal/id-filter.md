@@ -13,3 +13,13 @@ Its slower probe costs a node with 5,000 tuples 45 µs more. Bloom wins only whe
 
 With a Rice parameter of 8, the remainders are whole bytes. They are stored apart from the unary quotients, so there is no bit packer.
 The key comes from the low half of the fingerprint, since all keys of one partition share their high bits.
+
+## A faster Bloom filter
+
+The table's Bloom figures are from computing five bit positions per key. One of 256 precomputed masks, rotated, gives the same 1.0% of
+false positives: encoding 1.1 / 0.8 / 2.0 ns and probing 1.4 / 1.1 / 2.8 ns, against 3.0 / 2.6 / 3.8 and 3.0 / 3.2 / 4.2 an hour earlier on the
+same machine. The flagship's filter step did not gain from it (0.53 and 0.50 ms of CPU for 111,000 held tuples). My guess is that it waits
+for tuples that another core wrote.
+
+The Bloom filter needs no distinct keys, so its source is only decoded, with adjacent repeats dropped, and no longer sorted or grouped.
+A source of up to 400 kB is processed on the network thread, which saves two thread switches.

@@ -42,3 +42,26 @@ limit with `within 80s`: skew does not apply to a start on the end's own node, s
 No device makes a clique search polynomial, so a search stops after 4 million steps plus 200 per event. If it had already
 found a possible match, only the upgrade to `certain` is lost. Otherwise the trace is returned as `possible` with the reason
 "too many combinations", and the count is not exact. Dropping it instead would hide a match that may be real.
+
+## Bursts across nodes, exactly
+
+The sum of each node's densest window is only a bound. Four nodes with 1,000 events a second each, and one second of twice that
+per node, still reached the step limit for `{a} times 800 within 100ms`, with those seconds 400 ms apart.
+
+The "clique search" above was too pessimistic for a single group. Give each event the interval from its time to its end plus the
+duration. Intervals that meet pairwise share a point, so a burst is one point per node, with all points within the skew. One sweep
+finds the largest (`bursts.rs`), and replaces the bound. A sweep that finds none proves that there is no match. One that finds a
+burst gives the search its first candidates, since the search alone picks the wrong window on each node and tries its subsets.
+
+`{a} times 2000 then {b} times 2000` on 500,000 events was the manual's example of the limit: each candidate for `b` was tested against
+all 2,000 chosen events. A binary search now skips the pairs that the timestamps prove, and the pattern is answered.
+
+Still open to the step limit: a burst that must also satisfy a `within` that spans other groups, or lie between two other groups;
+measured offsets that exceed the skew, where the sweep is only a bound; and the upgrade from `possible` to `certain`.
+
+## One enumeration of the pairs
+
+The three searches each listed the pairs that `then` and `within` test, for speed. They now share `constraints.rs`. Written as a
+chain of iterator adapters, it was not inlined into the small search, and its closure was the profile's top entry. On traces with
+three events for each of two steps (25 million tuples), a hand-written iterator, together with looking up each event's clock once
+instead of once per pair, took the query from 3,940 to 2,990 ms of CPU. The two were not timed apart.

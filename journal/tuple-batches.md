@@ -1,7 +1,7 @@
 # Tuples on the wire and at the owner
 
 Figures are from `cargo bench -p insitu-join`: 7.2 million tuples in 8 partitions, one core of a machine that was busy
-with builds, so differences under 30% mean little.
+with builds, so differences under 30% mean little. The sections up to "Records of one width" describe the format of 0.1.0.
 
 ## What a tuple must carry
 

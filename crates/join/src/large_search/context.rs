@@ -6,6 +6,7 @@ use crate::constraints::PairTest;
 use insitu_query::Micros;
 use insitu_query::pattern::Sequence;
 use insitu_query::record::Certainty;
+use std::ops::Range;
 
 /// A search gives up after this many steps, plus [`SEARCH_STEPS_PER_EVENT`].
 const SEARCH_STEPS: usize = 4_000_000;
@@ -55,6 +56,16 @@ impl<'a> Search<'a> {
             limits.filter(|(_, limit)| (limit.first_group, limit.last_group) == (group, group));
         let (index, limit) = inner_limits.min_by_key(|(_, limit)| limit.duration)?;
         Some((limit.duration, self.slack.get_near(self.sequence, index, self.get_time(event)).distance))
+    }
+
+    /// The range of `first_events`, which are in time order, that pass `test` with `second` under any error.
+    pub fn find_certain_range(&self, test: PairTest, first_events: &[u32], second: u32) -> Range<usize> {
+        let (time, slack) = (self.get_time(second), self.slack.across_nodes);
+        let reach = test.max_distance.saturating_sub(slack.distance);
+        let end_time =
+            if test.is_ordered { time.saturating_sub(slack.order) } else { time.saturating_add(reach) };
+        let start = first_events.partition_point(|&first| self.get_time(first) <= time.saturating_sub(reach));
+        start..start + first_events[start..].partition_point(|&first| self.get_time(first) < end_time)
     }
 
     pub fn test_pair(&self, test: PairTest, first: u32, second: u32) -> Option<Certainty> {

@@ -202,7 +202,7 @@ impl Searcher {
     }
 
     /// Runs the tests between `event` of `group` and the events chosen for earlier groups, while `accept`,
-    /// which gets the earlier event and the result, returns true.
+    /// which gets the earlier event and the result, returns true. It skips those that the timestamps prove.
     #[inline]
     fn test_earlier_groups(
         &self,
@@ -213,10 +213,12 @@ impl Searcher {
     ) -> bool {
         iterate_constraints(search.sequence, group).filter(|&(first_group, _)| first_group < group).all(
             |(first_group, test)| {
-                let mut first_events = self.get_chosen(first_group).iter();
-                let mut passes = |&first: &u32| accept(first, search.test_pair(test, first, event));
-                // The event that is most likely to fail comes first.
-                if test.is_ordered { first_events.rev().all(passes) } else { first_events.all(&mut passes) }
+                let first_events = self.get_chosen(first_group);
+                let certain = search.find_certain_range(test, first_events, event);
+                // The events that are most likely to fail come first.
+                let uncertain =
+                    first_events[..certain.start].iter().chain(first_events[certain.end..].iter().rev());
+                uncertain.copied().all(|first| accept(first, search.test_pair(test, first, event)))
             },
         )
     }

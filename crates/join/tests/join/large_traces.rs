@@ -139,3 +139,20 @@ fn bursts_of_several_nodes_add_up_only_within_the_skew() {
     check_verdict("{a} times 504 within 100ms", &events, Some(Verdict::Possible));
     check_verdict("{a} times 505 within 100ms", &events, None);
 }
+
+#[test]
+fn two_large_counts_are_tested_only_where_they_meet() {
+    for node_count in [1, 4] {
+        let events = create_events(7_000, node_count, |_| 3);
+        check_verdict("{a} times 2000 then {b} times 2000", &events, Some(Verdict::Certain));
+        check_verdict("{a} times 2000 then {b} times 2000 within 1h", &events, Some(Verdict::Certain));
+    }
+}
+
+#[test]
+fn a_search_that_reaches_its_step_limit_reports_a_possible_match() {
+    let events = create_events(7_000, 4, |_| 3);
+    let found = evaluate("{a} times 2000 then {b} times 2000 within 27s", &events[..20_000]).unwrap();
+    assert_eq!(found.verdict, Verdict::Possible);
+    assert_eq!(found.reason.as_deref(), Some("too many combinations of events to test them all"));
+}
