@@ -51,6 +51,29 @@ under load. The price is that a reader must find its content again by listing, a
   the same minute. An archive with the plain file's first 64 KiB and its exact length in the trailer now inherits the marks, and
   the indexer verifies it in the background.
 
+- **An `olddir` with an unusual name** repeated the live file's lines during a copy. Joining every such directory to its namesake's
+  stream was rejected, since a retired instance's directory would take another's path fields. The streams stay apart, and a copy is dropped by its
+  content. The rule "source before copy" then has to hold across streams, so a retry of any source examines the possible copies again.
+- **Order by the first timestamp** failed for a late first line and for ties. Modification times cannot replace it, because `cp -r` leaves them in
+  name order. The key is now the median and the latest time of the first 8 KiB, then the modification time if it is within a minute of those.
+- **An overwrite in a growing file** cannot be told from an append without reading the whole file again. So only what a search returns is checked
+  against its filter, and a mismatch discards the file's index.
+
+## A short count that was never reproduced
+
+One run of the property test at ff24ef4 gave a count 5% short right after a rotation. Its seed and output were not kept. The layout
+and the scan cache had hardly changed since, so the fault could not be assumed fixed. All runs below shared a heavily loaded machine.
+
+| Test | At ff24ef4 | Later |
+| --- | --- | --- |
+| The property test, without `fields` queries | 122 seeds: no failure before a node was killed | 40 seeds of both property tests pass |
+| Counts and joins under random plans after each of many rotations | 296 seeds pass | |
+| The store against a fresh scan, while other threads list and query during the rotations | 17,508 comparisons agree | 14,310 agree |
+| The rotation model beside concurrent queries (now a regular test) | 39 seeds pass | 298 seeds pass |
+
+With a dead node, five of the 122 seeds gave short counts at ff24ef4, such as 658 for 678. All had an absence inside a negated operand, which f60244e
+fixed. Nothing shows that the original failure was one of these, so its cause remains unknown.
+
 ## Soak
 
 Ten logrotate modes side by side for 10 minutes, about 550 rotations and 1.3 million lines each (a tenth of the lines for `copy`), with the index on:

@@ -39,6 +39,10 @@ prose, TAI64 and French month names.
 | An unescaped quote in Envoy's user agent made `b` the request ID | Require 8 bytes |
 | `20120702.102240` | Accept a dot between date and time |
 
+A second trial used 128 lines written from memory of products' default layouts (`cases/products.txt`), of which 29 had a wrong time, level, message or
+service. Four were dropped as rare or ambiguous: NestJS's `LOG`, Serilog's `VRB` as trace, Zabbix's header, and octet-counted syslog. The fixes for the others cost 0.2%
+more instructions on generated JSON, up to 1% on the other structured logs and 2% to 4% on text (callgrind, 1,000 lines each).
+
 ## What failed
 
 - An OpenStack continuation line starts with `1530160921`, which was read as an epoch time and a new event. I made epoch times too
