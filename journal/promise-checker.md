@@ -63,6 +63,13 @@ The first version searched all traces near each placeholder's time, and the test
 lists the candidates by time, it takes under 9 s. That test exists because random faults seldom hit between the join and the
 fetch: 100 s of kills and pauses on 6 local agents gave no placeholder in 1,936 answers, and 70 s on 200 agents gave 4 in 438. Neither run had a violation.
 
+**A skipped trace after a failover.** Reading the client showed that a trace which gets a newer event between two coordinators' snapshots moves
+ahead of the cursor and is skipped. That was flagged only if the result was otherwise complete, which it seldom is after a coordinator's failure. It is now `truncated`. A run at 2,500
+traces a second on 6 agents then met the case once in 2,241 answers, and the checker reported it, because it took every `truncated` result for a prefix. Ending such a result at the failover
+would satisfy that rule, but would also cut every export of an open window whose reader pauses for the timeout. So the rule now excuses exactly this case: the reason
+names the failover, and an event that need not have been seen moves the trace's match time across that of a returned trace. The same records then give 0 violations, and a trace
+that a failover skips without such an event is still caught.
+
 Not checked: the fingerprint in a placeholder's ID, since the checker does not know the cluster's seed, and the order of ties.
 
 ## What the tests found in the engine

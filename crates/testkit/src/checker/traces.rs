@@ -39,14 +39,32 @@ impl Case<'_> {
         for number in schedule.get_traces_near(&self.record.request.window) {
             let events = schedule.get_trace(number);
             let required_time = matcher.find_required_match(&events);
-            let is_due = required_time > Some(cutoff);
-            require!(!is_due || returned.contains(&number), Completeness, "lacks trace {number}: {events:?}");
+            let allowed_time = matcher.find_allowed_match(&events, |_| true);
+            require!(
+                required_time <= Some(cutoff)
+                    || returned.contains(&number)
+                    || self.may_have_passed_cursor(required_time, allowed_time),
+                Completeness,
+                "lacks trace {number}: {events:?}"
+            );
             required_count += usize::from(required_time.is_some());
-            allowed_count += usize::from(matcher.find_allowed_match(&events, |_| true).is_some());
+            allowed_count += usize::from(allowed_time.is_some());
         }
         let count = self.answer.summary.count;
         require!(count.certain + count.possible == count.total, Certainty, "inconsistent {count:?}");
         self.check_count(required_count, allowed_count)
+    }
+
+    /// A second coordinator resumes after the last result with new snapshots. It skips a trace only if an event
+    /// that is not required has moved its match time across that result's, and the answer must say so.
+    fn may_have_passed_cursor(&self, required_time: Option<Micros>, allowed_time: Option<Micros>) -> bool {
+        let summary = &self.answer.summary;
+        let is_passed =
+            |trace: &RecordedTrace| (required_time..=allowed_time).contains(&Some(trace.match_time));
+        summary.status == Status::Truncated
+            && summary.reason.as_ref().is_some_and(|reason| reason.contains("the coordinator failed"))
+            && required_time < allowed_time
+            && self.answer.traces.iter().any(is_passed)
     }
 
     /// Checks each returned trace by itself, and returns their numbers.

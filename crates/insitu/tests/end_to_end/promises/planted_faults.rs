@@ -48,6 +48,11 @@ const TRACE_FAULTS: &[Fault] = &[
     ("a dropped trace", Promise::Completeness, |answer| {
         remove_trace(answer, 1);
     }),
+    ("a trace that a failover skips although it got no event", Promise::Completeness, |answer| {
+        (answer.summary.status, answer.exit_code) = (Status::Truncated, 3);
+        answer.summary.reason = Some("the coordinator failed".into());
+        remove_trace(answer, 1);
+    }),
     ("a dropped event", Promise::Completeness, |answer| drop(answer.traces[1].events.pop())),
     ("a repeated trace", Promise::Authenticity, |answer| answer.traces[1] = answer.traces[0].clone()),
     ("a placeholder although no node was lost", Promise::Authenticity, |answer| {
