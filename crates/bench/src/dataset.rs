@@ -73,7 +73,7 @@ impl DatasetArguments {
     pub fn choose_history(&self) -> Result<Micros> {
         let budget = system::get_available_memory()?.min(system::get_free_space(&self.scratch)?) / 3;
         let hourly_bytes = self.fleet.node_count as f64 * self.fleet.gigabytes_per_day * 1e9 / 24.0;
-        let core_share = system::list_cores()?.len() as f64 / FULL_SIZE_CORE_COUNT as f64;
+        let core_share = insitu::list_cores()?.len() as f64 / FULL_SIZE_CORE_COUNT as f64;
         let hour_share = (budget as f64 / hourly_bytes).min(core_share).min(1.0);
         Ok(self.history.unwrap_or(((hour_share * 60.0) as Micros).max(1) * MINUTE))
     }

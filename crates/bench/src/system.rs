@@ -1,8 +1,9 @@
 //! What Linux reports about this machine and its processes.
 
 use anyhow::{Context, Result, ensure};
+use insitu::list_cores;
 use rustix::process::Pid;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use std::collections::HashSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -26,12 +27,6 @@ pub fn get_free_space(directory: &Path) -> Result<u64> {
     let statistics =
         rustix::fs::statvfs(directory).with_context(|| format!("cannot inspect {}", directory.display()))?;
     Ok(statistics.f_bavail * statistics.f_frsize)
-}
-
-/// The cores that the calling thread may use.
-pub fn list_cores() -> Result<Vec<usize>> {
-    let allowed = sched_getaffinity(None)?;
-    Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
 }
 
 /// Restricts the calling thread, and the threads and processes that it starts later, to its last

@@ -1,6 +1,7 @@
 //! The process's share of its machine: cores, descriptors, priority and signals.
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use std::io;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -8,6 +9,12 @@ use tokio::signal::unix::{SignalKind, signal};
 pub fn get_core_count() -> usize {
     static CORE_COUNT: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
     *CORE_COUNT.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
+}
+
+/// The cores in the calling thread's affinity mask.
+pub fn list_cores() -> io::Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
 }
 
 /// Raises the soft limit on open files to the hard one. The usual 1,024 is less than a large cluster's connections.

@@ -19,6 +19,7 @@ use clap::Parser;
 
 pub use config::load_client;
 pub use exit_status::ExitStatus;
+pub use host::list_cores;
 
 /// Searches logs on the servers where they are written.
 #[derive(Parser)]

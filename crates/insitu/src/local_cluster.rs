@@ -65,8 +65,13 @@ impl LocalCluster {
 
         let mut sockets = bind_sockets(&deployment, &log_directories)?;
         let mut nodes = Vec::new();
-        for (name, log_directory) in &log_directories {
-            nodes.push(build_node_settings(name, log_directory, &sockets[name], log_directories.len())?);
+        for (index, (name, log_directory)) in log_directories.iter().enumerate() {
+            nodes.push(build_node_settings(
+                name,
+                log_directory,
+                &sockets[name],
+                (index, log_directories.len()),
+            )?);
         }
         // No agent is running, so a node without a log directory can be removed instead of retired.
         for node in deployment.inventory.nodes.iter().filter(|node| !log_directories.contains_key(&node.name))

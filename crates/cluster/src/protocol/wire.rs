@@ -166,7 +166,10 @@ impl WireReader {
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_vec(message).expect("every message type has a known length").into()
+    // Measuring costs less than the copies of a growing buffer.
+    let mut bytes = Vec::with_capacity(postcard::serialized_size(message).unwrap_or_default());
+    postcard::to_extend(message, &mut bytes).expect("every message type has a known length");
+    bytes.into()
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {

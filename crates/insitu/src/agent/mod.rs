@@ -42,7 +42,7 @@ pub fn run_daemon(
     let agent_config = build_agent_config(config, &node);
     memory::start_purge_thread(agent_config.metrics.clone(), agent_config.limits.query_memory_bytes)?;
 
-    let runtime = priority::start_runtime(config.limits.network_threads.get(), config.limits.nice)?;
+    let runtime = priority::start_runtime(&config.limits)?;
     let result = runtime.block_on(async {
         let stop_signal = host::watch_stop_signals()?;
         let store = open_store(build_store_config(config, &node, trust.get_inventory().fingerprint_seed)?)?;

@@ -5,18 +5,22 @@
 //! and is not taken for stalled. All threads that read logs get one higher value. The indexer must not go lower
 //! still: queries wait for its locks, and journal/priority.md shows healthy nodes named as stalled when it did.
 
+use crate::config::LimitsTable;
+use anyhow::ensure;
 use rustix::process::{getpriority_process, setpriority_process};
-use std::io;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use tokio::runtime::{Builder, Runtime};
 
 const NETWORK_THREAD_NAME: &str = "network";
 const MAX_NICE: i32 = 19;
 
-/// Starts `network_thread_count` runtime workers, then lowers the priority of the calling thread, of the threads
-/// that it starts later, and of the runtime's blocking threads by `nice_increment`.
-pub fn start_runtime(network_thread_count: usize, nice_increment: u8) -> io::Result<Runtime> {
-    let nice = (getpriority_process(None)? + i32::from(nice_increment)).min(MAX_NICE);
+/// Starts the network threads as runtime workers, then lowers the priority of the calling thread, of the threads
+/// that it starts later, and of the runtime's blocking threads by `limits.nice`.
+pub fn start_runtime(limits: &LimitsTable) -> anyhow::Result<Runtime> {
+    let (network_thread_count, all_cores) = (limits.network_threads.get(), sched_getaffinity(None)?);
+    let network_cores = select_cores(&limits.network_cores)?;
+    let nice = (getpriority_process(None)? + i32::from(limits.nice)).min(MAX_NICE);
     let started_count = AtomicUsize::new(0);
     let runtime = Builder::new_multi_thread()
         .enable_all()
@@ -27,13 +31,34 @@ pub fn start_runtime(network_thread_count: usize, nice_increment: u8) -> io::Res
             if is_worker { NETWORK_THREAD_NAME } else { "query" }.to_owned()
         })
         .on_thread_start(move || {
-            if std::thread::current().name() != Some(NETWORK_THREAD_NAME) {
+            let is_network_thread = std::thread::current().name() == Some(NETWORK_THREAD_NAME);
+            if !is_network_thread {
                 set_thread_nice(nice);
+            }
+            // A blocking thread inherits the cores of the network thread that starts it.
+            if let Some(network_cores) = &network_cores
+                && let Err(error) =
+                    sched_setaffinity(None, if is_network_thread { network_cores } else { &all_cores })
+            {
+                tracing::warn!(%error, "cannot set a thread's cores");
             }
         })
         .build()?;
     set_thread_nice(nice);
     Ok(runtime)
+}
+
+/// `None` if `cores` is empty.
+fn select_cores(cores: &[usize]) -> anyhow::Result<Option<CpuSet>> {
+    let (allowed_cores, mut selected) = (crate::host::list_cores()?, CpuSet::new());
+    for &core in cores {
+        ensure!(
+            allowed_cores.contains(&core),
+            "limits.network_cores has {core}, but the agent may only use {allowed_cores:?}"
+        );
+        selected.set(core);
+    }
+    Ok((!cores.is_empty()).then_some(selected))
 }
 
 fn set_thread_nice(nice: i32) {

@@ -13,6 +13,8 @@ use std::num::{NonZeroU64, NonZeroUsize};
 pub struct LimitsTable {
     pub scan_threads: NonZeroUsize,
     pub network_threads: NonZeroUsize,
+    /// The cores that the network threads may run on. Empty means all.
+    pub network_cores: Vec<usize>,
     /// How far the priority of the threads that read logs lies below that of the network threads.
     pub nice: u8,
     pub audit_log_size: ByteSize,
@@ -33,6 +35,7 @@ impl Default for LimitsTable {
         LimitsTable {
             scan_threads: clamp_threads(core_count / 2, 8),
             network_threads: clamp_threads(core_count / 4, 4),
+            network_cores: Vec::new(),
             nice: 10,
             audit_log_size: ByteSize::mib(64),
             query_memory: None,

@@ -55,12 +55,17 @@ pub fn build_node_settings(
     name: &str,
     log_directory: &Path,
     socket: &TcpListener,
-    node_count: usize,
+    (node_index, node_count): (usize, usize),
 ) -> anyhow::Result<NodeSettings> {
     // Twice a node's share of the cores, since nodes seldom have equal work.
     let core_count = host::get_core_count();
     let scan_threads = (2 * core_count).div_ceil(node_count).min(core_count) as i64;
     let network_threads = (core_count / node_count).clamp(1, 4) as i64;
+    // Linux often wakes the agents of one query on the same few cores, where they wait for each other.
+    let cores = host::list_cores()?;
+    let share = cores.len() / node_count;
+    let network_cores: Vec<i64> =
+        cores[node_index * share..][..share].iter().map(|&core| core as i64).collect();
     let mut table = toml::toml! {
         [index]
         backfill_per_second = 0
@@ -69,6 +74,7 @@ pub fn build_node_settings(
         [limits]
         scan_threads = scan_threads
         network_threads = network_threads
+        network_cores = network_cores
     };
     let settings_path = log_directory.join(NODE_SETTINGS_FILE_NAME);
     if settings_path.try_exists()? {

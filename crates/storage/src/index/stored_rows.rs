@@ -60,12 +60,15 @@ pub fn decode_keys(bytes: &[u8], block: &Block) -> Result<impl ExactSizeIterator
     ensure(count <= block.row_count.min(block.length) as usize, "stored row count")?;
     let (ranks, shapes) = (decoder.read_fixed_column(count)?, decoder.read_fixed_column(count)?);
     let (times, fingerprints) = (decoder.read_fixed_column(count)?, decoder.read_fixed_column(count)?);
-    Ok((0..count).map(move |row| RowKey {
-        rank: ranks.get(row) as u32,
-        shape: shapes.get(row) as u32,
-        time: min_time.wrapping_add(times.get(row) as i64),
-        fingerprint: fingerprints.get(row),
-    }))
+    Ok((0..count).map(
+        #[inline(always)]
+        move |row| RowKey {
+            rank: ranks.get(row) as u32,
+            shape: shapes.get(row) as u32,
+            time: min_time.wrapping_add(times.get(row) as i64),
+            fingerprint: fingerprints.get(row),
+        },
+    ))
 }
 
 /// Replaces `rows` with the stored rows of `block`, in file order. Each of `entries` has the bytes from the

@@ -25,7 +25,7 @@ const KEY_COST: Cost = 1_000;
 /// Searching a block, and reading and parsing about a dozen of its lines.
 const BLOCK_COST: Cost = 120_000;
 /// Each group opens its file and trains a parser.
-const GROUP_COST: Cost = 5 * BLOCK_COST;
+const GROUP_COST: Cost = 8 * BLOCK_COST;
 /// Lines are emitted when they have this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
 
