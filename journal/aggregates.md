@@ -33,3 +33,15 @@ ran more than once; why was not established.
 
 Counting equal matches of a batch by the addresses of their values cut `fields` from 32 to 4 CPU seconds. It was dropped
 when storage began to count per shape, which takes 0.1 s.
+
+## Groups with a number
+
+`stats --by route --value duration_ms` over 49 million events took 36 ns of CPU per event. Each row was added to a hash table
+by shape, bucket and number, after its time was decoded and all its numbers were laid out by row. 8 nodes on 8 cores, on a machine at a
+load of 70 to 130:
+
+| Version | Time, ms | CPU, ms | With `--by tenant`, two columns |
+| --- | --- | --- | --- |
+| A hash table by shape | 233 | 1,755 | 686, 3,622 |
+| Shapes with equal values share an array of counters; no times inside one bucket; longer tasks | 141 | 897 | 357, 1,721 |
+| No branch on whether a row has a number | 125 | 794 | |

@@ -30,7 +30,7 @@ would read 16 MB), and Bloom filters were not built.
 deleted hour frees its index without a rewrite. The cost is about 130 directory reads for one trace over 7 days instead of 7.
 Measured cold on 252 GB: 121 reads and 9 ms. We overlooked that a pattern query looks up 100 traces: the 7-day flagship made
 14,523 reads. It took 0.9-1.0 s on that disk, but would take about 5 s at 3,000 IOPS. An extra directory per day would add
-about 0.15% of the log and pass the 4% limit, so the remedy is a further merge of old segments, which is not built.
+about 0.15% of the log and pass the 4% limit, so the remedy is a further merge. [cold-windows.md](cold-windows.md) has it.
 
 **Directory pages of 512 to 1,024 entries.** Decoding pages was 3% of the flagship's profile. Pages a quarter or half that
 size gave no measurable gain for 100 traces (2.44, 2.34 and 2.35 ms against 2.44, 2.60 and 2.04, alternating), and need more
