@@ -13,6 +13,7 @@ mod prefilter;
 mod projector;
 mod report;
 mod scan;
+mod search;
 mod select;
 mod sinks;
 mod stored;
@@ -33,8 +34,9 @@ use insitu_query::store::{
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use report::Findings;
+use search::LastSearch;
 use select::{Projection, Selection};
-use sinks::{AggregateSink, CountSink, NewestSink, TupleSink};
+use sinks::{AggregateSink, CountSink, TupleSink};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -48,8 +50,7 @@ pub struct NodeSnapshot {
     /// Newest first.
     segments: Vec<SegmentUse>,
     findings: Mutex<Findings>,
-    /// Of the last search, which the lines that are then read must still match.
-    searched_filter: Mutex<Option<Arc<Filter>>>,
+    last_search: Mutex<Option<Arc<LastSearch>>>,
 }
 
 impl NodeSnapshot {
@@ -63,7 +64,7 @@ impl NodeSnapshot {
             files: layout.files,
             segments,
             findings,
-            searched_filter: Mutex::default(),
+            last_search: Mutex::default(),
         }
     }
 
@@ -107,16 +108,7 @@ impl Snapshot for NodeSnapshot {
     }
 
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {
-        *self.searched_filter.lock() = Some(Arc::new(search.filter.clone()));
-        let sink = NewestSink::new(search, &self.shared.node);
-        self.select_matches(
-            &Selection {
-                needs_offsets: true,
-                ..Selection::from_filter(search.filter, search.window, Projection::default())
-            },
-            &sink,
-        );
-        sink.into_found_lines()
+        self.search_lines(search)
     }
 
     fn read_lines(&self, keys: &[LineKey], context: u32) -> Vec<Line> {

@@ -169,7 +169,7 @@ impl BlockView<'_> {
         let selection = self.plan.decider.predicates.selection;
         let mut columns = vec![Column::Times];
         columns.extend(selection.needs_trace.then_some(Column::Traces));
-        columns.extend((selection.needs_offsets || self.is_clipped()).then_some(Column::Starts));
+        columns.extend((selection.needs_locators || self.is_clipped()).then_some(Column::Starts));
         columns
     }
 

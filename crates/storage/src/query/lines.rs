@@ -2,6 +2,7 @@
 
 use super::NodeSnapshot;
 use super::locate::LocatorFinder;
+use super::search::LastSearch;
 use crate::content::{LocatedEvent, Locator};
 use crate::index::codec::IndexError;
 use crate::layout::{LogFile, Part};
@@ -54,9 +55,16 @@ impl NodeSnapshot {
         let mut requests: Vec<(Position, usize)> =
             keys.iter().enumerate().filter_map(|(index, key)| Some((find_position(key)?, index))).collect();
         requests.sort_unstable();
-        let (tasks, cost) = self.split_requests(&requests, context);
-        let results =
-            self.shared.pool.map(&tasks, cost, |requests| self.read_neighbourhoods(requests, context));
+        let search = self.last_search.lock().clone();
+        let is_located = context == 0
+            && search
+                .as_ref()
+                .is_some_and(|search| keys.iter().all(|key| search.find_locator(key.id).is_some()));
+        let (tasks, cost) = self.split_requests(&requests, context, is_located);
+        let results = self
+            .shared
+            .pool
+            .map(&tasks, cost, |requests| self.read_neighbourhoods(requests, context, search.as_deref()));
         let mut lines: Vec<(usize, Line)> = results.into_iter().flatten().collect();
         // The stable sort keeps each neighbourhood in order, and takes a reversed sequence in linear time.
         lines.sort_by_key(|(key_index, _)| *key_index);
@@ -71,15 +79,29 @@ impl NodeSnapshot {
         lines.into_iter().map(|(_, line)| line).collect()
     }
 
-    /// Divides `requests`, which ascend, into tasks, and estimates their total cost.
-    fn split_requests<'a>(&self, requests: &'a [Request], context: usize) -> (Vec<&'a [Request]>, Cost) {
+    /// Divides `requests`, which ascend, into tasks, and estimates their total cost. `is_located` says that
+    /// the last search has the locators of all their lines.
+    fn split_requests<'a>(
+        &self,
+        requests: &'a [Request],
+        context: usize,
+        is_located: bool,
+    ) -> (Vec<&'a [Request]>, Cost) {
         let (mut tasks, mut start, mut task_cost, mut total_cost) = (Vec::new(), 0, 0, 0);
         for (index, &((file_index, offset), _)) in requests.iter().enumerate() {
             let file = &self.files[file_index];
             let next = requests.get(index + 1).map(|request| request.0).filter(|next| next.0 == file_index);
             let distance = next.map_or(BLOCK_BYTES, |next| (next.1 - offset).min(BLOCK_BYTES));
-            let block_cost =
-                if file.content.generation.is_compressed { COMPRESSED_BLOCK_COST } else { BLOCK_COST };
+            let block_cost = match file.content.generation.is_compressed {
+                true => COMPRESSED_BLOCK_COST,
+                false => {
+                    if is_located {
+                        0
+                    } else {
+                        BLOCK_COST
+                    }
+                }
+            };
             task_cost += block_cost * distance / BLOCK_BYTES + LINE_COST * (2 * context as Cost + 1);
             // A file without an index or checkpoints is read in order.
             if next.is_none() || task_cost >= 2 * block_cost.max(TASK_COST) && is_random_access(file) {
@@ -91,16 +113,31 @@ impl NodeSnapshot {
     }
 
     /// The line of each of `requests` among its neighbours, newest first and with the index of its key.
-    fn read_neighbourhoods(&self, requests: &[Request], context: usize) -> Vec<(usize, Line)> {
+    fn read_neighbourhoods(
+        &self,
+        requests: &[Request],
+        context: usize,
+        search: Option<&LastSearch>,
+    ) -> Vec<(usize, Line)> {
         let mut finder = LocatorFinder::new(self);
         let (mut members, mut locators) = (Vec::new(), Vec::new());
-        for &request in requests {
-            for (file_index, locator) in finder.find_neighbours(request.0, context).into_iter().rev() {
+        for &request @ ((file_index, offset), _) in requests {
+            let mut add_member = |(file_index, locator): (usize, Locator)| {
                 members.push(((file_index, locator.offset), request));
                 locators.push((file_index, locator));
+            };
+            let id = EventId { generation: self.files[file_index].content.generation.id, offset };
+            match search.filter(|_| context == 0).and_then(|search| search.find_locator(id)) {
+                Some(locator) => add_member((file_index, locator.clone())),
+                None => finder
+                    .find_neighbours((file_index, offset), context)
+                    .into_iter()
+                    .rev()
+                    .for_each(add_member),
             }
         }
-        let (positions, lines) = self.read_located_lines(locators, requests);
+        let (positions, lines) =
+            self.read_located_lines(locators, requests, search.map(|search| &search.filter));
         let find_line = |position: Position| positions.binary_search(&position).ok();
         // Without context, no line is needed twice.
         if context == 0 && members.iter().map(|(position, _)| position).eq(&positions) {
@@ -113,17 +150,18 @@ impl NodeSnapshot {
         members.into_iter().filter_map(copy_line).collect()
     }
 
-    /// The distinct lines of `locators` that can be read, and their positions, which ascend.
+    /// The distinct lines of `locators` that can be read, and their positions, which ascend. Those of
+    /// `requests` must match `filter`.
     fn read_located_lines(
         &self,
         mut locators: Vec<(usize, Locator)>,
         requests: &[Request],
+        filter: Option<&Filter>,
     ) -> (Vec<Position>, Vec<Line>) {
         locators.sort_by_key(|(file_index, locator)| (*file_index, locator.offset));
         locators.dedup_by_key(|(file_index, locator)| (*file_index, locator.offset));
         let (mut positions, mut lines) =
             (Vec::with_capacity(locators.len()), Vec::with_capacity(locators.len()));
-        let filter = self.searched_filter.lock().clone();
         for group in locators.chunk_by(|left, right| left.0 == right.0) {
             let (file_index, file) = (group[0].0, &self.files[group[0].0]);
             let locators: Vec<Locator> = group.iter().map(|(_, locator)| locator.clone()).collect();
@@ -131,7 +169,7 @@ impl NodeSnapshot {
             self.read_events(file, &mut reader, &locators, |located| {
                 let position = (file_index, located.locator.offset);
                 let is_key = || requests.binary_search_by_key(&position, |request| request.0).is_ok();
-                if filter.as_ref().is_some_and(|filter| is_mismatch(filter, file, &located)) && is_key() {
+                if filter.is_some_and(|filter| is_mismatch(filter, file, &located)) && is_key() {
                     let cause = format!("the content at offset {} has changed", located.locator.offset);
                     return self.discard_index(file, &ReadError::Damaged(cause));
                 }

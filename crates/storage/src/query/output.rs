@@ -138,10 +138,10 @@ impl<'a> Output<'a> {
             steps,
             resolution: shapes[rows.shapes[row as usize] as usize].attributes.resolution,
         }));
-        if self.plan.decider.predicates.selection.needs_offsets {
+        if self.plan.decider.predicates.selection.needs_locators {
             self.batch
-                .offsets
-                .extend(matches.iter().map(|found| start + u64::from(rows.starts[found.row as usize])));
+                .locators
+                .extend(matches.iter().map(|found| rows.get_locator(found.row as usize, view.block, shapes)));
         }
     }
 }

@@ -4,7 +4,7 @@ use super::NodeSnapshot;
 use super::plan::SegmentPlan;
 use super::predicates::Predicates;
 use super::scan::ScanTask;
-use crate::content::LocatedEvent;
+use crate::content::{LocatedEvent, Locator};
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, TASK_COST};
 use insitu_formats::{Event, fingerprint_trace_id};
@@ -21,7 +21,7 @@ pub struct Selection<'a> {
     pub steps: Vec<(&'a Filter, Window)>,
     /// Only events with a trace ID match.
     pub needs_trace: bool,
-    pub needs_offsets: bool,
+    pub needs_locators: bool,
     pub projection: Projection<'a>,
 }
 
@@ -50,8 +50,8 @@ pub struct Batch {
     pub start_offset: u64,
     /// Fingerprints are valid only if the selection needs a trace.
     pub tuples: Vec<Tuple>,
-    /// Empty unless the selection needs offsets.
-    pub offsets: Vec<u64>,
+    /// Empty unless the selection needs them.
+    pub locators: Vec<Locator>,
     /// The number of matches that each tuple stands for, which is 1 for the tuples past its end.
     pub weights: Vec<u64>,
     /// The projection's values, match by match.
@@ -96,11 +96,11 @@ pub enum Demand {
 impl<'a> Selection<'a> {
     pub fn from_steps(steps: &'a [StepScan], projection: Projection<'a>) -> Selection<'a> {
         let steps = steps.iter().map(|step| (&step.filter, step.window)).collect();
-        Selection { steps, needs_trace: true, needs_offsets: false, projection }
+        Selection { steps, needs_trace: true, needs_locators: false, projection }
     }
 
     pub fn from_filter(filter: &'a Filter, window: Window, projection: Projection<'a>) -> Selection<'a> {
-        Selection { steps: vec![(filter, window)], needs_trace: false, needs_offsets: false, projection }
+        Selection { steps: vec![(filter, window)], needs_trace: false, needs_locators: false, projection }
     }
 
     /// The smallest window that contains those of all steps.
@@ -176,7 +176,7 @@ impl Batch {
     pub fn flush(&mut self, file: &LogFile, sink: &dyn Sink) -> ControlFlow<()> {
         let flow = if self.tuples.is_empty() { ControlFlow::Continue(()) } else { sink.accept(file, self) };
         self.tuples.clear();
-        self.offsets.clear();
+        self.locators.clear();
         self.weights.clear();
         self.values.clear();
         flow
@@ -250,7 +250,7 @@ impl NodeSnapshot {
                     steps,
                     resolution: locator.resolution,
                 });
-                batch.offsets.extend(selection.needs_offsets.then_some(locator.offset));
+                batch.locators.extend(selection.needs_locators.then_some(locator));
                 selection.projection.add_values(located.event, source, &mut batch.values);
             }
             ControlFlow::Continue(())

@@ -1,13 +1,13 @@
 //! What each kind of query does with its matches.
 
+use super::search::FoundEvent;
 use super::select::{Batch, Demand, NAME_SEPARATOR, Projection, Sink};
 use crate::layout::LogFile;
 use crate::pool::{Cost, TASK_COST};
 use insitu_query::Micros;
 use insitu_query::aggregate::{Aggregate, AggregateSpec};
 use insitu_query::number::Number;
-use insitu_query::record::{EventId, LineKey};
-use insitu_query::store::{FoundLines, LineSearch, MAX_RUN_TUPLES, StepCounts, TupleRun};
+use insitu_query::store::{LineSearch, MAX_RUN_TUPLES, StepCounts, TupleRun};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::cmp::Reverse;
@@ -120,13 +120,13 @@ fn visit_runs(
     ControlFlow::Continue(())
 }
 
-/// Counts matches and keeps the keys of the newest.
+/// Counts matches and keeps the newest.
 pub struct NewestSink<'a> {
     search: &'a LineSearch<'a>,
     node: &'a str,
     count: AtomicU64,
     /// In no order, and up to a quarter more than the limit.
-    newest: Mutex<Vec<Reverse<(Micros, EventId)>>>,
+    newest: Mutex<Vec<FoundEvent>>,
     /// No older event can be among the newest.
     min_time: AtomicI64,
 }
@@ -137,14 +137,12 @@ impl<'a> NewestSink<'a> {
         NewestSink { search, node, count: AtomicU64::new(0), newest: Mutex::default(), min_time }
     }
 
-    pub fn into_found_lines(self) -> FoundLines {
+    /// The count, and the newest events in descending order.
+    pub fn into_events(self) -> (u64, Vec<FoundEvent>) {
         let mut newest = self.newest.into_inner();
-        newest.sort_unstable();
-        let newest = newest.into_iter().take(self.search.limit);
-        FoundLines {
-            count: if self.search.needs_count { self.count.into_inner() } else { 0 },
-            keys: newest.map(|Reverse((time, id))| LineKey { time, node: self.node.into(), id }).collect(),
-        }
+        newest.sort_unstable_by_key(|event| Reverse(event.get_sort_key()));
+        newest.truncate(self.search.limit);
+        (if self.search.needs_count { self.count.into_inner() } else { 0 }, newest)
     }
 }
 
@@ -153,16 +151,21 @@ impl Sink for NewestSink<'_> {
         self.count.fetch_add(batch.tuples.len() as u64, Ordering::Relaxed);
         let (mut newest, &LineSearch { limit, before, .. }) = (self.newest.lock(), self.search);
         let min_time = self.min_time.load(Ordering::Relaxed);
-        for (tuple, &offset) in batch.tuples.iter().zip(&batch.offsets).rev() {
-            let (time, id) = (tuple.time, EventId { generation: file.content.generation.id, offset });
-            let is_on_page =
-                |before: &LineKey| (time, self.node, id) < (before.time, before.node.as_str(), before.id);
-            if time >= min_time && before.is_none_or(is_on_page) {
-                newest.push(Reverse((time, id)));
+        for locator in batch.locators.drain(..).rev().filter(|locator| locator.time >= min_time) {
+            let event = FoundEvent { generation: file.content.generation.id, locator };
+            let (time, id) = event.get_sort_key();
+            if before
+                .is_none_or(|before| (time, self.node, id) < (before.time, before.node.as_str(), before.id))
+            {
+                newest.push(event);
             }
         }
         if limit > 0 && newest.len() >= limit.saturating_add(limit / 4) {
-            let (_, &mut Reverse((time, _)), _) = newest.select_nth_unstable(limit - 1);
+            let time = newest
+                .select_nth_unstable_by_key(limit - 1, |event| Reverse(event.get_sort_key()))
+                .1
+                .locator
+                .time;
             self.min_time.store(time, Ordering::Relaxed);
             newest.truncate(limit);
         }

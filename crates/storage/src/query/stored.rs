@@ -97,7 +97,7 @@ impl SegmentPlan<'_> {
         let (selection, block) = (self.decider.predicates.selection, &self.blocks[task.block]);
         !task.stored.is_empty()
             && task.unknown_count == 0
-            && !selection.needs_offsets
+            && !selection.needs_locators
             && selection.projection.is_empty()
             && !block.times.uses_modified
             && block.start.offset >= task.file.visible_start

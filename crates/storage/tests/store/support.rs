@@ -171,6 +171,11 @@ pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
         steps.map(|(filter, &window)| StepScan { filter: parse_filter(filter).unwrap(), window }).collect();
     let StepScan { filter, window } = &steps[0];
     let (count, keys) = find_lines(&*snapshot, &query.filters[0], *window, 6);
+    // The search has left the locators of these lines, and the index gives those of lines with context.
+    let mut lines = snapshot.read_lines(&keys, 0);
+    let lines_in_context = snapshot.read_lines(&keys, 2);
+    assert!(lines.iter().eq(lines_in_context.iter().filter(|line| !line.is_context)), "{:?}", query.filters);
+    lines.extend(lines_in_context);
     let search = LineSearch { filter, window: *window, limit: 5, before: keys.last(), needs_count: false };
     let step_counts = snapshot.count_steps(&steps, 0).counts;
     let tuples = [None, Some(query.field.as_str())].map(|group_by| read_tuples(&*snapshot, &steps, group_by));
@@ -196,7 +201,7 @@ pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
         trace_lines.lock().extend(lines);
         ControlFlow::Continue(())
     });
-    let (mut lines, mut trace_lines) = (snapshot.read_lines(&keys, 2), trace_lines.into_inner());
+    let mut trace_lines = trace_lines.into_inner();
     trace_lines.sort_by_key(|(_, line)| (line.stream, line.position));
     lines.iter_mut().chain(trace_lines.iter_mut().map(|(_, line)| line)).for_each(normalize_paths);
     let specs = [
