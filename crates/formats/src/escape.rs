@@ -42,6 +42,16 @@ pub fn unescape<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
     if has_color { strip_color(&output[..length], arena) } else { &output[..length] }
 }
 
+/// Decodes a value of RFC 5424's structured data, in which only `"`, `\` and `]` are escaped.
+pub fn unescape_syslog_parameter<'a>(mut text: &[u8], arena: &'a Bump) -> &'a [u8] {
+    let mut output = bumpalo::collections::Vec::with_capacity_in(text.len(), arena);
+    while let [b'\\', byte @ (b'"' | b'\\' | b']'), rest @ ..] | [byte, rest @ ..] = text {
+        output.push(*byte);
+        text = rest;
+    }
+    output.into_bump_slice()
+}
+
 /// Not inlined, so that the compiler does not merge the copy of fixed length into it.
 #[inline(never)]
 fn copy_run(run: &[u8], output: &mut [u8]) {

@@ -5,6 +5,7 @@ use crate::links::LinkChain;
 use crate::names::{self, NameRank};
 use crate::pattern::{Component, Pattern};
 use crate::stamp::Stamp;
+use crate::stream::FileOrder;
 use foldhash::{HashMap, HashSet};
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
@@ -51,13 +52,16 @@ impl StreamFiles {
         self.members.iter().any(|member| member.rank == NameRank::Live)
     }
 
-    /// Names such as `worker.1.log` and `worker.2.log`, without a `worker.log`, may be those of two writers.
-    pub fn may_have_several_writers(&self) -> bool {
-        !self.has_live_file()
-            && self.members.iter().any(|member| {
-                matches!(member.rank, NameRank::Numbered(_))
-                    && names::strip_log_extension(member.get_name()).is_some()
-            })
+    pub fn get_file_order(&self) -> FileOrder {
+        let may_name_writer = |member: &Member| {
+            matches!(member.rank, NameRank::Numbered(_))
+                && names::strip_log_extension(member.get_name()).is_some()
+        };
+        match self.members.iter().any(may_name_writer) {
+            false => FileOrder::Sequential,
+            true if self.has_live_file() => FileOrder::SequentialUnlessOverlapping,
+            true => FileOrder::Unknown,
+        }
     }
 }
 

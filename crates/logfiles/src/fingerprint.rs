@@ -35,6 +35,8 @@ pub(crate) struct Fingerprint {
     /// The hash of `PREFIX_LENGTH` bytes from `start`, if there are that many.
     pub prefix_hash: Option<u64>,
     pub is_binary: bool,
+    /// Lines end in a lone CR, which readers return as LF.
+    pub has_cr_line_ends: bool,
     /// Set once a compressed file has been read to its end.
     pub decoded_end: Arc<Mutex<Option<DecodedEnd>>>,
     /// Marks that the content is known to have. Shared with the fingerprints of the same file as it grows.
@@ -96,6 +98,7 @@ impl Fingerprint {
             head: head.into(),
             prefix_hash: (prefix.len() == PREFIX_LENGTH).then(|| xxh3_64(&prefix)),
             is_binary: is_binary(&prefix),
+            has_cr_line_ends: has_cr_line_ends(&prefix),
             decoded_end,
             marks,
             trailer_length: read_trailer_length(file, stamp.size, compression)?,
@@ -225,8 +228,9 @@ impl Fingerprint {
 /// The length of `head` up to the end of its first line with a time of day or an epoch time. Up to there, two
 /// generations of a stream can be equal without being copies.
 pub(crate) fn find_timed_line_end(head: &[u8]) -> Option<usize> {
-    static TIMED_LINE: LazyLock<Regex> =
-        LazyLock::new(|| Regex::new(r"(?-u)(?:\d\d:\d\d:\d\d|\d{10}).*\n?").expect("the pattern is valid"));
+    static TIMED_LINE: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?-u)(?:\d\d:\d\d:\d\d|\d{10})[^\r\n]*\r?\n?").expect("the pattern is valid")
+    });
     TIMED_LINE.find(head).map(|line| line.end())
 }
 
@@ -296,4 +300,13 @@ fn is_binary(prefix: &[u8]) -> bool {
     let sample = &prefix[..prefix.len().min(SAMPLE_LENGTH)];
     let run_count = sample.windows(2).filter(|pair| pair[1] == 0 && !matches!(pair[0], 0 | b'\n')).count();
     run_count > MAX_NUL_RUN_COUNT
+}
+
+/// Whether CRs divide the text before the first LF into several parts with a time, or that text fills the prefix.
+/// A progress bar does neither. Growth changes the result only while the file has no LF, and so no final event.
+fn has_cr_line_ends(prefix: &[u8]) -> bool {
+    let first_line = &prefix[..memchr::memchr(b'\n', prefix).unwrap_or(prefix.len())];
+    let parts = first_line.split(|&byte| byte == b'\r');
+    first_line.trim_ascii_end().contains(&b'\r')
+        && (first_line.len() == PREFIX_LENGTH || parts.filter_map(find_timed_line_end).nth(1).is_some())
 }

@@ -37,7 +37,10 @@ impl ContentReader {
         match self.call_cursor(|cursor| cursor.read_at(offset, buffer))? {
             // copytruncate destroys what is written between its copy and its truncation.
             0 if length.is_some() => Err(ReadError::Gone),
-            count => Ok(count),
+            count => {
+                self.translate_line_ends(&mut buffer[..count]);
+                Ok(count)
+            }
         }
     }
 
@@ -49,7 +52,16 @@ impl ContentReader {
         buffer: &mut [u8],
         report_progress: &dyn Fn(),
     ) -> Result<(), ReadError> {
-        self.call_cursor(|cursor| cursor.read_ranges(ranges, buffer, report_progress))
+        self.call_cursor(|cursor| cursor.read_ranges(ranges, buffer, report_progress))?;
+        self.translate_line_ends(buffer);
+        Ok(())
+    }
+
+    /// Replaces each CR with LF if the file's lines end in a lone CR, which keeps all offsets.
+    fn translate_line_ends(&self, bytes: &mut [u8]) {
+        if self.listed.fingerprint.has_cr_line_ends {
+            bytes.iter_mut().filter(|byte| **byte == b'\r').for_each(|byte| *byte = b'\n');
+        }
     }
 
     /// Marks the content before `offset`. Cheap just after a read that passed `offset`.

@@ -31,8 +31,17 @@ pub struct Stream {
     /// Oldest first as far as names tell. Loggers differ in how they number files, so a caller that can parse
     /// the content sorts them, stably, by the time of their first event.
     pub generations: Vec<Arc<Generation>>,
-    /// The files may be written at the same time, so only timestamps order the events of two of them.
-    pub may_have_several_writers: bool,
+    pub file_order: FileOrder,
+}
+
+/// What the names of a stream's files say about whether they were written one after the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileOrder {
+    Sequential,
+    /// `worker.1.log` beside `worker.log` is a rotation, unless their times show two writers.
+    SequentialUnlessOverlapping,
+    /// `worker.1.log` and `worker.2.log`, without a `worker.log`, may have two writers.
+    Unknown,
 }
 
 impl Stream {
@@ -193,7 +202,7 @@ impl StreamState {
             source_index: files.source_index,
             path: files.path.clone(),
             generations,
-            may_have_several_writers: files.may_have_several_writers(),
+            file_order: files.get_file_order(),
         }
     }
 

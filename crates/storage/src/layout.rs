@@ -6,11 +6,13 @@ use crate::content::{Content, Continuation, Cursor, EventStream, Stage};
 use crate::index::segment::Segment;
 use crate::index::trace_directory::TraceDirectory;
 use crate::index::{ExtentRef, SegmentSet};
+use crate::overlap::has_overlap;
 use crate::scan_cache::{HEAD_BYTES, Head, ScanCache};
 use crate::store::Shared;
 use foldhash::HashMap;
 use insitu_formats::Micros;
-use insitu_logfiles::{Generation, Listing, ReadError, Stream};
+use insitu_formats::limits::MAX_FRAME_BYTES;
+use insitu_logfiles::{FileOrder, Generation, Listing, ReadError, Stream};
 use insitu_query::filter::SourceFields;
 use insitu_query::store::Work;
 use insitu_query::time::{MINUTE, Window, get_current_time};
@@ -37,6 +39,8 @@ pub struct LogFile {
     index: u32,
     /// The number of older generations in the stream.
     rank: u64,
+    /// The times of the stream's files overlap, so they have several writers.
+    pub is_concurrent: bool,
     pub head: Head,
     /// Events before this offset are part of the previous generation's last frame.
     pub visible_start: u64,
@@ -97,7 +101,8 @@ impl LogFile {
 
     /// Equal for the files whose events are ordered by their position.
     pub fn get_ordered_stream(&self) -> u32 {
-        if self.get_stream().may_have_several_writers { self.index } else { self.index - self.rank as u32 }
+        let is_ordered = !self.is_concurrent && self.get_stream().file_order != FileOrder::Unknown;
+        if is_ordered { self.index - self.rank as u32 } else { self.index }
     }
 
     /// The position of `offset` in the whole stream.
@@ -169,14 +174,18 @@ impl Layout {
                     listing: listing.clone(),
                     index: 0,
                     rank: 0,
+                    is_concurrent: false,
                     oldest_scanned_time: AtomicI64::new(Micros::MAX),
                     fields: OnceLock::new(),
                 });
             }
             // The sort is stable, so names decide between equal times.
             files[first_index..].sort_by_key(LogFile::get_age_key);
+            let is_concurrent = stream.file_order != FileOrder::Sequential
+                && has_overlap(&files[first_index..], &shared.scan_cache, work);
             for (rank, file) in files[first_index..].iter_mut().enumerate() {
                 (file.index, file.rank) = ((first_index + rank) as u32, rank as u64);
+                file.is_concurrent = is_concurrent;
             }
         }
         Layout { time, listing, files }
@@ -208,7 +217,7 @@ impl Layout {
         for index in 1..self.files.len() {
             let (older, newer) = self.files.split_at_mut(index);
             let (owner, file) = (&mut older[owner_index], &mut newer[0]);
-            if file.head.could_continue && file.stream_index == owner.stream_index {
+            if file.head.could_continue && file.stream_index == owner.stream_index && !file.is_concurrent {
                 // A read error becomes a gap when the file is scanned.
                 let _ = join_continuation(scan_cache, owner, file, work);
             }
@@ -287,8 +296,8 @@ fn join_continuation(
         start = chunk.end;
     }
     let (frame_offset, frame) = read_last_frame(EventStream::new(&owner.content, work, start, None))?;
-    let head = file.content.open_reader(work).read_prefix(generation.start, HEAD_BYTES)?;
-    let length = owner.content.source.format.measure_continuation(Some(&frame), &head);
+    let bytes = read_continuation(&file.content, &frame, work)?;
+    let length = bytes.len();
     if length == 0 || frame.is_empty() {
         scan_cache.set_unrelated(&owner.content.generation, generation);
         return Ok(());
@@ -298,12 +307,27 @@ fn join_continuation(
             .into()
     };
     let continuation = Arc::make_mut(owner.content.continuation.get_or_insert_with(empty));
-    continuation.bytes.extend_from_slice(&head[..length]);
+    continuation.bytes.extend_from_slice(&bytes);
     continuation.origins.push((generation.clone(), length as u64));
     owner.parts.truncate(part_count);
     owner.parts.push(tail);
     file.visible_start += length as u64;
     Ok(())
+}
+
+/// The first lines of `content` that continue `frame`.
+fn read_continuation(content: &Content, frame: &[u8], work: &Arc<Work>) -> Result<Vec<u8>, ReadError> {
+    let (mut reader, mut max_length) = (content.open_reader(work), HEAD_BYTES);
+    loop {
+        let mut head = reader.read_prefix(content.generation.start, max_length)?;
+        let length = content.source.format.measure_continuation(Some(frame), &head);
+        let has_next_line = head[length..].trim_ascii_start().contains(&b'\n');
+        if has_next_line || head.len() < max_length || max_length >= MAX_FRAME_BYTES {
+            head.truncate(length);
+            return Ok(head);
+        }
+        max_length *= 4;
+    }
 }
 
 /// The offset and bytes of the last frame, with the continuation that it has so far.

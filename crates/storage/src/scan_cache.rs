@@ -15,7 +15,7 @@ use std::sync::Arc;
 const CHUNK_BYTES: u64 = 2 << 20;
 /// A shorter tail of a plain file is parsed again, so that a slow log does not get a chunk per query.
 const MIN_CHUNK_BYTES: u64 = 64 << 10;
-/// The longest continuation of a frame in the next generation that is joined to it.
+/// The most bytes that a [`Head`] is derived from.
 pub const HEAD_BYTES: usize = 256 << 10;
 
 /// What the first bytes of a generation say about its position in the stream.
@@ -69,7 +69,8 @@ impl Head {
             first_time,
             order_times: times.last().map(|&latest| [times[times.len() / 2], latest]),
             is_date_assumed: has_assumed_start && first_time.is_some(),
-            could_continue: content.source.format.measure_continuation(None, bytes) > 0,
+            could_continue: content.source.format.measure_continuation(None, bytes) > 0
+                || (bytes.len() == HEAD_BYTES && !bytes.contains(&b'\n')),
             is_final: bytes.len() == max_length,
         }
     }
@@ -103,6 +104,8 @@ struct Entry {
     generation: Arc<Generation>,
     head: Option<Head>,
     assumed_start: Option<Micros>,
+    /// Set once the end of `generation` has been read.
+    tail_time: Option<Option<Micros>>,
     /// The ID and length of a generation whose last frame does not continue in this one.
     unrelated_predecessor: Option<(u64, Option<u64>)>,
     /// By start offset.
@@ -134,6 +137,7 @@ impl ScanCache {
             generation: generation.clone(),
             head: None,
             assumed_start: None,
+            tail_time: None,
             unrelated_predecessor: None,
             chunks: BTreeMap::new(),
         };
@@ -146,6 +150,7 @@ impl ScanCache {
                 entry.unrelated_predecessor = None;
             }
             entry.generation = generation.clone();
+            entry.tail_time = None;
             entry.head = entry.head.filter(|head| head.is_final);
             entry.chunks.retain(|_, chunk| is_listed(&&*chunk));
         }
@@ -159,6 +164,20 @@ impl ScanCache {
         let head = Head::read(content, work)?;
         self.access(&content.generation, |entry| entry.head = Some(head));
         Ok(head)
+    }
+
+    /// Calls `read_time` once for each length of `generation`. A read error becomes a gap when the file is scanned.
+    pub fn get_tail_time(
+        &self,
+        generation: &Arc<Generation>,
+        read_time: impl FnOnce() -> Result<Option<Micros>, ReadError>,
+    ) -> Option<Micros> {
+        if let Some(time) = self.access(generation, |entry| entry.tail_time) {
+            return time;
+        }
+        let time = read_time().ok()?;
+        self.access(generation, |entry| entry.tail_time = Some(time));
+        time
     }
 
     pub fn get_assumed_start(&self, generation: &Arc<Generation>) -> Option<Micros> {

@@ -1,6 +1,6 @@
 //! Finds `key=value` pairs and labelled IDs in free text. All are derived fields.
 
-use crate::Role;
+use crate::escape::unescape_syslog_parameter;
 use crate::fields::name_table::{Key, KeySyntax, NameId};
 use crate::fields::names::{Meaning, priority};
 use crate::fields::predicted::{self, Position};
@@ -11,6 +11,7 @@ use crate::scan::{
 use crate::structured::json_scanner::Scalar;
 use crate::structured::logfmt::KEY_PUNCTUATION;
 use crate::trace_id::is_uuid;
+use crate::{LineFormat, Role};
 
 use std::ops::Range;
 
@@ -125,7 +126,16 @@ fn add_pair<'a>(record: &mut Record<'a>, key: Key<'a>, text: &'a [u8], equals: u
             (Scalar { text: value, has_escape: false }, equals + 1 + value.len())
         }
     };
-    record.add(key.name, value.decode(record.arena), !value.has_escape, key.meaning);
+    // Of the quoted values in a syslog line, only those of its structured data escape a bracket.
+    let is_parameter = value.has_escape
+        && record.format == LineFormat::Syslog
+        && memchr::memmem::find(value.text, br"\]").is_some();
+    let decoded = if is_parameter {
+        unescape_syslog_parameter(value.text, record.arena)
+    } else {
+        value.decode(record.arena)
+    };
+    record.add(key.name, decoded, !value.has_escape, key.meaning);
     Some(end)
 }
 

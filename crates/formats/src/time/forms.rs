@@ -189,6 +189,10 @@ impl Cursor<'_> {
         }
         let date = self.take_date_starting_with_number()?;
         self.take_any(b"Tt:._-\t").map(drop).or_else(|| self.take_gap())?;
+        // Erlang writes `5-Mar-2024::10:00:00`.
+        if self.text[self.index - 1] == b':' {
+            self.take_any(b":");
+        }
         // Gin writes `2024/01/02 - 15:04:05`.
         self.attempt(|cursor| cursor.take_any(b"-").and(cursor.take_gap()));
         self.take_time(date)

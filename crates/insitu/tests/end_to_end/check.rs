@@ -76,3 +76,9 @@ fn each_cause_of_an_unsearchable_source_is_named() {
     assert_output(run_check(&files, &["."]), 0, &["app.log", "plain.log"]);
     assert_output(run_check(&files, &[]), 2, &["PATH"]);
 }
+
+#[test]
+fn lines_that_end_in_a_lone_carriage_return_are_counted() {
+    let log = JSON_LINE.replace('\n', "\r").repeat(3);
+    assert_output(run_check(&[("app.log", &log)], &["app.log"]), 0, &["3 events: timestamp 100%"]);
+}

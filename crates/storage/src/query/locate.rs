@@ -155,7 +155,9 @@ impl<'a> LocatorFinder<'a> {
         }
         let files = &self.snapshot.files;
         let next_file_index = file_index.checked_add_signed(step)?;
-        if files.get(next_file_index)?.stream_index != files[file_index].stream_index {
+        if files.get(next_file_index)?.stream_index != files[file_index].stream_index
+            || files[file_index].is_concurrent
+        {
             return None;
         }
         Some((

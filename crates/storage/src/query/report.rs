@@ -124,7 +124,7 @@ impl NodeSnapshot {
                 0 => String::new(),
                 count => format!(" and {count} more files"),
             };
-            format!("events without a timestamp in {path}{others} take the file's modification time")
+            format!("events without a recognised timestamp in {path}{others} take the file's modification time; see `insitu check`")
         });
         let notices = notice.into_iter().chain(self.findings.lock().notices.clone()).collect();
         SnapshotReport { snapshot_time: self.time, gaps, notices }

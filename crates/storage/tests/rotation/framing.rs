@@ -198,3 +198,40 @@ fn cri_pieces_join_around_a_line_of_the_other_output() {
         assert_one_event(&search_pieces(&pieces, boundary, "unrelated"), between.trim_end().as_bytes());
     }
 }
+
+#[test]
+fn lines_that_end_in_a_lone_carriage_return_are_events() {
+    let line = format!("2027-01-07T10:01:00Z ERROR declined trace_id={TRACE_ID}");
+    let to_carriage_returns = |bytes| String::from_utf8(bytes).unwrap().replace('\n', "\r");
+    let pieces = [
+        "2027-01-07T09:00:00Z INFO started\r".to_owned(),
+        format!("{}{line}\r", to_carriage_returns(generate_filler(0))),
+        to_carriage_returns(generate_filler(2)),
+    ];
+    let pieces = pieces.each_ref().map(String::as_bytes);
+    for boundary in [Boundary::Append, Boundary::CompressedRotation] {
+        let lines = search_pieces(&pieces, boundary, &format!("level:error trace_id:{TRACE_ID}"));
+        assert_one_event(&lines, line.as_bytes());
+        assert_eq!(search_pieces(&pieces, boundary, "filler").len(), 6000);
+    }
+}
+
+#[test]
+fn carriage_returns_of_a_progress_bar_end_no_line() {
+    let line = b"2027-01-07T09:00:00Z INFO download 10%\r50%\r100%";
+    let content = [&line[..], b"\n", &generate_filler(0)].concat();
+    assert_one_event(&search_pieces(&[&content], Boundary::Append, "download"), line);
+}
+
+#[test]
+fn long_continuation_in_the_next_file_is_joined() {
+    let head = "2027-01-07 10:01:00,000 ERROR charge failed\n";
+    let many_lines = "\tat com.freight.Pool.get(Pool.java:7)\n".repeat(20_000);
+    let one_line = format!("\tpayload {}\n", "0123456789 ".repeat(60_000));
+    for body in [many_lines, one_line] {
+        let continuation = body + "Caused by: java.net.SocketTimeoutException\n";
+        let pieces = [head.as_bytes(), &[continuation.as_bytes(), &generate_filler(2)].concat()];
+        let lines = search_pieces(&pieces, Boundary::Rotation, "not filler");
+        assert_one_event(&lines, [head, &continuation].concat().trim_end().as_bytes());
+    }
+}

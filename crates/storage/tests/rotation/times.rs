@@ -116,3 +116,48 @@ fn one_time_of_day_among_lines_without_a_time_dates_none_of_them() {
     set_modified(&path, MIDNIGHT + 12 * HOUR);
     check_times(&mut node, &[MIDNIGHT + 12 * HOUR; 3]);
 }
+
+/// Checks whether positions order the events of `worker.1.log` and `worker.log`, which have the given seconds.
+fn check_one_writer(numbered_seconds: &[u32], live_seconds: &[u32], expected: bool) {
+    for is_indexed in [false, true] {
+        let mut node = Node::new(is_indexed);
+        for (name, seconds) in [("worker.1.log", numbered_seconds), ("worker.log", live_seconds)] {
+            for second in seconds {
+                let line = format!("2024-03-05T00:00:{second:02}Z INFO written to /{name}\n");
+                append(&node.get_log_path(name), line.repeat(500).as_bytes());
+                set_modified(&node.get_log_path(name), MIDNIGHT + DAY);
+                node.wait_until_indexed();
+                search_lines(&*node.open_snapshot(), "absent", Window::ALL);
+            }
+        }
+        let (_, lines) = search_lines(&*node.open_snapshot(), "*", Window::ALL);
+        assert_eq!(lines.iter().all(|line| line.stream == lines[0].stream), expected);
+        for line in lines {
+            let name = line.content.get_path().rsplit('/').next().unwrap();
+            assert!(line.content.get_text().ends_with(format!("/{name}").as_bytes()), "{line:?}");
+        }
+    }
+}
+
+#[test]
+fn numbered_file_is_a_rotation_only_if_its_times_precede_those_of_the_live_file() {
+    check_one_writer(&[10, 12], &[12, 14], true);
+    check_one_writer(&[10, 13], &[12, 14], false);
+    check_one_writer(&[20, 21], &[12, 14], false);
+}
+
+#[test]
+fn unrecognised_timestamps_have_a_notice_that_names_the_file() {
+    for is_indexed in [false, true] {
+        let mut node = Node::new(is_indexed);
+        let path = node.get_log_path("a.log");
+        append(&path, "10:06AM INF order placed\n".repeat(5000).as_bytes());
+        set_modified(&path, MIDNIGHT);
+        node.wait_until_indexed();
+        let snapshot = node.open_snapshot();
+        assert_eq!(search_lines(&*snapshot, "placed", Window::ALL).0, 5000);
+        let notices = snapshot.get_report(Window::ALL).notices;
+        let expected = format!("without a recognised timestamp in {}", path.display());
+        assert!(notices.iter().any(|notice| notice.contains(&expected)), "{notices:?}");
+    }
+}
