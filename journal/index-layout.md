@@ -78,3 +78,30 @@ Bytes per event, when numeric columns could take half of the optional budget (no
 
 Fingerprints are half of the index. With one line per trace they alone are 4.9% of the log, and they are kept: without
 them every step of a pattern would scan.
+
+## Outliers in packed columns
+
+The index was 3.7% of plain JSON logs and 4.1% over 7 days of gzip files. A group of 128 values was as wide as its largest, which is nearly always a slow
+request or a late event. A simulation on 12 MB of the checkout service gave these bits per event, without group headers:
+
+| Column | Plain | Exceptions in whole bytes | Exceptions bit-packed | A bitmap of exceptions | Entropy |
+| --- | --- | --- | --- | --- | --- |
+| Trace distance | 9.06 | 6.09 | 5.99 | 5.45 | 3.82 |
+| Time | 12.25 | 11.64 | 11.40 | 11.54 | 10.78 |
+| `duration_ms` | 3.84 | 2.19 | 2.17 | 2.40 | 2.01 |
+| `tenant` | 6.51 | 6.50 | 6.47 | 5.85 | 4.97 |
+
+Whole bytes were built: they need the fewest steps to decode, and groups stay independent. The values after the last full group became a short group, where
+they had been varints. I expected 3.4% for checkout and got 3.53%, from 3.69%: the simulation left out the headers, and the encoder stops at about a fifth of a
+group's values as exceptions. Encoding takes 66 instructions a line instead of 28.
+
+| Service | Numbers | Starts | Shapes | Times | Traces | Trace directory | Word directory | Lists | Share of the log |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| checkout | 1.17 | 0.28 | 0.53 | 1.46 | 3.56 | 0.97 | 1.46 | 0.07 | 3.53% |
+| gateway | 0.74 | 0.28 | 0.28 | 1.44 | 3.58 | 0.96 | 0.54 | 0.05 | 3.33% |
+| payment | 1.13 | 0.40 | 0.42 | 1.46 | 3.47 | 0.95 | 0.81 | 0.20 | 3.91% |
+| inventory | 1.73 | 0.40 | 0.90 | 0.26 | 3.08 | 0.96 | 0.63 | 0.06 | 3.59% |
+
+What is left is mostly random bits. Three further savings were rejected because each costs answers or query time: 56-bit fingerprints (an 8% chance of a
+collision among 108 million IDs), shorter word keys (false blocks of 1 MB), and no directory entries for numbers that have a column (a search for one order
+number would read every block's column). Sorting choices by frequency would save 0.2 bits.

@@ -3,6 +3,8 @@
 **Problem.** A backfill should do 400 MB/s per core (250 for gzip) within 256 MB. With 32 threads it took over 500 MB. A long file
 was indexed oldest first, and a query's first scan of it used one thread.
 
+[line-skeletons.md](line-skeletons.md) has the later change of design.
+
 ## Method
 
 A 32-core VM at a load average of 40 to 125, without hardware counters. One binary on one input gave 217 to 368 MB/s in 25 runs, so

@@ -7,7 +7,7 @@ use crate::framing::envelope::Envelope;
 use crate::framing::frame::{Frame, Framer, Piece};
 use crate::framing::line::{Line, decode_text, trim_line};
 use crate::framing::stack_trace;
-use crate::skeleton::SkeletonCache;
+use crate::skeleton::{Effort, SkeletonCache};
 use crate::structured::otlp;
 use crate::time::clock::{Clock, ReadState};
 use crate::{Event, Format, Micros, Skeleton, TimeSource, parse};
@@ -59,9 +59,9 @@ impl EventReader {
         self.read_frames(bytes, is_end, &mut visit)
     }
 
-    /// Lets the reader keep skeletons of about `capacity_bytes`, which pays for long input with many kinds of line.
-    pub fn set_skeleton_capacity(&mut self, capacity_bytes: usize) {
-        self.skeletons.table.capacity_bytes = capacity_bytes;
+    /// Makes the reader create skeletons sooner and keep more, for a consumer that reuses its own work by them.
+    pub fn prefer_skeletons(&mut self) {
+        self.skeletons.table.effort = Effort::HIGH;
     }
 
     /// The state after the last frame that was read.

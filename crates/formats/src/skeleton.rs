@@ -10,7 +10,7 @@ mod bounds;
 mod cache;
 mod variation;
 
-pub use cache::SkeletonCache;
+pub use cache::{Effort, SkeletonCache};
 
 use crate::fields::canonical::Canonical;
 use crate::fields::names::priority;
@@ -50,12 +50,14 @@ pub struct Skeleton {
     fields: Box<[FieldPattern]>,
     format: LineFormat,
     level: Option<Level>,
-    /// The message, the service, and the trace, span and parent span IDs.
-    canonical_ranges: [Option<Range<usize>>; 5],
+    canonical_ranges: CanonicalRanges,
     /// For plain text: the length of the first line, and the form of its header's timestamp.
     header: Option<(usize, Option<TimeForm>)>,
     time_origin: TimeOrigin,
 }
+
+/// The message, the service, and the trace, span and parent span IDs.
+type CanonicalRanges = [Option<Range<usize>>; 5];
 
 struct FieldPattern {
     name: Box<[u8]>,
@@ -98,6 +100,18 @@ fn locate(text: &[u8], part: &[u8]) -> Option<Range<usize>> {
     (start < text.len()).then(|| start..start + part.len())
 }
 
+/// Returns `None` if a value is not in `text`, as for an ID that is spelled in another way than it is logged.
+fn locate_canonical_values(canonical: &Canonical<'_>, text: &[u8]) -> Option<CanonicalRanges> {
+    let Canonical { message, service, trace_id, span_id, parent_span_id, .. } = *canonical;
+    let mut ranges = CanonicalRanges::default();
+    for (range, value) in ranges.iter_mut().zip([message, service, trace_id, span_id, parent_span_id]) {
+        if let Some(value) = value {
+            *range = Some(locate(text, value)?);
+        }
+    }
+    Some(ranges)
+}
+
 /// The number of fields that `record` has before its text is parsed, unless they can affect that parse in more
 /// ways than by supplying the time.
 #[inline]
@@ -135,28 +149,16 @@ impl Skeleton {
             }
             LineFormat::Journal | LineFormat::Otlp | LineFormat::Regex => return None,
         };
+        let canonical_ranges = locate_canonical_values(&canonical, text)?;
         let ranges: Vec<Range<usize>> =
             fields.iter().map(|field| locate(text, field.value)).collect::<Option<_>>()?;
         let variation = Variation::find(text, format, fields, &ranges)?;
-        let find_supplier = |role| fields.iter().zip(&ranges).find(|(field, _)| field.role == role);
-        let time_origin = match (find_supplier(Role::Time), &header) {
+        let time_field = fields.iter().zip(&ranges).find(|(field, _)| field.role == Role::Time);
+        let time_origin = match (time_field, &header) {
             (None, _) => TimeOrigin::OutsideText,
             (Some((field, _)), Some(_)) if field.name.is_empty() && !field.is_derived => TimeOrigin::Header,
             (Some((_, range)), _) => TimeOrigin::Value(range.clone()),
         };
-        let Canonical { message, service, trace_id, span_id, parent_span_id, .. } = canonical;
-        let values = [message, service, trace_id, span_id, parent_span_id];
-        let canonical_ranges =
-            [Role::Message, Role::Service, Role::TraceId, Role::SpanId, Role::ParentSpanId]
-                .map(|role| find_supplier(role).map(|(_, range)| range.clone()));
-        // An ID that is spelled in another way than it is logged has no range.
-        if !values
-            .iter()
-            .zip(&canonical_ranges)
-            .all(|(value, range)| *value == range.clone().map(|range| &text[range]))
-        {
-            return None;
-        }
         let create_pattern = |(field, range): (&Field<'_>, Range<usize>)| FieldPattern {
             name: field.name.into(),
             value: range.start as u16..range.end as u16,

@@ -280,9 +280,9 @@ impl EventStream {
         }
     }
 
-    /// See [`EventReader::set_skeleton_capacity`].
-    pub fn set_skeleton_capacity(&mut self, capacity_bytes: usize) {
-        self.parser.set_skeleton_capacity(capacity_bytes);
+    /// See [`EventReader::prefer_skeletons`].
+    pub fn prefer_skeletons(&mut self) {
+        self.parser.prefer_skeletons();
     }
 
     pub fn get_stage(&self) -> Stage {

@@ -9,14 +9,25 @@ use hashbrown::HashTable;
 
 /// A longer text seldom has the length of an earlier one of its kind.
 const MAX_TEXT_BYTES: usize = 2 << 10;
-/// A reader of fewer texts, such as those of one trace, allocates nothing.
-const WARM_UP_TEXT_COUNT: usize = 16;
 /// The most skeletons with one hash, which differ in bytes that the hash ignores.
 const MAX_CANDIDATE_COUNT: usize = 8;
 const MISS_COUNTER_COUNT: usize = 1 << 13;
-const DEFAULT_CAPACITY_BYTES: usize = 512 << 10;
 /// A full table starts afresh after this many texts without a skeleton, since a program's output changes.
 const MAX_MISSES_WHEN_FULL: usize = 1 << 17;
+
+/// How much a reader invests in skeletons. Creating one costs about as much as five uses save.
+#[derive(Clone, Copy)]
+pub struct Effort {
+    /// A reader of fewer texts creates none, and allocates nothing.
+    warm_up_text_count: usize,
+    capacity_bytes: usize,
+}
+
+impl Effort {
+    /// For queries, which have many readers at once, and some of only a few lines.
+    const LOW: Effort = Effort { warm_up_text_count: 256, capacity_bytes: 512 << 10 };
+    pub const HIGH: Effort = Effort { warm_up_text_count: 16, capacity_bytes: 3 << 20 };
+}
 
 /// A record borrows the table while the admission counts its text.
 pub struct SkeletonCache {
@@ -26,7 +37,7 @@ pub struct SkeletonCache {
 
 pub struct SkeletonTable {
     is_enabled: bool,
-    pub capacity_bytes: usize,
+    pub effort: Effort,
     skeletons: HashTable<(u64, Box<Skeleton>)>,
     memory_size: usize,
     next_id: u64,
@@ -52,8 +63,8 @@ impl SkeletonCache {
         // A regex or a configured name can look for certain digits.
         let is_enabled = !matches!(format.syntax, Syntax::Regex(_))
             && format.configured_names.iter().all(|(name, _)| find_digit(name, 0) == name.len());
-        let (capacity_bytes, skeletons) = (DEFAULT_CAPACITY_BYTES, HashTable::new());
-        let table = SkeletonTable { is_enabled, capacity_bytes, skeletons, memory_size: 0, next_id: 0 };
+        let (effort, skeletons) = (Effort::LOW, HashTable::new());
+        let table = SkeletonTable { is_enabled, effort, skeletons, memory_size: 0, next_id: 0 };
         SkeletonCache { table, admission: Admission::default() }
     }
 }
@@ -99,7 +110,7 @@ impl SkeletonTable {
     }
 
     fn is_full(&self) -> bool {
-        self.memory_size >= self.capacity_bytes
+        self.memory_size >= self.effort.capacity_bytes
     }
 }
 
@@ -109,7 +120,7 @@ impl Admission {
     #[inline(never)]
     pub fn count_miss(&mut self, key: Key, table: &SkeletonTable) -> bool {
         self.miss_count += 1;
-        if self.miss_count <= WARM_UP_TEXT_COUNT && self.miss_counters.is_empty()
+        if self.miss_count <= table.effort.warm_up_text_count && self.miss_counters.is_empty()
             || self.miss_count <= MAX_MISSES_WHEN_FULL && table.is_full()
         {
             return false;

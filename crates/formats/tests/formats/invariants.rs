@@ -70,6 +70,7 @@ pub fn read_in_chunks(
     while end < range.end {
         end = range.end.min(end.saturating_add(chunk_size));
         let mut reader = EventReader::new(format.clone(), modified, state);
+        reader.prefer_skeletons();
         start += reader.read(&bytes[start..end], end == range.end, |event| {
             events.push(copy_event(event, start));
             ControlFlow::Continue(())

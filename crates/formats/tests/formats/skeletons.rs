@@ -36,6 +36,7 @@ fn check_variations(
     variations: impl IntoIterator<Item = Vec<u8>>,
 ) -> usize {
     let mut reader = EventReader::new(format.clone(), 0, ReadState::default());
+    reader.prefer_skeletons();
     for _ in 0..REPEAT_COUNT {
         reader.read(model, true, |_| ControlFlow::Continue(()));
     }
@@ -193,6 +194,7 @@ fn variability_follows_the_form_of_a_value() {
         r#"{{"level":30,"msg":"done","n":12,"trace_id":"{TRACE}","order":"4bf92f35-77b3-4da6-a3ce-929d0e0e4736"}}"#
     );
     let mut reader = EventReader::new(make_format(), 0, ReadState::default());
+    reader.prefer_skeletons();
     let actual = (0..REPEAT_COUNT).fold(None, |_, _| read_line(&mut reader, line.as_bytes()).variabilities);
     let expected = [
         Variability::Constant,

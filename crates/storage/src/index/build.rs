@@ -33,8 +33,6 @@ const BLOCK_BYTES: u64 = 900 << 10;
 const USUAL_BLOCK_COUNT: usize = 36;
 /// A build ends early when it has collected this much.
 const MAX_MEMORY_BYTES: usize = 14 << 20;
-/// The memory for the skeletons of a build's parser.
-const SKELETON_BYTES: usize = 3 << 20;
 
 type ReadResult<T> = std::result::Result<T, ReadError>;
 
@@ -96,7 +94,7 @@ impl SegmentBuilder {
     pub fn add_stream(&mut self, stream: &mut EventStream, head: Head, stop: Stop) -> ReadResult<bool> {
         let last_stage = if stop == Stop::AtBoundary { Stage::Finished } else { Stage::LastFrame };
         self.context = StreamContext::default();
-        stream.set_skeleton_capacity(SKELETON_BYTES);
+        stream.prefer_skeletons();
         self.add_extent(stream, head, last_stage, false)?;
         if stream.get_stage() < last_stage {
             return Ok(false);
@@ -190,8 +188,8 @@ impl SegmentBuilder {
         let traces = self.write_blocks(&mut writer, shape_ids, &numbers)?;
 
         let tokens = std::mem::take(&mut self.collector.tokens);
-        let (mut words, dropped_lengths) =
-            tokens.finish(self.collector.fields.len(), budget.get_word_bytes(writer.get_size()));
+        let (mut words, dropped_lengths) = tokens
+            .finish(self.collector.fields.len(), budget.get_word_bytes(writer.get_size(), traces.len()));
         for (value, &template_id) in self.collector.values.iter().zip(&ids.templates) {
             if let Some(template_id) = template_id {
                 writer.dictionary.variables[template_id as usize].unindex(dropped_lengths[value.field]);

@@ -6,12 +6,14 @@
 use super::collect::Row;
 
 /// The target size of a segment, in ten-thousandths of its log's size. It leaves room for gzip checkpoints.
-const TARGET_SHARE: u64 = 350;
+const TARGET_SHARE: u64 = 365;
 /// Templates are compressed, and merged segments have each only once.
 const TEMPLATE_SHARE: u64 = 300;
 /// Estimates of what is always stored, in bits.
 const ROW_BITS: u64 = 24;
 const TRACE_BITS: u64 = 88;
+/// The part of those that is an entry of the trace directory.
+const TRACE_ENTRY_BITS: u64 = 24;
 const MIN_OPTIONAL_ROW_BITS: u64 = 22;
 /// Added to each part, so that a small log is indexed in full detail.
 const BASE_BYTES: u64 = 16 << 10;
@@ -43,8 +45,10 @@ impl Budget {
         }
     }
 
-    /// What is left for the word directory after `used_bytes`. A third of the optional bytes is always left.
-    pub fn get_word_bytes(&self, used_bytes: u64) -> u64 {
+    /// What is left for the word directory after `used_bytes` and a trace directory of `trace_entry_count` entries.
+    /// A third of the optional bytes is always left.
+    pub fn get_word_bytes(&self, used_bytes: u64, trace_entry_count: usize) -> u64 {
+        let used_bytes = used_bytes + trace_entry_count as u64 * TRACE_ENTRY_BITS / 8;
         (self.total_bytes.saturating_sub(used_bytes) + BASE_BYTES).max(self.column_bytes * 4 / 9)
     }
 }
