@@ -102,6 +102,8 @@ group's values as exceptions. Encoding takes 66 instructions a line instead of 2
 | payment | 1.13 | 0.40 | 0.42 | 1.46 | 3.47 | 0.95 | 0.81 | 0.20 | 3.91% |
 | inventory | 1.73 | 0.40 | 0.90 | 0.26 | 3.08 | 0.96 | 0.63 | 0.06 | 3.59% |
 
+Three hours of the 7-day benchmark's mix, which is gzip with 247 bytes a line, went from 4.13% to 3.94%.
+
 What is left is mostly random bits. Three further savings were rejected because each costs answers or query time: 56-bit fingerprints (an 8% chance of a
 collision among 108 million IDs), shorter word keys (false blocks of 1 MB), and no directory entries for numbers that have a column (a search for one order
 number would read every block's column). Sorting choices by frequency would save 0.2 bits.

@@ -57,6 +57,9 @@ What did not help:
 - A branch-free bit writer took 120 instructions a line instead of 83. With one write per entry it takes 95, and about the same time as the first.
 - An inlined SSE2 search for the line's end takes about 130 instructions, against 160 with `memchr3`.
 - The hash as a plain loop for AVX2 took 334 instructions instead of 130, because the compiler kept some lanes in scalar registers.
+- Access logs stay slow: 32,000 instructions a line on 59 MB drawn from the Apache sample. Each line's message, URL, referrer and agent are masked apart, and
+  their templates fill a build's memory after 6 MB. Short templates for a field with over 512 KB of them and under 16 rows each changed nothing: 36-49 MB/s
+  against 35-51.
 - `std::array::from_fn` for a masked load was not inlined, and cost 1,434 instructions a line.
 
 ## Result

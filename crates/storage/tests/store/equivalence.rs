@@ -64,13 +64,13 @@ fn create_random_files(seed: u64) -> Vec<(String, Vec<u8>)> {
     files
 }
 
-#[test]
-fn random_logs_give_one_answer() {
+/// Checks the files that `create_files` returns for each seed, on several threads.
+fn check_seeds(create_files: fn(u64) -> Vec<(String, Vec<u8>)>) {
     std::thread::scope(|scope| {
         for first_seed in 0..4 {
             scope.spawn(move || {
                 for seed in (first_seed..get_seed_count(6)).step_by(4) {
-                    check_files(seed, &create_random_files(seed), 8);
+                    check_files(seed, &create_files(seed), 8);
                 }
             });
         }
@@ -78,11 +78,15 @@ fn random_logs_give_one_answer() {
 }
 
 #[test]
+fn random_logs_give_one_answer() {
+    check_seeds(create_random_files);
+}
+
+#[test]
 fn repetitive_logs_give_one_answer() {
-    for seed in 0..get_seed_count(6) {
-        let content = LogGenerator::new(seed).create_repetitive_log(seed as u32 % 6, 1_200_000);
-        check_files(seed, &[("app.log.1".into(), content)], 8);
-    }
+    check_seeds(|seed| {
+        vec![("app.log.1".into(), LogGenerator::new(seed).create_repetitive_log(seed as u32 % 6, 1_200_000))]
+    });
 }
 
 #[test]

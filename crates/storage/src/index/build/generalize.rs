@@ -325,5 +325,5 @@ fn summarize_templates<'a>(values: &[&'a Value], mappings: &[Mapping]) -> Vec<(u
 }
 
 fn parse_exact_number(value: &Value) -> Option<Decimal> {
-    Decimal::parse(&value.text).filter(|_| value.kind == Kind::Exact)
+    if value.kind == Kind::Exact { Decimal::parse(&value.text) } else { None }
 }
