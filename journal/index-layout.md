@@ -93,7 +93,8 @@ request or a late event. A simulation on 12 MB of the checkout service gave thes
 
 Whole bytes were built: they need the fewest steps to decode, and groups stay independent. The values after the last full group became a short group, where
 they had been varints. I expected 3.4% for checkout and got 3.53%, from 3.69%: the simulation left out the headers, and the encoder stops at about a fifth of a
-group's values as exceptions. Encoding takes 66 instructions a line instead of 28.
+group's values as exceptions. Encoding takes 66 instructions a line instead of 28. In one run over 700,000 rows, decoding took 0.28 ns a row
+instead of 0.30 for trace distances, and 0.36 instead of 0.30 for times.
 
 | Service | Numbers | Starts | Shapes | Times | Traces | Trace directory | Word directory | Lists | Share of the log |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
