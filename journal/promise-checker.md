@@ -77,6 +77,7 @@ Not checked: the fingerprint in a placeholder's ID, since the checker does not k
 | Test | Fault |
 | --- | --- |
 | Checker | A search that lost two nodes between count and fetch returned 83 of 100 lines, although covered nodes had more |
+| Checker, with bursts | An export lost its coordinator during a burst, and the next one refused it: 554 traces, then `refused`, which says that nothing ran (1 of 3,018 answers). A resumed query now skips admission |
 | Export | After a failover, a node whose lines had been returned was `missing` instead of `partial` |
 | Property, seed 15 | `A and not (B and not C)` with a dead node dropped matches that were possible |
 | Property, seed 11 | Lines appended just before compression were lost until the agent restarted, with the status `complete` |

@@ -4,6 +4,7 @@
 //! strictly after the last record that the user has.
 
 use super::attempt::Attempt;
+use super::summary::amend_summary;
 use super::{ClientError, ClientState};
 use crate::protocol::{Cursor, Hello, Query, Resume, ToClient, WireError, encode};
 use crate::runtime::{to_duration, to_micros};
@@ -12,8 +13,8 @@ use crate::timing::{MAX_HEDGE_DELAY, Ticker};
 use futures::StreamExt;
 use futures::future::select_all;
 use insitu_query::Micros;
-use insitu_query::record::{Record, Status, Summary};
-use insitu_query::request::{Operation, Request};
+use insitu_query::record::Record;
+use insitu_query::request::Request;
 use insitu_query::time::SECOND;
 use std::collections::{HashSet, VecDeque};
 use std::hash::{BuildHasher, RandomState};
@@ -257,7 +258,9 @@ impl Failover {
                 Cursor::Trace { match_time: trace.match_time, trace_id: trace.trace_id.clone() }
             }
             Some(Record::Summary(summary)) => {
-                self.check_trace_count(summary);
+                if let Some(resume) = &self.resume {
+                    amend_summary(summary, &self.request, resume, self.is_resumed);
+                }
                 records.splice(..0, std::mem::take(&mut self.attempts[0].held_records));
                 return records;
             }
@@ -281,28 +284,5 @@ impl Failover {
         });
         self.failed_coordinators.remove(&self.attempts[0].coordinator_index);
         records
-    }
-
-    /// A trace that got a newer event between two coordinators' snapshots may have moved ahead of the cursor.
-    /// With a lost node the count cannot show that, so any window that can still get events is flagged.
-    fn check_trace_count(&self, summary: &mut Summary) {
-        let (Some(resume), Operation::Traces { .. }) = (&self.resume, &self.request.operation) else {
-            return;
-        };
-        summary.returned = resume.returned_count;
-        let expected_count = summary.count.total.min(self.request.options.limit.unwrap_or(u64::MAX));
-        let may_lack_matches = match summary.status {
-            Status::Complete => summary.returned < expected_count,
-            Status::Partial => {
-                self.request.window.until > resume.started.saturating_sub(self.request.options.settle)
-            }
-            Status::Truncated | Status::Refused => false,
-        };
-        if self.is_resumed && may_lack_matches {
-            summary.status = Status::Truncated;
-            summary.reason = Some(
-                "the coordinator failed, and the matches may have changed before another took over".into(),
-            );
-        }
     }
 }

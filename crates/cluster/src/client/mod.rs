@@ -2,6 +2,7 @@
 
 mod attempt;
 mod failover;
+mod summary;
 
 use crate::runtime::{Runtime, SystemRuntime};
 use crate::timing::run_until;

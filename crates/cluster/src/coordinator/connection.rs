@@ -96,7 +96,8 @@ async fn start_session(
     let (request, limits) = (&verified.query.request, &agent.config.limits);
     let is_stalled =
         |node| !agent.peers.is_fit_for_role(node) || silences.iter().any(|entry| entry.0 == node);
-    let user_share = match is_administrative(&request.operation) {
+    // A resumed query was admitted by its first coordinator, and the user has a part of its result.
+    let user_share = match is_administrative(&request.operation) || verified.query.resume.is_some() {
         true => 0,
         false => agent.sessions.admit(&verified.user, is_stalled).await.ok_or_else(|| {
             let cause = format!("overloaded: the cluster is at its limit of {} queries", limits.max_queries);

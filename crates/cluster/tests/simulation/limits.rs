@@ -80,6 +80,30 @@ fn queries_of_a_stalled_coordinator_do_not_block_admission() {
 }
 
 #[test]
+fn export_that_loses_its_coordinator_is_not_refused_under_overload() {
+    simulate(async {
+        let fleet = start_with_limits(5, 12_000, Limits { max_queries: 2, ..Limits::default() }).await;
+        let request = build_search_request("*", None);
+        let mut export = fleet.create_client("alice", 0..5).run(request.clone());
+        let first_record = export.next_record().await.unwrap();
+        // A client whose buffer is full notices the crash only when its user reads again.
+        sleep(Duration::from_secs(1)).await;
+        fleet.set_fault(0, Fault::Crash, true);
+        sleep(Duration::from_secs(20)).await;
+        fleet.slow_down_scans(4, LONG_SCAN);
+        let _others =
+            ["bob", "carol", "dave", "erin"].map(|user| fleet.create_client(user, [1]).run(request.clone()));
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(fleet.get_metrics(2).active_query_count.load(Relaxed), 4);
+        fleet.slow_down_scans(4, Duration::ZERO);
+        let mut answer = read_answer(export).await.unwrap();
+        answer.records.splice(..0, first_record);
+        assert_eq!(answer.summary.status, Status::Partial);
+        check_answer(&fleet, &request, &answer);
+    });
+}
+
+#[test]
 fn tuple_budget_moves_since_for_the_whole_fleet() {
     simulate(async {
         let fleet = start_with_limits(4, 1_000, Limits { max_join_tuples: 1_500, ..Limits::default() }).await;

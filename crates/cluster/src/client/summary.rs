@@ -1,0 +1,97 @@
+//! Makes the last coordinator's summary true of all the records that the user has.
+
+use crate::protocol::Resume;
+use insitu_query::coverage::{NodeStatus, Round};
+use insitu_query::record::{Status, Summary};
+use insitu_query::request::{Operation, Request};
+
+/// `resume` describes the records before `summary`. With `is_resumed`, another coordinator may have sent them.
+pub(super) fn amend_summary(summary: &mut Summary, request: &Request, resume: &Resume, is_resumed: bool) {
+    if summary.status == Status::Refused {
+        return convert_refusal(summary, resume);
+    }
+    if let Operation::Traces { .. } = request.operation {
+        summary.returned = resume.returned_count;
+        if is_resumed && may_lack_matches(summary, request, resume) {
+            summary.status = Status::Truncated;
+            summary.reason = Some(
+                "the coordinator failed, and the matches may have changed before another took over".into(),
+            );
+        }
+    }
+}
+
+/// `refused` says that nothing ran, and `missing` that none of a node's data is in the result.
+fn convert_refusal(summary: &mut Summary, resume: &Resume) {
+    let cause = summary.reason.take().unwrap_or_default();
+    summary.reason = Some(format!("the coordinator failed, and the next one refused to continue: {cause}"));
+    (summary.status, summary.retry_after_ms) = (Status::Truncated, None);
+    summary.returned = resume.returned_count;
+    for node in &mut summary.coverage.nodes {
+        node.status = NodeStatus::Partial;
+        node.gaps.iter_mut().for_each(|gap| gap.round = Some(Round::Fetch));
+    }
+}
+
+/// A trace that got a newer event between two coordinators' snapshots may have moved ahead of the cursor. The count
+/// shows that only if it is complete and all matches are due. Otherwise any window that can still get events is flagged.
+fn may_lack_matches(summary: &Summary, request: &Request, resume: &Resume) -> bool {
+    let is_window_open = request.window.until > resume.started.saturating_sub(request.options.settle);
+    let is_limit_reached = Some(summary.returned) == request.options.limit;
+    match summary.status {
+        Status::Complete => summary.returned < summary.count.total && (is_window_open || !is_limit_reached),
+        Status::Partial => is_window_open,
+        Status::Truncated | Status::Refused => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::Cursor;
+    use insitu_query::coverage::Coverage;
+    use insitu_query::record::{Count, Stats};
+    use insitu_query::request::Options;
+    use insitu_query::time::{HOUR, Window};
+
+    fn amend(status: Status, total: u64, until: i64) -> Summary {
+        let operation = Operation::Traces { pattern: "{a}".into(), aggregate: None };
+        let options = Options { limit: Some(10), ..Options::default() };
+        let request = Request { operation, window: Window { since: 0, until }, options };
+        let cursor = Cursor::Trace { match_time: 0, trace_id: String::new() };
+        let resume = Resume { cursor, returned_count: 10, started: 2 * HOUR, lost: Vec::new() };
+        let mut summary = Summary {
+            status,
+            reason: None,
+            retry_after_ms: None,
+            count: Count { total, ..Count::default() },
+            returned: 0,
+            notices: Vec::new(),
+            step_counts: Vec::new(),
+            first_seen: None,
+            coverage: Coverage { window: request.window, timeline_window: None, nodes: Vec::new() },
+            stats: Stats::default(),
+            plan: None,
+        };
+        amend_summary(&mut summary, &request, &resume, true);
+        summary
+    }
+
+    #[test]
+    fn a_reached_limit_may_hide_a_skipped_trace_only_in_an_open_window() {
+        let cases = [
+            (10, 3 * HOUR, Status::Complete),
+            (11, HOUR, Status::Complete),
+            (11, 3 * HOUR, Status::Truncated),
+        ];
+        for (total, until, expected) in cases {
+            assert_eq!(amend(Status::Complete, total, until).status, expected);
+        }
+    }
+
+    #[test]
+    fn a_refusal_after_the_first_record_is_a_truncation() {
+        let summary = amend(Status::Refused, 0, HOUR);
+        assert_eq!((summary.status, summary.returned), (Status::Truncated, 10));
+    }
+}
