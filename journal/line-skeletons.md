@@ -50,6 +50,7 @@ The collector keeps a *plan* for each skeleton: the constant value IDs, the valu
 | Rows are grouped by their plan and its varying templates | `group_rows` 267 to 125 |
 | AVX2 for the comparison with the bounds | About 200 to 89 |
 | Fields are created in a function of their own, and IDs checked by three signed comparisons | JSON about 3,990 to 3,935 |
+| A lower-case UUID gets its fingerprint and its summary without the general rules | JSON with a UUID as `request_id` 6,190 to 4,194; OpenStack 28,670 to 27,216 |
 | A merge copies the time and trace columns, and lists numbers' templates without branches | Not in these counts. Encoding, decoding and renumbering numbers went from 6.2% of the time to 4.3% |
 
 What did not help:

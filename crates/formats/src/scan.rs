@@ -149,6 +149,18 @@ pub fn is_lowercase_hex(block: &[u8; 16]) -> bool {
     (match_range(block, b'0', b'9') | match_range(block, b'a', b'f')).to_bitmask() == 0xffff
 }
 
+/// The 32 digits of `text`, if it is a UUID in lower case.
+#[inline]
+pub fn compact_uuid(text: &[u8]) -> Option<[u8; 32]> {
+    let text: &[u8; 36] = text.try_into().ok()?;
+    let mut digits = [0; 32];
+    for (dash_count, group) in [0..8, 8..12, 12..16, 16..20, 20..32].into_iter().enumerate() {
+        digits[group.clone()].copy_from_slice(&text[group.start + dash_count..group.end + dash_count]);
+    }
+    let has_dashes = [text[8], text[13], text[18], text[23]] == [b'-'; 4];
+    (has_dashes && digits.as_chunks().0.iter().all(is_lowercase_hex)).then_some(digits)
+}
+
 /// The index of the first byte at or after `start` that fails `predicate`, or `bytes.len()`.
 #[inline(always)]
 pub fn skip_while(bytes: &[u8], start: usize, predicate: impl Fn(u8) -> bool) -> usize {

@@ -1,6 +1,6 @@
 //! One key for all spellings of a trace ID.
 
-use crate::scan::{is_lowercase_hex, parse_decimal};
+use crate::scan::{compact_uuid, is_lowercase_hex, parse_decimal};
 use bumpalo::Bump;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,6 +22,9 @@ pub fn fingerprint_trace_id(seed: u64, id: &[u8]) -> Option<u64> {
 fn with_key<T>(id: &[u8], consume: impl FnOnce(&[u8]) -> T) -> Option<T> {
     if is_canonical(id) {
         return Some(consume(id));
+    }
+    if let Some(digits) = compact_uuid(strip_hex_prefix(id)).filter(|digits| is_canonical(digits)) {
+        return Some(consume(&digits));
     }
     let id = split_carrier(id)?.trace_id;
     if let Some(number) = parse_decimal(id).filter(|_| id.len() > 16 && id.len() <= 20) {

@@ -10,8 +10,7 @@
 
 use super::Variability;
 use super::bounds::Bounds;
-use crate::scan::{find_digit, is_lowercase_hex, skip_alphanumeric, skip_while};
-use crate::trace_id::is_uuid;
+use crate::scan::{compact_uuid, find_digit, is_lowercase_hex, skip_alphanumeric, skip_while};
 use crate::{Field, Level, LineFormat, Role};
 use std::ops::Range;
 use wide::bytemuck::cast;
@@ -126,7 +125,7 @@ fn find_id(text: &[u8], digit: usize) -> Option<Range<usize>> {
     let id = &text[start..end];
     let is_id = match id.as_chunks() {
         (chunks @ ([_] | [_, _]), []) => chunks.iter().all(is_lowercase_hex),
-        _ => is_uuid(id) && !id.iter().any(u8::is_ascii_uppercase),
+        _ => compact_uuid(id).is_some(),
     };
     let range = start..end;
     if !is_id || !list_chunk_starts(&range).all(|start| text[start..].first_chunk().is_some_and(is_mixed_hex))

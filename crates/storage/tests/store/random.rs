@@ -121,6 +121,11 @@ impl LogGenerator {
         if self.random.random_bool(0.9) {
             let is_upper = self.random.random_bool(0.02);
             fields.push(("trace_id".into(), if is_upper { trace_id.to_uppercase() } else { trace_id }));
+            if self.random.random_bool(0.1) {
+                let (name, id) = fields.last_mut().unwrap();
+                *name = "request_id".into();
+                [20, 16, 12, 8].into_iter().for_each(|index| id.insert(index, '-'));
+            }
             fields.push(("span_id".into(), format!("{:016x}", self.random.random::<u64>())));
         }
         let pairs: String = fields.iter().map(|(name, value)| format!(" {name}={value}")).collect();

@@ -1,7 +1,7 @@
 //! Summarizes the words of timestamps and IDs, which get neither a template nor directory entries.
 
 use crate::index::words::{DIGITS, HEX_DIGITS, Variables, visit_words};
-use insitu_formats::scan::{is_lowercase_hex, match_range};
+use insitu_formats::scan::{compact_uuid, is_lowercase_hex, match_range};
 use insitu_formats::{Event, Field, Role};
 use wide::u8x16;
 
@@ -13,6 +13,8 @@ const FORM_COUNT: usize = 4;
 pub struct OpaqueSummary {
     /// The length of the last hex ID, and whether it was the trace ID.
     last_id: (usize, bool),
+    /// Whether all lower-case UUIDs are covered, without and with OpenStack's prefix.
+    has_uuids: [bool; 2],
     /// The last other values, by their length. All that differ from one only in their digits are covered too.
     last_texts: [Vec<u8>; FORM_COUNT],
 }
@@ -31,6 +33,12 @@ impl OpaqueSummary {
             let is_trace_id =
                 logged.role == Role::TraceId && event.trace_id.is_some_and(|id| std::ptr::eq(id, text));
             (self.last_id != (text.len(), is_trace_id)).then(|| self.add_id(text, is_trace_id))
+        } else if let uuid = text.strip_prefix(b"req-").unwrap_or(text)
+            && compact_uuid(uuid).is_some()
+        {
+            let is_covered =
+                std::mem::replace(&mut self.has_uuids[usize::from(uuid.len() < text.len())], true);
+            (!is_covered).then(|| summarize_uuids(text))
         } else {
             let last_text = &mut self.last_texts[text.len() % FORM_COUNT];
             (!differs_only_in_digits(text, last_text)).then(|| summarize_text(text, last_text))
@@ -46,6 +54,17 @@ impl OpaqueSummary {
         words.insert(text, HEX_DIGITS & !DIGITS);
         variables
     }
+}
+
+/// Covers `text`, and each value that differs from it in the hex digits of its UUID.
+#[cold]
+fn summarize_uuids(text: &[u8]) -> Variables {
+    let mut variables = Variables::default();
+    visit_words(text, |range, alphabet| {
+        variables.unindexed.insert(&text[range.clone()], alphabet | HEX_DIGITS);
+        variables.unindexed.insert(&text[range], HEX_DIGITS & !DIGITS);
+    });
+    variables
 }
 
 #[inline(never)]
