@@ -29,11 +29,6 @@ pub(crate) const MAX_SLICE_BITS: u8 = 7;
 pub(crate) const WORD_BYTES: usize = size_of::<u128>();
 const MAX_HEADER_BYTES: usize = 64;
 const RESOLUTION_BITS: u32 = 2;
-/// A tuple's *attributes* are its steps above its resolution. The spare bit takes the overflow of a malformed one.
-pub(crate) const ATTRIBUTE_BITS: u32 = RESOLUTION_BITS + StepMask::BITS + 1;
-/// By discriminant. No encoder writes the last.
-const RESOLUTIONS: [Resolution; 1 << RESOLUTION_BITS] =
-    [Resolution::Microsecond, Resolution::Millisecond, Resolution::Second, Resolution::Second];
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -47,7 +42,8 @@ pub(crate) struct Header {
     pub fields: FieldLayout,
 }
 
-/// How a record stores everything but the fingerprint, in under 64 bits.
+/// How a record stores everything but the fingerprint, in under 64 bits. The tuples of a run usually have equal
+/// attributes, and the compiler makes a shorter loop for each `match` on that.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct FieldLayout {
     min_time: Micros,
@@ -57,19 +53,10 @@ pub(crate) struct FieldLayout {
     attribute_bits: u8,
 }
 
+/// A tuple's *attributes* are its steps above its resolution.
 #[inline]
 fn get_attributes(tuple: &Tuple) -> u32 {
     u32::from(tuple.steps) << RESOLUTION_BITS | tuple.resolution as u32
-}
-
-#[inline(always)]
-pub(crate) fn get_steps(attributes: u32) -> StepMask {
-    (attributes >> RESOLUTION_BITS) as StepMask
-}
-
-#[inline(always)]
-pub(crate) fn get_resolution(attributes: u32) -> Resolution {
-    RESOLUTIONS[attributes as usize % RESOLUTIONS.len()]
 }
 
 #[inline]
@@ -82,26 +69,19 @@ impl FieldLayout {
     pub fn fit_tuples(tuples: &[Tuple]) -> Option<FieldLayout> {
         let (mut min_time, mut max_time) = (Micros::MAX, Micros::MIN);
         let (mut min_attributes, mut max_attributes) = (u32::MAX, 0);
-        let mut is_in_milliseconds = true;
         for tuple in tuples {
             let attributes = get_attributes(tuple);
             (min_time, max_time) = (min_time.min(tuple.time), max_time.max(tuple.time));
             (min_attributes, max_attributes) =
                 (min_attributes.min(attributes), max_attributes.max(attributes));
-            is_in_milliseconds = is_in_milliseconds && tuple.time % MILLISECOND == 0;
         }
+        let is_in_milliseconds = tuples.iter().all(|tuple| tuple.time % MILLISECOND == 0);
         let count_bits = |range: u64| (u64::BITS - range.leading_zeros()) as u8;
         let mut layout =
             FieldLayout { min_time, is_in_milliseconds, time_bits: 0, min_attributes, attribute_bits: 0 };
         layout.time_bits = count_bits(max_time.abs_diff(min_time) / layout.get_time_unit());
         layout.attribute_bits = count_bits((max_attributes - min_attributes).into());
-        layout.is_valid().then_some(layout)
-    }
-
-    pub fn is_valid(&self) -> bool {
-        let max_attributes =
-            u64::from(self.min_attributes).saturating_add(get_mask(self.attribute_bits.into()));
-        self.count_bits() < u64::BITS && max_attributes < 1 << ATTRIBUTE_BITS
+        (layout.count_bits() < u64::BITS).then_some(layout)
     }
 
     #[inline]
@@ -119,16 +99,28 @@ impl FieldLayout {
         let time = tuple.time.wrapping_sub(self.min_time).cast_unsigned();
         // A constant divisor compiles to a multiplication.
         let time = if self.is_in_milliseconds { time / MILLISECOND as u64 } else { time };
-        let fields = u64::from(get_attributes(tuple) - self.min_attributes) << self.time_bits | time;
+        let fields = match self.attribute_bits {
+            0 => time,
+            _ => u64::from(get_attributes(tuple) - self.min_attributes) << self.time_bits | time,
+        };
         u128::from(tuple.fingerprint) << (self.count_bits() % u64::BITS) | u128::from(fields)
     }
 
-    /// The time and the attributes.
     #[inline(always)]
-    pub fn decode_fields(&self, record: u128) -> (Micros, u32) {
+    pub fn decode_fields(&self, record: u128) -> (Micros, StepMask, Resolution) {
         let time = (record as u64 & get_mask(self.time_bits.into())).wrapping_mul(self.get_time_unit());
-        let attributes = (record as u64 >> self.time_bits & get_mask(self.attribute_bits.into())) as u32;
-        (self.min_time.wrapping_add_unsigned(time), attributes.wrapping_add(self.min_attributes))
+        let attributes = match self.attribute_bits {
+            0 => self.min_attributes,
+            bits => self
+                .min_attributes
+                .wrapping_add((record as u64 >> self.time_bits & get_mask(bits.into())) as u32),
+        };
+        let resolution = match attributes % (1 << RESOLUTION_BITS) {
+            0 => Resolution::Microsecond,
+            1 => Resolution::Millisecond,
+            _ => Resolution::Second,
+        };
+        (self.min_time.wrapping_add_unsigned(time), (attributes >> RESOLUTION_BITS) as StepMask, resolution)
     }
 }
 
@@ -182,11 +174,11 @@ fn write_records(
     tuples: &[Tuple],
     output: &mut [u8],
 ) {
-    let mut start = 0;
+    let mut rest = output;
     for &index in indexes {
         let record = fields.encode_record(&tuples[usize::from(index)]);
-        output[start..start + WORD_BYTES].copy_from_slice(&record.to_le_bytes());
-        start += record_bytes;
+        rest[..WORD_BYTES].copy_from_slice(&record.to_le_bytes());
+        rest = &mut rest[record_bytes.min(WORD_BYTES)..];
     }
 }
 

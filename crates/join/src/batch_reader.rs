@@ -1,10 +1,8 @@
 //! Decodes one hash range of many batches. [`crate::batch`] describes their format.
 
-use crate::batch::{ATTRIBUTE_BITS, Header, MAX_SLICE_BITS, WORD_BYTES, get_mask, get_resolution, get_steps};
+use crate::batch::{Header, MAX_SLICE_BITS, WORD_BYTES, get_mask};
 use crate::clocks::TraceEvent;
 use crate::{DecodeError, scale_hash};
-use insitu_query::Micros;
-use insitu_query::pattern::StepMask;
 use insitu_query::varint::read_varint;
 use multiversion::multiversion;
 use std::ops::Range;
@@ -19,28 +17,29 @@ pub(crate) struct HashRange {
     pub bits: u8,
 }
 
-#[derive(Clone, Copy, Default)]
-pub(crate) struct DecodedTuple {
-    pub fingerprint: u64,
-    pub time: Micros,
-    /// From bit 0 upward: the attributes, the index of its record, and that of its batch.
-    source: u64,
+/// The tuples of one hash range. The vectors only grow, so that a range does not have to initialize them.
+#[derive(Default)]
+pub(crate) struct DecodedTuples {
+    fingerprints: Vec<u64>,
+    events: Vec<TraceEvent>,
+    /// By batch, the end of its tuples.
+    ends: Vec<usize>,
 }
 
-impl DecodedTuple {
-    #[inline(always)]
-    pub fn get_steps(&self) -> StepMask {
-        get_steps(self.source as u32)
+impl DecodedTuples {
+    #[inline]
+    fn count_tuples(&self) -> usize {
+        self.ends.last().copied().unwrap_or(0)
     }
 
-    #[inline(always)]
-    fn get_record(&self) -> u16 {
-        (self.source >> ATTRIBUTE_BITS) as u16
+    #[inline]
+    pub fn get_fingerprints(&self) -> &[u64] {
+        &self.fingerprints[..self.count_tuples()]
     }
 
-    #[inline(always)]
-    fn get_batch(&self) -> usize {
-        (self.source >> (ATTRIBUTE_BITS + u16::BITS)) as usize
+    #[inline]
+    pub fn get_events(&self) -> &[TraceEvent] {
+        &self.events[..self.count_tuples()]
     }
 }
 
@@ -62,7 +61,7 @@ impl<'a> Batch<'a> {
         if header.partition >= header.partition_count
             || header.slice_bits > MAX_SLICE_BITS
             || header.tuple_count == 0
-            || !header.fields.is_valid()
+            || header.fields.count_bits() >= u64::BITS
         {
             return None;
         }
@@ -146,83 +145,91 @@ impl<'a> BatchReader<'a> {
             .sum()
     }
 
-    /// Returns the tuples of `range`, in `buffer`.
-    pub fn decode_range<'b>(
-        &self,
-        range: HashRange,
-        buffer: &'b mut Vec<DecodedTuple>,
-    ) -> &'b [DecodedTuple] {
+    /// Replaces `tuples` with those of `range`.
+    pub fn decode_range(&self, range: HashRange, tuples: &mut DecodedTuples) {
         let records: Vec<_> =
             self.batches.iter().map(|batch| batch.find_records(batch.find_slices(range))).collect();
         self.batches
             .iter()
             .zip(&records)
             .for_each(|(batch, records)| batch.prefetch_records(records.clone()));
-        let mut length = 0;
-        for ((batch_index, batch), records) in (0..).zip(&self.batches).zip(records) {
-            if buffer.len() < length + records.len() {
-                buffer.resize(length + records.len(), DecodedTuple::default());
+        tuples.ends.clear();
+        for (batch, records) in self.batches.iter().zip(records) {
+            let (start, end) = (tuples.count_tuples(), tuples.count_tuples() + records.len());
+            if tuples.events.len() < end {
+                tuples.fingerprints.resize(end, 0);
+                tuples.events.resize(end, TraceEvent::default());
             }
-            let tuples = &mut buffer[length..length + records.len()];
-            decode_slices(batch, batch_index, batch.find_slices(range), tuples);
-            length += match range.bits > batch.header.slice_bits {
-                true => retain_range(tuples, &batch.header, range),
-                false => tuples.len(),
-            };
-        }
-        &buffer[..length]
-    }
-
-    #[inline(always)]
-    pub fn get_event(&self, tuple: &DecodedTuple) -> TraceEvent {
-        let Batch { node, header, .. } = &self.batches[tuple.get_batch()];
-        TraceEvent {
-            time: tuple.time,
-            node: *node,
-            stream: header.stream,
-            position: header.position.wrapping_add(tuple.get_record().into()),
-            steps: tuple.get_steps(),
-            resolution: get_resolution(tuple.source as u32),
+            let (fingerprints, events) =
+                (&mut tuples.fingerprints[start..end], &mut tuples.events[start..end]);
+            decode_slices(batch, batch.find_slices(range), fingerprints, events);
+            tuples.ends.push(match range.bits > batch.header.slice_bits {
+                true => start + retain_range(fingerprints, events, &batch.header, range),
+                false => end,
+            });
         }
     }
 
-    pub fn get_group(&self, tuple: &DecodedTuple) -> Option<&'a [u8]> {
-        self.batches[tuple.get_batch()].read_group(tuple.get_record().into()).flatten()
+    /// The group of the tuple at `index`.
+    pub fn get_group(&self, tuples: &DecodedTuples, index: usize) -> Option<&'a [u8]> {
+        let batch = &self.batches[tuples.ends.partition_point(|&end| end <= index)];
+        batch.read_group(tuples.events[index].position.wrapping_sub(batch.header.position) as usize).flatten()
     }
 }
 
-/// `tuples` has one entry for each record of `slices`.
+/// `fingerprints` and `events` have one entry for each record of `slices`.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2"))]
-fn decode_slices(batch: &Batch<'_>, batch_index: u64, slices: Range<usize>, mut tuples: &mut [DecodedTuple]) {
-    let (header, record_bytes) = (batch.header, batch.record_bytes);
+fn decode_slices(
+    batch: &Batch<'_>,
+    slices: Range<usize>,
+    mut fingerprints: &mut [u64],
+    events: &mut [TraceEvent],
+) {
+    let (header, node, record_bytes) = (batch.header, batch.node, batch.record_bytes);
     let (field_bits, mask) =
         (header.fields.count_bits() % u64::BITS, get_mask(header.count_fingerprint_bits()));
+    let first_record = batch.get_slice_start(slices.start);
+    let all_records = &batch.records[first_record * record_bytes..];
+    let (mut records, mut position) = (all_records, header.position.wrapping_add(first_record as u64));
+    for event in events {
+        let (time, steps, resolution) = header.fields.decode_fields(take_word(&mut records, record_bytes));
+        *event = TraceEvent { time, node, stream: header.stream, position, steps, resolution };
+        position = position.wrapping_add(1);
+    }
+    records = all_records;
     for slice in slices {
         let min_fingerprint =
             (u64::from(header.partition) << header.slice_bits | slice as u64) * batch.slice_width;
-        let records = batch.find_records(slice..slice + 1);
-        let mut source = (batch_index << u16::BITS | records.start as u64) << ATTRIBUTE_BITS;
-        let mut start = records.start * record_bytes;
-        for tuple in tuples.split_off_mut(..records.len()).unwrap_or_default() {
-            let mut word = [0; WORD_BYTES];
-            word.copy_from_slice(&batch.records[start..start + WORD_BYTES]);
-            let word = u128::from_le_bytes(word);
-            let distance = ((word >> field_bits) as u64).wrapping_sub(min_fingerprint) & mask;
-            let (time, attributes) = header.fields.decode_fields(word);
-            let fingerprint = min_fingerprint.wrapping_add(distance);
-            *tuple = DecodedTuple { fingerprint, time, source: source | u64::from(attributes) };
-            (source, start) = (source + (1 << ATTRIBUTE_BITS), start + record_bytes);
+        for fingerprint in
+            fingerprints.split_off_mut(..batch.find_records(slice..slice + 1).len()).unwrap_or_default()
+        {
+            let low_bits = (take_word(&mut records, record_bytes) >> field_bits) as u64;
+            *fingerprint = min_fingerprint.wrapping_add(low_bits.wrapping_sub(min_fingerprint) & mask);
         }
     }
 }
 
-/// Moves those of `tuples` that are in `range` to the front, and returns their number.
-fn retain_range(tuples: &mut [DecodedTuple], header: &Header, range: HashRange) -> usize {
+/// Removes one record from `records`, and returns it with the bytes that follow it in a word.
+#[inline(always)]
+fn take_word(records: &mut &[u8], record_bytes: usize) -> u128 {
+    let word = *records.first_chunk().expect("the last record is padded to a word");
+    *records = &records[record_bytes.min(WORD_BYTES)..];
+    u128::from_le_bytes(word)
+}
+
+/// Moves the tuples that are in `range` to the front, and returns their number.
+fn retain_range(
+    fingerprints: &mut [u64],
+    events: &mut [TraceEvent],
+    header: &Header,
+    range: HashRange,
+) -> usize {
     let expected = (header.partition as usize) << range.bits | range.index;
     let (range_count, mut length) = ((header.partition_count as usize) << range.bits, 0);
-    for index in 0..tuples.len() {
-        tuples[length] = tuples[index];
-        length += usize::from(scale_hash(tuples[index].fingerprint, range_count) == expected);
+    for index in 0..fingerprints.len() {
+        let fingerprint = fingerprints[index];
+        (fingerprints[length], events[length]) = (fingerprint, events[index]);
+        length += usize::from(scale_hash(fingerprint, range_count) == expected);
     }
     length
 }

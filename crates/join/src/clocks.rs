@@ -8,7 +8,7 @@ use insitu_query::{Micros, Resolution};
 use serde::{Deserialize, Serialize};
 
 /// What the evaluator knows of an event.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TraceEvent {
     pub time: Micros,
     /// An index into [`Clocks::offsets`].

@@ -155,7 +155,7 @@ impl<'a> Collector<'a> {
         let indexes = (0..matches.count).filter(|&index| times.contains(&matches.times[index]));
         self.result.winners.extend(indexes.map(|index| Winner {
             match_time: matches.times[index],
-            fingerprint: pass.get_trace(matches.traces[index]).fingerprint,
+            fingerprint: pass.fingerprints[matches.traces[index] as usize],
             verdict: matches.verdicts[index],
         }));
         if self.result.winners.len() > self.winner_capacity {

@@ -3,24 +3,26 @@
 //! Most traces of a broad join are such. They have only one assignment of events to steps, so there is nothing
 //! to search, and no branch depends on a trace.
 
-use crate::clocks::{Clocks, TestResult};
+use crate::clocks::{Clocks, TestResult, TraceEvent};
 use crate::collector::{MAX_MATCHES, Matches};
 use crate::constraints::{PairTest, iterate_constraints};
 use crate::evaluator::{MatchContext, Verdict};
 use crate::owner::Pass;
 use insitu_query::Micros;
-use insitu_query::pattern::{Expression, Pattern};
+use insitu_query::pattern::{Expression, MAX_STEPS, Pattern};
 use std::collections::BTreeMap;
 
 pub(crate) struct ColumnSearch {
     /// By the steps of the first and the second event.
     tests: BTreeMap<(usize, usize), PairTest>,
+    /// By step and trace, the index of the event.
+    columns: Box<[[u32; MAX_MATCHES]; MAX_STEPS]>,
 }
 
 impl ColumnSearch {
     /// `None` unless a match of `pattern` has exactly one event for each step.
     pub fn new(pattern: &Pattern) -> Option<ColumnSearch> {
-        let mut search = ColumnSearch { tests: BTreeMap::new() };
+        let mut search = ColumnSearch { tests: BTreeMap::new(), columns: Box::new([[0; _]; _]) };
         search.add_tests(&pattern.root).then_some(search)
     }
 
@@ -47,21 +49,17 @@ impl ColumnSearch {
 
     /// `traces` has at most [`MAX_MATCHES`] indexes of traces with exactly one event for each step.
     pub fn find_matches(
-        &self,
+        &mut self,
         context: &MatchContext<'_>,
         pass: &Pass<'_>,
         traces: &[u32],
         matches: &mut Matches,
     ) {
-        let mut match_times = [Micros::MIN; MAX_MATCHES];
-        for step in 0..context.pattern.steps.len() {
-            for (match_time, &trace) in match_times.iter_mut().zip(traces) {
-                *match_time = pass.tuples[pass.table.get_step_tuple(trace, step)].time.max(*match_time);
-            }
-        }
+        let match_times = self.fill_columns(context.pattern.steps.len(), pass, traces);
         let mut results = [TestResult { is_possible: true, is_certain: true }; MAX_MATCHES];
-        for (&steps, &test) in &self.tests {
-            test_pairs(context.clocks, test, steps, pass, traces, &mut results);
+        for (&(first_step, second_step), &test) in &self.tests {
+            let columns = [&self.columns[first_step], &self.columns[second_step]];
+            test_pairs(context.clocks, test, columns, pass.events, &mut results[..traces.len()]);
         }
         let window = context.window;
         matches.replace_with(traces.iter().zip(&results).zip(&match_times).map(
@@ -71,22 +69,38 @@ impl ColumnSearch {
             },
         ));
     }
+
+    /// Returns the time of each trace's latest event.
+    #[inline(never)]
+    fn fill_columns(&mut self, step_count: usize, pass: &Pass<'_>, traces: &[u32]) -> [Micros; MAX_MATCHES] {
+        let (mut match_times, mut tuples) = ([Micros::MIN; MAX_MATCHES], [0; MAX_MATCHES]);
+        tuples[..traces.len()].copy_from_slice(traces);
+        // A malformed event without steps would otherwise leave an index of an earlier pass.
+        self.columns[..step_count].fill(tuples);
+        for _ in 0..step_count {
+            for trace in 0..traces.len().min(MAX_MATCHES) {
+                let (tuple, event) = (tuples[trace], &pass.events[tuples[trace] as usize]);
+                self.columns[event.steps.trailing_zeros() as usize % MAX_STEPS][trace] = tuple;
+                (tuples[trace], match_times[trace]) =
+                    (pass.table.get_previous(tuple), event.time.max(match_times[trace]));
+            }
+        }
+        match_times
+    }
 }
 
-/// Lowers the result of each of `traces` by `test` on its events of two steps.
+/// Lowers each of `results` by `test` on the `events` that the two columns have for it.
 #[inline(never)]
 fn test_pairs(
     clocks: &Clocks,
     test: PairTest,
-    (first_step, second_step): (usize, usize),
-    pass: &Pass<'_>,
-    traces: &[u32],
+    [first_column, second_column]: [&[u32; MAX_MATCHES]; 2],
+    events: &[TraceEvent],
     results: &mut [TestResult],
 ) {
-    for (result, &trace) in results.iter_mut().zip(traces) {
-        let first = pass.get_event(pass.table.get_step_tuple(trace, first_step));
-        let second = pass.get_event(pass.table.get_step_tuple(trace, second_step));
-        let TestResult { is_possible, is_certain } = clocks.test_pair(test, &first, &second);
+    for (result, (&first, &second)) in results.iter_mut().zip(first_column.iter().zip(second_column)) {
+        let TestResult { is_possible, is_certain } =
+            clocks.test_pair(test, &events[first as usize], &events[second as usize]);
         result.is_possible &= is_possible;
         result.is_certain &= is_certain;
     }

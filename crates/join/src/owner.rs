@@ -3,13 +3,13 @@
 //! Batches stay encoded until all have arrived. Each *pass* then decodes one hash range of every batch, which
 //! is small enough for its tuples and its hash table to stay in the CPU's cache.
 
-use crate::batch_reader::{BatchReader, DecodedTuple, HashRange};
+use crate::batch_reader::{BatchReader, DecodedTuples, HashRange};
 use crate::clocks::TraceEvent;
 use crate::collector::{Collector, JoinResult, MAX_MATCHES, Matches};
 use crate::column_search::ColumnSearch;
 use crate::evaluator::{Evaluator, MatchContext, Outcome};
 use crate::steps::{could_match, get_repeated_steps, get_required_steps};
-use crate::trace_table::{Trace, TraceTable};
+use crate::trace_table::{TraceSteps, TraceTable};
 use crate::{DecodeError, select_indexes};
 use insitu_query::Micros;
 use insitu_query::aggregate::AggregateSpec;
@@ -41,12 +41,12 @@ pub struct JoinRequest<'a> {
 /// The fingerprints of the tuples that have one of `steps`, to build an [`crate::IdFilter`] from. A few may repeat.
 pub fn read_fingerprints(batches: &[(u32, &[u8])], steps: StepMask) -> Result<Vec<u64>, DecodeError> {
     let reader = BatchReader::parse(batches)?;
-    let (mut fingerprints, mut buffer) = (Vec::with_capacity(reader.count_decoded_tuples(0)), Vec::new());
-    let bits = choose_pass_bits(&reader);
+    let mut fingerprints = Vec::with_capacity(reader.count_decoded_tuples(0));
+    let (bits, mut tuples) = (choose_pass_bits(&reader), DecodedTuples::default());
     for index in 0..1 << bits {
-        let tuples = reader.decode_range(HashRange { index, bits }, &mut buffer).iter();
-        fingerprints
-            .extend(tuples.filter(|tuple| tuple.get_steps() & steps != 0).map(|tuple| tuple.fingerprint));
+        reader.decode_range(HashRange { index, bits }, &mut tuples);
+        let pairs = tuples.get_fingerprints().iter().zip(tuples.get_events());
+        fingerprints.extend(pairs.filter(|(_, event)| event.steps & steps != 0).map(|pair| pair.0));
     }
     // The events of a trace are close in a file, and so usually adjacent in a slice.
     fingerprints.dedup();
@@ -73,44 +73,35 @@ pub fn join_passes(
 ) -> Result<JoinResult, DecodeError> {
     let reader = &BatchReader::parse(batches)?;
     let (bits, mut joiner) = (choose_pass_bits(reader), Joiner::new(request));
-    let column_count = if joiner.column_search.is_some() { request.context.pattern.steps.len() } else { 0 };
-    let (mut buffer, mut table) = (Vec::new(), TraceTable::new(column_count));
+    let (mut tuples, mut table) = (DecodedTuples::default(), TraceTable::default());
     while let index = next_pass.fetch_add(1, Relaxed)
         && index < 1 << bits
         && !request.work.is_cancelled.load(Relaxed)
     {
-        let tuples = reader.decode_range(HashRange { index, bits }, &mut buffer);
-        table.group_tuples(tuples);
-        joiner.evaluate_traces(&Pass { reader, tuples, table: &table });
+        reader.decode_range(HashRange { index, bits }, &mut tuples);
+        let (fingerprints, events) = (tuples.get_fingerprints(), tuples.get_events());
+        table.group_tuples(fingerprints, events);
+        joiner.evaluate_traces(&Pass { reader, tuples: &tuples, fingerprints, events, table: &table });
         request.work.progress.fetch_add(1, Relaxed);
     }
     Ok(joiner.collector.finish())
 }
 
-/// The tuples of one hash range, grouped by trace. Tuples and traces are named by index.
+/// The tuples of one hash range, grouped by trace.
 pub(crate) struct Pass<'a> {
     reader: &'a BatchReader<'a>,
-    pub tuples: &'a [DecodedTuple],
+    tuples: &'a DecodedTuples,
+    pub fingerprints: &'a [u64],
+    pub events: &'a [TraceEvent],
     pub table: &'a TraceTable,
 }
 
 impl Pass<'_> {
-    #[inline(always)]
-    pub fn get_event(&self, tuple: usize) -> TraceEvent {
-        self.reader.get_event(&self.tuples[tuple])
-    }
-
-    #[inline]
-    pub fn get_trace(&self, trace: u32) -> &Trace {
-        &self.table.get_traces()[trace as usize]
-    }
-
     /// The group of the latest event of `trace` that has a group and one of `steps`.
     pub fn find_group(&self, trace: u32, steps: StepMask) -> Option<&[u8]> {
-        let tuples = self.table.iterate_tuples(self.get_trace(trace)).map(|tuple| &self.tuples[tuple]);
-        let groups = tuples
-            .filter(|tuple| tuple.get_steps() & steps != 0)
-            .filter_map(|tuple| Some((self.reader.get_event(tuple), self.reader.get_group(tuple)?)));
+        let tuples = self.table.iterate_tuples(trace).filter(|&tuple| self.events[tuple].steps & steps != 0);
+        let groups =
+            tuples.filter_map(|tuple| Some((self.events[tuple], self.reader.get_group(self.tuples, tuple)?)));
         groups.max().map(|(_, group)| group)
     }
 }
@@ -156,30 +147,33 @@ impl<'a> Joiner<'a> {
     }
 
     fn evaluate_traces(&mut self, pass: &Pass<'_>) {
-        let (traces, steps, mut matches) = (pass.table.get_traces(), self.required_steps, Matches::new());
-        let has_columns = self.column_search.is_some();
-        if let Some(search) = &self.column_search {
-            select_indexes(traces.iter().map(|trace| trace.is_one_to_one(steps)), &mut self.selected_traces);
+        let (trace_steps, steps, mut matches) =
+            (&pass.table.trace_steps, self.required_steps, Matches::new());
+        let mut column_steps = TraceSteps::default();
+        if let Some(search) = &mut self.column_search {
+            column_steps = TraceSteps::from_one_to_one(steps);
+            select_indexes(trace_steps.iter().map(|&trace| trace == column_steps), &mut self.selected_traces);
             for chunk in self.selected_traces.chunks(MAX_MATCHES) {
                 search.find_matches(&self.context, pass, chunk, &mut matches);
                 self.collector.add_matches(&matches, pass);
             }
         }
         let repeated_steps = self.repeated_steps;
-        let needs_search = |trace: &Trace| {
-            trace.may_have(steps, repeated_steps) & !(has_columns & trace.is_one_to_one(steps))
-        };
-        select_indexes(traces.iter().map(needs_search), &mut self.selected_traces);
+        let needs_search =
+            trace_steps.iter().map(|&trace| trace.may_have(steps, repeated_steps) & (trace != column_steps));
+        // This loop vectorizes, and the selection does not.
+        if needs_search.clone().map(u32::from).sum::<u32>() == 0 {
+            return;
+        }
+        select_indexes(needs_search, &mut self.selected_traces);
         let root = &self.context.pattern.root;
         if !could_match(root, steps) {
-            self.selected_traces.retain(|&trace| could_match(root, pass.get_trace(trace).get_steps()));
+            self.selected_traces.retain(|&trace| could_match(root, trace_steps[trace as usize].get_steps()));
         }
         for chunk in self.selected_traces.chunks(MAX_MATCHES) {
             matches.replace_with(chunk.iter().filter_map(|&trace| {
                 self.events.clear();
-                pass.table
-                    .iterate_tuples(pass.get_trace(trace))
-                    .for_each(|tuple| self.events.push(pass.get_event(tuple)));
+                pass.table.iterate_tuples(trace).for_each(|tuple| self.events.push(pass.events[tuple]));
                 let (outcome, match_time) = self.evaluator.evaluate(&mut self.events)?;
                 if outcome == Outcome::Undecided {
                     self.collector.add_undecided_match();

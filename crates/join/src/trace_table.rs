@@ -1,134 +1,97 @@
-//! Groups the decoded tuples of one hash range by trace.
+//! Groups the decoded tuples of one hash range by trace. A trace is named by the index of its last tuple.
 //!
 //! Whether a tuple starts a trace cannot be predicted, so it is no branch. Only a collision is, and the table is
 //! sparse enough to have few.
 
-use crate::batch_reader::DecodedTuple;
+use crate::clocks::TraceEvent;
 use insitu_query::pattern::StepMask;
-use multiversion::multiversion;
 use std::iter::successors;
 
 const MIN_SLOTS_PER_TUPLE: usize = 3;
-const NONE: u32 = u32::MAX;
+const EMPTY_SLOT: u32 = u32::MAX;
 
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Trace {
-    pub fingerprint: u64,
-    /// The trace's steps. Above them are the steps that have several events, and all but the first of each event.
-    step_bits: u32,
-    last_tuple: u32,
-}
+/// A trace's steps. Above them are the steps that have several events, and all but the first of each event.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct TraceSteps(u32);
 
-impl Trace {
-    #[inline]
-    pub fn get_steps(&self) -> StepMask {
-        self.step_bits as StepMask
+impl TraceSteps {
+    /// Exactly one event for each of `steps`, and no other.
+    pub fn from_one_to_one(steps: StepMask) -> TraceSteps {
+        TraceSteps(steps.into())
     }
 
-    /// False if the trace lacks one of `steps`, and usually if it has only one event for one of `repeated_steps`.
     #[inline]
-    pub fn may_have(&self, steps: StepMask, repeated_steps: StepMask) -> bool {
+    fn add_event(self, steps: StepMask) -> TraceSteps {
+        let steps = u32::from(steps);
+        TraceSteps(self.0 | steps | ((self.0 | steps.wrapping_sub(1)) & steps) << StepMask::BITS)
+    }
+
+    #[inline]
+    pub fn get_steps(self) -> StepMask {
+        self.0 as StepMask
+    }
+
+    /// False if the trace has no event or lacks one of `steps`, and usually if it has only one event for one of
+    /// `repeated_steps`.
+    #[inline]
+    pub fn may_have(self, steps: StepMask, repeated_steps: StepMask) -> bool {
         let expected = u32::from(repeated_steps) << StepMask::BITS | u32::from(steps);
-        self.step_bits & expected == expected
-    }
-
-    /// Whether the trace has exactly one event for each of `steps`, and no other.
-    #[inline]
-    pub fn is_one_to_one(&self, steps: StepMask) -> bool {
-        self.step_bits == u32::from(steps)
+        (self.0 != 0) & (self.0 & expected == expected)
     }
 }
 
-/// The vectors only grow, so that a pass does not have to initialize them.
 #[derive(Default)]
 pub(crate) struct TraceTable {
-    step_count: usize,
-    trace_count: usize,
-    /// Open addressing. Holds indexes into `traces`.
+    /// Open addressing. Holds the index of each trace's last tuple.
     slots: Vec<u32>,
-    traces: Vec<Trace>,
-    /// By tuple, the previous one of its trace.
+    /// By tuple, the previous one of its trace. The first refers to itself.
     previous_tuples: Vec<u32>,
-    /// By trace and step, a tuple whose first step that is, if there is one.
-    step_tuples: Vec<u32>,
+    /// By tuple: those of the whole trace for its last tuple, and none for the others.
+    pub trace_steps: Vec<TraceSteps>,
 }
 
 impl TraceTable {
-    /// [`Self::get_step_tuple`] is available for the steps below `step_count`.
-    pub fn new(step_count: usize) -> TraceTable {
-        TraceTable { step_count, ..TraceTable::default() }
-    }
-
-    pub fn group_tuples(&mut self, tuples: &[DecodedTuple]) {
+    /// Each tuple has one entry in `fingerprints` and one in `events`.
+    pub fn group_tuples(&mut self, fingerprints: &[u64], events: &[TraceEvent]) {
         self.slots.clear();
-        self.slots.resize((tuples.len() * MIN_SLOTS_PER_TUPLE).next_power_of_two(), NONE);
-        if self.traces.len() < tuples.len() {
-            self.traces.resize(tuples.len(), Trace::default());
-            self.previous_tuples.resize(tuples.len(), NONE);
-            self.step_tuples.resize(tuples.len() * self.step_count, NONE);
+        self.slots.resize((events.len() * MIN_SLOTS_PER_TUPLE).next_power_of_two(), EMPTY_SLOT);
+        self.previous_tuples.resize(events.len(), 0);
+        link_tuples(fingerprints, &mut self.slots, &mut self.previous_tuples);
+        self.trace_steps.clear();
+        self.trace_steps.resize(events.len(), TraceSteps::default());
+        let trace_steps = &mut self.trace_steps[..events.len()];
+        for (index, (event, &previous)) in events.iter().zip(&self.previous_tuples).enumerate() {
+            trace_steps[index] = std::mem::take(&mut trace_steps[previous as usize]).add_event(event.steps);
         }
-        self.trace_count = link_tuples(
-            tuples,
-            self.step_count,
-            &mut self.slots,
-            &mut self.traces,
-            &mut self.previous_tuples,
-            &mut self.step_tuples,
-        );
     }
 
+    /// The tuple of the same trace before `tuple`, or `tuple` if it is the first.
     #[inline]
-    pub fn get_traces(&self) -> &[Trace] {
-        &self.traces[..self.trace_count]
-    }
-
-    /// The index of the tuple of `step` in a trace that is one to one and has that step.
-    #[inline(always)]
-    pub fn get_step_tuple(&self, trace: u32, step: usize) -> usize {
-        self.step_tuples[trace as usize * self.step_count + step] as usize
+    pub fn get_previous(&self, tuple: u32) -> u32 {
+        self.previous_tuples[tuple as usize]
     }
 
     /// The indexes of the tuples of `trace`, from the last to the first.
     #[inline]
-    pub fn iterate_tuples(&self, trace: &Trace) -> impl Iterator<Item = usize> {
+    pub fn iterate_tuples(&self, trace: u32) -> impl Iterator<Item = usize> {
         let get_previous =
-            |&tuple: &u32| Some(self.previous_tuples[tuple as usize]).filter(|&tuple| tuple != NONE);
-        successors(Some(trace.last_tuple), get_previous).map(|tuple| tuple as usize)
+            |&tuple: &u32| Some(self.get_previous(tuple)).filter(|&previous| previous != tuple);
+        successors(Some(trace), get_previous).map(|tuple| tuple as usize)
     }
 }
 
-/// Returns the number of traces. `slots` are empty, and their number is a power of two above that of `tuples`.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2"))]
-fn link_tuples(
-    tuples: &[DecodedTuple],
-    step_count: usize,
-    slots: &mut [u32],
-    traces: &mut [Trace],
-    previous_tuples: &mut [u32],
-    step_tuples: &mut [u32],
-) -> usize {
-    let (slot_mask, mut trace_count) = (slots.len() - 1, 0);
-    for (index, (tuple, previous_tuple)) in tuples.iter().zip(previous_tuples).enumerate() {
-        // An empty slot yields `trace_count`, so the tuple then finds this new trace.
-        traces[trace_count] = Trace { fingerprint: tuple.fingerprint, step_bits: 0, last_tuple: NONE };
-        let mut slot = tuple.fingerprint as usize & slot_mask;
-        let mut trace_index = trace_count.min(slots[slot] as usize);
-        while traces[trace_index].fingerprint != tuple.fingerprint {
+/// `slots` are empty, and their number is a power of two above that of `fingerprints`.
+fn link_tuples(fingerprints: &[u64], slots: &mut [u32], previous_tuples: &mut [u32]) {
+    let slot_mask = slots.len() - 1;
+    for (index, (&fingerprint, previous_tuple)) in fingerprints.iter().zip(previous_tuples).enumerate() {
+        let mut slot = fingerprint as usize & slot_mask;
+        // An empty slot yields `index`, so the tuple then matches itself.
+        let mut previous = index.min(slots[slot] as usize);
+        while fingerprints[previous] != fingerprint {
             std::hint::cold_path();
             slot = (slot + 1) & slot_mask;
-            trace_index = trace_count.min(slots[slot] as usize);
+            previous = index.min(slots[slot] as usize);
         }
-        slots[slot] = trace_index as u32;
-        trace_count += usize::from(trace_index == trace_count);
-        let (trace, steps) = (&mut traces[trace_index], u32::from(tuple.get_steps()));
-        let repeated_steps = (trace.step_bits | steps.wrapping_sub(1)) & steps;
-        trace.step_bits |= repeated_steps << StepMask::BITS | steps;
-        *previous_tuple = std::mem::replace(&mut trace.last_tuple, index as u32);
-        if let step = steps.trailing_zeros() as usize
-            && step < step_count
-        {
-            step_tuples[trace_index * step_count + step] = index as u32;
-        }
+        (slots[slot], *previous_tuple) = (index as u32, previous as u32);
     }
-    trace_count
 }
