@@ -72,3 +72,48 @@ a fifth of the CPU (copies, wake-ups, and only an eighth of it AES), and starts 
 
 All kept changes together: 181, 193, 213 ms became 158, 160, 160, and in another series 193, 194, 235 became 141, 141, 209. The target of 140 ms
 is not met. Five other broad patterns gave the same output in 4 to 18% less time.
+
+## Records of one width
+
+The broad join was still 1.6 to 2.1 times DuckDB's speed. The machine was shared and its speed varied twofold within minutes, so each
+comparison below ran its builds alternately, query by query, on 8 agents and 8.4 million tuples. Figures are medians of 5 to 15 queries, and one build
+against itself differed by up to 8% in wall time and 6% in CPU time. "Before" is 0.1.0 in the first two rows, the same build without streaming in the
+next two, and the bursts in the rest.
+
+A batch is now one run's tuples for one partition, counting-sorted into up to 128 slices, in records of one width (`batch.rs`). The partition
+and the slice imply up to 10 bits of the fingerprint, and a time is an offset from the run's first, in ms if all are whole. That is 9.7 bytes a
+tuple instead of 11.3 here. The sender has no open buffers, so a batch can leave at once. The owner decodes one slice of every batch per pass,
+and evaluates the traces that have one event per step by column, without a branch.
+
+| Change | Wall ms, before | After | CPU ms, before | After |
+| --- | --- | --- | --- | --- |
+| The format, the column search, and a count round that reads no tuples of a broad step | 138 | 115 | 938 | 774 |
+| The same plus touching a pass's records before decoding them, and one test for `then` and `within` on the same pair | 167 | 133 | 1,086 | 809 |
+| Sending each batch as it is made | 144 | 137 | 865 | 903 |
+| Sending them in bursts of 1 MB instead (kept; 4 MB gave the same) | 144 | 121 | 865 | 848 |
+| Runs of 32,000 instead of 16,000 tuples, in tasks twice as long (24,000 kept) | 121 | 124 | 848 | 815 |
+| Not kept: runs of 8,000 | 121 | 139 | 848 | 926 |
+| Not kept: runs of 60,000 | 121 | 129 to 134 | 848 | 866 to 881 |
+| Not kept: passes of 33,000 tuples instead of 16,000 | 121 | 137 | 848 | 909 |
+
+From profiles, in ms of CPU per query: touching the records first took decoding from about 147 to 85, since a piece of 32 records had cost two
+cache misses in a row. Summing the trace column's prefixes eight bytes per multiplication took it from 37 to 21. Written as one loop over groups
+of eight it gained nothing, because the compiler vectorized it in fragments; it takes three plain loops. With all changes, the senders' peak
+memory under 16 concurrent broad joins is 95 to 109 MB, against 178 to 213.
+
+What I got wrong:
+
+- I planned for 430 ms of CPU, from instruction counts at about 15 per ns. These cores do 6 to 7, and every loop costs what it counts: a bare
+  hash-table loop of 20 instructions took 2.8 ns per tuple, and one of 50 took 7.5, at any table size.
+- Decoded records of 24 bytes instead of 40, with traces numbered densely, were to save cache and a pass. Each test then had to look up its batch,
+  and the hash loop grew. `cargo bench` gave 17.0, 17.3 and 17.7 ns per tuple, and 14.5, 15.2 and 15.4 after going back to whole events.
+- The first streaming build lost a sender's tuples in some queries. An owner's call has its partition's index as its target, and where that
+  equalled its own node's index, its own batches went to the coordinator. No simulated test had batches large enough to stream; `shuffle.rs` now does.
+
+Not built: joining by a merge on the index's sorted trace directory. It maps a trace to blocks, without times or steps, so the columns would be decoded
+anyway, and then permuted. Dropping the tuples that `then` cannot need at the sender would halve a join whose steps have three events per trace, but
+is exact only if the dropped and the kept event have the same clock measurement.
+
+Small runs are deferred and concatenated, because a batch's header is about 25 bytes. Past 262,144 deferred tuples on one node they are sent as they
+are, so a long window of a sparse step on many owners costs more bytes than before. That case was not measured. In the simulation at 1,000 nodes the busiest
+agent of a 5 + 5 million join gets 2.64 MB (2.7 before), and the flagship takes 3.91 MB in all (3.9).

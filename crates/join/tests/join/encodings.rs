@@ -4,6 +4,7 @@ use insitu_join::{
     get_existence_steps, join_batches, join_passes, read_fingerprints,
 };
 use insitu_query::Resolution;
+use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_query::store::{Tuple, TupleRun, Work};
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::SECOND;
@@ -71,17 +72,31 @@ fn check_join(
 ) {
     let (pattern, clocks) = (parse_pattern(text).unwrap(), Clocks { skew: SKEW, offsets: Vec::new() });
     let context = create_context(&pattern, &clocks);
+    let has_groups = runs.iter().any(|(_, run)| !run.groups.is_empty());
+    let by = if has_groups { GroupBy::Fields(vec!["tenant".into()]) } else { GroupBy::Nothing };
+    let spec = AggregateSpec { by, step: Some(SECOND), ..AggregateSpec::default() };
+    let positive_steps: u16 =
+        (0..).zip(&pattern.steps).map(|(index, step)| u16::from(!step.is_negated) << index).sum();
     let mut traces: BTreeMap<u64, Vec<TraceEvent>> = BTreeMap::new();
+    let mut latest_groups: BTreeMap<u64, Option<(TraceEvent, &[u8])>> = BTreeMap::new();
     for &(node, ref run) in runs {
         for (position, &Tuple { fingerprint, time, steps, resolution }) in (run.position..).zip(&run.tuples) {
             let event = TraceEvent { time, node, stream: run.stream, position, steps, resolution };
             traces.entry(fingerprint).or_default().push(event);
+            let group = run.groups.get((position - run.position) as usize).and_then(Option::as_deref);
+            let latest = latest_groups.entry(fingerprint).or_default();
+            *latest = group.filter(|_| steps & positive_steps != 0).map(|group| (event, group)).max(*latest);
         }
     }
     let mut partitions = encode_runs(runs, partition_count, get_existence_steps(&pattern.root), random);
 
-    let request =
-        JoinRequest { context, limit, max_match_time: i64::MAX, aggregate: None, work: &Work::default() };
+    let request = JoinRequest {
+        context,
+        limit,
+        max_match_time: i64::MAX,
+        aggregate: Some(&spec),
+        work: &Work::default(),
+    };
     let mut actual = JoinResult::default();
     for partition in &mut partitions {
         partition.shuffle(random);
@@ -106,6 +121,12 @@ fn check_join(
     expected.sort_by(|left, right| right.cmp(left));
     assert_eq!(actual.get_count(true).total, expected.len() as u64, "{text}");
     assert_eq!(actual.first_match_time, expected.last().map(|winner| winner.match_time), "{text}");
+    let mut expected_aggregate = Aggregate::default();
+    for winner in &expected {
+        let group = [latest_groups[&winner.fingerprint].map(|(_, group)| group)];
+        expected_aggregate.add(&spec, winner.match_time, &group[..usize::from(has_groups)], 1, None);
+    }
+    assert_eq!(actual.aggregate, expected_aggregate, "{text}");
     let min_match_time = expected.iter().take(limit).next_back().map_or(i64::MAX, |winner| winner.match_time);
     expected.retain(|winner| winner.match_time >= min_match_time);
     assert_eq!(actual.winners, expected, "{text}");
@@ -124,7 +145,12 @@ fn partitioned_joins_equal_evaluating_each_trace() {
         let random = &mut StdRng::seed_from_u64(seed);
         let pattern = patterns[seed as usize % patterns.len()];
         let trace_count = *[50, 3_000].choose(random).unwrap();
-        let runs = generate_runs(random, trace_count, 12, pattern.matches('{').count());
+        let mut runs = generate_runs(random, trace_count, 12, pattern.matches('{').count());
+        for (_, run) in runs.iter_mut().filter(|_| seed % 3 == 0) {
+            let choose_group =
+                |_| [None, Some(""), Some("t-1"), Some("t-2")].choose(random).unwrap().map(str::as_bytes);
+            run.groups = run.tuples.iter().map(choose_group).map(|group| group.map(Into::into)).collect();
+        }
         let limit = *[0, 1, 100, usize::MAX].choose(random).unwrap();
         check_join(pattern, &runs, *[1, 2, 3, 8, 48].choose(random).unwrap(), limit, random);
     }
