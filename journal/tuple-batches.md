@@ -107,10 +107,11 @@ What I got wrong:
   hash-table loop of 20 instructions took 2.8 ns per tuple, and one of 50 took 7.5, at any table size.
 - Decoded records of 24 bytes instead of 40, with traces numbered densely, were to save cache and a pass. Each test then had to look up its batch,
   and the hash loop grew. `cargo bench` gave 17.0, 17.3 and 17.7 ns per tuple, and 14.5, 15.2 and 15.4 after going back to whole events.
+  With a shorter loop for runs of one step, that took the query from 626 to 583 ms of CPU.
 - The first streaming build lost a sender's tuples in some queries. An owner's call has its partition's index as its target, and where that
   equalled its own node's index, its own batches went to the coordinator. No simulated test had batches large enough to stream; `shuffle.rs` now does.
 
-Not built: joining by a merge on the index's sorted trace directory. It maps a trace to blocks, without times or steps, so the columns would be decoded
+Not built: joining by a merge on the index's sorted trace directory. It maps 30 bits of a fingerprint to blocks, without times or steps, so the columns would be decoded
 anyway, and then permuted. Dropping the tuples that `then` cannot need at the sender would halve a join whose steps have three events per trace, but
 is exact only if the dropped and the kept event have the same clock measurement.
 

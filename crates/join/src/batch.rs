@@ -64,6 +64,12 @@ pub(crate) fn get_mask(bit_count: u32) -> u64 {
     !u64::MAX.unbounded_shl(bit_count)
 }
 
+/// As many low bits as tell apart the fingerprints of one slice, if all partitions have `slice_count`.
+#[inline]
+pub(crate) fn count_fingerprint_bits(slice_count: u64) -> u32 {
+    u64::BITS - slice_count.ilog2()
+}
+
 impl FieldLayout {
     /// `None` if the fields of `tuples`, which is not empty, vary too much to fit.
     pub fn fit_tuples(tuples: &[Tuple]) -> Option<FieldLayout> {
@@ -130,13 +136,8 @@ impl Header {
         u64::from(self.partition_count) << self.slice_bits
     }
 
-    /// As many low bits as tell apart the fingerprints of one slice.
-    pub fn count_fingerprint_bits(&self) -> u32 {
-        u64::BITS - self.count_all_slices().ilog2()
-    }
-
     pub fn count_record_bytes(&self) -> usize {
-        (self.fields.count_bits() + self.count_fingerprint_bits()).div_ceil(8) as usize
+        (self.fields.count_bits() + count_fingerprint_bits(self.count_all_slices())).div_ceil(8) as usize
     }
 
     /// Includes the padding.

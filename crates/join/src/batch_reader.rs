@@ -1,6 +1,6 @@
 //! Decodes one hash range of many batches. [`crate::batch`] describes their format.
 
-use crate::batch::{Header, MAX_SLICE_BITS, WORD_BYTES, get_mask};
+use crate::batch::{Header, MAX_SLICE_BITS, WORD_BYTES, count_fingerprint_bits, get_mask};
 use crate::clocks::TraceEvent;
 use crate::{DecodeError, scale_hash};
 use insitu_query::varint::read_varint;
@@ -187,7 +187,7 @@ fn decode_slices(
 ) {
     let (header, node, record_bytes) = (batch.header, batch.node, batch.record_bytes);
     let (field_bits, mask) =
-        (header.fields.count_bits() % u64::BITS, get_mask(header.count_fingerprint_bits()));
+        (header.fields.count_bits() % u64::BITS, get_mask(count_fingerprint_bits(header.count_all_slices())));
     let first_record = batch.get_slice_start(slices.start);
     let all_records = &batch.records[first_record * record_bytes..];
     let (mut records, mut position) = (all_records, header.position.wrapping_add(first_record as u64));

@@ -1,6 +1,8 @@
 //! A sender's work: splits its runs of tuples by hash into batches.
 
-use crate::batch::{FieldLayout, Header, MAX_BATCH_TUPLES, MAX_SLICE_BITS, encode_batch};
+use crate::batch::{
+    FieldLayout, Header, MAX_BATCH_TUPLES, MAX_SLICE_BITS, count_fingerprint_bits, encode_batch,
+};
 use crate::{scale_hash, select_indexes};
 use insitu_query::pattern::StepMask;
 use insitu_query::store::{Tuple, TupleRun};
@@ -134,8 +136,7 @@ impl<'a> BatchWriter<'a> {
             self.encode_range(run, range.start..middle);
             return self.encode_range(run, middle..range.end);
         };
-        let slices_per_partition = (tuples.len() / self.partitions.len() / MIN_SLICE_TUPLES).max(1);
-        let slice_bits = MAX_SLICE_BITS.min(slices_per_partition.ilog2() as u8);
+        let slice_bits = self.choose_slice_bits(tuples.len(), &fields);
         let (indexes, slice_starts) = self.sort_by_slice(tuples, slice_bits);
         let groups = run.groups.get(range.clone()).unwrap_or_default();
         let starts_by_partition = slice_starts.windows((1 << slice_bits) + 1).step_by(1 << slice_bits);
@@ -156,6 +157,16 @@ impl<'a> BatchWriter<'a> {
                 (self.emit)(partition, encode_batch(&header, inner_starts, indexes, tuples, groups));
             }
         }
+    }
+
+    fn choose_slice_bits(&self, tuple_count: usize, fields: &FieldLayout) -> u8 {
+        let max_slice_count = tuple_count / self.partitions.len() / MIN_SLICE_TUPLES;
+        let Some(slice_bits) = max_slice_count.checked_ilog2() else { return 0 };
+        // Twice as many slices imply one more bit of the fingerprint, which may save a byte in every record.
+        let saves_byte =
+            (fields.count_bits() + count_fingerprint_bits((self.partition_count as u64) << slice_bits)) % 8
+                == 1;
+        MAX_SLICE_BITS.min(slice_bits as u8 + u8::from(saves_byte))
     }
 
     /// A stable counting sort. Returns the indexes of `tuples`, and where in them each slice starts and the last

@@ -4,7 +4,8 @@
 //!    can start from. An [`IdFilter`] carries those steps' fingerprints to the other nodes.
 //! 2. Each node's [`BatchWriter`] encodes its tuples into batches, each for one hash partition.
 //! 3. Each partition's owner passes the batches to [`join_batches`], which groups them by trace, evaluates
-//!    the pattern under clock skew, and returns counts and the newest matches.
+//!    the pattern under clock skew, and returns counts and the newest matches. By a trace's size, that takes
+//!    `column_search`, `small_search` or `large_search`, which all test the pairs that `constraints` lists.
 //! 4. [`find_match`] marks the events of one match in a fetched timeline, with the same evaluator.
 
 mod batch;
