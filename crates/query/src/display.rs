@@ -26,7 +26,9 @@ impl EventText {
             .into_iter()
             .flatten()
         {
-            let Some((before, after)) = self.message.split_once(id) else { continue };
+            // `contains` takes a fraction of the time that `split_once` needs to prepare its search.
+            let parts = self.message.contains(id).then(|| self.message.split_once(id));
+            let Some((before, after)) = parts.flatten() else { continue };
             if let Some((before, after)) = strip_label(before, after).or(strip_brackets(before, after)) {
                 self.message = [before, after.trim_start_matches(' ')].concat().trim_end().to_owned();
             }
