@@ -27,6 +27,7 @@ and no faster in bulk. It stays for its behaviour, not its speed:
   `prioritize.rs`), so each channel would need a task that outlives it.
 - h2 gives all streams of a connection one window size. An owner with hundreds of waiting channels needs a small one, and a bulk
   transfer between sites a large one. Here a window starts at 128 KiB, and doubles only while its reader keeps up.
+  (Replies later started at 1 MiB: a flagship result had to wait for credit.)
 - h2 and yamux carry bytes, so messages, their size limit and a cancel-safe `send` would be our code in any case.
 
 Reading payloads into uninitialized memory, to save a `memset`, gave 0.68 to 0.80 GB/s, which is within the noise. It was not kept.
