@@ -17,6 +17,7 @@ use crate::layout::{LogFile, SegmentUse};
 use crate::pool::Cost;
 use insitu_query::Micros;
 use insitu_query::store::Work;
+use insitu_query::time::Window;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -39,6 +40,21 @@ struct CandidateExtent<'a> {
 pub struct TaskGroup {
     pub tasks: Range<usize>,
     pub cost: Cost,
+    /// The share of `cost` that remains if the sink needs only counts.
+    pub counting_cost: Cost,
+    /// Contains the events of the tasks.
+    pub window: Window,
+}
+
+impl TaskGroup {
+    /// The cost for `sink` as it is now.
+    pub fn estimate_cost(&self, sink: &dyn Sink) -> Cost {
+        match sink.get_demand(self.window) {
+            Demand::Nothing => 0,
+            Demand::Counts => self.counting_cost,
+            Demand::Groups | Demand::Matches => self.cost,
+        }
+    }
 }
 
 /// The rows of one shape in one block.
@@ -272,14 +288,22 @@ impl<'a> SegmentPlan<'a> {
                 extent.blocks.start as usize <= first.block
                     && (group.cost < min_cost || may_read_log && length < get_task_bytes(task.file))
             };
+            let counting_cost = if task.is_counted(&self.blocks[task.block]) { 0 } else { cost };
             match groups.last_mut() {
                 Some(group) if has_capacity(group) => {
-                    (group.tasks.end, group.cost) = (index + 1, group.cost + cost)
+                    (group.tasks.end, group.window) = (index + 1, group.window.unite(task.window));
+                    group.cost += cost;
+                    group.counting_cost += counting_cost;
                 }
-                _ => groups.push(TaskGroup { tasks: index..index + 1, cost }),
+                _ => groups.push(TaskGroup {
+                    tasks: index..index + 1,
+                    cost,
+                    counting_cost,
+                    window: task.window,
+                }),
             }
         }
-        groups.sort_by_key(|group| std::cmp::Reverse(self.tasks[group.tasks.end - 1].window.until));
+        groups.sort_by_key(|group| std::cmp::Reverse(group.window.until));
         self.groups = groups;
     }
 }

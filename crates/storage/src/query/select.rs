@@ -1,7 +1,7 @@
 //! Finds the events that match a set of filters, and hands them to a sink in batches.
 
 use super::NodeSnapshot;
-use super::plan::SegmentPlan;
+use super::plan::{SegmentPlan, TaskGroup};
 use super::predicates::Predicates;
 use super::scan::ScanTask;
 use crate::content::{LocatedEvent, Locator};
@@ -205,20 +205,36 @@ impl NodeSnapshot {
                     Err(error) => scan_tasks.extend(self.replace_by_scans(used, window, &error)),
                 }
             }
-            let groups: Vec<_> =
-                plans.iter().flat_map(|plan| plan.groups.iter().map(move |group| (plan, group))).collect();
-            let cost = groups.iter().map(|(_, group)| group.cost).sum();
-            if self
-                .shared
-                .pool
-                .run(&groups, cost, |(plan, group)| self.select_from_blocks(plan, group, sink))
-                .is_break()
-            {
+            if self.run_plans(&plans, selection, sink).is_break() {
                 return;
             }
         }
         let cost = scan_tasks.iter().map(ScanTask::estimate_cost).sum();
         let _ = self.shared.pool.run(&scan_tasks, cost, |task| self.select_by_scan(selection, task, sink));
+    }
+
+    fn run_plans(
+        &self,
+        plans: &[SegmentPlan<'_>],
+        selection: &Selection<'_>,
+        sink: &dyn Sink,
+    ) -> ControlFlow<()> {
+        let groups: Vec<_> =
+            plans.iter().flat_map(|plan| plan.groups.iter().map(move |group| (plan, group))).collect();
+        let run_group =
+            |(plan, group): &(&SegmentPlan<'_>, &TaskGroup)| self.select_from_blocks(plan, group, sink);
+        // The newest blocks usually fill a page of lines. The postings then count the rest, which needs no threads.
+        let (mut rest, mut spent_cost) = (groups.as_slice(), 0);
+        while let [first @ (_, group), others @ ..] = rest
+            && selection.needs_locators
+            && group.counting_cost == 0
+            && spent_cost < TASK_COST
+        {
+            spent_cost += group.estimate_cost(sink);
+            run_group(first)?;
+            rest = others;
+        }
+        self.shared.pool.run(rest, rest.iter().map(|(_, group)| group.estimate_cost(sink)).sum(), run_group)
     }
 
     pub(super) fn select_by_scan(

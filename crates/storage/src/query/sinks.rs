@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 const MAX_THREAD_AGGREGATE_BYTES: usize = 512 << 10;
 /// Each run costs a header in every hash partition, and the owners decode long runs faster.
 const RUN_TUPLES: usize = 24 << 10;
+const TASK_COST_PER_LINE: Cost = 25;
 
 /// Counts the matches of each step, and keeps them while they are few.
 pub struct CountSink {
@@ -185,6 +186,11 @@ impl Sink for NewestSink<'_> {
         } else {
             Demand::Nothing
         }
+    }
+
+    /// A task goes from its oldest block to its newest, so a long one would find many more than the limit.
+    fn get_task_cost(&self) -> Cost {
+        (self.search.limit as Cost).saturating_mul(TASK_COST_PER_LINE).clamp(TASK_COST / 100, TASK_COST)
     }
 }
 
