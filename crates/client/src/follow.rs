@@ -6,15 +6,17 @@
 //! the whole window, which finds a line however late it is.
 
 mod returned_lines;
+mod skipped_lines;
 
 use crate::runner::{Runner, Stop};
 use insitu_query::Micros;
 use insitu_query::aggregate::AggregateSpec;
 use insitu_query::coverage::{Coverage, Round};
-use insitu_query::record::{Line, LineKey, Progress, Record, Status, Summary};
+use insitu_query::record::{EventId, Line, LineKey, Progress, Record, Status, Summary};
 use insitu_query::request::{Operation, Options, Request};
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window, get_current_time};
 use returned_lines::ReturnedLines;
+use skipped_lines::SkippedLines;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -29,6 +31,8 @@ const MIN_SWEEP_INTERVAL: Micros = 10 * SECOND;
 const SWEEP_TIME_DIVISOR: Micros = 20;
 /// How long the IDs of returned lines are kept while no sweep is complete.
 const OUTAGE_TIMEOUT: Micros = HOUR;
+/// How much older than the first returned line a late line may be, if `--limit` has left lines out.
+const SKIPPED_HORIZON: Micros = HOUR;
 /// The number of lines that one fetch holds in memory to reverse them, unless a single second has more.
 const FETCH_LINE_COUNT: u64 = 20_000;
 
@@ -39,9 +43,9 @@ struct Follower<'a> {
     runner: &'a Runner<'a>,
     request: &'a Request,
     filter: &'a str,
-    /// Lines before this one were left out by `--limit`.
-    first_key: Option<LineKey>,
-    /// The start of the window, or the time of `first_key`.
+    /// Set if `--limit` has left lines out.
+    skipped_lines: Option<SkippedLines>,
+    /// The time of the oldest line that can be returned.
     since: Micros,
     /// The number of matches in each second when it was last fetched.
     fetched_counts: Counts,
@@ -92,21 +96,21 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     }
     let lines = select_lines(records);
     let is_limited = summary.count.total > lines.len() as u64;
-    // A line from the future must not hide those that are written before its time comes.
-    let first_key = lines.last().map(|line| line.key.clone()).filter(|key| is_limited && key.time < start);
-    let first_time = first_key.as_ref().map_or(if is_limited { start } else { Micros::MIN }, |key| key.time);
     let mut follower = Follower {
         runner,
         request,
         filter,
-        first_key,
-        since: first_time.max(request.window.since),
+        skipped_lines: None,
+        since: request.window.since,
         fetched_counts: Counts::new(),
         returned_lines: ReturnedLines::default(),
         returned_count: 0,
         covered_time: start,
         has_abandoned_gap: false,
     };
+    if is_limited {
+        follower.count_skipped_lines(&lines, start).await?;
+    }
     follower.add_fetched_counts(&lines);
     follower.send_new_lines(lines).await?;
     let (mut long_poll_time, mut sweep_time) = (start + LONG_POLL_INTERVAL, start + MIN_SWEEP_INTERVAL);
@@ -155,6 +159,29 @@ impl Follower<'_> {
             self.fetched_counts.extract_if(window.since..window.until, is_empty).for_each(drop);
         }
         Ok((counts, summary))
+    }
+
+    /// Counts the matches before `lines`, the result of the search that began at `start`.
+    async fn count_skipped_lines(&mut self, lines: &[Line], start: Micros) -> Result<(), Stop> {
+        let start_key = LineKey { time: start, node: "".into(), id: EventId { generation: 0, offset: 0 } };
+        // A line from the future must not hide those that are written before its time comes.
+        let first_key =
+            lines.last().map(|line| line.key.clone()).filter(|key| key.time < start).unwrap_or(start_key);
+        let time = first_key.time;
+        let since = floor_time(time.saturating_sub(SKIPPED_HORIZON), SECOND).max(self.since);
+        let (mut counts, summary) =
+            self.count_matches(Window { since, until: since.max(time + 1) }, SECOND).await?;
+        counts.entry(floor_time(time, SECOND)).and_modify(|count| {
+            *count = count.saturating_sub(lines.iter().filter(|line| line.key.time == time).count() as u64);
+        });
+        // All lines of a node that is missing now would count as new.
+        let is_counted =
+            summary.status <= Status::Partial && describe_progress(&summary.coverage).waiting_for.is_empty();
+        let counts = is_counted.then_some(counts);
+        self.since = if is_counted { since } else { time.max(since) };
+        self.fetched_counts = counts.clone().unwrap_or_default();
+        self.skipped_lines = Some(SkippedLines::new(first_key, counts, lines));
+        Ok(())
     }
 
     /// Sends the new lines of any time, by polling the minutes whose count has changed.
@@ -212,7 +239,9 @@ impl Follower<'_> {
             self.fetched_counts.remove(second);
         }
         self.add_fetched_counts(&lines);
-        lines.retain(|line| self.first_key.as_ref().is_none_or(|first| line.key >= *first));
+        if let Some(skipped_lines) = &mut self.skipped_lines {
+            skipped_lines.remove_from(&mut lines, summary.status == Status::Complete);
+        }
         self.send_new_lines(lines).await?;
         Ok(summary)
     }

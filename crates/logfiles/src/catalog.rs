@@ -5,11 +5,12 @@ use crate::copies::remove_copies_between_streams;
 use crate::discovery::{Discovery, StreamFiles};
 use crate::error::{GlobError, Problem, ReadError};
 use crate::generation::Generation;
+use crate::identity::update_identities;
 use crate::pattern::{Pattern, SourcePaths};
 use crate::stream::{Observation, Stream, StreamState};
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -120,6 +121,7 @@ impl SharedCatalog {
         state.listing_start = Some(Instant::now());
         let (discovery, mut observations, mut problems) = self.observe_streams(state);
         problems.extend(discovery.problems.iter().cloned());
+        update_identities(&mut state.streams, &discovery, &observations, &self.cache);
         let mut listed_inodes = HashSet::default();
         let (mut streams, mut copy_holders) = (Vec::with_capacity(discovery.streams.len()), Vec::new());
         for files in &discovery.streams {
@@ -140,12 +142,6 @@ impl SharedCatalog {
         }
         remove_copies_between_streams(&mut streams, &copy_holders);
         streams.retain(|stream| !stream.generations.is_empty());
-        // A directory that cannot be read now may be readable again soon, with the same files.
-        if state.streams.len() > discovery.streams.len() && discovery.problems.is_empty() {
-            let current = index_streams(&discovery);
-            state.streams.retain(|key, _| current.contains_key(key.as_os_str()));
-            self.cache.mark_dirty();
-        }
         state.listing = Listing { streams, problems };
     }
 
@@ -170,7 +166,7 @@ impl SharedCatalog {
             };
             let observed: Vec<_> = pending.iter().filter_map(observe).collect();
             let later = self.discover_files(state);
-            let later_streams = (!Arc::ptr_eq(&later, &discovery)).then(|| index_streams(&later));
+            let later_streams = (!Arc::ptr_eq(&later, &discovery)).then(|| later.index_streams());
             for observation in observed {
                 let key = observation.files.real_path.as_os_str();
                 if later_streams.as_ref().is_none_or(|streams| streams.get(key) == Some(&&observation.files))
@@ -226,10 +222,6 @@ fn list_pending(
     }
     observations.retain(|_, observation| !observation.files.may_hold_copies);
     list(observations)
-}
-
-fn index_streams(discovery: &Discovery) -> HashMap<&OsStr, &Arc<StreamFiles>> {
-    discovery.streams.iter().map(|files| (files.real_path.as_os_str(), files)).collect()
 }
 
 /// The generation with the ID of `lost`, or else one of another stream that starts with the same events.

@@ -48,7 +48,7 @@ pub(crate) struct Member {
 }
 
 impl StreamFiles {
-    fn has_live_file(&self) -> bool {
+    pub fn has_live_file(&self) -> bool {
         self.members.iter().any(|member| member.rank == NameRank::Live)
     }
 
@@ -100,6 +100,11 @@ impl Discovery {
             problems: walk.problems,
             dependencies: walk.is_reusable.then(|| walk.dependencies.into_iter().collect()),
         }
+    }
+
+    /// The streams by their real path.
+    pub fn index_streams(&self) -> HashMap<&OsStr, &Arc<StreamFiles>> {
+        self.streams.iter().map(|files| (files.real_path.as_os_str(), files)).collect()
     }
 
     /// Whether another walk is certain to give the same result.

@@ -3,9 +3,10 @@
 use crate::cache::Cache;
 use crate::cursor::FileCursor;
 use crate::decode::SPACING;
+use crate::discovery::Discovery;
 use crate::fingerprint::{Fingerprint, find_timed_line_end};
 use crate::generation::Generation;
-use crate::stream::Observation;
+use crate::stream::{Observation, StreamState};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -26,22 +27,84 @@ pub(crate) struct Identity {
     pub generation: Option<Arc<Generation>>,
 }
 
-/// Updates `identities`, which are by inode, to the observed files.
-pub(crate) fn assign_ids(
-    identities: &mut HashMap<u64, Identity>,
-    observation: &Observation,
+/// Updates the identities of the observed streams, and removes the streams that no longer exist.
+pub(crate) fn update_identities(
+    streams: &mut HashMap<OsString, StreamState>,
+    discovery: &Discovery,
+    observations: &HashMap<OsString, Observation>,
     cache: &Arc<Cache>,
 ) {
-    let Observation { files, contents, .. } = observation;
-    let is_known = |file: &Fingerprint| {
-        identities.get(&file.stamp.inode).is_some_and(|identity| identity.fingerprint.has_same_lineage(file))
-    };
-    if identities.len() == contents.len() && contents.iter().all(|(_, file)| is_known(file)) {
-        return;
+    let mut used_ids: Option<HashSet<u64>> = None;
+    let mut orphans = Vec::new();
+    for files in &discovery.streams {
+        let key = files.real_path.as_os_str();
+        let Some((observation, stream)) = observations.get(key).zip(streams.get(key)) else { continue };
+        let Observation { contents, .. } = observation;
+        if stream.identities.len() == contents.len()
+            && contents.iter().all(|(_, file)| is_known(&stream.identities, file))
+        {
+            continue;
+        }
+        let used_ids = used_ids.get_or_insert_with(|| {
+            streams
+                .values()
+                .flat_map(|stream| stream.identities.values())
+                .map(|identity| identity.id)
+                .collect()
+        });
+        let identities = &mut streams.entry(key.to_owned()).or_default().identities;
+        orphans.push((files.real_path.clone(), assign_ids(identities, observation, used_ids, cache)));
     }
-    cache.mark_dirty();
-    let mut used_ids: HashSet<u64> = identities.values().map(|identity| identity.id).collect();
-    let (known, unknown): (Vec<_>, Vec<_>) = contents.iter().partition(|(_, file)| is_known(file));
+    // A directory that cannot be read now may be readable again soon, with the same files.
+    if streams.len() > discovery.streams.len() && discovery.problems.is_empty() {
+        let current = discovery.index_streams();
+        let removed = streams.extract_if(|key, _| !current.contains_key(key.as_os_str()));
+        orphans.extend(removed.map(|(key, stream)| (key.into(), stream.identities.into_values().collect())));
+    }
+    for (path, mut orphans) in orphans {
+        cache.mark_dirty();
+        // Files of unrelated programs can have the same banner.
+        orphans.retain(|Identity { fingerprint, .. }| {
+            fingerprint.prefix_hash.is_some() || find_timed_line_end(&fingerprint.head).is_some()
+        });
+        for files in &discovery.streams {
+            if orphans.is_empty() {
+                break;
+            }
+            let may_be_olddir = files.real_path.file_name() == path.file_name()
+                && files.real_path != path
+                && !files.has_live_file();
+            if may_be_olddir && let Some(stream) = streams.get_mut(files.real_path.as_os_str()) {
+                adopt_orphans(&mut stream.identities, &mut orphans, cache);
+            }
+        }
+    }
+}
+
+fn is_known(identities: &HashMap<u64, Identity>, file: &Fingerprint) -> bool {
+    identities.get(&file.stamp.inode).is_some_and(|identity| identity.fingerprint.has_same_lineage(file))
+}
+
+/// Gives the IDs of `orphans`, which have left another stream, to the files that hold their content now.
+fn adopt_orphans(identities: &mut HashMap<u64, Identity>, orphans: &mut Vec<Identity>, cache: &Arc<Cache>) {
+    for identity in identities.values_mut() {
+        if let Some(orphan) = take_orphan(orphans, identity.real_path.as_ref(), &identity.fingerprint, cache)
+        {
+            (identity.id, identity.revision, identity.generation) = (orphan.id, orphan.revision, None);
+        }
+    }
+}
+
+/// Updates `identities`, which are by inode, to the observed files. Returns those whose content has left the stream.
+fn assign_ids(
+    identities: &mut HashMap<u64, Identity>,
+    observation: &Observation,
+    used_ids: &mut HashSet<u64>,
+    cache: &Arc<Cache>,
+) -> Vec<Identity> {
+    let Observation { files, contents, .. } = observation;
+    let (known, unknown): (Vec<_>, Vec<_>) =
+        contents.iter().partition(|(_, file)| is_known(identities, file));
     let known_inodes: HashSet<u64> = known.iter().map(|(_, file)| file.stamp.inode).collect();
     // An orphan's file was deleted or truncated. Its content may live on in a copy or an archive.
     let mut orphans: Vec<_> =
@@ -57,7 +120,7 @@ pub(crate) fn assign_ids(
                 (orphan.id, fingerprint.stamp.changed as u64)
             }
             Some(orphan) => (orphan.id, orphan.revision),
-            None => (derive_id(stream_hash, &fingerprint.head, &mut used_ids), 0),
+            None => (derive_id(stream_hash, &fingerprint.head, used_ids), 0),
         };
         let identity = Identity {
             id,
@@ -68,6 +131,7 @@ pub(crate) fn assign_ids(
         };
         identities.insert(fingerprint.stamp.inode, identity);
     }
+    orphans
 }
 
 /// Removes the orphan whose content the file at `path` holds.

@@ -9,7 +9,7 @@ use crate::error::{Problem, ReadError};
 use crate::file::LogFile;
 use crate::fingerprint::Fingerprint;
 use crate::generation::Generation;
-use crate::identity::{Identity, assign_ids};
+use crate::identity::Identity;
 use crate::names::{has_compression_extension, strip_compression, strip_log_extension};
 use crate::service::derive_service;
 use crate::stamp::Stamp;
@@ -69,7 +69,7 @@ pub(crate) struct StreamState {
     /// Of copies too.
     fingerprints: HashMap<u64, Arc<Fingerprint>>,
     /// Of the generations in the last listing.
-    identities: HashMap<u64, Identity>,
+    pub identities: HashMap<u64, Identity>,
 }
 
 /// The identities, and the fingerprints that none of them holds.
@@ -179,10 +179,10 @@ impl StreamState {
         Ok(Some(fingerprint))
     }
 
-    /// Makes an observation, during which no file was renamed, the stream's current state.
+    /// Makes an observation, during which no file was renamed, the stream's current state. The identities
+    /// must be up to date.
     pub fn commit(&mut self, observation: &Observation, catalog: &Arc<SharedCatalog>) -> Stream {
         let Observation { files, contents, inodes, .. } = observation;
-        assign_ids(&mut self.identities, observation, &catalog.cache);
         if self.fingerprints.len() > contents.len() {
             let inodes: HashSet<_> = inodes.iter().collect();
             self.fingerprints.retain(|inode, _| inodes.contains(inode));

@@ -219,6 +219,37 @@ fn follow_prints_each_line_once_despite_late_lines_rotation_and_an_outage() {
     assert_eq!(records[expected.len()]["count"]["total"], expected.len());
 }
 
+#[test]
+fn follow_prints_a_late_line_that_is_older_than_the_limited_lines() {
+    let _machine = share_machine();
+    let (logs, results) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let start = jiff::Timestamp::now();
+    let write_line = |node: &str, age_seconds: u64, name: &str| {
+        let time = start - Duration::from_secs(age_seconds);
+        append(logs.path(), node, &format!("ts={time:.0} msg=followed name={name}\n"));
+    };
+    for (age_seconds, name) in [(300, "skipped"), (2, "skipped"), (1, "skipped"), (1, "first")] {
+        write_line("beta", age_seconds, name);
+    }
+    write_line("alpha", 400, "skipped");
+    let cluster = start_cluster(logs.path());
+    let stdout_path = results.path().join("stdout");
+    let arguments = ["search", "followed", "--follow", "--limit=1", "--output=ndjson"];
+    let mut command = cluster.client.build_command(&arguments);
+    let _child = KillOnDrop(command.stdout(File::create(&stdout_path).unwrap()).spawn().unwrap());
+    let wait_for_name = |name: &str| {
+        let is_done = || Ok(fs::read_to_string(&stdout_path)?.contains(&format!("name={name}")));
+        wait_until(&format!("{name} is printed"), Duration::from_secs(60), is_done).unwrap();
+    };
+    wait_for_name("first");
+    for (node, age_seconds, name) in [("beta", 2, "late"), ("alpha", 1, "tied"), ("beta", 300, "swept")] {
+        write_line(node, age_seconds, name);
+        wait_for_name(name);
+    }
+    let output = fs::read_to_string(&stdout_path).unwrap();
+    assert_eq!(output.matches("msg=followed").count(), 4, "{output}");
+}
+
 struct KillOnDrop(std::process::Child);
 
 impl Drop for KillOnDrop {

@@ -1,7 +1,7 @@
 //! Renames, copies and truncations, between listings and between a listing and its reads.
 
 use crate::support::*;
-use insitu_logfiles::ReadError;
+use insitu_logfiles::{Catalog, ReadError};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
@@ -366,4 +366,39 @@ fn only_readers_hold_descriptors() {
     assert_eq!(count_descriptors(&logs), 0);
     logs.remove("a.log.1.gz");
     assert_eq!(read_until_error(&generations[0]).1, Some(ReadError::Gone));
+}
+
+#[test]
+fn generation_keeps_its_id_in_an_olddir_of_any_name() {
+    let rotations: [fn(&LogDirectory, &Catalog); 3] = [
+        |logs, _| logs.rename("a.log", "past/a.log.1"),
+        |logs, _| logs.compress("a.log", "past/a.log.1.gz"),
+        |logs, catalog| {
+            logs.copy("a.log", "past/a.log.1");
+            catalog.list();
+            logs.write("a.log", "");
+        },
+    ];
+    for (rotate, is_listed_between) in
+        rotations.into_iter().flat_map(|rotate| [(rotate, false), (rotate, true)])
+    {
+        let logs = LogDirectory::new();
+        logs.write("past/a.log.2", generate_lines(0..5));
+        logs.write("a.log", generate_lines(5..50));
+        let list_ids = |catalog: &Catalog| -> Vec<u64> {
+            catalog.list().streams.iter().flat_map(|stream| &stream.generations).map(|file| file.id).collect()
+        };
+        let catalog = logs.open_catalog();
+        let [live_id, old_id] = list_ids(&catalog)[..] else { panic!("expected two generations") };
+        rotate(&logs, &catalog);
+        if is_listed_between {
+            assert_eq!(list_ids(&catalog), [old_id, live_id]);
+        }
+        // The new file starts with the line that the moved generation's ID was derived from.
+        logs.write("a.log", generate_lines(5..6) + &generate_lines(60..70));
+        let ids = list_ids(&catalog);
+        assert!(ids[0] != live_id && ids[1..] == [old_id, live_id], "{ids:?}, {live_id}");
+        drop(catalog);
+        assert_eq!(list_ids(&logs.open_catalog()), ids);
+    }
 }
