@@ -51,6 +51,9 @@ The collector keeps a *plan* for each skeleton: the constant value IDs, the valu
 | AVX2 for the comparison with the bounds | About 200 to 89 |
 | Fields are created in a function of their own, and IDs checked by three signed comparisons | JSON about 3,990 to 3,935 |
 | A lower-case UUID gets its fingerprint and its summary without the general rules | JSON with a UUID as `request_id` 6,190 to 4,194; OpenStack 28,670 to 27,216 |
+| A value that was passed over for a canonical field is fixed, where at first its line got no skeleton | JSON with `response_time` before its timestamp 8,222 to 4,679; with `request_id` before `trace_id` 12,384 to 6,374 |
+| The zero half of a padded 64-bit ID is constant | JSON with such IDs 12,458 to 4,152 |
+| `\"` is skipped within the bit mask | The generator's JSON inside Docker's 10,507 to 9,438 |
 | A merge copies the time and trace columns, and lists numbers' templates without branches | Not in these counts. Encoding, decoding and renumbering numbers went from 6.2% of the time to 4.3% |
 
 What did not help:
@@ -91,17 +94,19 @@ L2 misses of the cache of short values, at 4% of the time.
 
 ## Why the result is the parser's
 
-The parsers look at the values of digits in few places. `skeleton/variation.rs` lists them, timestamps are parsed again, and a line in which
-a candidate for a canonical field was passed over gets no skeleton. Such a list can go out of date. So one test changes each digit of each example
+The parsers look at the values of digits in few places. `skeleton/variation.rs` lists them, timestamps are parsed again, and each
+candidate for a canonical field is fixed unless it is a hex ID. Such a list can go out of date. So one test changes each digit of each example
 line, creates the skeleton of the changed line, and requires the original to give its own event. Another does the same with random insertions and digits.
 
 On their first run both failed for a rule that had been added to the parser that same hour: a klog header inside a syslog line gives the level only if its
-date is valid. After that fix, 400,000 seeds passed.
+date is valid. After that fix, 400,000 seeds passed. When timestamps of low priority were later allowed to vary, the random test found that a valid one
+keeps auditd's own from being read. That took more than its default 4,000 seeds, so an example line now covers it. Run the random test with `INSITU_TEST_SEEDS=400000` after a change to these rules.
 
 ## Costs
 
 - A line without a skeleton pays for the hash and a counter. With a random word added to each JSON line, so that none matches, the total was 14,234
   instructions against 14,360 before.
+- A line with a `traceparent`, or with an escape in a value, gets no skeleton, and takes about 4% more instructions than before.
 - Creating a skeleton and its plan costs several lines' parsing. It happens at the 2nd, 8th, 32nd and so on miss of a hash, and in a query's reader only after
   256 lines.
 - A build keeps up to 3 MB of skeletons, and a query's reader 0.5 MB. With 4,096 templates they do not fit the L2 cache, and the time falls by less than the

@@ -1,6 +1,6 @@
 //! Decodes backslash escapes and removes terminal escape sequences.
 
-use crate::scan::{find_any, search_each, skip_while};
+use crate::scan::{find_any, mask_any, search_each, skip_while};
 use bumpalo::Bump;
 
 pub const ESCAPE: u8 = 0x1b;
@@ -14,7 +14,7 @@ pub fn unescape<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
     search_each(
         text,
         0,
-        [b'\\'],
+        |block| mask_any(block, [b'\\']),
         #[inline(always)]
         |backslash| {
             // The second backslash of an escape starts none.

@@ -42,6 +42,8 @@ pub fn add_fields<'a>(record: &mut Record<'a>, syntax: &'a Syntax, text: &'a [u8
         text::add_fields(record, text, line.len());
     }
     if record.canonical.timestamp.is_none() {
+        // With other digits, a field that was passed over could have been the timestamp.
+        record.depends_on_digits |= !record.passed_over.is_empty();
         embedded_time::add_time(record, line);
     }
 }

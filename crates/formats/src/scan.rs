@@ -35,6 +35,12 @@ fn match_any<const N: usize>(block: u8x16, needles: [u8; N]) -> u8x16 {
     needles.into_iter().fold(u8x16::splat(0), |matches, needle| matches | block.simd_eq(u8x16::splat(needle)))
 }
 
+/// One bit for each byte of `block` that is one of `needles`.
+#[inline(always)]
+pub fn mask_any<const N: usize>(block: u8x16, needles: [u8; N]) -> u32 {
+    match_any(block, needles).to_bitmask()
+}
+
 /// Sets the bytes of `block` that are from `first` to `last`, and clears the others.
 #[inline(always)]
 pub fn match_range(block: u8x16, first: u8, last: u8) -> u8x16 {
@@ -55,26 +61,26 @@ pub fn find_any<const N: usize>(bytes: &[u8], start: usize, needles: [u8; N]) ->
         bytes,
         start,
         #[inline(always)]
-        |block| match_any(block, needles).to_bitmask(),
+        |block| mask_any(block, needles),
     )
 }
 
-/// Visits the indexes from `start` on of the bytes that are one of `needles`, until `visit` returns `Some`. Where
-/// they are close together, as escapes are, this takes less than a [`find_any`] for each.
+/// Visits the indexes from `start` on of the bytes whose bit `match_block` sets, until `visit` returns `Some`.
+/// Where they are close together, as escapes are, this takes less than a [`find_any`] for each.
 #[inline(always)]
-pub fn search_each<const N: usize, T>(
+pub fn search_each<T>(
     bytes: &[u8],
     start: usize,
-    needles: [u8; N],
+    match_block: impl Fn(u8x16) -> u32,
     mut visit: impl FnMut(usize) -> Option<T>,
 ) -> Option<T> {
     let mut index = start;
     while index < bytes.len() {
         let mut mask = match bytes[index..].first_chunk() {
-            Some(block) => match_any(u8x16::from_array(*block), needles).to_bitmask(),
+            Some(block) => match_block(u8x16::from_array(*block)),
             None => {
                 let block = bytes.last_chunk().copied().unwrap_or_else(|| pad_front(bytes));
-                match_any(u8x16::from_array(block), needles).to_bitmask() >> (index + 16 - bytes.len())
+                match_block(u8x16::from_array(block)) >> (index + 16 - bytes.len())
             }
         };
         while mask != 0 {
@@ -202,16 +208,16 @@ pub fn find_closing_quote(bytes: &[u8], start: usize) -> Option<(usize, bool)> {
     }
 }
 
+/// `start` is the index of a backslash that starts an escape.
 #[inline(never)]
 fn find_unescaped_quote(bytes: &[u8], start: usize) -> Option<usize> {
-    let mut escaped_index = usize::MAX;
-    search_each(bytes, start, [b'"', b'\\'], |index| {
-        if index != escaped_index {
-            if bytes[index] == b'"' {
-                return Some(index);
-            }
-            escaped_index = index + 1;
-        }
-        None
+    // A quote after exactly one backslash is escaped. What precedes the block is unknown.
+    let match_block = |block| {
+        let backslashes = mask_any(block, [b'\\']);
+        mask_any(block, [b'"']) & !(backslashes << 1 & !(backslashes << 2 | 0b11))
+    };
+    search_each(bytes, start, match_block, |index| {
+        let backslash_count = bytes[start..index].iter().rev().take_while(|&&byte| byte == b'\\').count();
+        backslash_count.is_multiple_of(2).then_some(index)
     })
 }

@@ -14,7 +14,7 @@ pub use cache::{Effort, SkeletonCache};
 
 use crate::fields::canonical::Canonical;
 use crate::fields::names::priority;
-use crate::fields::record::Record;
+use crate::fields::record::{Candidate, Record};
 use crate::text::header::Header;
 use crate::time::timestamp::{Date, Timestamp, Zone};
 use crate::{Field, Level, LineFormat, Role};
@@ -152,7 +152,15 @@ impl Skeleton {
         let canonical_ranges = locate_canonical_values(&canonical, text)?;
         let ranges: Vec<Range<usize>> =
             fields.iter().map(|field| locate(text, field.value)).collect::<Option<_>>()?;
-        let variation = Variation::find(text, format, fields, &ranges)?;
+        let mut variation = Variation::find(text, format, fields, &ranges)?;
+        for &Candidate { field_index, role, priority } in &record.passed_over {
+            // A timestamp of a lower priority than the final one has no effect, whether it is valid or not.
+            if let Some(range) = ranges.get(field_index.checked_sub(envelope_field_count)?)
+                && (role != Role::Time || priority >= record.get_priority(role))
+            {
+                variation.fix_candidate(text, role, range.clone());
+            }
+        }
         let time_field = fields.iter().zip(&ranges).find(|(field, _)| field.role == Role::Time);
         let time_origin = match (time_field, &header) {
             (None, _) => TimeOrigin::OutsideText,

@@ -6,6 +6,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Longer values are not IDs.
 const MAX_ID_BYTES: usize = 256;
+pub(crate) const ZERO_HIGH_HALF: &[u8] = b"0000000000000000";
 
 /// The key under which all spellings of `id` (letter case, dashes, a zero high half, a carrier such as
 /// `traceparent`, Datadog's decimal) are equal, or `None` if `id` means "no trace".
@@ -20,8 +21,10 @@ pub fn fingerprint_trace_id(seed: u64, id: &[u8]) -> Option<u64> {
 
 #[inline]
 fn with_key<T>(id: &[u8], consume: impl FnOnce(&[u8]) -> T) -> Option<T> {
-    if is_canonical(id) {
-        return Some(consume(id));
+    if let key = strip_zero_high_half(id)
+        && is_canonical(key)
+    {
+        return Some(consume(key));
     }
     if let Some(digits) = compact_uuid(strip_hex_prefix(id)).filter(|digits| is_canonical(digits)) {
         return Some(consume(&digits));
@@ -57,6 +60,12 @@ pub(crate) fn is_canonical(id: &[u8]) -> bool {
         ([high, low], []) => is_lowercase_hex(high) && is_lowercase_hex(low) && *high != [b'0'; 16],
         _ => false,
     }
+}
+
+/// The low half of `id` if it is a 64-bit ID that is padded to 128 bits, and else `id`.
+#[inline(always)]
+pub(crate) fn strip_zero_high_half(id: &[u8]) -> &[u8] {
+    id.strip_prefix(ZERO_HIGH_HALF).filter(|low| low.len() == ZERO_HIGH_HALF.len()).unwrap_or(id)
 }
 
 /// Removes OpenStack's `req-`, X-Ray's version and `0x`.

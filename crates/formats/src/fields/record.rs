@@ -4,7 +4,7 @@ use crate::fields::canonical::Canonical;
 use crate::fields::name_table::NameTable;
 use crate::fields::names::{Encoding, Meaning, priority};
 use crate::limits::MAX_FIELD_COUNT;
-use crate::scan::{find_digit, parse_decimal};
+use crate::scan::parse_decimal;
 use crate::time::timestamp::Timestamp;
 use crate::{EnvelopeFormat, Field, Level, LineFormat, Role};
 use bumpalo::Bump;
@@ -29,6 +29,14 @@ pub struct Checkpoint<'a> {
     suppliers: Suppliers,
 }
 
+/// A field that could have supplied a canonical one.
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    pub field_index: usize,
+    pub role: Role,
+    pub priority: u8,
+}
+
 pub struct Record<'a> {
     /// Holds unescaped values and dotted names until the next event.
     pub arena: &'a Bump,
@@ -38,8 +46,9 @@ pub struct Record<'a> {
     suppliers: Suppliers,
     pub format: LineFormat,
     pub envelope: Option<EnvelopeFormat>,
-    /// With other digits, the event could have other fields. For example, a value with digits was not valid for
-    /// its role, or lost it to a later value.
+    /// The fields that were not valid for their role, or lost it to a later one. It may list removed fields.
+    pub passed_over: ArenaVec<'a, Candidate>,
+    /// With other digits, the event could have other fields, in a way that a skeleton cannot check.
     pub depends_on_digits: bool,
 }
 
@@ -53,6 +62,7 @@ impl<'a> Record<'a> {
             suppliers: Suppliers::default(),
             format: LineFormat::Json,
             envelope: None,
+            passed_over: ArenaVec::new_in(arena),
             depends_on_digits: false,
         }
     }
@@ -169,9 +179,9 @@ impl<'a> Record<'a> {
         }
         let index = &mut self.suppliers.field_indexes[role as usize];
         if current_priority > 0 {
-            let field = &mut self.fields[*index as usize];
-            field.role = Role::Other;
-            self.depends_on_digits |= has_digit(field.value);
+            let field_index = *index as usize;
+            self.fields[field_index].role = Role::Other;
+            self.passed_over.push(Candidate { field_index, role, priority: current_priority });
         }
         *index = self.fields.len() as u32;
         self.suppliers.priorities[role as usize] = priority;
@@ -202,12 +212,10 @@ impl<'a> Record<'a> {
             return false;
         }
         let is_valid = self.canonical.decode(value, meaning, self.arena).is_some();
-        self.depends_on_digits |= !is_valid && has_digit(value);
+        if !is_valid && !self.is_full() {
+            let Meaning { role, priority, .. } = meaning;
+            self.passed_over.push(Candidate { field_index: self.fields.len(), role, priority });
+        }
         is_valid && self.claim_role(meaning.role, meaning.priority)
     }
-}
-
-#[inline(never)]
-fn has_digit(value: &[u8]) -> bool {
-    find_digit(value, 0) < value.len()
 }

@@ -3,14 +3,14 @@
 //! The parsers treat all digits alike, and all hex IDs, with three kinds of exception:
 //!
 //! - Timestamps. A skeleton parses them again, with the header's search for one.
-//! - Values that could supply a canonical field. Those that do are fixed here, unless they are hex IDs. For those
-//!   that do not, the parsers set `Record::depends_on_digits`, and the text gets no skeleton.
+//! - Values that could supply a canonical field. They are fixed, unless they are hex IDs.
 //! - Names and syntax with digits. [`is_syntax`] must list each rule of a parser that looks for certain digits.
 //!   The tests change each digit of each example line, and so fail for a rule that it lacks.
 
 use super::Variability;
 use super::bounds::Bounds;
 use crate::scan::{compact_uuid, find_digit, is_lowercase_hex, skip_alphanumeric, skip_while};
+use crate::trace_id::{ZERO_HIGH_HALF, strip_zero_high_half};
 use crate::{Field, Level, LineFormat, Role};
 use std::ops::Range;
 use wide::bytemuck::cast;
@@ -69,15 +69,24 @@ impl Variation {
             if find_digit(field.name, 0) < field.name.len() {
                 variation.fix(text, super::locate(text, field.name)?);
             }
-            let is_id = matches!(field.role, Role::TraceId | Role::SpanId | Role::ParentSpanId);
-            let is_variable_id = |id: &Range<usize>| {
-                id.end == range.end && matches!(text.get(range.start..id.start), Some(b"" | b"req-"))
-            };
-            if field.role == Role::Level || is_id && !variation.ids.iter().any(is_variable_id) {
-                variation.fix(text, range.clone());
+            if field.role != Role::Time {
+                variation.fix_candidate(text, field.role, range.clone());
             }
         }
         Some(variation)
+    }
+
+    /// Keeps the value at `range` as valid or invalid for `role` as it is.
+    pub fn fix_candidate(&mut self, text: &[u8], role: Role, range: Range<usize>) {
+        let is_whole_value = |id: &Range<usize>| {
+            id.end == range.end
+                && matches!(text.get(range.start..id.start), Some(b"" | b"req-" | ZERO_HIGH_HALF))
+        };
+        match role {
+            Role::Message | Role::Service | Role::Other => {}
+            Role::TraceId | Role::SpanId | Role::ParentSpanId if self.ids.iter().any(is_whole_value) => {}
+            _ => self.fix(text, range),
+        }
     }
 
     /// Lets the byte at `index` be from `0` to `last`.
@@ -116,7 +125,7 @@ fn list_chunk_starts(id: &Range<usize>) -> impl Iterator<Item = usize> + use<> {
     id.clone().step_by(ID_CHUNK_BYTES).map(move |start| start.min(last_start))
 }
 
-/// The lower-case hex ID or UUID whose first digit is at `digit`, if no parser could take it for a key, a
+/// The variable part of the lower-case hex ID or UUID whose first digit is at `digit`, if no parser could take it for a key, a
 /// logger's name or an escape when it starts with a letter.
 fn find_id(text: &[u8], digit: usize) -> Option<Range<usize>> {
     let mut start =
@@ -127,7 +136,7 @@ fn find_id(text: &[u8], digit: usize) -> Option<Range<usize>> {
         (chunks @ ([_] | [_, _]), []) => chunks.iter().all(is_lowercase_hex),
         _ => compact_uuid(id).is_some(),
     };
-    let range = start..end;
+    let range = end - strip_zero_high_half(id).len()..end;
     if !is_id || !list_chunk_starts(&range).all(|start| text[start..].first_chunk().is_some_and(is_mixed_hex))
     {
         return None;

@@ -124,6 +124,12 @@ fn generate_line(examples: &[String], random: &mut StdRng) -> Vec<u8> {
         " span_id=",
         " request_id=",
         "req-",
+        " trace_id=000000000000000000f067aa0ba902b7",
+        "0000000000000000",
+        " start_time=1709632800 ",
+        r#","start_time":1709632800"#,
+        r#","request_id":"4bf92f35-77b3-4da6-a3ce-929d0e0e4736""#,
+        r#","trace_id":"0000000000000000""#,
         "00-",
         "Root=1-",
         "DEBUG2",
@@ -145,6 +151,10 @@ fn generate_line(examples: &[String], random: &mut StdRng) -> Vec<u8> {
         let inserted: String =
             (0..random.random_range(1..5)).map(|_| *fragments.choose(random).unwrap()).collect();
         line.splice(index..index, inserted.bytes());
+    }
+    let member = fragments.choose(random).unwrap().strip_prefix(',').filter(|member| member.starts_with('"'));
+    if let (Some(member), Some(b'{')) = (member, line.first()) {
+        line.splice(1..1, format!("{member},").into_bytes());
     }
     match random.random_range(0..8) {
         0 => [b"2024-03-05T10:00:00.123Z stdout F ", line.as_slice()].concat(),

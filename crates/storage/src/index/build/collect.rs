@@ -16,7 +16,7 @@ pub use fields::ANONYMOUS_FIELD;
 use fields::{Field, MAX_OCCURRENCE};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use insitu_formats::scan::search_each;
+use insitu_formats::scan::{mask_any, search_each};
 use insitu_formats::{Event, Micros, TimeSource, fingerprint_trace_id};
 use layout::{Action, LayoutCache};
 use plan::PlanCache;
@@ -219,5 +219,8 @@ impl Collector {
 fn has_only_simple_escapes(raw: &[u8]) -> bool {
     let is_simple =
         |index: usize| matches!(raw[index..], [b'\\', b'"' | b'\\' | b'/' | b'n' | b't' | b'r', ..]);
-    search_each(raw, 0, [b'\\', 0x1b, b'\n'], |index| (!is_simple(index)).then_some(())).is_none()
+    // Most escapes are of quotes.
+    let match_block =
+        |block| mask_any(block, [0x1b, b'\n']) | mask_any(block, [b'\\']) & !(mask_any(block, [b'"']) >> 1);
+    search_each(raw, 0, match_block, |index| (!is_simple(index)).then_some(())).is_none()
 }
