@@ -215,7 +215,7 @@ impl Fingerprint {
         other.get_end_mark().is_some_and(|end| self.look_up_mark(&end) == Some(true))
     }
 
-    /// Remembers that the content has `mark`, and returns whether that is new.
+    /// Records that the content has `mark`, and returns whether that is new.
     pub fn add_mark(&self, mark: ContentMark) -> bool {
         let mut marks = self.marks.lock();
         if marks.len() >= MAX_MARK_COUNT {

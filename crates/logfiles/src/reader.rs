@@ -8,7 +8,7 @@ use crate::mark::ContentMark;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// How often one call follows its content before it gives up.
+/// How often one call follows its content before it fails.
 const MAX_RELOCATION_COUNT: usize = 64;
 
 /// One thread's cursor. It follows the content if the file is renamed, copied or compressed meanwhile.

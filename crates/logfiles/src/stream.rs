@@ -62,7 +62,7 @@ pub(crate) struct Observation {
     pub problems: Vec<Problem>,
 }
 
-/// What a catalog remembers about one stream. Both maps are by inode.
+/// What a catalog stores about one stream. Both maps are by inode.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(from = "StoredStream", into = "StoredStream")]
 pub(crate) struct StreamState {

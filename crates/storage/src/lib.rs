@@ -9,7 +9,7 @@
 //! - `indexer` builds and merges segments in the background, within a disk budget.
 //! - `layout` splits each listed file into the parts that segments cover and the parts that they do not.
 //! - `query` decides a filter once per shape, reads the log only where that leaves it unknown, and scans the
-//!   parts without an index, for which `scan_cache` remembers times and frame boundaries.
+//!   parts without an index, for which `scan_cache` stores times and frame boundaries.
 //!
 //! Invariant: the index changes the cost of an answer and never the answer. Whatever is absent, stale, corrupt
 //! or left out of it is read from the log.

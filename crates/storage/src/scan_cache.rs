@@ -117,7 +117,7 @@ struct Entry {
 pub struct ScanCache(Mutex<HashMap<u64, Entry>>);
 
 impl ScanCache {
-    /// Forgets the generations that are not in `listed_ids`.
+    /// Evicts the generations that are not in `listed_ids`.
     pub fn retain(&self, listed_ids: impl Iterator<Item = u64>) {
         let mut entries = self.0.lock();
         if !entries.is_empty() {

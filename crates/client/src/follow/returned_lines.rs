@@ -1,4 +1,4 @@
-//! Remembers which lines were returned, in memory that does not grow with their number.
+//! Records which lines were returned, in memory that does not grow with their number.
 //!
 //! Files only grow. So once a line has been returned, a complete sweep that begins later returns all matches
 //! before it in its file, and the line's offset stands for all of them.

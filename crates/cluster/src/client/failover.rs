@@ -30,7 +30,7 @@ const REQUEST_LIFETIME: Micros = 600 * SECOND;
 const MAX_CONCURRENT_ATTEMPTS: usize = 16;
 /// Another connection costs only a handshake, so a coordinator that does not complete one is hedged early.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(20);
-/// The client gives up once every coordinator that it may try has been silent for this long.
+/// The client fails once every coordinator that it may try has been silent for this long.
 const MAX_SILENCE: Duration = Duration::from_secs(10);
 /// A later attempt gets the rest of the timeout, but at least this.
 const MIN_RETRY_TIMEOUT: Micros = SECOND;

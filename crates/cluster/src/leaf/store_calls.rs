@@ -20,7 +20,7 @@ pub(crate) struct StoreCalls(Mutex<BTreeMap<u64, RunningCall>>);
 
 struct RunningCall {
     work: Arc<Work>,
-    /// The value of `work.progress` at which the call was given up.
+    /// The value of `work.progress` at which the call timed out.
     hung_at: Option<u64>,
 }
 

@@ -1,4 +1,4 @@
-//! Remembers the field names of a file, so that a name is classified once and most are never scanned.
+//! Records the field names of a file, so that a name is classified once and most are never scanned.
 //!
 //! A logger writes its keys in the same order on most lines. So each name keeps the bytes that introduced
 //! the next key last time, such as `,"level":`. If one vector compare finds them again, the parser knows the
@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use std::ops::Range;
 use wide::u8x32;
 
-/// The table starts afresh at this size, which only logs with IDs in their keys reach.
+/// The table is cleared at this size, which only logs with IDs in their keys reach.
 const MAX_NAME_COUNT: usize = 1024;
 /// The longest literal, which is the width of one compare.
 const BLOCK_BYTES: usize = 32;
@@ -104,7 +104,7 @@ impl NameTable {
             self.known.clear();
         }
         let id = self.known.len() + 2;
-        // Consumers remember a `name_id`, so only the first name at each index has one.
+        // Consumers store a `name_id`, so only the first name at each index has one.
         if id == self.successors.len() {
             meaning.name_id = name_id::FIRST_LOGGED + self.known.len() as u16;
             self.successors.push([[Prediction::NONE; WAY_COUNT]; 3]);

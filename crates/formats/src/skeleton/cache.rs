@@ -12,7 +12,7 @@ const MAX_TEXT_BYTES: usize = 2 << 10;
 /// The most skeletons with one hash, which differ in bytes that the hash ignores.
 const MAX_CANDIDATE_COUNT: usize = 8;
 const MISS_COUNTER_COUNT: usize = 1 << 13;
-/// A full table starts afresh after this many texts without a skeleton, since a program's output changes.
+/// A full table is cleared after this many texts without a skeleton, since a program's output changes.
 const MAX_MISSES_WHEN_FULL: usize = 1 << 17;
 
 /// How much a reader invests in skeletons. Creating one costs about as much as five uses save.
@@ -99,7 +99,7 @@ impl SkeletonTable {
         Skeleton::create(self.next_id, record, key.envelope_field_count, text).map(Box::new)
     }
 
-    /// A full table starts afresh.
+    /// A full table is cleared.
     pub fn insert(&mut self, key: Key, skeleton: Box<Skeleton>) {
         if self.is_full() {
             (self.skeletons, self.memory_size) = Default::default();

@@ -8,7 +8,7 @@ use insitu_query::pattern::Sequence;
 use insitu_query::record::Certainty;
 use std::ops::Range;
 
-/// A search gives up after this many steps, plus [`SEARCH_STEPS_PER_EVENT`].
+/// A search stops after this many steps, plus [`SEARCH_STEPS_PER_EVENT`].
 const SEARCH_STEPS: usize = 4_000_000;
 const SEARCH_STEPS_PER_EVENT: usize = 200;
 

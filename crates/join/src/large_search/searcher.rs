@@ -1,5 +1,5 @@
 //! Backtracks over the candidates: fills the groups in order, each in time order. It looks only at the time range
-//! that the chosen events leave open, and remembers the ranges that failed.
+//! that the chosen events leave open, and stores the ranges that failed.
 
 use super::context::Search;
 use super::pruning::retain_followed_candidates;

@@ -47,7 +47,7 @@ enum Unit<'a> {
     Range(Box<ScanTask<'a>>),
 }
 
-/// Lists the events of a file one unit at a time, and remembers the last few units.
+/// Lists the events of a file one unit at a time, and stores the last few units.
 pub struct LocatorFinder<'a> {
     snapshot: &'a NodeSnapshot,
     /// By file index, each with its start offset.

@@ -1,4 +1,4 @@
-//! Finds the keys of the newest lines, and remembers where those are for the call that reads them.
+//! Finds the keys of the newest lines, and stores where those are for the call that reads them.
 
 use super::NodeSnapshot;
 use super::select::{Projection, Selection};

@@ -17,7 +17,7 @@ const TRACE_ENTRY_BITS: u64 = 24;
 const MIN_OPTIONAL_ROW_BITS: u64 = 22;
 /// Added to each part, so that a small log is indexed in full detail.
 const BASE_BYTES: u64 = 16 << 10;
-/// The number of recent fingerprints that the estimate of distinct traces remembers.
+/// The number of recent fingerprints that the estimate of distinct traces stores.
 const RECENT_COUNT: usize = 1 << 10;
 
 pub struct Budget {

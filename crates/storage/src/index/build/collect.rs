@@ -55,7 +55,7 @@ pub struct Collector {
     effect_cache: ShortCache<Effect, 2048>,
 }
 
-/// What a collector remembers about the events of one parser, whose name and skeleton IDs no other shares.
+/// What a collector stores about the events of one parser, whose name and skeleton IDs no other shares.
 #[derive(Default)]
 pub struct StreamContext {
     layouts: LayoutCache,

@@ -21,7 +21,7 @@ pub enum Detail {
     Choice,
     /// Words with digits are variables.
     Masked,
-    /// So are words in fewer rows than this, and a template with fewer rows gives way to plain words.
+    /// So are words in fewer rows than this, and a template with fewer rows is replaced by plain words.
     Frequent(u32),
     Words,
     /// The field's name is left out too.

@@ -98,7 +98,7 @@ impl Shapes {
         true
     }
 
-    /// Gives up, in this order: the variety of ordinary fields, the names of rare fields, and the variety of
+    /// Drops, in this order: the variety of ordinary fields, the names of rare fields, and the variety of
     /// messages and services. Returns false if nothing is left.
     fn reduce_detail(&mut self, collector: &Collector) -> bool {
         // A few templates cannot be the cause, but many fields with a few each can.

@@ -8,7 +8,7 @@ use hashbrown::HashTable;
 use insitu_formats::{Event, Field, Role};
 use std::rc::Rc;
 
-/// The cache starts afresh when its layouts have this many steps, which only logs with ever new keys reach.
+/// The cache is cleared when its layouts have this many steps, which only logs with ever new keys reach.
 const MAX_CACHED_STEPS: usize = 1 << 15;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
