@@ -19,3 +19,13 @@ time, which changes with every write, so they are now remembered by node and ID 
 
 With no horizon, the IDs cannot be dropped by age. But files only grow: once a sweep is complete, every match before an offset
 that was returned before it has been returned too. So one offset per file replaces them.
+
+With `--limit`, everything before the first printed line was at first ignored, which lost a line that a logger flushed just after
+the start. Now the matches per second of the hour before that line are counted once. If a second gains k lines, the last k of each
+file in that second include them. The first version printed a left-out line of another file along with a late one, and a test
+caught it. Lines that precede one of the first result in their file are now ruled out; for other files the excess remains. Counts per
+node would narrow it, but take 3,600 rows for each node, and were not built.
+
+A file that moved into an `olddir` of an unknown name joined another stream, got a new ID, and was printed again. Recognising its
+lines in the client needs memory for each line, so the agent hands the ID over instead. A new file with the same first line would
+derive that ID again, so IDs are now checked against those of all streams.

@@ -60,3 +60,10 @@ more instructions on generated JSON, up to 1% on the other structured logs and 2
 
 The log target found one fault: the level `ERRO2` gave a derived field `ERRO`, a word that the line does not have, which breaks what
 the index assumes about derived fields. The other four targets found nothing.
+
+## Lone CR as a line end
+
+A CR-only file was one event. Ending lines at any CR in the parser would split progress bars and let a message forge an event, and
+every search for a newline would have to change. Instead the fingerprint decides per file, and the reader replaces CR with LF, which
+keeps offsets. Other files pay one branch per read (not timed). The rule looks only at the text before the first LF, so that
+growth cannot change it for events that are already indexed.

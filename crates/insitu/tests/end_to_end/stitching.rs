@@ -28,14 +28,25 @@ fn find_traces(files: &[(&str, &[Event])], pattern: &str) -> Vec<Trace> {
 }
 
 #[test]
-fn numbered_files_without_a_live_file_are_ordered_by_timestamp() {
+fn overlapping_numbered_files_are_ordered_by_timestamp() {
     let started: &[_] = &[(2, "started", TRACE_ID), (9, "idle", "-")];
     let finished: &[_] = &[(1, "idle", "-"), (4, "finished", TRACE_ID)];
     let files = [("worker.1.log", started), ("worker.2.log", finished)];
-    assert_eq!(find_traces(&files, "{started} then {finished}").len(), 1);
-    assert_eq!(find_traces(&files, "{finished} then {started}").len(), 0);
+    for files in [&files[..], &[files[0], files[1], ("worker.log", &[])]] {
+        assert_eq!(find_traces(files, "{started} then {finished}").len(), 1);
+        assert_eq!(find_traces(files, "{finished} then {started}").len(), 0);
+    }
+}
+
+#[test]
+fn consecutive_numbered_files_are_ordered_by_position_only_beside_a_live_file() {
+    let started: &[_] = &[(1, "idle", "-"), (4, "started", TRACE_ID)];
+    let finished: &[_] = &[(4, "finished", TRACE_ID), (9, "idle", "-")];
+    let files = [("worker.1.log", started), ("worker.2.log", finished)];
+    assert_eq!(find_traces(&files, "{finished} then {started}").len(), 1);
     let rotated_files = [files[0], files[1], ("worker.log", &[])];
-    assert_eq!(find_traces(&rotated_files, "{finished} then {started}").len(), 1);
+    assert_eq!(find_traces(&rotated_files, "{started} then {finished}").len(), 1);
+    assert_eq!(find_traces(&rotated_files, "{finished} then {started}").len(), 0);
 }
 
 #[test]

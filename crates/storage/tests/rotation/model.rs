@@ -232,14 +232,23 @@ fn run_seeds(default_seeds: Range<u64>, is_indexed: bool, load_thread_count: usi
         text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?))
     };
     let seeds = std::env::var("INSITU_MODEL_SEEDS").map_or(Some(default_seeds), parse_range);
-    for seed in seeds.expect("INSITU_MODEL_SEEDS has the form 100..200") {
+    let seeds = seeds.expect("INSITU_MODEL_SEEDS has the form 100..200");
+    let run_seed = |seed| {
         let mut run = Run::new(seed, is_indexed);
         run.node.load_thread_count = load_thread_count;
         for _ in 0..ACTION_COUNT {
             let action = WEIGHTED_ACTIONS.choose_weighted(&mut run.random, |(_, weight)| *weight).unwrap().0;
             run.apply(action);
         }
-    }
+    };
+    // A run mostly waits for the indexer's next pass.
+    const THREAD_COUNT: usize = 3;
+    std::thread::scope(|scope| {
+        for index in 0..THREAD_COUNT {
+            let seeds = seeds.clone().skip(index).step_by(THREAD_COUNT);
+            scope.spawn(move || seeds.for_each(run_seed));
+        }
+    });
 }
 
 #[test]
