@@ -2,9 +2,10 @@
 
 use crate::observation::Observation;
 use anyhow::Result;
+use insitu_query::aggregate::{AggregateSpec, GroupBy};
 use insitu_query::request::{Operation, Options, PlanOverrides, Request};
 use insitu_query::time::Window;
-use insitu_testkit::Query;
+use insitu_testkit::{Grouping, Query};
 use std::path::Path;
 use std::time::Instant;
 
@@ -35,6 +36,12 @@ impl Connection {
             insitu_testkit::Operation::Search { filter } => Operation::Search { filter, context: 0 },
             insitu_testkit::Operation::Traces { pattern } => Operation::Traces { pattern, aggregate: None },
             insitu_testkit::Operation::Trace { trace_id } => Operation::Trace { trace_id },
+            insitu_testkit::Operation::Stats { filter } => {
+                let Grouping { by, step, value, top } = query.grouping.clone();
+                let by = if by.is_empty() { GroupBy::Nothing } else { GroupBy::Fields(by) };
+                let top = top.map(u32::try_from).transpose()?;
+                Operation::Stats { filter, aggregate: AggregateSpec { by, step, value, top } }
+            }
             other => anyhow::bail!("{other:?} is not a benchmarked operation"),
         };
         let options = Options {

@@ -7,7 +7,7 @@ use crate::system;
 use crate::testbed::{Interface, Testbed, TestbedArguments, collect_latencies};
 use anyhow::Result;
 use insitu_generator::FLAGSHIP_PATTERN;
-use insitu_testkit::{Query, Reference};
+use insitu_testkit::{Grouping, Operation, Query, Reference};
 use std::time::Duration;
 
 const SIZE_RATIO: i64 = 10;
@@ -35,6 +35,8 @@ fn list_classes(dataset: &Dataset) -> Vec<(&'static str, Query)> {
     let search = |filter: &str| Query::search(filter, window());
     let traces = |pattern: &str| Query::traces(pattern, window());
     let (trace_id, order) = dataset.choose_keys();
+    let grouping =
+        Grouping { by: vec!["route".into()], value: Some("duration_ms".into()), ..Grouping::default() };
     vec![
         ("everything", search("*")),
         ("word", search("timeout")),
@@ -50,6 +52,7 @@ fn list_classes(dataset: &Dataset) -> Vec<(&'static str, Query)> {
         ("range", search("duration_ms>6000")),
         ("negation", search("service:checkout status:* not status:200")),
         ("export", search("level:error").with_limit(None)),
+        ("stats", Query { grouping, ..Query::new(Operation::Stats { filter: "*".into() }, window()) }),
         ("trace", Query::trace(&trace_id, window())),
         ("step", traces("{service:payment retrying}")),
         ("broad-step", traces("{service:gateway status:200}")),
