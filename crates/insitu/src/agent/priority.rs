@@ -6,9 +6,9 @@
 //! still: queries wait for its locks, and journal/priority.md shows healthy nodes named as stalled when it did.
 
 use crate::config::LimitsTable;
-use anyhow::ensure;
 use rustix::process::{getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use tokio::runtime::{Builder, Runtime};
 
@@ -17,7 +17,7 @@ const MAX_NICE: i32 = 19;
 
 /// Starts the network threads as runtime workers, then lowers the priority of the calling thread, of the threads
 /// that it starts later, and of the runtime's blocking threads by `limits.nice`.
-pub fn start_runtime(limits: &LimitsTable) -> anyhow::Result<Runtime> {
+pub fn start_runtime(limits: &LimitsTable) -> io::Result<Runtime> {
     let (network_thread_count, all_cores) = (limits.network_threads.get(), sched_getaffinity(None)?);
     let network_cores = select_cores(&limits.network_cores)?;
     let nice = (getpriority_process(None)? + i32::from(limits.nice)).min(MAX_NICE);
@@ -48,17 +48,14 @@ pub fn start_runtime(limits: &LimitsTable) -> anyhow::Result<Runtime> {
     Ok(runtime)
 }
 
-/// `None` if `cores` is empty.
-fn select_cores(cores: &[usize]) -> anyhow::Result<Option<CpuSet>> {
-    let (allowed_cores, mut selected) = (crate::host::list_cores()?, CpuSet::new());
-    for &core in cores {
-        ensure!(
-            allowed_cores.contains(&core),
-            "limits.network_cores has {core}, but the agent may only use {allowed_cores:?}"
-        );
-        selected.set(core);
-    }
-    Ok((!cores.is_empty()).then_some(selected))
+/// Those of `cores` that the agent may use, or `None` if there are none.
+fn select_cores(cores: &[usize]) -> io::Result<Option<CpuSet>> {
+    let mut selected = CpuSet::new();
+    crate::host::list_cores()?
+        .into_iter()
+        .filter(|core| cores.contains(core))
+        .for_each(|core| selected.set(core));
+    Ok((selected.count() > 0).then_some(selected))
 }
 
 fn set_thread_nice(nice: i32) {

@@ -32,8 +32,12 @@ fn second_start_keeps_the_ports_and_follows_added_and_removed_nodes() {
     let cluster = LocalCluster::start_with(BINARY, &logs, Some(&state), &[]).unwrap();
     assert_eq!(list_searched_nodes(&cluster), ["kept", "removed"]);
     assert_output(&cluster.client.run(&build_arguments(&logs, &state)).unwrap(), 1, "another `insitu local`");
+    // A node's share of the cores depends on the other nodes.
     let read_kept_files = || {
-        ["agent.toml", "credential.pem"].map(|file| fs::read(state.join("nodes/kept").join(file)).unwrap())
+        ["agent.toml", "credential.pem"].map(|file| {
+            let text = fs::read_to_string(state.join("nodes/kept").join(file)).unwrap();
+            text.lines().filter(|line| !line.starts_with("network_cores")).collect::<Vec<_>>().join("\n")
+        })
     };
     let kept_files = read_kept_files();
     drop(cluster);
@@ -44,6 +48,30 @@ fn second_start_keeps_the_ports_and_follows_added_and_removed_nodes() {
     let cluster = LocalCluster::start_with(BINARY, &logs, Some(&state), &[]).unwrap();
     assert_eq!(list_searched_nodes(&cluster), ["a Link", "kept"]);
     assert_eq!(read_kept_files(), kept_files);
+}
+
+#[test]
+fn only_the_network_threads_keep_to_an_agents_share_of_the_cores() {
+    let logs = tempfile::tempdir().unwrap();
+    ["a", "b"].iter().for_each(|node| write_log(&logs.path().join(node), node));
+    let cluster = start_cluster(logs.path());
+    assert_eq!(list_searched_nodes(&cluster), ["a", "b"]);
+    let core_count = insitu::list_cores().unwrap().len();
+    let share = if core_count > 1 { core_count / 2 } else { 1 };
+    let pid = cluster.get_pid("b").unwrap().as_raw_nonzero();
+    let has_expected_cores = |task: fs::DirEntry| {
+        let id = rustix::process::Pid::from_raw(task.file_name().to_str()?.parse().ok()?);
+        let is_network = fs::read_to_string(task.path().join("comm")).ok()?.trim() == "network";
+        let count = rustix::thread::sched_getaffinity(id).ok()?.count() as usize;
+        Some(count == if is_network { share } else { core_count })
+    };
+    // Blocking threads start and end meanwhile.
+    let check_threads = || {
+        Ok(fs::read_dir(format!("/proc/{pid}/task"))?
+            .flatten()
+            .all(|task| has_expected_cores(task) == Some(true)))
+    };
+    wait_until("each thread has its cores", TIMEOUT, check_threads).unwrap();
 }
 
 #[test]
