@@ -118,3 +118,10 @@ is exact only if the dropped and the kept event have the same clock measurement.
 Small runs are deferred and concatenated, because a batch's header is about 25 bytes. Past 262,144 deferred tuples on one node they are sent as they
 are, so a long window of a sparse step on many owners costs more bytes than before. That case was not measured. In the simulation at 1,000 nodes the busiest
 agent of a 5 + 5 million join gets 2.64 MB (2.7 before), and the flagship takes 3.91 MB in all (3.9).
+
+One more slice bit where it saves a byte in every record took the peers' query from 81.3 to 74.7 MB on the network, and the other from 74.0 to
+71.0. Its effect on time was within the noise.
+
+In all, against 0.1.0, `insitu-bench classes --only within` alternately, three times, on a busy machine: 324, 184 and 169 ms became 170, 119 and 113,
+and 1,127, 1,043 and 970 ms of CPU became 863, 712 and 687. In the quietest series, before the last change, 134 ms became 94. The aim of 90 ms is not
+shown. The profile is flat: roughly 30% each for the owner's join and the network, 25% for the scan, and 15% for encoding.
