@@ -45,3 +45,4 @@ load of 70 to 130:
 | A hash table by shape | 233 | 1,755 | 686, 3,622 |
 | Shapes with equal values share an array of counters; no times inside one bucket; longer tasks | 141 | 897 | 357, 1,721 |
 | No branch on whether a row has a number | 125 | 794 | |
+| Shapes without a number come from the postings (on other logs of the same size) | 68 | 478 | 277, 1,237 |

@@ -58,6 +58,9 @@ reads measured 3,100 and 133. The second row also has smaller blocks and a faste
 | Both changes, one day | 1,301-1,319 | 33-42 MB | 308, 252, 244 ms | 84-99 ms |
 | Both changes, three days | 1,880-1,907 | 65-69 MB | 490-574 ms | 196 ms |
 
+Seven days on the first machine took 4,700 read calls, 2,210 disk requests and 127 MB, and 1.07 s against 0.86 s warm. The join
+there runs in four passes, each of which reads the stored lists again from the page cache.
+
 A further day now costs about 290 read calls and 14 MB, so the bytes are the limit. The same query's bytes vary by 10 MB
 between runs, probably by the kernel's read-ahead, which is 8 MB on that machine.
 

@@ -34,4 +34,6 @@ in ms. The first row is one run of `insitu-bench classes` on the loaded cores.
 
 The third row was a wrong guess. It cut the two loops from 28% to 15% of the first query's profile, but with dense hits its
 branches were unpredictable, and mapping hits to rows became 39% of the last query's. Without branches, testing the values rose to
-24% of the first. The final version skips 64 values at a time if none has a hit, and has no branch otherwise.
+24% of the first. The final version skips 64 values at a time if none has a hit, and has no branch otherwise. On other logs
+of the same size it took 17, 29 and 70 ms, with 97, 182 and 504 ms of CPU, so it is no faster than the second row beyond the noise.
+Taking turns with 0.1.0 on a quieter machine, the first two queries took 17 ms against 65, and 26 against 104.
