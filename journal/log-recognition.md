@@ -67,3 +67,9 @@ A CR-only file was one event. Ending lines at any CR in the parser would split p
 every search for a newline would have to change. Instead the fingerprint decides per file, and the reader replaces CR with LF, which
 keeps offsets. Other files pay one branch per read (not timed). The rule looks only at the text before the first LF, so that
 growth cannot change it for events that are already indexed.
+
+The first rule applied to the whole file, and also took any file with a CR but no LF in its first 64 KiB. A review broke it with two
+ordinary files: one began with ffmpeg's progress (`time=00:00:01.00\r`), the other with a 90 KB progress bar. In both, later events
+came back with LF in place of CR, and in the first a CR in a message started a new event. Now CRs are replaced only before the first
+LF, and only if two parts have a time. The cost: a CR-only file without times is one event again, and so are the lines after an LF
+in the first 64 KiB of a CR-only file. Deciding by the share of CRs was not tried, because growth could then change the decision.

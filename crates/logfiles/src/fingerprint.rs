@@ -35,8 +35,8 @@ pub(crate) struct Fingerprint {
     /// The hash of `PREFIX_LENGTH` bytes from `start`, if there are that many.
     pub prefix_hash: Option<u64>,
     pub is_binary: bool,
-    /// Lines end in a lone CR, which readers return as LF.
-    pub has_cr_line_ends: bool,
+    /// The lines before this offset end in a lone CR, which readers return as LF. It is 0 for most files.
+    pub cr_lines_end: u64,
     /// Set once a compressed file has been read to its end.
     pub decoded_end: Arc<Mutex<Option<DecodedEnd>>>,
     /// Marks that the content is known to have. Shared with the fingerprints of the same file as it grows.
@@ -98,7 +98,7 @@ impl Fingerprint {
             head: head.into(),
             prefix_hash: (prefix.len() == PREFIX_LENGTH).then(|| xxh3_64(&prefix)),
             is_binary: is_binary(&prefix),
-            has_cr_line_ends: has_cr_line_ends(&prefix),
+            cr_lines_end: find_cr_lines_end(start, &prefix),
             decoded_end,
             marks,
             trailer_length: read_trailer_length(file, stamp.size, compression)?,
@@ -302,11 +302,13 @@ fn is_binary(prefix: &[u8]) -> bool {
     run_count > MAX_NUL_RUN_COUNT
 }
 
-/// Whether CRs divide the text before the first LF into several parts with a time, or that text fills the prefix.
-/// A progress bar does neither. Growth changes the result only while the file has no LF, and so no final event.
-fn has_cr_line_ends(prefix: &[u8]) -> bool {
-    let first_line = &prefix[..memchr::memchr(b'\n', prefix).unwrap_or(prefix.len())];
-    let parts = first_line.split(|&byte| byte == b'\r');
-    first_line.trim_ascii_end().contains(&b'\r')
-        && (first_line.len() == PREFIX_LENGTH || parts.filter_map(find_timed_line_end).nth(1).is_some())
+/// The offset of the first LF in `prefix`, which is at `start`, or `u64::MAX` without one. It is 0 unless CRs divide
+/// the text before that LF into several parts with a time. Growth never changes how a final event was read.
+fn find_cr_lines_end(start: u64, prefix: &[u8]) -> u64 {
+    let newline_index = memchr::memchr(b'\n', prefix);
+    let parts = prefix[..newline_index.unwrap_or(prefix.len())].split(|&byte| byte == b'\r');
+    if parts.filter_map(find_timed_line_end).nth(1).is_none() {
+        return 0;
+    }
+    newline_index.map_or(u64::MAX, |index| start + index as u64)
 }

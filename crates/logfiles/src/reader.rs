@@ -38,7 +38,7 @@ impl ContentReader {
             // copytruncate destroys what is written between its copy and its truncation.
             0 if length.is_some() => Err(ReadError::Gone),
             count => {
-                self.translate_line_ends(&mut buffer[..count]);
+                self.translate_line_ends(offset, &mut buffer[..count]);
                 Ok(count)
             }
         }
@@ -53,15 +53,18 @@ impl ContentReader {
         report_progress: &dyn Fn(),
     ) -> Result<(), ReadError> {
         self.call_cursor(|cursor| cursor.read_ranges(ranges, buffer, report_progress))?;
-        self.translate_line_ends(buffer);
+        let mut rest = buffer;
+        for range in ranges.iter().take_while(|range| range.start < self.listed.fingerprint.cr_lines_end) {
+            let bytes = rest.split_off_mut(..(range.end - range.start) as usize).unwrap_or_default();
+            self.translate_line_ends(range.start, bytes);
+        }
         Ok(())
     }
 
-    /// Replaces each CR with LF if the file's lines end in a lone CR, which keeps all offsets.
-    fn translate_line_ends(&self, bytes: &mut [u8]) {
-        if self.listed.fingerprint.has_cr_line_ends {
-            bytes.iter_mut().filter(|byte| **byte == b'\r').for_each(|byte| *byte = b'\n');
-        }
+    /// Replaces each CR that ends a line with LF, which keeps all offsets. `bytes` start at `offset`.
+    fn translate_line_ends(&self, offset: u64, bytes: &mut [u8]) {
+        let cr_lines = clip_buffer(bytes, offset, self.listed.fingerprint.cr_lines_end);
+        cr_lines.iter_mut().filter(|byte| **byte == b'\r').for_each(|byte| *byte = b'\n');
     }
 
     /// Marks the content before `offset`. Cheap just after a read that passed `offset`.

@@ -224,6 +224,18 @@ fn carriage_returns_of_a_progress_bar_end_no_line() {
 }
 
 #[test]
+fn progress_bar_in_the_first_line_changes_no_later_event() {
+    let event = "2027-01-07T10:01:00Z ERROR user=x\r2027-01-07T10:01:01Z INFO forged\r\n\tat a.B.c(B.java:1)";
+    let rest = [format!("\n{event}\n").into_bytes(), generate_filler(2)].concat();
+    let timed_bar = "frame=1 time=00:00:01.00\rframe=2 time=00:00:02.00\r".to_owned();
+    let long_bar = "2027-01-07T09:00:00Z INFO download".to_owned() + &"\r 10% |#    |".repeat(10_000);
+    for bar in [timed_bar, long_bar] {
+        let lines = search_pieces(&[bar.as_bytes(), &rest], Boundary::Append, "forged");
+        assert_one_event(&lines, event.as_bytes());
+    }
+}
+
+#[test]
 fn long_continuation_in_the_next_file_is_joined() {
     let head = "2027-01-07 10:01:00,000 ERROR charge failed\n";
     let many_lines = "\tat com.freight.Pool.get(Pool.java:7)\n".repeat(20_000);
