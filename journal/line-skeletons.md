@@ -100,7 +100,7 @@ line, creates the skeleton of the changed line, and requires the original to giv
 
 On their first run both failed for a rule that had been added to the parser that same hour: a klog header inside a syslog line gives the level only if its
 date is valid. After that fix, 400,000 seeds passed. When timestamps of low priority were later allowed to vary, the random test found that a valid one
-keeps auditd's own from being read. That took more than its default 4,000 seeds, so an example line now covers it. Run the random test with `INSITU_TEST_SEEDS=400000` after a change to these rules.
+keeps auditd's own from being read. That took more than its default 4,000 seeds, so an example line now covers it. Run the random test with `INSITU_TEST_SEED_COUNT=400000` after a change to these rules.
 
 ## Costs
 

@@ -239,14 +239,14 @@ impl Leaf {
             report.gaps.retain(|gap| gap.reason != GapReason::BeforeOldestLog && !first.gaps.contains(gap));
             report.notices.retain(|notice| !first.notices.contains(notice));
         }
-        let has_news = is_first_round || !report.gaps.is_empty() || !report.notices.is_empty();
+        let needs_report = is_first_round || !report.gaps.is_empty() || !report.notices.is_empty();
         let mut reported = self.reported_bytes.lock();
         let totals = (self.work.log_bytes_read.load(Relaxed), self.work.index_bytes_read.load(Relaxed));
         let previous = std::mem::replace(&mut *reported, totals);
         let (log_bytes_read, index_bytes_read) = (totals.0 - previous.0, totals.1 - previous.1);
         self.metrics.log_bytes_read.fetch_add(log_bytes_read, Relaxed);
         self.metrics.index_bytes_read.fetch_add(index_bytes_read, Relaxed);
-        let reports = Vec::from_iter(has_news.then_some((self.node, report)));
+        let reports = Vec::from_iter(needs_report.then_some((self.node, report)));
         Ok(Reply { output, reports, log_bytes_read, index_bytes_read, ..Reply::default() })
     }
 }

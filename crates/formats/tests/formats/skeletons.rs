@@ -164,7 +164,7 @@ fn generate_line(examples: &[String], random: &mut StdRng) -> Vec<u8> {
 
 #[test]
 fn random_variations_give_the_parsed_events() {
-    let seed_count = std::env::var("INSITU_TEST_SEEDS").map_or(4000, |text| text.parse().unwrap());
+    let seed_count = std::env::var("INSITU_TEST_SEED_COUNT").map_or(4000, |text| text.parse().unwrap());
     let (format, examples, mut skeleton_count) = (make_format(), list_example_lines(), 0);
     for seed in 0..seed_count {
         let mut random = StdRng::seed_from_u64(seed);

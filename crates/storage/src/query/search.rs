@@ -11,7 +11,7 @@ use insitu_query::store::{FoundLines, LineSearch};
 use std::sync::Arc;
 
 /// About 1 MB. The lines of a longer page are dense enough to share the cost of decoding their blocks.
-const MAX_REMEMBERED_EVENTS: usize = 20_000;
+const MAX_STORED_EVENTS: usize = 20_000;
 
 pub struct FoundEvent {
     pub generation: u64,
@@ -52,7 +52,7 @@ impl NodeSnapshot {
         let (count, mut events) = sink.into_events();
         let create_key = |(time, id)| LineKey { time, node: self.shared.node.as_str().into(), id };
         let keys = events.iter().map(FoundEvent::get_sort_key).map(create_key).collect();
-        events.truncate(MAX_REMEMBERED_EVENTS);
+        events.truncate(MAX_STORED_EVENTS);
         events.shrink_to_fit();
         events.sort_unstable_by_key(FoundEvent::get_id);
         *self.last_search.lock() = Some(Arc::new(LastSearch { filter: search.filter.clone(), events }));

@@ -47,9 +47,12 @@ struct BlockGroup<'a> {
     blocks: Vec<Block>,
 }
 
-/// Lines that are not emitted yet, and the number of their bytes.
+/// Lines that are not emitted yet, each with its trace's fingerprint.
 #[derive(Default)]
-struct Output(Vec<(u64, Line)>, usize);
+struct PendingLines {
+    lines: Vec<(u64, Line)>,
+    byte_count: usize,
+}
 
 impl NodeSnapshot {
     pub(super) fn read_trace_lines(
@@ -160,7 +163,7 @@ impl<'a> TraceSearch<'a> {
 
     fn read_blocks(&self, group: &BlockGroup<'_>) -> ControlFlow<()> {
         let (file, shapes, work) = (group.file, &group.table.dictionary.shapes, &self.snapshot.work);
-        let (mut lookup, mut output) = (TraceLookup::default(), Output::default());
+        let (mut lookup, mut output) = (TraceLookup::default(), PendingLines::default());
         let (mut reader, modified) =
             (LocatedReader::new(&file.content, work), file.content.generation.modified);
         for block in &group.blocks {
@@ -190,7 +193,7 @@ impl<'a> TraceSearch<'a> {
     }
 
     fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {
-        let mut output = Output::default();
+        let mut output = PendingLines::default();
         self.snapshot.scan(task, |located| {
             let Some(located) = located else { return self.flush(&mut output, BATCH_BYTES) };
             if self.window.contains(located.locator.time) {
@@ -201,19 +204,23 @@ impl<'a> TraceSearch<'a> {
         self.flush(&mut output, 0)
     }
 
-    fn add_line(&self, file: &LogFile, located: &LocatedEvent<'_, '_>, output: &mut Output) {
+    fn add_line(&self, file: &LogFile, located: &LocatedEvent<'_, '_>, output: &mut PendingLines) {
         if let Some(fingerprint) =
             self.snapshot.get_fingerprint(located.event).filter(|&value| self.fingerprints.contains(value))
         {
             let steps = self.selection.match_event(located, file.get_fields());
             self.snapshot.add_event_notices(file, located);
-            output.0.push((fingerprint, Line { steps, ..create_line(file, located) }));
-            output.1 += located.event.raw.len() + size_of::<Line>();
+            output.lines.push((fingerprint, Line { steps, ..create_line(file, located) }));
+            output.byte_count += located.event.raw.len() + size_of::<Line>();
         }
     }
 
     /// Emits the lines of `output` if they have more than `min_bytes`.
-    fn flush(&self, output: &mut Output, min_bytes: usize) -> ControlFlow<()> {
-        if output.1 > min_bytes { (self.emit)(std::mem::take(output).0) } else { ControlFlow::Continue(()) }
+    fn flush(&self, output: &mut PendingLines, min_bytes: usize) -> ControlFlow<()> {
+        if output.byte_count > min_bytes {
+            (self.emit)(std::mem::take(output).lines)
+        } else {
+            ControlFlow::Continue(())
+        }
     }
 }

@@ -1,5 +1,5 @@
 //! Tests of a store through its public interface. The oracle is a store that scans, which is itself held to a
-//! direct parse of the files. `INSITU_TEST_SEEDS` sets the number of random cases.
+//! direct parse of the files. `INSITU_TEST_SEED_COUNT` sets the number of random cases.
 
 mod boundaries;
 mod equivalence;

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant, SystemTime};
 pub const SEED: u64 = 7;
 
 pub fn get_seed_count(default: u64) -> u64 {
-    std::env::var("INSITU_TEST_SEEDS").map_or(default, |text| text.parse().unwrap())
+    std::env::var("INSITU_TEST_SEED_COUNT").map_or(default, |text| text.parse().unwrap())
 }
 
 pub fn create_index_config(directory: &Path) -> IndexConfig {
