@@ -93,3 +93,12 @@ and 12 queries that had listed such lines reported them as `gone`.
 On a quieter machine the first version had taken 303 µs, so the noise is as large as the first gain. The kernel has about two thirds of what is
 left. Going lower means not calling `stat`. Skipping old archives was rejected because `gzip -c more >> a.gz` changes no
 directory. inotify was not tried: it misses writes through NFS and memory maps, and the default limit is 128 instances per user.
+
+## An ID that came back
+
+`app > app.log` writes the same banner on each start. If the file is listed before its first line with a time, the ID comes from
+the banner alone. The second start avoided the first one's ID, which was still in use, but the third took it again. `--follow`
+stores one offset per generation, so in a run with three starts it printed none of the third one's lines. The catalog now keeps
+the last 1,024 retired IDs in memory, and a file without a time in its head avoids them. Avoiding them for every file was
+rejected: a file that is moved away and back would be indexed again, and followed twice. Still open: a banner with a constant time,
+and an agent that restarts between the two starts.

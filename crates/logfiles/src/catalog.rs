@@ -5,7 +5,7 @@ use crate::copies::remove_copies_between_streams;
 use crate::discovery::{Discovery, StreamFiles};
 use crate::error::{GlobError, Problem, ReadError};
 use crate::generation::Generation;
-use crate::identity::update_identities;
+use crate::identity::{RetiredIds, update_identities};
 use crate::pattern::{Pattern, SourcePaths};
 use crate::stream::{Observation, Stream, StreamState};
 use foldhash::{HashMap, HashSet};
@@ -44,6 +44,7 @@ struct State {
     discovery: Option<Arc<Discovery>>,
     /// By the stream's real path.
     streams: HashMap<OsString, StreamState>,
+    retired_ids: RetiredIds,
     listing: Listing,
     listing_start: Option<Instant>,
 }
@@ -54,8 +55,13 @@ impl Catalog {
         let patterns = Pattern::parse_sources(sources)?;
         let cache = Arc::new(Cache::open(cache_directory));
         let streams = cache.load_state().unwrap_or_default();
-        let state =
-            Mutex::new(State { discovery: None, streams, listing: Listing::default(), listing_start: None });
+        let state = Mutex::new(State {
+            discovery: None,
+            streams,
+            retired_ids: RetiredIds::new(),
+            listing: Listing::default(),
+            listing_start: None,
+        });
         Ok(Catalog(Arc::new(SharedCatalog { patterns, cache, state, save_lock: Mutex::new(()) })))
     }
 
@@ -121,7 +127,7 @@ impl SharedCatalog {
         state.listing_start = Some(Instant::now());
         let (discovery, mut observations, mut problems) = self.observe_streams(state);
         problems.extend(discovery.problems.iter().cloned());
-        update_identities(&mut state.streams, &discovery, &observations, &self.cache);
+        update_identities(&mut state.streams, &mut state.retired_ids, &discovery, &observations, &self.cache);
         let mut listed_inodes = HashSet::default();
         let (mut streams, mut copy_holders) = (Vec::with_capacity(discovery.streams.len()), Vec::new());
         for files in &discovery.streams {

@@ -10,10 +10,16 @@ use crate::stream::{Observation, StreamState};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::path::Path;
 use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const MAX_RETIRED_IDS: usize = 1024;
+
+/// The IDs whose content has most recently left its stream, oldest first.
+pub(crate) type RetiredIds = VecDeque<u64>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -30,6 +36,7 @@ pub(crate) struct Identity {
 /// Updates the identities of the observed streams, and removes the streams that no longer exist.
 pub(crate) fn update_identities(
     streams: &mut HashMap<OsString, StreamState>,
+    retired_ids: &mut RetiredIds,
     discovery: &Discovery,
     observations: &HashMap<OsString, Observation>,
     cache: &Arc<Cache>,
@@ -53,7 +60,8 @@ pub(crate) fn update_identities(
                 .collect()
         });
         let identities = &mut streams.entry(key.to_owned()).or_default().identities;
-        orphans.push((files.real_path.clone(), assign_ids(identities, observation, used_ids, cache)));
+        let stream_orphans = assign_ids(identities, observation, used_ids, retired_ids, cache);
+        orphans.push((files.real_path.clone(), stream_orphans));
     }
     // A directory that cannot be read now may be readable again soon, with the same files.
     if streams.len() > discovery.streams.len() && discovery.problems.is_empty() {
@@ -63,6 +71,8 @@ pub(crate) fn update_identities(
     }
     for (path, mut orphans) in orphans {
         cache.mark_dirty();
+        retired_ids.extend(orphans.iter().map(|orphan| orphan.id));
+        retired_ids.drain(..retired_ids.len().saturating_sub(MAX_RETIRED_IDS));
         // Files of unrelated programs can have the same banner.
         orphans.retain(|Identity { fingerprint, .. }| {
             fingerprint.prefix_hash.is_some() || find_timed_line_end(&fingerprint.head).is_some()
@@ -100,6 +110,7 @@ fn assign_ids(
     identities: &mut HashMap<u64, Identity>,
     observation: &Observation,
     used_ids: &mut HashSet<u64>,
+    retired_ids: &RetiredIds,
     cache: &Arc<Cache>,
 ) -> Vec<Identity> {
     let Observation { files, contents, .. } = observation;
@@ -120,7 +131,7 @@ fn assign_ids(
                 (orphan.id, fingerprint.stamp.changed as u64)
             }
             Some(orphan) => (orphan.id, orphan.revision),
-            None => (derive_id(stream_hash, &fingerprint.head, used_ids), 0),
+            None => (derive_id(stream_hash, &fingerprint.head, used_ids, retired_ids), 0),
         };
         let identity = Identity {
             id,
@@ -165,11 +176,13 @@ fn has_taken_over(
 }
 
 /// Hashes as little of `head` as tells generations apart, so that the result does not change as a file grows.
-fn derive_id(stream_hash: u64, head: &[u8], used_ids: &mut HashSet<u64>) -> u64 {
+fn derive_id(stream_hash: u64, head: &[u8], used_ids: &mut HashSet<u64>, retired_ids: &RetiredIds) -> u64 {
     let first_line_end = || memchr::memchr(b'\n', head).map(|index| index + 1);
-    let length = find_timed_line_end(head).or_else(first_line_end).unwrap_or(head.len());
+    let timed_line_end = find_timed_line_end(head);
+    let length = timed_line_end.or_else(first_line_end).unwrap_or(head.len());
     let mut id = xxh3_64_with_seed(&head[..length], stream_hash);
-    while !used_ids.insert(id) {
+    // A program writes the same banner on each start, but the lines after it must get new IDs.
+    while (timed_line_end.is_none() && retired_ids.contains(&id)) || !used_ids.insert(id) {
         id = xxh3_64_with_seed(head, id);
     }
     id

@@ -158,6 +158,20 @@ fn leading_hole_is_skipped_and_is_no_identity() {
 }
 
 #[test]
+fn each_restart_that_overwrites_a_file_with_the_same_banner_gets_a_new_id() {
+    let logs = LogDirectory::new();
+    let (catalog, mut ids) = (logs.open_catalog(), Vec::new());
+    for restart in 0..4 {
+        logs.write("a.log", BANNER);
+        let id = list_ids(&catalog)[0];
+        assert!(!ids.contains(&id), "restart {restart}");
+        ids.push(id);
+        logs.append("a.log", generate_lines(100 * restart..100 * (restart + 1)));
+        assert_eq!(list_ids(&catalog), [id]);
+    }
+}
+
+#[test]
 fn recreated_file_is_a_new_generation() {
     let logs = LogDirectory::new();
     logs.write("a.log", generate_lines(0..100));
