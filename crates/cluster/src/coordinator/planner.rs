@@ -11,6 +11,8 @@ const MIN_OWNER_TUPLES: u64 = 64_000;
 /// Each owner calls every sender, so beyond this many they are only added to bound their bytes.
 const USUAL_MAX_OWNERS: u64 = 48;
 const USUAL_OWNER_TUPLES: u64 = 250_000;
+/// With more, a one-core sender answers its polls too late, and the hedges make it scan again and again.
+const MAX_PLANNED_OWNERS: u64 = 64;
 const MAX_OWNERS: u64 = 256;
 /// What one pass may hold on an owner, and on a sender.
 const MAX_OWNER_TUPLES: u64 = 1_500_000;
@@ -106,7 +108,7 @@ pub(super) fn plan_shuffle(
                 .div_ceil(MIN_OWNER_TUPLES)
                 .min(USUAL_MAX_OWNERS)
                 .max(total.div_ceil(USUAL_OWNER_TUPLES));
-            count.min(node_count.max(1) as u64)
+            count.min(node_count.max(1) as u64).min(MAX_PLANNED_OWNERS)
         }
     };
     let owner_count = owner_count.min(MAX_OWNERS);

@@ -4,7 +4,7 @@ use super::{CallControl, Link};
 use crate::agent::session::Session;
 use crate::protocol::{Call, NodeIndex, Reply};
 use crate::runtime::to_micros;
-use crate::timing::{Silence, Ticker};
+use crate::timing::{Silence, Ticker, Timing};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -56,9 +56,9 @@ pub(crate) async fn race_attempts<'a>(
     let poll_period = session.timing.get_delegate_poll_period();
     let mut ticker = Ticker::new(session.timing.tick_period);
     let (mut time_since_stop, mut local_result) = (Duration::ZERO, None);
+    let mut active_time = Duration::ZERO;
     loop {
-        // After one silent node, another is rarely silent by chance.
-        let hedge_delay = session.timing.hedge_delay / if call.is_delayed { 2 } else { 1 };
+        let hedge_delay = get_hedge_delay(session.timing, call.is_delayed, active_time);
         let are_all_silent = |delay| {
             candidates
                 .iter()
@@ -100,6 +100,8 @@ pub(crate) async fn race_attempts<'a>(
             },
             elapsed = ticker.tick() => {
                 candidates.iter().for_each(|candidate| candidate.add_silence(session, control, elapsed));
+                let is_active = candidates.iter().any(|candidate| candidate.silence.get_duration() <= 2 * poll_period);
+                active_time += if is_active { elapsed } else { Duration::ZERO };
                 time_since_stop += if control.stop.is_cancelled() { elapsed } else { Duration::ZERO };
                 if time_since_stop > session.timing.hedge_delay {
                     return Err(GapReason::Deadline);
@@ -107,6 +109,12 @@ pub(crate) async fn race_attempts<'a>(
             }
         }
     }
+}
+
+/// After one silent node, another is rarely silent by chance. But a hedge repeats the work of `active_time`, which
+/// would slow a busy node down further.
+fn get_hedge_delay(timing: Timing, is_delayed: bool, active_time: Duration) -> Duration {
+    (active_time / 2).clamp(timing.hedge_delay / if is_delayed { 2 } else { 1 }, timing.stall_timeout)
 }
 
 fn call_link(
