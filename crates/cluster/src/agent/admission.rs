@@ -9,6 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::oneshot;
 
+/// Hedges on a busy node can ask for hundreds of such scans, each with its own thread and buffers.
+const MAX_PARTITION_SCANS: u64 = 4;
+
 /// Lower ranks run first. Every node computes the same rank for a query, so all nodes shed the same ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
@@ -22,6 +25,8 @@ pub(crate) struct Rank {
 pub(crate) struct Budgets {
     /// One unit for each query in its first round.
     pub scans: Arc<Budget>,
+    /// One unit for each scan of a single partition, which has no part of `pass_memory`.
+    pub partition_scans: Arc<Budget>,
     /// For the input of joins, and for timelines.
     pub working_memory: Arc<Budget>,
     /// For encoded partitions that their owners have yet to pull.
@@ -63,6 +68,7 @@ impl Budgets {
                 limits.max_queries.saturating_mul(4),
                 None,
             ),
+            partition_scans: Budget::new(MAX_PARTITION_SCANS, usize::MAX, None),
             working_memory: create_memory_budget(6),
             pass_memory: create_memory_budget(3),
             cache_memory: create_memory_budget(1),

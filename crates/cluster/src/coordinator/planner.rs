@@ -131,8 +131,8 @@ mod tests {
         assert_eq!(plan(&[4_000; 30], 1_000), None);
         assert_eq!(plan(&[900_000; 8], 8), Some((8, 1)));
         assert_eq!(plan(&[10_000; 1_000], 1_000), Some((48, 1)));
-        assert_eq!(plan(&[100_000; 1_000], 1_000), Some((256, 1)));
-        assert_eq!(plan(&[20_000_000], 1_000), Some((80, 7)));
+        assert_eq!(plan(&[100_000; 1_000], 1_000), Some((64, 2)));
+        assert_eq!(plan(&[20_000_000], 1_000), Some((64, 7)));
         assert_eq!(plan(&[6_000_000], 1), Some((1, 4)));
     }
 

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::timeout;
 
 /// How long a pull waits for the memory to encode its whole pass, before each pull scans for itself.
@@ -110,7 +110,7 @@ fn start_scan(
     indexes: Range<u32>,
     reservation: Option<Reservation>,
 ) -> BTreeMap<u32, PartitionQueue> {
-    let reservation = reservation.map(Arc::new);
+    let (is_whole_pass, reservation) = (reservation.is_some(), reservation.map(Arc::new));
     let (mut senders, mut queues) = (BTreeMap::new(), BTreeMap::new());
     for index in indexes.clone() {
         let (sender, receiver) = unbounded_channel();
@@ -134,7 +134,14 @@ fn start_scan(
     };
     let scan_session = session.clone();
     session.agent.spawn(async move {
-        let result = run_until(call_store(&scan_session, encode), scan_session.ended.cancelled()).await;
+        let scan = async {
+            let _permit = match is_whole_pass {
+                true => None,
+                false => Some(reserve_partition_scan(&scan_session, &senders[&pulled.index]).await?),
+            };
+            call_store(&scan_session, encode).await
+        };
+        let result = run_until(scan, scan_session.ended.cancelled()).await;
         let mut result = result.unwrap_or(Err(GapReason::Deadline));
         for (index, sender) in senders {
             let reply = match &mut result {
@@ -146,4 +153,13 @@ fn start_scan(
         }
     });
     queues
+}
+
+/// Fails once the pull that `sender` feeds has been abandoned, as when its hedge has lost.
+async fn reserve_partition_scan(
+    session: &Session,
+    sender: &UnboundedSender<ScanEvent>,
+) -> Result<Reservation, GapReason> {
+    let reserve = session.agent.budgets.partition_scans.reserve(session.get_rank(), 1);
+    run_until(reserve, sender.closed()).await.unwrap_or(Err(GapReason::Deadline))
 }

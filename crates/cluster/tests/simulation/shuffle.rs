@@ -8,7 +8,7 @@ use insitu_query::record::Status;
 use insitu_query::time::SECOND;
 use std::sync::atomic::Ordering::Relaxed;
 
-const NODE_COUNT: u32 = 3;
+const FLEET_SIZE: u32 = 3;
 const TRACES_PER_NODE: u32 = 200_000;
 
 /// Each trace has one event.
@@ -19,7 +19,7 @@ async fn start_fleet() -> Fleet {
             .map(|trace| Event { time: WINDOW.since + SECOND + i64::from(trace), trace, word: "ok" })
             .collect()
     };
-    Fleet::new(1, (0..NODE_COUNT).map(list_events).collect(), Limits::default()).start_agents().await
+    Fleet::new(1, (0..FLEET_SIZE).map(list_events).collect(), Limits::default()).start_agents().await
 }
 
 #[test]
@@ -27,11 +27,11 @@ fn streamed_tuples_reach_their_owner_once() {
     simulate(async {
         let (fleet, request) = (start_fleet().await, build_traces_request("{ok}"));
         // Each query has another assignment of partitions to nodes.
-        for coordinator in (0..NODE_COUNT as usize).cycle().take(6) {
+        for coordinator in (0..FLEET_SIZE as usize).cycle().take(6) {
             let summary = fleet.run_query(coordinator, &request).await.summary;
             assert_eq!(
                 (summary.status, summary.count.total),
-                (Status::Complete, u64::from(NODE_COUNT * TRACES_PER_NODE))
+                (Status::Complete, u64::from(FLEET_SIZE * TRACES_PER_NODE))
             );
         }
     });
@@ -44,6 +44,6 @@ fn sender_that_fails_after_some_batches_contributes_none() {
         fleet.nodes[1].logs.panics_in_last_run.store(true, Relaxed);
         let answer = fleet.run_query(0, &build_traces_request("{ok}")).await;
         assert_eq!(answer.list_losses(), [(1, GapReason::Failed)]);
-        assert_eq!(answer.summary.count.total, u64::from((NODE_COUNT - 1) * TRACES_PER_NODE));
+        assert_eq!(answer.summary.count.total, u64::from((FLEET_SIZE - 1) * TRACES_PER_NODE));
     });
 }
