@@ -40,3 +40,15 @@ and half the winners per join. One join of all 52 million tuples ran in 5 passes
 
 One oversized trace was in memory both decoded and encoded, on each hop. Sending its lines in parts of 1 MiB lowered the coordinator's peak from 277 to
 227 MiB for 500,000 events on 4 nodes. For 200 lines of 1 MB, it lowered the coordinator's from 291 to 128 MiB and the leaf's from 351 to 142 MiB.
+
+## A short queue under lasting overload
+
+With 128 waiting queries per coordinator, nearly every answer and refusal came after the 2 s queue timeout, and each waiting client cost 40 messages a second. Now only 4 wait
+for 2 s after a refusal. Building a refusal, with its entry for every node, was left as it is. The old figures are from older builds, so they do not show this change alone.
+
+| Machines | Queue | Times the peak | Share of the peak | p50 of a refusal |
+| --- | --- | --- | --- | --- |
+| 200 | 128 | 5.3 | 68% | |
+| 100, 20 coordinators | short | 13.8 | 89% | 5 ms |
+| 100, 3 coordinators | short | 18.6 | 100% | 43 ms |
+| 1,000, 20 coordinators | short | 8.2 | 86% | 5 ms |

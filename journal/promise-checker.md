@@ -44,7 +44,8 @@ placeholders. That rule only counted placeholders; see the next section.
 **Certainty.** The machines' own clocks differ by tens of milliseconds before the shift, which the schedule does not know,
 so a 10 ms gap may be reversed in the agents' time. That is why the report counts only matches with a margin. On one machine
 with no faults, 1,231 of 1,231 true matches are certain. With an agent killed every two seconds or so it is 82% to 86%, and
-on the real machines the share fell with the age of the window. The guess, not verified, is that a restart loses offset history.
+on the real machines the share fell with the age of the window. Reading the code showed two causes: an agent saved its history first after 20 s, and an
+interruption discarded all measurements before it. With both fixed, and slow pings clamped, 4,062 of 4,062 true matches were certain in 90 s of kills and pauses.
 
 ## Identifying placeholders
 

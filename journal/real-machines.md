@@ -48,10 +48,37 @@ small exchanges, the first 200 KB reply took 230 ms instead of 10 in about one c
 with CUBIC or a 20 ms minimum retransmission timeout no less often. So it belongs to the test network. It did not show at 1,000
 machines, where each node's reply is smaller.
 
-## What is left
+A later test with TCP's counters found 7 such delays in 370 connections, at segment sizes of 60,000, 8,960 and 1,400. The only retransmissions seen on an
+agent's sockets had been spurious, so the delay is probably inside the tunnel.
 
-With ten nodes paused, the slowest query took 1,548 ms. The pauses began during a query that named some nodes missing and others
-partial, so it probably waited once in the count round and once in the fetch round; its record was not kept.
+## The first run on 1,000 machines
 
-At 5.3 times the peak rate, 200 machines gave 68% of their peak answers. A later build gave 91% at 4.1 times on 1,000 machines.
-Five times has not been repeated on that build.
+On three coordinators, 100 flagship queries had a p50 of 193 ms and a p99 of 311 ms. One paused node gave 891 ms, a paused coordinator 1,143 ms and ten nodes
+1,548 ms (see stall-detection.md). The peak was 37 answers a second, of which 91% remained at 4.1 times that load; 200 machines had given 68% at 5.3 times. The join of
+108 million IDs took 1.9 s on 256 owners. With older builds, the p50 was 138 ms on 100 machines, 194 ms on 200, and 220 ms on 200 in two sites.
+
+## The second run
+
+It used 0fe1cff. The last three queries of each broad join, the power loss and the 100 machines also had the fix for the hedges below.
+
+**Counts 1% too high.** In the rehearsal on 100 machines, five answers to two users were wrong, all within 23 s after their probable coordinator had been paused. The
+clock histories showed that drift starts a new segment every 100 to 200 s per peer. If that ping is slow, the segment is as wide as its round trip, and makes more matches
+`possible`. Planting a 20 s wide segment on one machine raised a count by 5% to 11%, or halved its certain matches. The original was not reproduced, so this cause is
+likely but unproven. With such pings clamped, 367 answers under the same faults on 1,000 machines were right.
+
+**A hedge storm.** The join of 110 million IDs took 7.0 s, and named 9 healthy senders stalled. Two at once took 18 and 20 s. The probes and the streaming of batches
+were both new since the first run, and I did not separate them.
+
+| Owners | Time | Index read | Result |
+| --- | --- | --- | --- |
+| 256, with a stall timeout of 5 s | 7.1 s | 9.4 GB | complete |
+| 96 | 2.6 s | 2.0 GB | complete |
+| 48, in two passes | 2.3 s | 4.0 GB | complete |
+| 64, in two passes, and a hedge delay of half the call's active time (chosen) | 1.6, 2.1 and 2.3 s | 3.9 to 4.7 GB | complete |
+
+The index bytes show the repeated scans. Senders reached 333 MB with the two joins at once, and 341 MB under 16 exports on 48 owners. Each repeated pull had its own
+scan, even after its hedge had lost. Now four run at a time, and an abandoned one does not start.
+
+**My mistakes.** A script unmounted one node's logs, which made 1,682 answers disagree with the model until I mounted them again; those runs were repeated. In one of them, 500
+queries a second gave 537 answers in 12 s, against 646 at 70. In the rehearsal I moved an agent to another log directory, so it lost its index. It was awaited, as a slow
+node should be, for up to 56 s, and its queries filled the fleet's limit.
