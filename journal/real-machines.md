@@ -77,7 +77,8 @@ were both new since the first run, and I did not separate them.
 | 64, in two passes, and a hedge delay of half the call's active time (chosen) | 1.6, 2.1 and 2.3 s | 3.9 to 4.7 GB | complete |
 
 The index bytes show the repeated scans. Senders reached 333 MB with the two joins at once, and 341 MB under 16 exports on 48 owners. Each repeated pull had its own
-scan, even after its hedge had lost. Now four run at a time, and an abandoned one does not start.
+scan, even after its hedge had lost. Now four run at a time, and an abandoned one does not start. That cause is inferred: 8 agents on one core each
+did not reproduce the peak (169 MB before the limit, 172 MB after).
 
 **My mistakes.** A script unmounted one node's logs, which made 1,682 answers disagree with the model until I mounted them again; those runs were repeated. In one of them, 500
 queries a second gave 537 answers in 12 s, against 646 at 70. In the rehearsal I moved an agent to another log directory, so it lost its index. It was awaited, as a slow
