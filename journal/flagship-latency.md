@@ -96,6 +96,11 @@ The "before" column is partly from timelines on a loaded machine, so only its pr
 | 125 or 500 lines per message instead of 256 | 11.3 and 10.9 ms | No |
 | jemalloc: thread caches up to 256 kB; huge pages | 10.8 against 10.95 ms; 13.1 against 13.2. Both would cost idle memory | No |
 
+Beside the peers, a query follows a pause in which other programs have emptied the caches, and takes about 40% longer than in a loop. Its timeline then has
+threads that start 1 to 4 ms late, on another agent's core. So I tried the query threads on the agent's own core again, in that setting, on a busy machine. ClickHouse's
+time over insitu's was 4.0, 4.0, 3.9 without; 3.7, 4.2, 4.1 with; 4.3, 4.3, 4.1 with the join's threads left free; and 4.0, 3.8, 4.0 with one fetch thread as well. That is
+too little for a second thread pool. Keeping freed memory for 20 s instead of 1 s changed nothing: 3.7 and 4.1 against 3.8 and 4.0.
+
 ### What I had wrong
 
 - I took the waits of 1 to 2 ms before a leaf's thread starts for the load on my machine. They are there on an idle one too: this kernel wakes a thread on
