@@ -3,7 +3,7 @@
 use crate::checker::check_answer;
 use crate::fleet::*;
 use crate::runtime::START_TIME;
-use crate::store::Event;
+use crate::store::{COLLISION_DISTANCE, Event, format_trace_id};
 use insitu_cluster::Limits;
 use insitu_query::coverage::NodeStatus;
 use insitu_query::record::{Record, Status};
@@ -91,6 +91,24 @@ fn context_asks_only_the_node_of_the_line() {
             (answer.summary.status, answer.summary.coverage.nodes[2].status),
             (Status::Complete, NodeStatus::Excluded)
         );
+    });
+}
+
+#[test]
+fn traces_with_one_fingerprint_are_neither_mixed_nor_matched_together() {
+    simulate(async {
+        let build_event =
+            |(trace, index, word)| Event { time: WINDOW.since + index * SECOND / 2, trace, word };
+        let events = [
+            vec![(0, 0, "retry"), (0, 1, "retry"), (1, 2, "retry"), (1, 3, "retry")],
+            vec![(COLLISION_DISTANCE, 4, "retry"), (0, 8, "error"), (COLLISION_DISTANCE + 1, 9, "error")],
+        ];
+        let events = events.map(|events| events.into_iter().map(build_event).collect()).to_vec();
+        let fleet = Fleet::new(5, events, Limits::default()).start_agents().await;
+        let answer = fleet.run_query(0, &build_traces_request(FLAGSHIP)).await;
+        let traces: Vec<_> =
+            answer.list_traces().iter().map(|trace| (trace.trace_id.clone(), trace.events.len())).collect();
+        assert_eq!(traces, [(format_trace_id(0), 3)]);
     });
 }
 

@@ -40,8 +40,12 @@ pub fn format_trace_id(trace: u32) -> String {
     format!("{:032x}", u128::from(trace + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835))
 }
 
+/// Traces whose numbers differ by this have the same fingerprint.
+pub const COLLISION_DISTANCE: u32 = 1 << 31;
+
 fn get_fingerprint(event: &Event) -> u64 {
-    fingerprint_trace_id(FINGERPRINT_SEED, format_trace_id(event.trace).as_bytes()).unwrap()
+    fingerprint_trace_id(FINGERPRINT_SEED, format_trace_id(event.trace % COLLISION_DISTANCE).as_bytes())
+        .unwrap()
 }
 
 impl Logs {
