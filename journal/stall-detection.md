@@ -73,3 +73,8 @@ The probes passed CI's 400 seeds, but 5 of the 8 threads that ran seeds 400 to 4
 blamed its leaves, because every new call counted as 200 ms of contact, and probes kept calling it. My first fix let the shared silence advance only after a
 real confirmation, and left 3 failures. Now that allowance belongs to each wait instead of the session, and a poll says how long ago its sender heard the
 receiver, which halves the time that a cut goes unnoticed.
+
+## A probe opened a second snapshot
+
+On 200 machines, three answers named a node as `failed` that had been killed and restarted within one query. A probe of the first round carried the signed request,
+so the new process opened a session, and then had no selection for the join. Probes now open no session, and the node is `unreachable`.

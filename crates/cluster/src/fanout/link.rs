@@ -4,7 +4,7 @@ use super::CallControl;
 use super::stall::{get_earlier_wait, wait_for_stall};
 use crate::agent::session::Session;
 use crate::protocol::{
-    Batch, Call, Hello, NodeIndex, Open, Poll, Reply, ToCallee, ToCaller, TraceLines, Wire, WireError,
+    Batch, Call, Hello, NodeIndex, Open, Poll, Reply, Task, ToCallee, ToCaller, TraceLines, Wire, WireError,
 };
 use crate::runtime::{to_duration, to_micros};
 use crate::timing::{Silence, Ticker, run_until};
@@ -115,7 +115,9 @@ impl Link {
             no_wire @ None => {
                 let first_hop = self.forwarder.unwrap_or(self.node);
                 let wire = no_wire.insert(session.agent.open_wire(&session.inventory, first_hop).await?);
-                let start = (call.number == 0).then(|| session.start.clone());
+                // A probe would give a node that has restarted since its reply a second snapshot.
+                let may_start = call.number == 0 && !matches!(call.task, Task::Probe);
+                let start = may_start.then(|| session.start.clone());
                 let forward_to = self.forwarder.map(|_| self.node);
                 let open = Open { query_id: session.query.id, forward_to, start, call };
                 wire.writer.send(&Hello::Open(Box::new(open))).await?;

@@ -50,6 +50,23 @@ fn stalled_leaf_relay_or_coordinator_costs_one_wait() {
 }
 
 #[test]
+fn probe_gives_a_restarted_node_no_second_snapshot() {
+    simulate(async {
+        let (fleet, request) = (Fleet::start(1, 8, 500).await, build_shuffle_request());
+        fleet.set_fault(3, Fault::Pause, true);
+        let restart = async {
+            sleep(Duration::from_millis(100)).await;
+            fleet.set_fault(5, Fault::Crash, true);
+            sleep(Duration::from_millis(10)).await;
+            fleet.set_fault(5, Fault::Crash, false);
+        };
+        let (answer, ()) = join(fleet.run_query(0, &request), restart).await;
+        assert_eq!(answer.list_losses(), [(3, GapReason::Stalled), (5, GapReason::Unreachable)]);
+        check_answer(&fleet, &request, &answer);
+    });
+}
+
+#[test]
 fn ten_stalled_nodes_cost_one_wait() {
     for seed in 0..6 {
         let mut stalled = rand::seq::index::sample(&mut StdRng::seed_from_u64(seed), 100, 10).into_vec();
