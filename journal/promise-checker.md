@@ -15,7 +15,7 @@ Two alternatives were rejected on paper and not built. A writer that catches up 
 rewrites the same bytes at the same offsets, which hides an index that is ahead of its log. A journal that lists only late
 batches is smaller, but a lost entry would then accuse the engine.
 
-## The run on real machines
+## The run on 50 machines
 
 Commit c364669, 50 one-core virtual machines and a client, 30 minutes, 12 queries a second, half of them with random plan
 overrides, clocks shifted by up to 250 ms each way, and each stream rotated every 30 s. Faults: 18 power losses, 15 kills of
@@ -72,6 +72,47 @@ names the failover, and an event that need not have been seen moves the trace's 
 that a failover skips without such an event is still caught.
 
 Not checked: the fingerprint in a placeholder's ID, since the checker does not know the cluster's seed, and the order of ties.
+
+## Two runs on 200 machines, for 0.2.0
+
+200 one-core virtual machines and an 8-core client, 500 traces a second, clocks shifted by up to 250 ms each way, a clock tolerance of 150 ms, and each
+stream rotated every 30 s. `queue_timeout` was 100 ms, so that bursts end in refusals. One load had 6 users, and 32 more for 2 s of each minute. Among 200
+coordinators a fault seldom hits the one in use, so a second load of 3 users had only six, each killed or paused for under 1 s about every 25 s.
+No rule, tolerance or seed was changed after a run, and no run was repeated.
+
+| Measure | Before the last fix | The release's code |
+| --- | --- | --- |
+| Commit, seed, duration | 6df6c56, 1, 5 minutes | 062aacf, 2, 10 minutes |
+| **Violations** | **0** | **0** |
+| Answers: complete, partial, truncated, refused | 3,015, 3,278, 2, 784 | 6,223, 6,679, 0, 1,541 |
+| Checked: lines, timelines, placeholders | 1,435,615, 127,272, 0 | 2,688,350, 243,393, 3 |
+| Kills of the agent (with its index removed) | 53 (8) | 100 (10) |
+| Kills of writer and agent | 5 | 3 |
+| Pauses: of the agent, of one machine's processes, of ten machines' | 40, 3, 3 | 81, 2, 1 |
+| Power losses: of one machine, of ten at once | 4, 2 | 0, 4 |
+| Partitions: of one node, one-way, between 10 and 20 nodes | 1, 10, 6 | 8, 11, 10 |
+| 20% packet loss and 100 ms delay on one node | 0 | 3 |
+| Full disks | 3 | 2 |
+| Panics and errors in agent logs | 0 | 0 |
+| Nodes named `failed` | 3 | 0 |
+| True flagship matches that are certain | 87.4% | 93.0% |
+| CLI wall time of the first load: p50, p99, maximum | 119, 1,219, 2,070 ms | 122, 1,184, 2,575 ms |
+
+The checker tests neither a named node's reason nor whether that node was healthy. Comparing the records with the fault schedule gave two findings.
+
+**A restarted node was named `failed`.** Each of the three had been killed and restarted within the query, while another node stalled. The first guess was
+only a wrong reason for an absent selection. The cause was a probe that opened a session on the new process, where a fetch would also have read a second
+snapshot. 062aacf fixes it; see [Stall detection](stall-detection.md).
+
+**Healthy nodes are named for seconds after a partition heals.** About half of the nodes never had a fault. Up to eight of those were named `stalled` in 7 of the first
+run's 6,295 answers that were not refused, and in 55 of the second's 12,902. In 61 of these 62 they were in the grid group of a node with a network fault: 56 started up
+to 7.5 s after its partition had healed, 3 as its partition began, and 2 during its packet loss. One is unexplained. The guess, not verified, is that the healed
+node is a relay again while some of its TCP connections still wait for a retransmission, and each node is asked over one path only. These answers
+are flagged and right, but have less coverage than they could. This is not fixed.
+
+**The failover rule, read independently.** `may_have_passed_cursor` excuses less than docs/promises.md, which lets any match be absent from a `truncated`
+result. It cannot know the cursor, so any returned trace may stand for it. Its test of the reason also matches a refusal after the first record.
+Only the first run had answers to which it could apply, the two truncated ones.
 
 ## What the tests found in the engine
 
