@@ -83,3 +83,9 @@ did not reproduce the peak (169 MB before the limit, 172 MB after).
 **My mistakes.** A script unmounted one node's logs, which made 1,682 answers disagree with the model until I mounted them again; those runs were repeated. In one of them, 500
 queries a second gave 537 answers in 12 s, against 646 at 70. In the rehearsal I moved an agent to another log directory, so it lost its index. It was awaited, as a slow
 node should be, for up to 56 s, and its queries filled the fleet's limit.
+
+## Memory under broad exports, again
+
+With the limit on repeated scans, 200 machines ran 16 concurrent exports three times, twice forced onto 48 owners. The highest peak was 173 MB, on a sender. I did not run the
+earlier build there, so the run shows neither that 200 machines can reach 341 MB, nor that 1,000 no longer do. The 40 flagship queries before it, in the first 20 s after indexing,
+were right, with a p50 of 205 ms. Nine of the first 15 took over 340 ms, up to 808, and the last 25 at most 349.
