@@ -88,4 +88,4 @@ node should be, for up to 56 s, and its queries filled the fleet's limit.
 
 With the limit on repeated scans, 200 machines ran 16 concurrent exports three times, twice forced onto 48 owners. The highest peak was 173 MB, on a sender. I did not run the
 earlier build there, so the run shows neither that 200 machines can reach 341 MB, nor that 1,000 no longer do. The 40 flagship queries before it, in the first 20 s after indexing,
-were right, with a p50 of 205 ms. Nine of the first 15 took over 340 ms, up to 808, and the last 25 at most 349.
+were right, with a p50 of 205 ms. Ten of the first 15 took over 340 ms, up to 808, and the last 25 at most 349.
