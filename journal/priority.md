@@ -22,3 +22,11 @@ catalog's, and a busy host leaves it unscheduled while it holds one. I did not t
 query threads, and `index.backfill_per_second` is what keeps it from crowding them out.
 
 Nice 10 makes a query on a saturated host three to four times slower than nice 0. That is the purpose of the setting, and `limits.nice` changes it.
+
+## A known limit, with an untraced cause
+
+The test with ten paused nodes starts 36 agents. On two cores it named a node without a fault in 1 of 28 runs, and once in a full test run. The first failure was before
+any pause, while the agents were indexing and connecting; the stage of the other is unknown. A thread that gets no CPU, or waits for a lock of the indexer, looks like a hung
+disk, but I did not show that this was the cause, and the system is unchanged. That one test now waits for the index, and passed 112 of 112 runs.
+
+I first put the wait into the fixture of all stall tests. An independent review rejected that: `busy_cores_make_no_node_missing` must query agents that are still indexing.
