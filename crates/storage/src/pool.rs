@@ -12,6 +12,8 @@ pub type Cost = u64;
 pub const TASK_COST: Cost = 250_000;
 /// A thread is woken only for this much work, since it may have to wait for a core that other processes use.
 pub const THREAD_COST: Cost = 750_000;
+/// Reading a block of a compressed file, and inflating it from the previous checkpoint.
+pub const COMPRESSED_BLOCK_COST: Cost = 1_000_000;
 
 /// The calling thread always runs its own tasks, and borrows only threads that are idle. So no query waits
 /// in a queue behind another query's hung read or slow consumer.

@@ -7,7 +7,7 @@ use crate::content::{LocatedEvent, Locator};
 use crate::index::codec::IndexError;
 use crate::layout::{LogFile, Part};
 use crate::located::LocatedReader;
-use crate::pool::{Cost, TASK_COST};
+use crate::pool::{COMPRESSED_BLOCK_COST, Cost, TASK_COST};
 use foldhash::HashMap;
 use insitu_formats::Event;
 use insitu_logfiles::ReadError;
@@ -18,9 +18,8 @@ use std::ops::Range;
 
 /// About the length of a block.
 const BLOCK_BYTES: u64 = 1 << 20;
-/// Decoding the offsets and times of a block, and also inflating it.
+/// Decoding the offsets and times of a block.
 const BLOCK_COST: Cost = 25_000;
-const COMPRESSED_BLOCK_COST: Cost = 1_000_000;
 const LINE_COST: Cost = 1_500;
 /// Each task may scan the unindexed part of its file for its lines.
 const MAX_REPEATED_SCAN_BYTES: u64 = 4 << 20;
@@ -94,13 +93,8 @@ impl NodeSnapshot {
             let distance = next.map_or(BLOCK_BYTES, |next| (next.1 - offset).min(BLOCK_BYTES));
             let block_cost = match file.content.generation.is_compressed {
                 true => COMPRESSED_BLOCK_COST,
-                false => {
-                    if is_located {
-                        0
-                    } else {
-                        BLOCK_COST
-                    }
-                }
+                false if is_located => 0,
+                false => BLOCK_COST,
             };
             task_cost += block_cost * distance / BLOCK_BYTES + LINE_COST * (2 * context as Cost + 1);
             // A file without an index or checkpoints is read in order.

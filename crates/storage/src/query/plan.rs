@@ -14,7 +14,7 @@ use crate::index::codec::Result;
 use crate::index::postings::{StoredList, read_postings};
 use crate::index::segment::Segment;
 use crate::layout::{LogFile, SegmentUse};
-use crate::pool::Cost;
+use crate::pool::{COMPRESSED_BLOCK_COST, Cost};
 use insitu_query::Micros;
 use insitu_query::store::Work;
 use insitu_query::time::Window;
@@ -26,8 +26,6 @@ const STORED_KEY_COST: Cost = 4;
 const STORED_ROW_COST: Cost = 12;
 const COLUMN_ROW_COST: Cost = 5;
 const LOG_ROW_COST: Cost = 100;
-/// Reading and inflating from the previous checkpoint.
-const COMPRESSED_BLOCK_COST: Cost = 1_000_000;
 const MAX_GROUPS_PER_SEGMENT: Cost = 256;
 
 struct CandidateExtent<'a> {

@@ -12,7 +12,7 @@ use crate::index::segment::{Segment, ShapeTable};
 use crate::index::trace_directory::group_by_directory;
 use crate::layout::{LogFile, SegmentUse};
 use crate::located::LocatedReader;
-use crate::pool::{Cost, TASK_COST};
+use crate::pool::{COMPRESSED_BLOCK_COST, Cost};
 use insitu_query::record::Line;
 use insitu_query::store::StepScan;
 use insitu_query::time::Window;
@@ -122,7 +122,7 @@ impl NodeSnapshot {
 impl BlockGroup<'_> {
     fn estimate_cost(&self) -> Cost {
         self.blocks.len() as Cost
-            * if self.file.content.generation.is_compressed { 4 * TASK_COST } else { BLOCK_COST }
+            * if self.file.content.generation.is_compressed { COMPRESSED_BLOCK_COST } else { BLOCK_COST }
     }
 }
 
