@@ -26,7 +26,12 @@ struct Fixture {
 
 fn open(directory: &tempfile::TempDir, min_free_bytes: u64) -> Arc<dyn LogStore> {
     let paths = SourcePaths::Directory(directory.path().join("logs"));
-    let source = SourceConfig { paths, service: None, path_pattern: None, format: Default::default() };
+    let source = SourceConfig {
+        paths,
+        service: None,
+        path_pattern: None,
+        format: Default::default(),
+    };
     let directory = directory.path().join("index");
     let config = StoreConfig {
         node: "node".into(),
@@ -48,28 +53,58 @@ fn create_fixture() -> Fixture {
     let directory = tempfile::tempdir().unwrap();
     let format_line = |index: u32| {
         let (time, trace) = (1_700_000_000_000 + u64::from(index) * 7, index / 12 + 1);
-        let message = if index % 70 == 3 { "level=error msg=failed" } else { "level=info msg=paid" };
-        format!("ts={time} {message} trace_id={trace:016x} order=o{} ms={}\n", index % 40, index * 13 % 500)
+        let message = if index % 70 == 3 {
+            "level=error msg=failed"
+        } else {
+            "level=info msg=paid"
+        };
+        format!(
+            "ts={time} {message} trace_id={trace:016x} order=o{} ms={}\n",
+            index % 40,
+            index * 13 % 500
+        )
     };
     let log_path = directory.path().join("logs/app.log");
     fs::create_dir(log_path.parent().unwrap()).unwrap();
     fs::write(&log_path, (0..300).map(format_line).collect::<String>()).unwrap();
-    fs::File::open(log_path).unwrap().set_modified(UNIX_EPOCH + Duration::from_secs(1_700_000_100)).unwrap();
+    fs::File::open(log_path)
+        .unwrap()
+        .set_modified(UNIX_EPOCH + Duration::from_secs(1_700_000_100))
+        .unwrap();
     let store = open(&directory, 0);
     while store.get_status().index_lag_bytes > 0 {
         std::thread::sleep(Duration::from_millis(10));
     }
-    let mut paths = fs::read_dir(directory.path().join("index")).unwrap().map(|entry| entry.unwrap().path());
-    let segment_path = paths.find(|path| path.extension().is_some_and(|name| name == "segment")).unwrap();
+    let mut paths = fs::read_dir(directory.path().join("index"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let segment_path = paths
+        .find(|path| path.extension().is_some_and(|name| name == "segment"))
+        .unwrap();
     let filters = ["level:error", "paid ms>400", "o7"].map(|text| parse_filter(text).unwrap());
-    let steps = filters.map(|filter| StepScan { filter, window: Window::ALL }).into();
-    Fixture { segment: fs::read(&segment_path).unwrap(), directory, segment_path, steps }
+    let steps = filters
+        .map(|filter| StepScan {
+            filter,
+            window: Window::ALL,
+        })
+        .into();
+    Fixture {
+        segment: fs::read(&segment_path).unwrap(),
+        directory,
+        segment_path,
+        steps,
+    }
 }
 
 static FIXTURE: LazyLock<Fixture> = LazyLock::new(create_fixture);
 
 libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
-    let Fixture { directory, segment_path, segment, steps } = &*FIXTURE;
+    let Fixture {
+        directory,
+        segment_path,
+        segment,
+        steps,
+    } = &*FIXTURE;
     let mut edited = segment.clone();
     for &[low, high, byte] in edits.as_chunks().0 {
         edited[usize::from(u16::from_le_bytes([low, high])) % segment.len()] = byte;
@@ -81,12 +116,23 @@ libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
     snapshot.count_steps(steps);
     snapshot.read_tuples(steps, Some("order"), &|_| ControlFlow::Continue(()));
     let fingerprint = fingerprint_trace_id(1, b"0000000000000001").unwrap();
-    snapshot.read_traces(&[fingerprint], Window::ALL, steps, &|_| ControlFlow::Continue(()));
+    snapshot.read_traces(&[fingerprint], Window::ALL, steps, &|_| {
+        ControlFlow::Continue(())
+    });
     for StepScan { filter, window } in steps {
-        let search = LineSearch { filter, window: *window, limit: 2, before: None, needs_count: true };
+        let search = LineSearch {
+            filter,
+            window: *window,
+            limit: 2,
+            before: None,
+            needs_count: true,
+        };
         snapshot.read_lines(&snapshot.find_lines(&search).keys, 1);
     }
-    let spec = AggregateSpec { value: Some("ms".into()), ..AggregateSpec::default() };
+    let spec = AggregateSpec {
+        value: Some("ms".into()),
+        ..AggregateSpec::default()
+    };
     snapshot.aggregate(&steps[1].filter, Window::ALL, &spec);
     snapshot.get_report(Window::ALL);
 });

@@ -8,8 +8,9 @@ use insitu_query::syntax::parse_pattern;
 use insitu_query::time::Window;
 use std::sync::LazyLock;
 
-static PATTERN: LazyLock<Pattern> =
-    LazyLock::new(|| parse_pattern("(({a} times 2 within 2s) then {b} within 1m) and not {c}").unwrap());
+static PATTERN: LazyLock<Pattern> = LazyLock::new(|| {
+    parse_pattern("(({a} times 2 within 2s) then {b} within 1m) and not {c}").unwrap()
+});
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(filter) = IdFilter::decode(bytes) {
@@ -19,13 +20,27 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     let context = MatchContext {
         pattern: &PATTERN,
-        window: Window { since: i64::MIN, until: i64::MAX },
+        window: Window {
+            since: i64::MIN,
+            until: i64::MAX,
+        },
         settled_until: 0,
         has_gaps: false,
-        clocks: &Clocks { skew: 500_000, offsets: Vec::new() },
+        clocks: &Clocks {
+            skew: 500_000,
+            offsets: Vec::new(),
+        },
     };
-    let request =
-        JoinRequest { context, limit: 2, max_match_time: i64::MAX, aggregate: None, work: &Work::default() };
+    let request = JoinRequest {
+        context,
+        limit: 2,
+        max_match_time: i64::MAX,
+        aggregate: None,
+        work: &Work::default(),
+    };
     let batches = [(0, bytes), (1, bytes)];
-    let _ = (join_batches(&request, &batches), read_fingerprints(&batches, 1));
+    let _ = (
+        join_batches(&request, &batches),
+        read_fingerprints(&batches, 1),
+    );
 });

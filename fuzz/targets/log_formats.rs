@@ -10,9 +10,16 @@ use std::sync::{Arc, LazyLock};
 const MODIFIED: i64 = 1_710_892_800_000_000;
 
 static FORMATS: LazyLock<[Arc<Format>; 2]> = LazyLock::new(|| {
-    [None, Some(r"^(?<time>\S+) (?<level>\w+)(?<id>\d)? (?<message>.*)".into())].map(|pattern| {
-        let config =
-            FormatConfig { pattern, timezone: Some("Europe/Amsterdam".into()), ..Default::default() };
+    [
+        None,
+        Some(r"^(?<time>\S+) (?<level>\w+)(?<id>\d)? (?<message>.*)".into()),
+    ]
+    .map(|pattern| {
+        let config = FormatConfig {
+            pattern,
+            timezone: Some("Europe/Amsterdam".into()),
+            ..Default::default()
+        };
         Arc::new(Format::new(&config).unwrap())
     })
 });

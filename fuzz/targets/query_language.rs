@@ -14,15 +14,29 @@ static FORMAT: LazyLock<Arc<Format>> =
     LazyLock::new(|| Arc::new(Format::new(&FormatConfig::default()).unwrap()));
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let (query, log) = bytes.split_at(bytes.iter().position(|&byte| byte == b'\n').unwrap_or(bytes.len()));
-    let Ok(query) = str::from_utf8(query) else { return };
-    let now = jiff::Timestamp::constant(1_710_892_800, 0).in_tz("Europe/Amsterdam").unwrap();
+    let (query, log) = bytes.split_at(
+        bytes
+            .iter()
+            .position(|&byte| byte == b'\n')
+            .unwrap_or(bytes.len()),
+    );
+    let Ok(query) = str::from_utf8(query) else {
+        return;
+    };
+    let now = jiff::Timestamp::constant(1_710_892_800, 0)
+        .in_tz("Europe/Amsterdam")
+        .unwrap();
     let _ = (parse_duration(query), parse_time(query, &now));
     let _ = parse_pattern(query).map_err(|error| error.render(query));
     if (1..1000).contains(&query.len()) {
-        assert!(parse_filter(&format!("name:{}", quote_value(query))).is_ok(), "a quoted value parses");
+        assert!(
+            parse_filter(&format!("name:{}", quote_value(query))).is_ok(),
+            "a quoted value parses"
+        );
     }
-    let Ok(filter) = parse_filter(query).map_err(|error| error.render(query)) else { return };
+    let Ok(filter) = parse_filter(query).map_err(|error| error.render(query)) else {
+        return;
+    };
     let source = SourceFields::default();
     filter.get_required_literals(&source);
     EventReader::new(FORMAT.clone(), 0, ReadState::default()).read(log, true, |event| {

@@ -18,7 +18,10 @@ pub struct Connection {
 impl Connection {
     /// Must be called inside a Tokio runtime. It connects on the first query.
     pub fn new(config_path: Option<&Path>, plan: PlanOverrides) -> Result<Connection> {
-        Ok(Connection { client: insitu::load_client(config_path)?, plan })
+        Ok(Connection {
+            client: insitu::load_client(config_path)?,
+            plan,
+        })
     }
 
     /// The observed time runs from `start` until the last record has arrived.
@@ -33,14 +36,36 @@ impl Connection {
 
     fn create_request(&self, query: &Query) -> Result<Request> {
         let operation = match query.operation.clone() {
-            insitu_testkit::Operation::Search { filter } => Operation::Search { filter, context: 0 },
-            insitu_testkit::Operation::Traces { pattern } => Operation::Traces { pattern, aggregate: None },
+            insitu_testkit::Operation::Search { filter } => {
+                Operation::Search { filter, context: 0 }
+            }
+            insitu_testkit::Operation::Traces { pattern } => Operation::Traces {
+                pattern,
+                aggregate: None,
+            },
             insitu_testkit::Operation::Trace { trace_id } => Operation::Trace { trace_id },
             insitu_testkit::Operation::Stats { filter } => {
-                let Grouping { by, step, value, top } = query.grouping.clone();
-                let by = if by.is_empty() { GroupBy::Nothing } else { GroupBy::Fields(by) };
+                let Grouping {
+                    by,
+                    step,
+                    value,
+                    top,
+                } = query.grouping.clone();
+                let by = if by.is_empty() {
+                    GroupBy::Nothing
+                } else {
+                    GroupBy::Fields(by)
+                };
                 let top = top.map(u32::try_from).transpose()?;
-                Operation::Stats { filter, aggregate: AggregateSpec { by, step, value, top } }
+                Operation::Stats {
+                    filter,
+                    aggregate: AggregateSpec {
+                        by,
+                        step,
+                        value,
+                        top,
+                    },
+                }
             }
             other => anyhow::bail!("{other:?} is not a benchmarked operation"),
         };
@@ -55,7 +80,10 @@ impl Connection {
         };
         Ok(Request {
             operation,
-            window: Window { since: query.window.start, until: query.window.end },
+            window: Window {
+                since: query.window.start,
+                until: query.window.end,
+            },
             options,
         })
     }

@@ -43,7 +43,11 @@ pub struct Layout {
 impl Default for Layout {
     /// Plain files that end at the last full hour.
     fn default() -> Layout {
-        Layout { until: get_current_time() / HOUR * HOUR, rotation: Rotation::default(), nodes: None }
+        Layout {
+            until: get_current_time() / HOUR * HOUR,
+            rotation: Rotation::default(),
+            nodes: None,
+        }
     }
 }
 
@@ -53,7 +57,10 @@ impl Layout {
         let plain = Layout::default();
         Layout {
             until: plain.until + 1,
-            rotation: Rotation { plain_file_count: 0, ..plain.rotation },
+            rotation: Rotation {
+                plain_file_count: 0,
+                ..plain.rotation
+            },
             ..plain
         }
     }
@@ -71,36 +78,61 @@ pub struct Dataset {
 impl DatasetArguments {
     /// By default, the logs take at most a third of the free space and of the available memory.
     pub fn choose_history(&self) -> Result<Micros> {
-        let budget = system::get_available_memory()?.min(system::get_free_space(&self.scratch)?) / 3;
+        let budget =
+            system::get_available_memory()?.min(system::get_free_space(&self.scratch)?) / 3;
         let hourly_bytes = self.fleet.node_count as f64 * self.fleet.gigabytes_per_day * 1e9 / 24.0;
         let core_share = insitu::list_cores()?.len() as f64 / FULL_SIZE_CORE_COUNT as f64;
         let hour_share = (budget as f64 / hourly_bytes).min(core_share).min(1.0);
-        Ok(self.history.unwrap_or(((hour_share * 60.0) as Micros).max(1) * MINUTE))
+        Ok(self
+            .history
+            .unwrap_or(((hour_share * 60.0) as Micros).max(1) * MINUTE))
     }
 
     pub fn prepare_dataset(&self, layout: &Layout) -> Result<Dataset> {
-        let scratch_directory = tempfile::Builder::new().prefix("insitu-bench-").tempdir_in(&self.scratch);
-        let scratch_directory =
-            scratch_directory.with_context(|| format!("cannot write in {}", self.scratch.display()))?;
-        let log_directory = self.logs.clone().unwrap_or_else(|| scratch_directory.path().join("logs"));
+        let scratch_directory = tempfile::Builder::new()
+            .prefix("insitu-bench-")
+            .tempdir_in(&self.scratch);
+        let scratch_directory = scratch_directory
+            .with_context(|| format!("cannot write in {}", self.scratch.display()))?;
+        let log_directory = self
+            .logs
+            .clone()
+            .unwrap_or_else(|| scratch_directory.path().join("logs"));
         if !log_directory.try_exists()? {
             self.write_logs(layout, &log_directory)?;
         }
         let manifest = Manifest::load(&log_directory)?;
         let byte_count = manifest.byte_count;
-        Ok(Dataset { model: Model::from_manifest(manifest)?, log_directory, byte_count, scratch_directory })
+        Ok(Dataset {
+            model: Model::from_manifest(manifest)?,
+            log_directory,
+            byte_count,
+            scratch_directory,
+        })
     }
 
     fn write_logs(&self, layout: &Layout, directory: &Path) -> Result<()> {
         let history = self.choose_history()?;
         let fleet = Fleet::new(self.fleet.clone())?;
         let nodes = layout.nodes.clone().unwrap_or(0..fleet.nodes.len());
-        let writer = LogWriter { fleet: &fleet, directory, nodes: nodes.clone(), rotation: layout.rotation };
+        let writer = LogWriter {
+            fleet: &fleet,
+            directory,
+            nodes: nodes.clone(),
+            rotation: layout.rotation,
+        };
         let byte_count = writer.write_history(layout.until - history..layout.until)?;
         for node in &fleet.nodes[nodes] {
-            std::fs::write(directory.join(&node.name).join("insitu.toml"), NODE_SETTINGS)?;
+            std::fs::write(
+                directory.join(&node.name).join("insitu.toml"),
+                NODE_SETTINGS,
+            )?;
         }
-        eprintln!("generated {} in {} min of logs", format_bytes(byte_count as f64), history / MINUTE);
+        eprintln!(
+            "generated {} in {} min of logs",
+            format_bytes(byte_count as f64),
+            history / MINUTE
+        );
         Ok(())
     }
 }
@@ -108,7 +140,12 @@ impl DatasetArguments {
 impl Dataset {
     /// The trace ID and the order number of a checkout in the middle of the logs.
     pub fn choose_keys(&self) -> (String, String) {
-        let request = self.model.find_checkout(self.model.history.start.midpoint(self.model.history.end), 0);
-        (self.model.format_trace_id(&request), format!("o-{}", self.model.fleet.get_order_number(&request)))
+        let request = self
+            .model
+            .find_checkout(self.model.history.start.midpoint(self.model.history.end), 0);
+        (
+            self.model.format_trace_id(&request),
+            format!("o-{}", self.model.fleet.get_order_number(&request)),
+        )
     }
 }

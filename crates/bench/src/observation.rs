@@ -107,7 +107,12 @@ impl Observation {
             reason: summary.reason,
             count: summary.count.total,
             node_count: summary.coverage.nodes.len(),
-            uncovered_nodes: summary.coverage.nodes.iter().filter_map(describe_uncovered).collect(),
+            uncovered_nodes: summary
+                .coverage
+                .nodes
+                .iter()
+                .filter_map(describe_uncovered)
+                .collect(),
             network_bytes: summary.stats.network_bytes,
             max_node_bytes: summary.stats.max_node_bytes,
             log_bytes_read: summary.stats.log_bytes_read,
@@ -131,7 +136,10 @@ impl Observation {
             line.text.as_deref().unwrap_or_default().as_bytes()
         }
         let digest_lines = |lines: &[answer::Line]| {
-            lines.iter().map(|line| digest_line(&line.node, get_text(line))).collect()
+            lines
+                .iter()
+                .map(|line| digest_line(&line.node, get_text(line)))
+                .collect()
         };
         let summary = &answer.summary;
         let uncovered_nodes = summary
@@ -156,7 +164,10 @@ impl Observation {
             max_node_bytes: summary.stats.max_node_bytes,
             log_bytes_read: summary.stats.log_bytes_read,
             index_bytes_read: summary.stats.index_bytes_read,
-            returned_bytes: answer.get_all_lines().map(|line| get_text(line).len() as u64).sum(),
+            returned_bytes: answer
+                .get_all_lines()
+                .map(|line| get_text(line).len() as u64)
+                .sum(),
             max_timeline_node_count: (answer.traces.iter())
                 .map(|trace| count_distinct(trace.events.iter().map(|line| &line.node)))
                 .max()
@@ -183,7 +194,10 @@ fn count_distinct<T: Ord>(items: impl Iterator<Item = T>) -> usize {
 /// Two lines of medians per query. The figures for the busiest agent are maxima.
 pub fn format_traffic(observations: &[&Observation]) -> String {
     let collect = |get_bytes: &dyn Fn(&Observation) -> u64| -> Sample {
-        observations.iter().map(|observation| get_bytes(observation) as f64).collect()
+        observations
+            .iter()
+            .map(|observation| get_bytes(observation) as f64)
+            .collect()
     };
     let format_median =
         |get_bytes: &dyn Fn(&Observation) -> u64| format_bytes(collect(get_bytes).get_median());
@@ -192,8 +206,10 @@ pub fn format_traffic(observations: &[&Observation]) -> String {
             let entry = observation.rounds.iter().find(|entry| entry.round == round);
             entry.map(|entry| entry.stats.clone()).unwrap_or_default()
         };
-        let elapsed: Sample =
-            observations.iter().map(|observation| get_stats(observation).elapsed_ms).collect();
+        let elapsed: Sample = observations
+            .iter()
+            .map(|observation| get_stats(observation).elapsed_ms)
+            .collect();
         format!(
             "{round:?} {:.1} ms, {} (busiest {})",
             elapsed.get_median(),

@@ -82,7 +82,12 @@ mod tests {
 
     #[test]
     fn two_failures_in_a_hundred_make_p99_infinite() {
-        let sample: Sample = (0..100).map(|index| if index < 2 { f64::INFINITY } else { 1.0 }).collect();
-        assert_eq!((sample.get_median(), sample.get_percentile(99)), (1.0, f64::INFINITY));
+        let sample: Sample = (0..100)
+            .map(|index| if index < 2 { f64::INFINITY } else { 1.0 })
+            .collect();
+        assert_eq!(
+            (sample.get_median(), sample.get_percentile(99)),
+            (1.0, f64::INFINITY)
+        );
     }
 }

@@ -48,33 +48,59 @@ pub enum Interface {
 
 /// A path in the directory of this program.
 pub fn get_sibling_path(name: &str) -> PathBuf {
-    std::env::current_exe().unwrap_or_default().with_file_name(name)
+    std::env::current_exe()
+        .unwrap_or_default()
+        .with_file_name(name)
 }
 
 fn parse_binary_path(text: &str) -> Result<PathBuf> {
-    ensure!(PathBuf::from(text).is_file(), "there is no such file; run `cargo build --release`");
+    ensure!(
+        PathBuf::from(text).is_file(),
+        "there is no such file; run `cargo build --release`"
+    );
     Ok(std::path::absolute(text)?)
 }
 
 impl TestbedArguments {
     pub fn start_testbed<'a>(&self, dataset: &'a Dataset) -> Result<Testbed<'a>> {
-        let state_directory =
-            self.state.clone().unwrap_or_else(|| dataset.scratch_directory.path().join("state"));
+        let state_directory = self
+            .state
+            .clone()
+            .unwrap_or_else(|| dataset.scratch_directory.path().join("state"));
         let is_index_reused = state_directory.try_exists()?;
         let start = Instant::now();
-        let cluster =
-            LocalCluster::start_with(&self.binary, &dataset.log_directory, Some(&state_directory), &[])?;
-        let status = cluster.client.build_command(&["status", "--wait-indexed"]).output()?;
+        let cluster = LocalCluster::start_with(
+            &self.binary,
+            &dataset.log_directory,
+            Some(&state_directory),
+            &[],
+        )?;
+        let status = cluster
+            .client
+            .build_command(&["status", "--wait-indexed"])
+            .output()?;
         ensure!(
             status.status.success(),
             "status --wait-indexed failed: {}",
             String::from_utf8_lossy(&status.stderr)
         );
-        eprintln!("started and indexed in {:.1} s", start.elapsed().as_secs_f64());
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let connection = runtime
-            .block_on(async { Connection::new(Some(&cluster.client.config), PlanOverrides::default()) })?;
-        Ok(Testbed { model: &dataset.model, cluster, connection, runtime, is_index_reused })
+        eprintln!(
+            "started and indexed in {:.1} s",
+            start.elapsed().as_secs_f64()
+        );
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let connection = runtime.block_on(async {
+            Connection::new(Some(&cluster.client.config), PlanOverrides::default())
+        })?;
+        Ok(Testbed {
+            model: &dataset.model,
+            cluster,
+            connection,
+            runtime,
+            is_index_reused,
+        })
     }
 }
 
@@ -82,9 +108,9 @@ impl Testbed<'_> {
     /// Fails unless the answer is complete.
     pub fn run_query(&self, query: &Query, interface: Interface) -> Result<Observation> {
         let observation = match interface {
-            Interface::OpenConnection => {
-                self.runtime.block_on(self.connection.run_query(query, Instant::now()))?
-            }
+            Interface::OpenConnection => self
+                .runtime
+                .block_on(self.connection.run_query(query, Instant::now()))?,
             Interface::CommandLine => {
                 let output = self
                     .cluster
@@ -93,8 +119,16 @@ impl Testbed<'_> {
                 Observation::from_answer(&output.parse_answer()?, output.elapsed)
             }
         };
-        let Observation { status, reason, uncovered_nodes, .. } = &observation;
-        ensure!(*status == Status::Complete, "{query} is {status:?}: {reason:?}, {uncovered_nodes:?}");
+        let Observation {
+            status,
+            reason,
+            uncovered_nodes,
+            ..
+        } = &observation;
+        ensure!(
+            *status == Status::Complete,
+            "{query} is {status:?}: {reason:?}, {uncovered_nodes:?}"
+        );
         Ok(observation)
     }
 
@@ -106,17 +140,27 @@ impl Testbed<'_> {
         expected: &Observation,
     ) -> Result<Observation> {
         let observation = self.run_query(query, interface)?;
-        ensure!(observation.has_same_results(expected), "{query} gave other results when it was repeated");
+        ensure!(
+            observation.has_same_results(expected),
+            "{query} gave other results when it was repeated"
+        );
         Ok(observation)
     }
 
     pub fn list_agent_pids(&self) -> Result<Vec<Pid>> {
-        self.cluster.get_node_names().iter().map(|node| self.cluster.get_pid(node)).collect()
+        self.cluster
+            .get_node_names()
+            .iter()
+            .map(|node| self.cluster.get_pid(node))
+            .collect()
     }
 
     /// The sum over all agents.
     pub fn get_cpu_time(&self) -> Result<Duration> {
-        self.list_agent_pids()?.into_iter().map(system::get_cpu_time).sum()
+        self.list_agent_pids()?
+            .into_iter()
+            .map(system::get_cpu_time)
+            .sum()
     }
 
     /// The largest of any agent since it started.
@@ -128,7 +172,9 @@ impl Testbed<'_> {
 
     pub fn get_index_size(&self) -> Result<u64> {
         let nodes = self.cluster.get_node_names();
-        let directories = nodes.iter().map(|node| self.cluster.get_node_directory(node).join("index"));
+        let directories = nodes
+            .iter()
+            .map(|node| self.cluster.get_node_directory(node).join("index"));
         directories
             .filter(|directory| directory.is_dir())
             .map(|directory| system::sum_file_sizes(&directory))
@@ -141,7 +187,10 @@ impl Testbed<'_> {
         let cost = if self.is_index_reused {
             "reused".to_owned()
         } else {
-            format!("built at {:.0} MB/s per core", dataset.byte_count as f64 / 1e6 / cpu_seconds)
+            format!(
+                "built at {:.0} MB/s per core",
+                dataset.byte_count as f64 / 1e6 / cpu_seconds
+            )
         };
         Ok(format!(
             "{} of logs, index {:.2}%, {cost}, peak memory {}",
@@ -161,5 +210,8 @@ impl Testbed<'_> {
 }
 
 pub fn collect_latencies(observations: &[Observation]) -> Sample {
-    observations.iter().map(|observation| to_milliseconds(observation.elapsed)).collect()
+    observations
+        .iter()
+        .map(|observation| to_milliseconds(observation.elapsed))
+        .collect()
 }

@@ -4,8 +4,8 @@ mod commands;
 mod common;
 
 pub use commands::{
-    CancelArguments, ContextArguments, FieldsArguments, QueriesArguments, SearchArguments, StatsArguments,
-    StatusArguments, TraceArguments, TracesArguments, ValuesArguments,
+    CancelArguments, ContextArguments, FieldsArguments, QueriesArguments, SearchArguments,
+    StatsArguments, StatusArguments, TraceArguments, TracesArguments, ValuesArguments,
 };
 pub use common::{CommonArguments, Limit};
 
@@ -19,7 +19,11 @@ pub enum ArgumentError {
     #[error("{}", error.render(text))]
     Syntax { text: String, error: SyntaxError },
     #[error("invalid value {text:?} for --{flag}: {cause}")]
-    Time { flag: &'static str, text: String, cause: TimeError },
+    Time {
+        flag: &'static str,
+        text: String,
+        cause: TimeError,
+    },
     #[error("{0}")]
     Invalid(String),
 }
@@ -35,14 +39,24 @@ pub fn parse_parameters<T: BuildQuery>(
     parameters: &[(String, String)],
     now: &ZonedDateTime,
 ) -> Result<Query, ArgumentError> {
-    let command = T::augment_args(clap::Command::new("insitu").no_binary_name(true).disable_help_flag(true));
+    let command = T::augment_args(
+        clap::Command::new("insitu")
+            .no_binary_name(true)
+            .disable_help_flag(true),
+    );
     let (mut words, mut positionals) = (Vec::new(), Vec::new());
     for (name, value) in parameters {
-        let argument =
-            command.get_arguments().enumerate().find(|(_, known)| *known.get_id() == name.replace('-', "_"));
-        let (index, argument) =
-            argument.ok_or_else(|| ArgumentError::Invalid(format!("unknown parameter {name:?}")))?;
-        match (argument.get_long(), argument.get_action().takes_values(), value.as_str()) {
+        let argument = command
+            .get_arguments()
+            .enumerate()
+            .find(|(_, known)| *known.get_id() == name.replace('-', "_"));
+        let (index, argument) = argument
+            .ok_or_else(|| ArgumentError::Invalid(format!("unknown parameter {name:?}")))?;
+        match (
+            argument.get_long(),
+            argument.get_action().takes_values(),
+            value.as_str(),
+        ) {
             (None, _, _) => positionals.push((index, value.clone())),
             (Some(_), false, "false") => {}
             (Some(flag), false, "true" | "") => words.push(format!("--{flag}")),
@@ -52,7 +66,9 @@ pub fn parse_parameters<T: BuildQuery>(
     positionals.sort_by_key(|(index, _)| *index);
     words.push("--".to_owned());
     words.extend(positionals.into_iter().map(|(_, value)| value));
-    let arguments = command.try_get_matches_from(words).and_then(|matches| T::from_arg_matches(&matches));
+    let arguments = command
+        .try_get_matches_from(words)
+        .and_then(|matches| T::from_arg_matches(&matches));
     let describe_error = |error: clap::Error| {
         let message = error.to_string();
         let first_paragraph = message.split("\n\n").next().unwrap_or_default();

@@ -61,13 +61,23 @@ fn floor_time(time: Micros, step: Micros) -> Micros {
 }
 
 fn select_worse(earlier: Summary, later: Summary) -> Summary {
-    if later.status > earlier.status { later } else { earlier }
+    if later.status > earlier.status {
+        later
+    } else {
+        earlier
+    }
 }
 
 fn select_lines(records: Vec<Record>) -> Vec<Line> {
     records
         .into_iter()
-        .filter_map(|record| if let Record::Line(line) = record { Some(line) } else { None })
+        .filter_map(|record| {
+            if let Record::Line(line) = record {
+                Some(line)
+            } else {
+                None
+            }
+        })
         .collect()
 }
 
@@ -113,25 +123,37 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     }
     follower.add_fetched_counts(&lines);
     follower.send_new_lines(lines).await?;
-    let (mut long_poll_time, mut sweep_time) = (start + LONG_POLL_INTERVAL, start + MIN_SWEEP_INTERVAL);
-    while runner.interrupt.run_until_cancelled(tokio::time::sleep(POLL_INTERVAL)).await.is_some() {
+    let (mut long_poll_time, mut sweep_time) =
+        (start + LONG_POLL_INTERVAL, start + MIN_SWEEP_INTERVAL);
+    while runner
+        .interrupt
+        .run_until_cancelled(tokio::time::sleep(POLL_INTERVAL))
+        .await
+        .is_some()
+    {
         let now = get_current_time();
         let mut horizon = POLL_HORIZON;
         if now >= long_poll_time {
             (horizon, long_poll_time) = (LONG_POLL_HORIZON, now + LONG_POLL_INTERVAL);
         }
-        let mut poll =
-            follower.poll(Window { since: floor_time(now - horizon, SECOND), until: Micros::MAX }).await?;
+        let mut poll = follower
+            .poll(Window {
+                since: floor_time(now - horizon, SECOND),
+                until: Micros::MAX,
+            })
+            .await?;
         if now >= sweep_time {
             let sweep_start = get_current_time();
             poll = select_worse(poll, follower.sweep().await?);
-            sweep_time =
-                now + MIN_SWEEP_INTERVAL.max((get_current_time() - sweep_start) * SWEEP_TIME_DIVISOR);
+            sweep_time = now
+                + MIN_SWEEP_INTERVAL.max((get_current_time() - sweep_start) * SWEEP_TIME_DIVISOR);
         }
         if runner.interrupt.is_cancelled() {
             break;
         }
-        runner.send(vec![Record::Progress(describe_progress(&poll.coverage))]).await?;
+        runner
+            .send(vec![Record::Progress(describe_progress(&poll.coverage))])
+            .await?;
         (summary.status, summary.reason) = (poll.status.min(Status::Truncated), poll.reason);
         summary.coverage.nodes = poll.coverage.nodes;
     }
@@ -140,14 +162,34 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
 
 impl Follower<'_> {
     fn build_request(&self, operation: Operation, window: Window) -> Request {
-        Request { operation, window, options: Options { limit: None, ..self.request.options.clone() } }
+        Request {
+            operation,
+            window,
+            options: Options {
+                limit: None,
+                ..self.request.options.clone()
+            },
+        }
     }
 
     /// The number of matches in each `step` of `window` that has any.
-    async fn count_matches(&mut self, window: Window, step: Micros) -> Result<(Counts, Summary), Stop> {
-        let aggregate = AggregateSpec { step: Some(step), ..AggregateSpec::default() };
-        let operation = Operation::Stats { filter: self.filter.to_owned(), aggregate };
-        let (records, summary) = self.runner.collect(self.build_request(operation, window)).await?;
+    async fn count_matches(
+        &mut self,
+        window: Window,
+        step: Micros,
+    ) -> Result<(Counts, Summary), Stop> {
+        let aggregate = AggregateSpec {
+            step: Some(step),
+            ..AggregateSpec::default()
+        };
+        let operation = Operation::Stats {
+            filter: self.filter.to_owned(),
+            aggregate,
+        };
+        let (records, summary) = self
+            .runner
+            .collect(self.build_request(operation, window))
+            .await?;
         let counts = records.into_iter().filter_map(|record| match record {
             Record::Row(row) => Some((row.time?, row.count)),
             _ => None,
@@ -155,28 +197,49 @@ impl Follower<'_> {
         let counts: Counts = counts.collect();
         if summary.status == Status::Complete {
             // The count of lines that were deleted would hide as many new ones.
-            let is_empty = |second: &Micros, _: &mut u64| !counts.contains_key(&floor_time(*second, step));
-            self.fetched_counts.extract_if(window.since..window.until, is_empty).for_each(drop);
+            let is_empty =
+                |second: &Micros, _: &mut u64| !counts.contains_key(&floor_time(*second, step));
+            self.fetched_counts
+                .extract_if(window.since..window.until, is_empty)
+                .for_each(drop);
         }
         Ok((counts, summary))
     }
 
     /// Counts the matches before `lines`, the result of the search that began at `start`.
     async fn count_skipped_lines(&mut self, lines: &[Line], start: Micros) -> Result<(), Stop> {
-        let start_key = LineKey { time: start, node: "".into(), id: EventId { generation: 0, offset: 0 } };
+        let start_key = LineKey {
+            time: start,
+            node: "".into(),
+            id: EventId {
+                generation: 0,
+                offset: 0,
+            },
+        };
         // A line from the future must not hide those that are written before its time comes.
-        let first_key =
-            lines.last().map(|line| line.key.clone()).filter(|key| key.time < start).unwrap_or(start_key);
+        let first_key = lines
+            .last()
+            .map(|line| line.key.clone())
+            .filter(|key| key.time < start)
+            .unwrap_or(start_key);
         let time = first_key.time;
         let since = floor_time(time.saturating_sub(SKIPPED_HORIZON), SECOND).max(self.since);
-        let (mut counts, summary) =
-            self.count_matches(Window { since, until: since.max(time + 1) }, SECOND).await?;
+        let (mut counts, summary) = self
+            .count_matches(
+                Window {
+                    since,
+                    until: since.max(time + 1),
+                },
+                SECOND,
+            )
+            .await?;
         counts.entry(floor_time(time, SECOND)).and_modify(|count| {
-            *count = count.saturating_sub(lines.iter().filter(|line| line.key.time == time).count() as u64);
+            *count = count
+                .saturating_sub(lines.iter().filter(|line| line.key.time == time).count() as u64);
         });
         // All lines of a node that is missing now would count as new.
-        let is_counted =
-            summary.status <= Status::Partial && describe_progress(&summary.coverage).waiting_for.is_empty();
+        let is_counted = summary.status <= Status::Partial
+            && describe_progress(&summary.coverage).waiting_for.is_empty();
         let counts = is_counted.then_some(counts);
         self.since = if is_counted { since } else { time.max(since) };
         self.fetched_counts = counts.clone().unwrap_or_default();
@@ -187,15 +250,29 @@ impl Follower<'_> {
     /// Sends the new lines of any time, by polling the minutes whose count has changed.
     async fn sweep(&mut self) -> Result<Summary, Stop> {
         self.returned_lines.begin_sweep();
-        let window = Window { since: self.since, until: Micros::MAX };
+        let window = Window {
+            since: self.since,
+            until: Micros::MAX,
+        };
         let (counts, mut summary) = self.count_matches(window, MINUTE).await?;
         let is_complete = summary.status == Status::Complete;
         for (minute, count) in counts {
             let until = minute.saturating_add(MINUTE);
-            let fetched_count: u64 = self.fetched_counts.range(minute..until).map(|(_, count)| count).sum();
+            let fetched_count: u64 = self
+                .fetched_counts
+                .range(minute..until)
+                .map(|(_, count)| count)
+                .sum();
             // A missing node lowers the count of every minute, and is no reason to fetch them all again.
             if count > fetched_count || (count < fetched_count && is_complete) {
-                summary = select_worse(summary, self.poll(Window { since: minute, until }).await?);
+                summary = select_worse(
+                    summary,
+                    self.poll(Window {
+                        since: minute,
+                        until,
+                    })
+                    .await?,
+                );
             }
         }
         let now = get_current_time();
@@ -209,7 +286,10 @@ impl Follower<'_> {
 
     /// Sends the new lines of `window`. Returns the summary of the least complete request.
     async fn poll(&mut self, window: Window) -> Result<Summary, Stop> {
-        let window = Window { since: window.since.max(self.since), until: window.until.max(self.since) };
+        let window = Window {
+            since: window.since.max(self.since),
+            until: window.until.max(self.since),
+        };
         let (counts, mut summary) = self.count_matches(window, SECOND).await?;
         let changed: Vec<_> = counts
             .into_iter()
@@ -230,10 +310,18 @@ impl Follower<'_> {
 
     /// `counts` holds consecutive seconds, each with its number of matches.
     async fn fetch(&mut self, counts: &[(Micros, u64)]) -> Result<Summary, Stop> {
-        let window =
-            Window { since: counts[0].0.max(self.since), until: counts[counts.len() - 1].0 + SECOND };
-        let operation = Operation::Search { filter: self.filter.to_owned(), context: 0 };
-        let (records, summary) = self.runner.collect(self.build_request(operation, window)).await?;
+        let window = Window {
+            since: counts[0].0.max(self.since),
+            until: counts[counts.len() - 1].0 + SECOND,
+        };
+        let operation = Operation::Search {
+            filter: self.filter.to_owned(),
+            context: 0,
+        };
+        let (records, summary) = self
+            .runner
+            .collect(self.build_request(operation, window))
+            .await?;
         let mut lines = select_lines(records);
         for (second, _) in counts {
             self.fetched_counts.remove(second);
@@ -250,12 +338,17 @@ impl Follower<'_> {
     async fn send_new_lines(&mut self, mut lines: Vec<Line>) -> Result<(), Stop> {
         lines.retain(|line| self.returned_lines.insert(&line.key));
         self.returned_count += lines.len() as u64;
-        self.runner.send(lines.into_iter().rev().map(Record::Line).collect()).await
+        self.runner
+            .send(lines.into_iter().rev().map(Record::Line).collect())
+            .await
     }
 
     fn add_fetched_counts(&mut self, lines: &[Line]) {
         for line in lines {
-            *self.fetched_counts.entry(floor_time(line.key.time, SECOND)).or_default() += 1;
+            *self
+                .fetched_counts
+                .entry(floor_time(line.key.time, SECOND))
+                .or_default() += 1;
         }
     }
 

@@ -16,14 +16,21 @@ pub async fn wait_until_indexed(
     request: &Request,
     timeout: Option<Micros>,
 ) -> Result<Summary, Stop> {
-    let deadline = timeout.map(|timeout| Instant::now() + Duration::from_micros(timeout.unsigned_abs()));
+    let deadline =
+        timeout.map(|timeout| Instant::now() + Duration::from_micros(timeout.unsigned_abs()));
     // The lag of a busy node need never be 0, so each node only has to reach its initial size.
     let mut target_bytes: HashMap<String, u64> = HashMap::default();
     loop {
         let (records, mut summary) = runner.collect(request.clone()).await?;
         let mut waiting_for = Vec::new();
         for record in &records {
-            let Record::Node(NodeReport { node, health: Ok(health) }) = record else { continue };
+            let Record::Node(NodeReport {
+                node,
+                health: Ok(health),
+            }) = record
+            else {
+                continue;
+            };
             let (log_bytes, lag_bytes) = (health.store.log_bytes, health.store.index_lag_bytes);
             let target = target_bytes.entry(node.clone()).or_insert(log_bytes);
             if lag_bytes == 0 || log_bytes.saturating_sub(lag_bytes) >= *target {
@@ -32,19 +39,29 @@ pub async fn wait_until_indexed(
                 waiting_for.push(node.clone());
             }
         }
-        let is_expired = runner.interrupt.is_cancelled() || deadline.is_some_and(|end| Instant::now() >= end);
+        let is_expired =
+            runner.interrupt.is_cancelled() || deadline.is_some_and(|end| Instant::now() >= end);
         if waiting_for.is_empty() || is_expired {
             if let Some(node) = waiting_for.first() {
                 summary.status = summary.status.max(Status::Truncated);
-                summary.reason =
-                    Some(format!("{} nodes are still indexing, such as {node}", waiting_for.len()));
+                summary.reason = Some(format!(
+                    "{} nodes are still indexing, such as {node}",
+                    waiting_for.len()
+                ));
             }
             runner.send(records).await?;
             return Ok(summary);
         }
-        let (node_count, finished_node_count) =
-            (records.len() as u32, (records.len() - waiting_for.len()) as u32);
-        let progress = Progress { round: Round::Count, finished_node_count, node_count, waiting_for };
+        let (node_count, finished_node_count) = (
+            records.len() as u32,
+            (records.len() - waiting_for.len()) as u32,
+        );
+        let progress = Progress {
+            round: Round::Count,
+            finished_node_count,
+            node_count,
+            waiting_for,
+        };
         runner.send(vec![Record::Progress(progress)]).await?;
         tokio::time::sleep(POLL_INTERVAL).await;
     }

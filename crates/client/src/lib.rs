@@ -32,12 +32,19 @@ impl Query {
     /// Makes a pattern query that has no aggregate also count its matches over time, in at most 720 buckets.
     /// Returns whether it did.
     pub fn add_default_histogram(&mut self, now: Micros) -> bool {
-        let Operation::Traces { aggregate: aggregate @ None, .. } = &mut self.request.operation else {
+        let Operation::Traces {
+            aggregate: aggregate @ None,
+            ..
+        } = &mut self.request.operation
+        else {
             return false;
         };
         let Window { since, until } = self.request.window;
         let step = choose_step(until.min(now).saturating_sub(since.max(0)), 720);
-        *aggregate = Some(AggregateSpec { step: Some(step), ..AggregateSpec::default() });
+        *aggregate = Some(AggregateSpec {
+            step: Some(step),
+            ..AggregateSpec::default()
+        });
         true
     }
 }
@@ -61,13 +68,19 @@ pub async fn run_query(
     output: mpsc::Sender<Vec<Record>>,
     interrupt: &CancellationToken,
 ) -> Result<(), ClientError> {
-    let runner = Runner { client, output: &output, interrupt };
+    let runner = Runner {
+        client,
+        output: &output,
+        interrupt,
+    };
     let request = &query.request;
     let run = async {
         let mut summary = match &query.extension {
             None => runner.stream(request.clone()).await?,
             Some(Extension::Follow) => follow::follow_search(&runner, request).await?,
-            Some(Extension::Nearby { filter }) => nearby::run_with_nearby(&runner, request, filter).await?,
+            Some(Extension::Nearby { filter }) => {
+                nearby::run_with_nearby(&runner, request, filter).await?
+            }
             Some(Extension::WaitIndexed { timeout }) => {
                 indexing::wait_until_indexed(&runner, request, *timeout).await?
             }

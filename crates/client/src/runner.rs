@@ -24,7 +24,10 @@ pub struct Runner<'a> {
 
 impl Runner<'_> {
     pub async fn send(&self, batch: Vec<Record>) -> Result<(), Stop> {
-        self.output.send(batch).await.map_err(|_| Stop::OutputClosed)
+        self.output
+            .send(batch)
+            .await
+            .map_err(|_| Stop::OutputClosed)
     }
 
     /// Sends every record of `request` to the output, except the summary.
@@ -66,11 +69,16 @@ impl Runner<'_> {
                 match next {
                     None => break None,
                     Some(Err(error)) => break Some(Err(error)),
-                    Some(Ok(None)) => break Some(Err(ClientError("the result has no summary".to_owned()))),
+                    Some(Ok(None)) => {
+                        break Some(Err(ClientError("the result has no summary".to_owned())));
+                    }
                     Some(Ok(Some(Record::Summary(summary)))) => break Some(Ok(*summary)),
                     Some(Ok(Some(record))) => {
-                        event_count +=
-                            if let Record::Trace(trace) = &record { trace.events.len() } else { 1 };
+                        event_count += if let Record::Trace(trace) = &record {
+                            trace.events.len()
+                        } else {
+                            1
+                        };
                         batch.extend(map_record(record));
                     }
                 }

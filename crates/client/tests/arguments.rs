@@ -11,9 +11,15 @@ const NOW: i64 = 1_799_403_300_000_000;
 
 /// `parameters` is a query string without escapes.
 fn parse<T: BuildQuery>(parameters: &str) -> Result<Query, ArgumentError> {
-    let pairs = parameters.split('&').filter_map(|pair| pair.split_once('='));
-    let pairs: Vec<_> = pairs.map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
-    let now = jiff::Timestamp::from_microsecond(NOW).unwrap().to_zoned_datetime(jiff::tz::TimeZone::UTC);
+    let pairs = parameters
+        .split('&')
+        .filter_map(|pair| pair.split_once('='));
+    let pairs: Vec<_> = pairs
+        .map(|(name, value)| (name.to_owned(), value.to_owned()))
+        .collect();
+    let now = jiff::Timestamp::from_microsecond(NOW)
+        .unwrap()
+        .to_zoned_datetime(jiff::tz::TimeZone::UTC);
     parse_parameters::<T>(&pairs, &now)
 }
 
@@ -23,7 +29,11 @@ fn windows_have_useful_defaults() {
         ("", NOW - HOUR, i64::MAX),
         ("until=10m", NOW - HOUR, NOW - 10 * MINUTE),
         ("until=3h", NOW - 4 * HOUR, NOW - 3 * HOUR),
-        ("since=10:00&until=10:30", NOW - 15 * MINUTE, NOW + 15 * MINUTE),
+        (
+            "since=10:00&until=10:30",
+            NOW - 15 * MINUTE,
+            NOW + 15 * MINUTE,
+        ),
         ("since=all", i64::MIN, i64::MAX),
     ] {
         assert_eq!(
@@ -32,25 +42,49 @@ fn windows_have_useful_defaults() {
             "{parameters}"
         );
     }
-    assert_eq!(parse::<TraceArguments>("query=5e41").unwrap().request.window, Window::ALL);
+    assert_eq!(
+        parse::<TraceArguments>("query=5e41")
+            .unwrap()
+            .request
+            .window,
+        Window::ALL
+    );
 }
 
 #[test]
 fn parameters_are_flags_and_the_query_is_never_one() {
-    let query =
-        parse::<SearchArguments>("query=--explain&follow=true&explain=false&limit=all&clock_skew=0").unwrap();
-    assert_eq!(query.request.operation, Operation::Search { filter: "--explain".into(), context: 0 });
+    let query = parse::<SearchArguments>(
+        "query=--explain&follow=true&explain=false&limit=all&clock_skew=0",
+    )
+    .unwrap();
+    assert_eq!(
+        query.request.operation,
+        Operation::Search {
+            filter: "--explain".into(),
+            context: 0
+        }
+    );
     let options = query.request.options;
     assert_eq!(
-        (query.extension, options.explain, options.limit, options.clock_skew),
+        (
+            query.extension,
+            options.explain,
+            options.limit,
+            options.clock_skew
+        ),
         (Some(Extension::Follow), false, None, Some(0))
     );
 
     let query = parse::<ValuesArguments>("query=a or b&field=route").unwrap();
-    let Operation::Stats { filter, aggregate } = query.request.operation else { panic!() };
+    let Operation::Stats { filter, aggregate } = query.request.operation else {
+        panic!()
+    };
     assert_eq!(
         (filter.as_str(), aggregate.by),
-        ("\"route\":* (a or b)", GroupBy::Fields(vec!["route".into()]))
+        (
+            "\"route\":* (a or b)",
+            GroupBy::Fields(vec!["route".into()])
+        )
     );
 }
 
@@ -67,7 +101,9 @@ fn invalid_parameters_name_the_cause() {
         ("query={a} then", "column 9"),
         ("", "<PATTERN>"),
     ] {
-        let message = parse::<TracesArguments>(parameters).unwrap_err().to_string();
+        let message = parse::<TracesArguments>(parameters)
+            .unwrap_err()
+            .to_string();
         assert!(message.contains(expected), "{parameters}: {message}");
     }
 }

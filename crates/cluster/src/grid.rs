@@ -19,7 +19,11 @@ pub(crate) struct Grid {
 impl Grid {
     pub fn new(node_count: u32) -> Grid {
         let root = node_count.isqrt().max(1);
-        let width = if node_count <= MAX_FLAT_NODE_COUNT { root } else { root.next_multiple_of(WIDTH_STEP) };
+        let width = if node_count <= MAX_FLAT_NODE_COUNT {
+            root
+        } else {
+            root.next_multiple_of(WIDTH_STEP)
+        };
         Grid { node_count, width }
     }
 
@@ -29,7 +33,11 @@ impl Grid {
 
     /// About how many replies one node merges in a round.
     pub fn get_fan_in(self) -> u32 {
-        if self.is_fully_connected() { self.node_count.max(1) } else { self.width }
+        if self.is_fully_connected() {
+            self.node_count.max(1)
+        } else {
+            self.width
+        }
     }
 
     pub fn get_group(self, node: NodeIndex) -> u32 {
@@ -58,7 +66,8 @@ impl Grid {
     /// The members of `group` that could relay for `caller`, starting with the one that is its peer.
     pub fn list_relays(self, caller: NodeIndex, group: u32) -> impl Iterator<Item = NodeIndex> {
         let (first_layer, layer_count) = (self.get_layer(caller), self.get_layer_count());
-        (0..layer_count).map(move |distance| self.get_node(group, (first_layer + distance) % layer_count))
+        (0..layer_count)
+            .map(move |distance| self.get_node(group, (first_layer + distance) % layer_count))
     }
 
     /// The two nodes that are peers of both `caller` and `callee`.
@@ -78,10 +87,23 @@ mod tests {
     fn every_node_is_within_two_hops_of_every_other() {
         for node_count in [1, 2, 7, 64, 65, 100, 200, 333] {
             let grid = Grid::new(node_count);
-            for (caller, callee) in (0..node_count).flat_map(|a| (0..node_count).map(move |b| (a, b))) {
-                let relay = grid.list_relays(caller, grid.get_group(callee)).next().unwrap();
-                for hop in grid.get_forwarders(caller, callee).into_iter().chain([relay]) {
-                    assert!(hop < node_count && grid.are_peers(caller, hop) && grid.are_peers(hop, callee));
+            for (caller, callee) in
+                (0..node_count).flat_map(|a| (0..node_count).map(move |b| (a, b)))
+            {
+                let relay = grid
+                    .list_relays(caller, grid.get_group(callee))
+                    .next()
+                    .unwrap();
+                for hop in grid
+                    .get_forwarders(caller, callee)
+                    .into_iter()
+                    .chain([relay])
+                {
+                    assert!(
+                        hop < node_count
+                            && grid.are_peers(caller, hop)
+                            && grid.are_peers(hop, callee)
+                    );
                 }
             }
         }
@@ -92,8 +114,13 @@ mod tests {
         for (node_count, max_peer_count) in [(1_000, 72), (2_000, 121), (10_000, 216)] {
             let grid = Grid::new(node_count);
             for node in [0, node_count - 1] {
-                let peer_count = (0..node_count).filter(|&other| grid.are_peers(node, other)).count();
-                assert!(peer_count <= max_peer_count, "{peer_count} peers of {node_count} nodes");
+                let peer_count = (0..node_count)
+                    .filter(|&other| grid.are_peers(node, other))
+                    .count();
+                assert!(
+                    peer_count <= max_peer_count,
+                    "{peer_count} peers of {node_count} nodes"
+                );
             }
         }
     }

@@ -7,7 +7,9 @@ use crate::agent::session::Session;
 use crate::fanout::{CallControl, Tree};
 use crate::protocol::{Batch, Call, JoinTask, Reply, Task};
 use crate::runtime::{JobKind, run_blocking};
-use insitu_join::{Clocks, JoinRequest, JoinResult, MatchContext, count_useful_threads, join_passes};
+use insitu_join::{
+    Clocks, JoinRequest, JoinResult, MatchContext, count_useful_threads, join_passes,
+};
 use insitu_query::Micros;
 use insitu_query::coverage::GapReason;
 use insitu_query::pattern::Pattern;
@@ -28,19 +30,32 @@ pub(crate) async fn join_partition(
     task: &JoinTask,
     control: &CallControl,
 ) -> Result<Reply, GapReason> {
-    let _reservation = session.reserve_memory(get_join_memory(task.expected_bytes)).await?;
-    let is_direct =
-        session.get_request().options.plan.direct_shuffle.unwrap_or(session.grid.is_fully_connected());
+    let _reservation = session
+        .reserve_memory(get_join_memory(task.expected_bytes))
+        .await?;
+    let is_direct = session
+        .get_request()
+        .options
+        .plan
+        .direct_shuffle
+        .unwrap_or(session.grid.is_fully_connected());
     let pull = call.replace_task(Task::ReadPartition(task.partition), task.senders.clone());
-    let mut reply = Tree::new(session, is_direct).gather(&pull, control, &task.lost).await;
+    let mut reply = Tree::new(session, is_direct)
+        .gather(&pull, control, &task.lost)
+        .await;
     let batches = std::mem::take(&mut reply.output.batches);
-    reply.output.join_result = Some(Box::new(join_locally(session, task.clone(), batches).await?));
+    reply.output.join_result = Some(Box::new(
+        join_locally(session, task.clone(), batches).await?,
+    ));
     Ok(reply)
 }
 
 pub(crate) fn get_join_memory(encoded_bytes: u64) -> u64 {
-    encoded_bytes
-        .saturating_add(encoded_bytes.saturating_mul(DECODED_BYTES_PER_ENCODED_BYTE).min(MAX_DECODED_BYTES))
+    encoded_bytes.saturating_add(
+        encoded_bytes
+            .saturating_mul(DECODED_BYTES_PER_ENCODED_BYTE)
+            .min(MAX_DECODED_BYTES),
+    )
 }
 
 pub(crate) async fn join_locally(
@@ -48,8 +63,9 @@ pub(crate) async fn join_locally(
     task: JoinTask,
     batches: Vec<Batch>,
 ) -> Result<JoinResult, GapReason> {
-    let thread_count =
-        count_useful_threads(&borrow_batches(&batches)).min(session.agent.config.join_thread_count).max(1);
+    let thread_count = count_useful_threads(&borrow_batches(&batches))
+        .min(session.agent.config.join_thread_count)
+        .max(1);
     let (leaf, matcher) = (session.leaf.clone(), Matcher::new(session, &task));
     let (limit, next_pass) = (task.limit as usize, AtomicUsize::new(0));
     let join = Arc::new(move || {
@@ -72,13 +88,18 @@ pub(crate) async fn join_locally(
     let mut result = JoinResult::default();
     for job in jobs {
         result.merge(job.await?.ok_or(GapReason::Failed)?, limit);
-        result.winners.truncate(limit.saturating_add(MAX_TIED_WINNERS));
+        result
+            .winners
+            .truncate(limit.saturating_add(MAX_TIED_WINNERS));
     }
     Ok(result)
 }
 
 pub(crate) fn borrow_batches(batches: &[Batch]) -> Vec<(u32, &[u8])> {
-    batches.iter().map(|batch| (batch.node, &batch.bytes[..])).collect()
+    batches
+        .iter()
+        .map(|batch| (batch.node, &batch.bytes[..]))
+        .collect()
 }
 
 /// The parts of a [`MatchContext`] that the owners and the coordinator must agree on.
@@ -91,8 +112,14 @@ pub(crate) struct Matcher {
 
 impl Matcher {
     pub fn new(session: &Session, task: &JoinTask) -> Matcher {
-        let mut offsets =
-            vec![None; if task.clock_offsets.is_empty() { 0 } else { session.get_nodes().len() }];
+        let mut offsets = vec![
+            None;
+            if task.clock_offsets.is_empty() {
+                0
+            } else {
+                session.get_nodes().len()
+            }
+        ];
         for (node, offset) in &task.clock_offsets {
             if let Some(entry) = offsets.get_mut(*node as usize) {
                 *entry = Some(offset.clone());
@@ -100,10 +127,20 @@ impl Matcher {
         }
         let request = session.get_request();
         Matcher {
-            window: Window { since: task.since, until: request.window.until },
-            settled_until: session.start.parameters.started.saturating_sub(request.options.settle),
+            window: Window {
+                since: task.since,
+                until: request.window.until,
+            },
+            settled_until: session
+                .start
+                .parameters
+                .started
+                .saturating_sub(request.options.settle),
             has_gaps: task.has_gaps,
-            clocks: Clocks { skew: task.clock_skew, offsets },
+            clocks: Clocks {
+                skew: task.clock_skew,
+                offsets,
+            },
         }
     }
 

@@ -40,17 +40,28 @@ impl Statement {
     }
 
     pub fn get_filter(&self) -> Option<&Filter> {
-        if let Statement::Filter(filter) = self { Some(filter) } else { None }
+        if let Statement::Filter(filter) = self {
+            Some(filter)
+        } else {
+            None
+        }
     }
 
     pub fn get_pattern(&self) -> Option<&Pattern> {
-        if let Statement::Pattern(pattern) = self { Some(pattern) } else { None }
+        if let Statement::Pattern(pattern) = self {
+            Some(pattern)
+        } else {
+            None
+        }
     }
 }
 
 /// Whether `operation` is about the cluster itself. It reads no log, so overload must not keep it out.
 pub(crate) fn is_administrative(operation: &Operation) -> bool {
-    matches!(operation, Operation::Status | Operation::ListQueries | Operation::Cancel { .. })
+    matches!(
+        operation,
+        Operation::Status | Operation::ListQueries | Operation::Cancel { .. }
+    )
 }
 
 /// For the audit log and the list of running queries.
@@ -61,7 +72,10 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         Operation::Trace { trace_id } => format!("trace {trace_id}"),
         Operation::Stats { filter, .. } => format!("stats {filter}"),
         Operation::Context { key, count } => {
-            format!("context {count} around {}:{:x}:{}", key.node, key.id.generation, key.id.offset)
+            format!(
+                "context {count} around {}:{:x}:{}",
+                key.node, key.id.generation, key.id.offset
+            )
         }
         Operation::Status => "status".into(),
         Operation::ListQueries => "queries".into(),

@@ -23,7 +23,11 @@ impl Timing {
     pub fn new(stall_timeout: Duration) -> Timing {
         let stall_timeout = stall_timeout.max(MIN_STALL_TIMEOUT);
         let hedge_delay = (stall_timeout * 2 / 7).min(MAX_HEDGE_DELAY);
-        Timing { stall_timeout, hedge_delay, tick_period: (hedge_delay / 8).max(Duration::from_millis(1)) }
+        Timing {
+            stall_timeout,
+            hedge_delay,
+            tick_period: (hedge_delay / 8).max(Duration::from_millis(1)),
+        }
     }
 
     pub fn get_leaf_poll_period(self) -> Duration {
@@ -46,7 +50,10 @@ impl Ticker {
     const MAX_LATENESS: Duration = Duration::from_millis(2);
 
     pub fn new(period: Duration) -> Ticker {
-        Ticker { period, last_tick: Instant::now() }
+        Ticker {
+            period,
+            last_tick: Instant::now(),
+        }
     }
 
     /// Waits one period and returns the time that passed, without any time spent descheduled. Safe to cancel.
@@ -78,7 +85,10 @@ impl Silence {
 }
 
 /// Runs `future` until it completes, or until `trigger` completes first.
-pub(crate) async fn run_until<T>(future: impl Future<Output = T>, trigger: impl Future) -> Option<T> {
+pub(crate) async fn run_until<T>(
+    future: impl Future<Output = T>,
+    trigger: impl Future,
+) -> Option<T> {
     tokio::select! {
         biased;
         output = future => Some(output),

@@ -21,7 +21,9 @@ pub fn unescape<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
             let run_length = backslash.checked_sub(index)?;
             match text[index..].first_chunk::<SHORT_RUN_BYTES>() {
                 // A copy of fixed length needs no call. Later copies overwrite its excess.
-                Some(run) if run_length <= run.len() => output[length..][..run.len()].copy_from_slice(run),
+                Some(run) if run_length <= run.len() => {
+                    output[length..][..run.len()].copy_from_slice(run)
+                }
                 _ => copy_run(&text[index..backslash], &mut output[length..]),
             }
             length += run_length;
@@ -29,7 +31,8 @@ pub fn unescape<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
                 output[length] = byte;
                 (index, length) = (backslash + 2, length + 1);
             } else {
-                let (character, escape_length) = decode_escape(&text[backslash + 1..]).unwrap_or(('\\', 0));
+                let (character, escape_length) =
+                    decode_escape(&text[backslash + 1..]).unwrap_or(('\\', 0));
                 has_color |= character == char::from(ESCAPE);
                 length += character.encode_utf8(&mut output[length..]).len();
                 index = backslash + 1 + escape_length;
@@ -39,7 +42,11 @@ pub fn unescape<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
     );
     copy_run(&text[index..], &mut output[length..]);
     length += text.len() - index;
-    if has_color { strip_color(&output[..length], arena) } else { &output[..length] }
+    if has_color {
+        strip_color(&output[..length], arena)
+    } else {
+        &output[..length]
+    }
 }
 
 /// Decodes a value of RFC 5424's structured data, in which only `"`, `\` and `]` are escaped.
@@ -63,7 +70,9 @@ fn copy_run(run: &[u8], output: &mut [u8]) {
 fn decode_escape(text: &[u8]) -> Option<(char, usize)> {
     let parse_hex = |start: usize, length: usize| {
         let digits = text.get(start..start + length)?;
-        digits.iter().try_fold(0, |value, &byte| Some(value * 16 + char::from(byte).to_digit(16)?))
+        digits.iter().try_fold(0, |value, &byte| {
+            Some(value * 16 + char::from(byte).to_digit(16)?)
+        })
     };
     let character = match *text.first()? {
         b'/' => '/',
@@ -72,16 +81,27 @@ fn decode_escape(text: &[u8]) -> Option<(char, usize)> {
         b'r' => '\r',
         b'b' => '\u{8}',
         b'f' => '\u{c}',
-        b'x' => return Some((char::from_u32(parse_hex(1, 2).filter(|&code| code < 0x80)?)?, 3)),
+        b'x' => {
+            return Some((
+                char::from_u32(parse_hex(1, 2).filter(|&code| code < 0x80)?)?,
+                3,
+            ));
+        }
         b'u' => {
             let code = parse_hex(1, 4)?;
             if (0xd800..0xdc00).contains(&code)
                 && text[5..].starts_with(b"\\u")
                 && let Some(low @ 0xdc00..0xe000) = parse_hex(7, 4)
             {
-                return Some((char::from_u32(0x10000 + ((code - 0xd800) << 10) + (low - 0xdc00))?, 11));
+                return Some((
+                    char::from_u32(0x10000 + ((code - 0xd800) << 10) + (low - 0xdc00))?,
+                    11,
+                ));
             }
-            return Some((char::from_u32(code).unwrap_or(char::REPLACEMENT_CHARACTER), 5));
+            return Some((
+                char::from_u32(code).unwrap_or(char::REPLACEMENT_CHARACTER),
+                5,
+            ));
         }
         _ => return None,
     };
@@ -98,7 +118,10 @@ pub fn strip_color<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
         index = match text.get(escape + 1) {
             Some(b'[') => {
                 let end = skip_while(text, escape + 2, |byte| (b'0'..=b'?').contains(&byte));
-                end + usize::from(text.get(end).is_some_and(|byte| (b'@'..=b'~').contains(byte)))
+                end + usize::from(
+                    text.get(end)
+                        .is_some_and(|byte| (b'@'..=b'~').contains(byte)),
+                )
             }
             Some(b'(') if text.get(escape + 2) == Some(&b'B') => escape + 3,
             _ => escape + 1,

@@ -9,7 +9,9 @@ use std::ops::Range;
 pub type Micros = i64;
 
 /// A timestamp stands for the interval `[time, time + resolution)`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub enum Resolution {
     #[default]
     Microsecond,

@@ -13,8 +13,8 @@ pub const PARSER_VERSION: u32 = 2;
 
 /// Formats that `auto` recognises line by line, so naming one changes nothing.
 const RECOGNISED_FORMATS: [&str; 14] = [
-    "auto", "json", "logfmt", "docker", "cri", "syslog", "klog", "nginx", "apache", "envoy", "postgres",
-    "otlp", "haproxy", "ltsv",
+    "auto", "json", "logfmt", "docker", "cri", "syslog", "klog", "nginx", "apache", "envoy",
+    "postgres", "otlp", "haproxy", "ltsv",
 ];
 
 const CANONICAL_NAMES: [(&str, Role); 7] = [
@@ -74,11 +74,30 @@ impl Format {
             .iter()
             .map(|(canonical, logged)| Ok((logged.clone().into_bytes(), parse_role(canonical)?)))
             .collect::<Result<_, _>>()?;
-        let zone = config.timezone.as_deref().map_or_else(|| Ok(TimeZone::system()), parse_time_zone)?;
-        let date_order = config.date_order.as_deref().map(parse_date_order).transpose()?;
-        let identity = (PARSER_VERSION, &syntax, &config.fields, date_order, describe_zone(&zone));
+        let zone = config
+            .timezone
+            .as_deref()
+            .map_or_else(|| Ok(TimeZone::system()), parse_time_zone)?;
+        let date_order = config
+            .date_order
+            .as_deref()
+            .map(parse_date_order)
+            .transpose()?;
+        let identity = (
+            PARSER_VERSION,
+            &syntax,
+            &config.fields,
+            date_order,
+            describe_zone(&zone),
+        );
         let digest = xxh3_64(format!("{identity:?}").as_bytes());
-        Ok(Format { syntax, configured_names, zone, date_order, digest })
+        Ok(Format {
+            syntax,
+            configured_names,
+            zone,
+            date_order,
+            digest,
+        })
     }
 
     /// A hash of everything that decides the parse: parser version, config and effective time zone.
@@ -93,18 +112,25 @@ impl Format {
 }
 
 fn compile_syntax(config: &FormatConfig) -> Result<Syntax, FormatError> {
-    let pattern_error = |cause: String| FormatError { key: "pattern", cause };
+    let pattern_error = |cause: String| FormatError {
+        key: "pattern",
+        cause,
+    };
     let name = config.format.as_deref().map(str::to_ascii_lowercase);
     match (name.as_deref(), &config.pattern) {
         (Some("regex") | None, Some(pattern)) => {
             let regex = Regex::new(pattern).map_err(|error| pattern_error(error.to_string()))?;
             if regex.capture_names().flatten().next().is_none() {
-                return Err(pattern_error("it has no named group, such as (?<message>.*)".into()));
+                return Err(pattern_error(
+                    "it has no named group, such as (?<message>.*)".into(),
+                ));
             }
             Ok(Syntax::Regex(regex))
         }
         (Some("regex"), None) => Err(pattern_error("format = \"regex\" needs a pattern".into())),
-        (Some(name), Some(_)) => Err(pattern_error(format!("it needs format = \"regex\", not \"{name}\""))),
+        (Some(name), Some(_)) => Err(pattern_error(format!(
+            "it needs format = \"regex\", not \"{name}\""
+        ))),
         (Some("text" | "plain"), None) => Ok(Syntax::Text),
         (Some(name), None) if !RECOGNISED_FORMATS.contains(&name) => Err(FormatError {
             key: "format",
@@ -118,13 +144,19 @@ fn compile_syntax(config: &FormatConfig) -> Result<Syntax, FormatError> {
 }
 
 pub(crate) fn find_canonical_role(name: &str) -> Option<Role> {
-    CANONICAL_NAMES.iter().find(|(canonical, _)| canonical.eq_ignore_ascii_case(name)).map(|&(_, role)| role)
+    CANONICAL_NAMES
+        .iter()
+        .find(|(canonical, _)| canonical.eq_ignore_ascii_case(name))
+        .map(|&(_, role)| role)
 }
 
 fn parse_role(canonical_name: &str) -> Result<Role, FormatError> {
     find_canonical_role(canonical_name).ok_or_else(|| {
         let expected = CANONICAL_NAMES.map(|(name, _)| name).join(", ");
-        FormatError { key: "fields", cause: format!("\"{canonical_name}\" is not one of {expected}") }
+        FormatError {
+            key: "fields",
+            cause: format!("\"{canonical_name}\" is not one of {expected}"),
+        }
     })
 }
 
@@ -141,17 +173,25 @@ fn parse_date_order(name: &str) -> Result<DateOrder, FormatError> {
 }
 
 fn parse_time_zone(name: &str) -> Result<TimeZone, FormatError> {
-    jiff::fmt::temporal::DateTimeParser::new().parse_time_zone(name.trim()).map_err(|_| FormatError {
-        key: "timezone",
-        cause: format!("unknown time zone \"{name}\"; expected a name such as Europe/Amsterdam, or +08:00"),
-    })
+    jiff::fmt::temporal::DateTimeParser::new()
+        .parse_time_zone(name.trim())
+        .map_err(|_| FormatError {
+            key: "timezone",
+            cause: format!(
+                "unknown time zone \"{name}\"; expected a name such as Europe/Amsterdam, or +08:00"
+            ),
+        })
 }
 
 /// The IANA name, or else the offsets in January and July.
 fn describe_zone(zone: &TimeZone) -> String {
     zone.iana_name().map(str::to_owned).unwrap_or_else(|| {
-        let [january, july] =
-            [1_705_000_000, 1_721_000_000].map(|second| zone.to_offset(jiff::Timestamp::constant(second, 0)));
-        if january == july { format!("UTC{january}") } else { format!("UTC{january}/{july}") }
+        let [january, july] = [1_705_000_000, 1_721_000_000]
+            .map(|second| zone.to_offset(jiff::Timestamp::constant(second, 0)));
+        if january == july {
+            format!("UTC{january}")
+        } else {
+            format!("UTC{january}/{july}")
+        }
     })
 }

@@ -16,8 +16,14 @@ pub enum Level {
 
 impl Level {
     /// In increasing order of severity.
-    pub const ALL: [Level; 6] =
-        [Level::Trace, Level::Debug, Level::Info, Level::Warn, Level::Error, Level::Fatal];
+    pub const ALL: [Level; 6] = [
+        Level::Trace,
+        Level::Debug,
+        Level::Info,
+        Level::Warn,
+        Level::Error,
+        Level::Fatal,
+    ];
 
     pub fn as_str(self) -> &'static str {
         ["trace", "debug", "info", "warn", "error", "fatal"][self as usize]
@@ -37,12 +43,19 @@ impl Level {
     fn parse_any_name(name: &[u8]) -> Option<Level> {
         let mut lowercase = [0; 16];
         let mut length = 0;
-        for &byte in name.iter().take(16).take_while(|byte| byte.is_ascii_alphabetic()) {
+        for &byte in name
+            .iter()
+            .take(16)
+            .take_while(|byte| byte.is_ascii_alphabetic())
+        {
             lowercase[length] = byte | 0x20;
             length += 1;
         }
         // slog writes `INFO+2`; Postgres and OpenTelemetry write `DEBUG2`.
-        if !matches!(name[length..], [] | [b'1'..=b'5'] | [b'+' | b'-', b'0'..=b'9']) {
+        if !matches!(
+            name[length..],
+            [] | [b'1'..=b'5'] | [b'+' | b'-', b'0'..=b'9']
+        ) {
             return None;
         }
         Some(match &lowercase[..length] {
@@ -52,8 +65,8 @@ impl Level {
             b"warn" | b"warning" | b"wrn" => Level::Warn,
             b"error" | b"err" | b"erro" | b"eror" | b"severe" | b"fail" | b"dpanic" => Level::Error,
             b"trace" | b"trc" | b"trce" | b"trac" | b"finer" | b"finest" | b"silly" => Level::Trace,
-            b"fatal" | b"ftl" | b"fata" | b"critical" | b"crit" | b"panic" | b"alert" | b"emerg"
-            | b"emergency" => Level::Fatal,
+            b"fatal" | b"ftl" | b"fata" | b"critical" | b"crit" | b"panic" | b"alert"
+            | b"emerg" | b"emergency" => Level::Fatal,
             _ => return None,
         })
     }
@@ -66,7 +79,9 @@ impl Level {
 
     fn parse_code(value: &[u8]) -> Option<Level> {
         match value.trim_ascii() {
-            [letter] if letter.is_ascii_alphabetic() => Level::from_letter(letter.to_ascii_uppercase()),
+            [letter] if letter.is_ascii_alphabetic() => {
+                Level::from_letter(letter.to_ascii_uppercase())
+            }
             digits @ [b'0'..=b'9', ..] => {
                 Level::from_number(parse_decimal(digits.strip_suffix(b".0").unwrap_or(digits))?)
             }
@@ -102,6 +117,8 @@ impl Level {
 
     /// OpenTelemetry's `severityNumber`: four numbers per level, starting at 1.
     pub(crate) fn from_severity_number(number: u64) -> Option<Level> {
-        Level::ALL.get(usize::try_from(number.checked_sub(1)? / 4).ok()?).copied()
+        Level::ALL
+            .get(usize::try_from(number.checked_sub(1)? / 4).ok()?)
+            .copied()
     }
 }

@@ -22,7 +22,9 @@ pub fn add_fields<'a>(record: &mut Record<'a>, syntax: &'a Syntax, text: &'a [u8
     }
     let line_end = memchr::memchr(b'\n', text).unwrap_or(text.len());
     let (text, line_end) = match text[..line_end] {
-        [.., b'\r'] if line_end < text.len() => (remove_carriage_returns(text, record.arena), line_end - 1),
+        [.., b'\r'] if line_end < text.len() => {
+            (remove_carriage_returns(text, record.arena), line_end - 1)
+        }
         _ => (text, line_end),
     };
     let (line, continuation) = text.split_at(line_end);
@@ -30,9 +32,9 @@ pub fn add_fields<'a>(record: &mut Record<'a>, syntax: &'a Syntax, text: &'a [u8
         Syntax::Text => false,
         Syntax::Regex(regex) if add_groups(record, regex, line).is_some() => true,
         Syntax::Regex(_) if add_json(record, text).is_some() => return,
-        Syntax::Regex(_) | Syntax::Auto => {
-            add_logfmt(record, line).or_else(|| ltsv::add_columns(record, line)).is_some()
-        }
+        Syntax::Regex(_) | Syntax::Auto => add_logfmt(record, line)
+            .or_else(|| ltsv::add_columns(record, line))
+            .is_some(),
     };
     if is_structured {
         join_date_and_time(record);
@@ -57,7 +59,9 @@ fn add_json<'a>(record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
     let field_count = record.fields.len();
     match json::add_object(record, text, false) {
         Some(length)
-            if record.get_field(Role::Time).is_some_and(|field| otlp::is_time_name(field.name))
+            if record
+                .get_field(Role::Time)
+                .is_some_and(|field| otlp::is_time_name(field.name))
                 && field_count == 0
                 && length == text.len() =>
         {
@@ -65,7 +69,9 @@ fn add_json<'a>(record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
             otlp::add_record(record, text);
         }
         Some(length) if matches!(text[length..].trim_ascii(), b"" | b",") => {}
-        Some(length) => record.extend_message(remove_carriage_returns(&text[length..], record.arena)),
+        Some(length) => {
+            record.extend_message(remove_carriage_returns(&text[length..], record.arena))
+        }
         None if record.fields.len() == field_count => return None,
         // A line that was cut off keeps the fields before the error, and all its words.
         None => record.add(
@@ -93,17 +99,24 @@ fn apply_logger_conventions(record: &mut Record<'_>) {
             record.canonical.level = Some(Level::Info)
         }
         // Datadog calls the level `status`, which in other logs is the outcome of a request.
-        None if record.fields.iter().any(|field| field.name.starts_with(b"dd.")) => {
+        None if record
+            .fields
+            .iter()
+            .any(|field| field.name.starts_with(b"dd.")) =>
+        {
             let status = record.fields.iter().find(|field| field.name == b"status");
             record.canonical.level = status.and_then(|field| Level::parse(field.value));
         }
         // `name` is the service in bunyan, which has numeric levels and a format version `v`.
         Some(level)
-            if record.canonical.service.is_none() && level.value.first().is_some_and(u8::is_ascii_digit) =>
+            if record.canonical.service.is_none()
+                && level.value.first().is_some_and(u8::is_ascii_digit) =>
         {
             if record.fields.iter().any(|field| field.name == b"v")
-                && let Some(name) =
-                    record.fields.iter_mut().find(|field| field.name == b"name" && field.role == Role::Other)
+                && let Some(name) = record
+                    .fields
+                    .iter_mut()
+                    .find(|field| field.name == b"name" && field.role == Role::Other)
             {
                 name.role = Role::Service;
                 record.canonical.service = Some(name.value);
@@ -115,11 +128,19 @@ fn apply_logger_conventions(record: &mut Record<'_>) {
 
 /// log4j2 and winston log an object as `message`. Its values, one per line, are then the message.
 fn add_object_message(record: &mut Record<'_>) {
-    let members = record.fields.iter().filter(|field| field.name.starts_with(b"message."));
+    let members = record
+        .fields
+        .iter()
+        .filter(|field| field.name.starts_with(b"message."));
     let values: Vec<&[u8]> = members.map(|field| field.value).collect();
     if !values.is_empty() {
         let message = record.arena.alloc_slice_copy(&values.join(&b'\n'));
-        record.add(b"", message, false, Meaning::new(Role::Message, priority::LAST_RESORT));
+        record.add(
+            b"",
+            message,
+            false,
+            Meaning::new(Role::Message, priority::LAST_RESORT),
+        );
     }
 }
 
@@ -127,7 +148,11 @@ fn add_object_message(record: &mut Record<'_>) {
 #[inline]
 fn join_date_and_time(record: &mut Record<'_>) {
     let find_value = |name: &[u8]| {
-        record.fields.iter().find(|field| field.name.eq_ignore_ascii_case(name)).map(|field| field.value)
+        record
+            .fields
+            .iter()
+            .find(|field| field.name.eq_ignore_ascii_case(name))
+            .map(|field| field.value)
     };
     if record.get_priority(Role::Time) < priority::USUAL
         && let Some(date) = find_value(b"date")
@@ -156,19 +181,33 @@ fn add_groups<'a>(record: &mut Record<'a>, regex: &'a Regex, line: &'a [u8]) -> 
     record.format = LineFormat::Regex;
     let mut covered = 0;
     for (name, group) in regex.capture_names().zip(captures.iter()) {
-        let (Some(name), Some(group)) = (name, group.filter(|group| !group.is_empty())) else { continue };
-        record.add_column(line.get(covered..group.start()).unwrap_or_default().trim_ascii());
+        let (Some(name), Some(group)) = (name, group.filter(|group| !group.is_empty())) else {
+            continue;
+        };
+        record.add_column(
+            line.get(covered..group.start())
+                .unwrap_or_default()
+                .trim_ascii(),
+        );
         covered = covered.max(group.end());
         match find_canonical_role(name) {
-            Some(role) => {
-                record.add(name.as_bytes(), group.as_bytes(), false, Meaning::new(role, priority::HEADER))
-            }
+            Some(role) => record.add(
+                name.as_bytes(),
+                group.as_bytes(),
+                false,
+                Meaning::new(role, priority::HEADER),
+            ),
             None => record.add_named(name.as_bytes(), group.as_bytes(), false),
         }
     }
     record.add_column(line[covered..].trim_ascii());
     if !regex.capture_names().any(|name| name == Some("message")) {
-        record.add(b"", line, false, Meaning::new(Role::Message, priority::LAST_RESORT));
+        record.add(
+            b"",
+            line,
+            false,
+            Meaning::new(Role::Message, priority::LAST_RESORT),
+        );
     }
     // Pairs are cut from single values, so that each is derived from one.
     for index in 0..record.fields.len() {

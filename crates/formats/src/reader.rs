@@ -42,7 +42,12 @@ impl EventReader {
     pub fn new(format: Arc<Format>, modified: Micros, state: ReadState) -> EventReader {
         let clock = Clock::new(&format, modified, state);
         let skeletons = SkeletonCache::new(&format);
-        EventReader { skeletons, classifier: Classifier::new(format), clock, arena: Bump::new() }
+        EventReader {
+            skeletons,
+            classifier: Classifier::new(format),
+            clock,
+            arena: Bump::new(),
+        }
     }
 
     /// Visits the events of each whole frame in `bytes`, which starts at a frame, and returns the length of
@@ -86,13 +91,22 @@ impl EventReader {
             ControlFlow::Continue(())
         });
         let is_independent = |start: &Option<usize>| {
-            start
-                .is_some_and(|start| self.classifier.format.measure_continuation(None, &sample[start..]) == 0)
+            start.is_some_and(|start| {
+                self.classifier
+                    .format
+                    .measure_continuation(None, &sample[start..])
+                    == 0
+            })
         };
         let is_certain = starts.len() >= MIN_SAMPLE_FRAMES
             && !self.clock.has_used_context
             && !(times[1] == times[times.len() - 2] && stack_trace::has_python_frame(sample))
-            && starts.iter().rev().take(2).chain([&Some(end)]).all(is_independent);
+            && starts
+                .iter()
+                .rev()
+                .take(2)
+                .chain([&Some(end)])
+                .all(is_independent);
         is_certain.then_some((end, self.clock.state))
     }
 
@@ -123,23 +137,47 @@ impl EventReader {
     fn read_lines(&mut self, bytes: &[u8], frame: &Frame, visit: &mut impl FnMut(&Event<'_>)) {
         let part = frame.range.start..frame.text_end;
         let raw = &bytes[part.clone()];
-        if let (Syntax::Auto, Some(records)) = (&self.classifier.format.syntax, otlp::split_batch(raw)) {
+        if let (Syntax::Auto, Some(records)) =
+            (&self.classifier.format.syntax, otlp::split_batch(raw))
+        {
             for (index_in_frame, batch_record) in records.iter().enumerate() {
                 self.arena.reset();
                 let mut record = Record::new(&self.arena, &mut self.classifier.names);
                 batch_record.add_fields(&mut record, raw);
-                let part = part.start + batch_record.range.start..part.start + batch_record.range.end;
+                let part =
+                    part.start + batch_record.range.start..part.start + batch_record.range.end;
                 let parts = std::slice::from_ref(&part);
-                let location = Location { frame, index_in_frame, parts, raw: &bytes[part.clone()] };
+                let location = Location {
+                    frame,
+                    index_in_frame,
+                    parts,
+                    raw: &bytes[part.clone()],
+                };
                 emit_event(&mut record, None, location, &mut self.clock, visit);
             }
             return;
         }
         self.arena.reset();
-        let EventReader { classifier, clock, arena, skeletons } = self;
+        let EventReader {
+            classifier,
+            clock,
+            arena,
+            skeletons,
+        } = self;
         let text = decode_text(raw, frame.has_color, arena);
-        let location = Location { frame, index_in_frame: 0, parts: std::slice::from_ref(&part), raw };
-        TextParser { classifier, clock, arena, skeletons }.parse(None, text, location, visit);
+        let location = Location {
+            frame,
+            index_in_frame: 0,
+            parts: std::slice::from_ref(&part),
+            raw,
+        };
+        TextParser {
+            classifier,
+            clock,
+            arena,
+            skeletons,
+        }
+        .parse(None, text, location, visit);
     }
 
     fn read_pieces(
@@ -150,24 +188,42 @@ impl EventReader {
         visit: &mut impl FnMut(&Event<'_>),
     ) {
         pieces.sort_by_key(|piece| piece.event_index);
-        for (index_in_frame, pieces) in pieces.chunk_by(|a, b| a.event_index == b.event_index).enumerate() {
+        for (index_in_frame, pieces) in pieces
+            .chunk_by(|a, b| a.event_index == b.event_index)
+            .enumerate()
+        {
             self.arena.reset();
-            let EventReader { classifier, clock, arena, skeletons } = self;
+            let EventReader {
+                classifier,
+                clock,
+                arena,
+                skeletons,
+            } = self;
             let text = join_output(pieces, arena);
             let parts = collect_parts(pieces, arena);
             let raw = match parts {
                 [part] => &bytes[part.clone()],
                 _ => arena.alloc_slice_copy(
-                    &parts.iter().map(|part| &bytes[part.clone()]).collect::<Vec<_>>().concat(),
+                    &parts
+                        .iter()
+                        .map(|part| &bytes[part.clone()])
+                        .collect::<Vec<_>>()
+                        .concat(),
                 ),
             };
-            let location = Location { frame, index_in_frame, parts, raw };
-            TextParser { classifier, clock, arena, skeletons }.parse(
-                Some(&pieces[0].envelope),
-                text,
-                location,
-                visit,
-            );
+            let location = Location {
+                frame,
+                index_in_frame,
+                parts,
+                raw,
+            };
+            TextParser {
+                classifier,
+                clock,
+                arena,
+                skeletons,
+            }
+            .parse(Some(&pieces[0].envelope), text, location, visit);
         }
     }
 }
@@ -204,7 +260,9 @@ impl TextParser<'_> {
         if skeleton.is_none() {
             parse::add_fields(&mut record, &self.classifier.format.syntax, text);
             if let Some(key) = key.filter(|&key| admission.count_miss(key, table)) {
-                created = table.create_skeleton(key, &record, text).map(|skeleton| (key, skeleton));
+                created = table
+                    .create_skeleton(key, &record, text)
+                    .map(|skeleton| (key, skeleton));
             }
         }
         emit_event(&mut record, skeleton, location, self.clock, visit);
@@ -253,7 +311,10 @@ fn join_output<'a>(pieces: &[Piece<'a>], arena: &'a Bump) -> &'a [u8] {
     let text = match pieces {
         [piece] => piece.envelope.content.decode(arena),
         _ => {
-            let capacity = pieces.iter().map(|piece| piece.envelope.content.text.len() + 1).sum();
+            let capacity = pieces
+                .iter()
+                .map(|piece| piece.envelope.content.text.len() + 1)
+                .sum();
             let mut text = ArenaVec::with_capacity_in(capacity, arena);
             for piece in pieces {
                 text.extend_from_slice_copy(piece.envelope.content.decode(arena));
@@ -269,7 +330,11 @@ fn join_output<'a>(pieces: &[Piece<'a>], arena: &'a Bump) -> &'a [u8] {
 fn collect_parts<'a>(pieces: &[Piece<'_>], arena: &'a Bump) -> &'a [Range<usize>] {
     let mut parts: ArenaVec<Range<usize>> = ArenaVec::with_capacity_in(1, arena);
     for (index, Piece { line, .. }) in pieces.iter().enumerate() {
-        let end = if index + 1 == pieces.len() { line.get_end() } else { line.get_next_start() };
+        let end = if index + 1 == pieces.len() {
+            line.get_end()
+        } else {
+            line.get_next_start()
+        };
         match parts.last_mut() {
             Some(last) if last.end == line.start => last.end = end,
             _ => parts.push(line.start..end),
@@ -296,7 +361,10 @@ impl Format {
             None => b"2000-01-01 00:00:00 text\n",
         };
         let joined = [previous_frame, head].concat();
-        let frame = Framer::new(&joined, true).find_frame(&mut Classifier::new(Arc::new(self.clone())));
-        frame.map_or(0, |frame| frame.range.end.saturating_sub(previous_frame.len()))
+        let frame =
+            Framer::new(&joined, true).find_frame(&mut Classifier::new(Arc::new(self.clone())));
+        frame.map_or(0, |frame| {
+            frame.range.end.saturating_sub(previous_frame.len())
+        })
     }
 }

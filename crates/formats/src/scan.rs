@@ -18,7 +18,10 @@ fn find_match(bytes: &[u8], start: usize, match_block: impl Fn(u8x16) -> u32) ->
     if index >= bytes.len() {
         return bytes.len();
     }
-    let block = bytes.last_chunk().copied().unwrap_or_else(|| pad_front(bytes));
+    let block = bytes
+        .last_chunk()
+        .copied()
+        .unwrap_or_else(|| pad_front(bytes));
     let mask = (match_block(u8x16::from_array(block)) | 1 << 16) >> (index + 16 - bytes.len());
     index + mask.trailing_zeros() as usize
 }
@@ -32,7 +35,11 @@ fn pad_front(bytes: &[u8]) -> [u8; 16] {
 
 #[inline(always)]
 fn match_any<const N: usize>(block: u8x16, needles: [u8; N]) -> u8x16 {
-    needles.into_iter().fold(u8x16::splat(0), |matches, needle| matches | block.simd_eq(u8x16::splat(needle)))
+    needles
+        .into_iter()
+        .fold(u8x16::splat(0), |matches, needle| {
+            matches | block.simd_eq(u8x16::splat(needle))
+        })
 }
 
 /// One bit for each byte of `block` that is one of `needles`.
@@ -79,7 +86,10 @@ pub fn search_each<T>(
         let mut mask = match bytes[index..].first_chunk() {
             Some(block) => match_block(u8x16::from_array(*block)),
             None => {
-                let block = bytes.last_chunk().copied().unwrap_or_else(|| pad_front(bytes));
+                let block = bytes
+                    .last_chunk()
+                    .copied()
+                    .unwrap_or_else(|| pad_front(bytes));
                 match_block(u8x16::from_array(block)) >> (index + 16 - bytes.len())
             }
         };
@@ -98,13 +108,19 @@ pub fn search_each<T>(
 /// distances of a line's length.
 #[inline(always)]
 pub fn find_at_most(bytes: &[u8], start: usize, max_byte: u8) -> usize {
-    let match_block = |block: u8x16| block.min(u8x16::splat(max_byte)).simd_eq(block).to_bitmask();
+    let match_block = |block: u8x16| {
+        block
+            .min(u8x16::splat(max_byte))
+            .simd_eq(block)
+            .to_bitmask()
+    };
     let (groups, _) = bytes[start..].as_chunks::<64>();
     for (index, group) in groups.iter().enumerate() {
         let load = |index: usize| u8x16::from_array(group.as_chunks().0[index]);
         if match_block(load(0).min(load(1)).min(load(2).min(load(3)))) != 0 {
-            let mask =
-                (0..4).fold(0, |mask, index| mask | u64::from(match_block(load(index))) << (16 * index));
+            let mask = (0..4).fold(0, |mask, index| {
+                mask | u64::from(match_block(load(index))) << (16 * index)
+            });
             return start + 64 * index + mask.trailing_zeros() as usize;
         }
     }
@@ -135,11 +151,18 @@ pub fn skip_alphanumeric<const N: usize>(bytes: &[u8], start: usize, others: [u8
 
 /// The length, up to `limit`, of the run of ASCII letters, digits and `others` that `bytes` ends with.
 #[inline(always)]
-pub fn measure_alphanumeric_suffix<const N: usize>(bytes: &[u8], limit: usize, others: [u8; N]) -> usize {
+pub fn measure_alphanumeric_suffix<const N: usize>(
+    bytes: &[u8],
+    limit: usize,
+    others: [u8; N],
+) -> usize {
     let mut length = 0;
     while length < limit {
         let rest = &bytes[..bytes.len() - length];
-        let block = rest.last_chunk().copied().unwrap_or_else(|| pad_front(rest));
+        let block = rest
+            .last_chunk()
+            .copied()
+            .unwrap_or_else(|| pad_front(rest));
         let run = (match_alphanumeric(u8x16::from_array(block), others) as u16).leading_ones();
         length += run as usize;
         if run < 16 {
@@ -160,8 +183,12 @@ pub fn is_lowercase_hex(block: &[u8; 16]) -> bool {
 pub fn compact_uuid(text: &[u8]) -> Option<[u8; 32]> {
     let text: &[u8; 36] = text.try_into().ok()?;
     let mut digits = [0; 32];
-    for (dash_count, group) in [0..8, 8..12, 12..16, 16..20, 20..32].into_iter().enumerate() {
-        digits[group.clone()].copy_from_slice(&text[group.start + dash_count..group.end + dash_count]);
+    for (dash_count, group) in [0..8, 8..12, 12..16, 16..20, 20..32]
+        .into_iter()
+        .enumerate()
+    {
+        digits[group.clone()]
+            .copy_from_slice(&text[group.start + dash_count..group.end + dash_count]);
     }
     let has_dashes = [text[8], text[13], text[18], text[23]] == [b'-'; 4];
     (has_dashes && digits.as_chunks().0.iter().all(is_lowercase_hex)).then_some(digits)
@@ -217,7 +244,11 @@ fn find_unescaped_quote(bytes: &[u8], start: usize) -> Option<usize> {
         mask_any(block, [b'"']) & !(backslashes << 1 & !(backslashes << 2 | 0b11))
     };
     search_each(bytes, start, match_block, |index| {
-        let backslash_count = bytes[start..index].iter().rev().take_while(|&&byte| byte == b'\\').count();
+        let backslash_count = bytes[start..index]
+            .iter()
+            .rev()
+            .take_while(|&&byte| byte == b'\\')
+            .count();
         backslash_count.is_multiple_of(2).then_some(index)
     })
 }

@@ -96,15 +96,30 @@ enum TimeOrigin {
 
 /// Where `part` is in `text`, unless it is stored elsewhere.
 fn locate(text: &[u8], part: &[u8]) -> Option<Range<usize>> {
-    let start = if part.is_empty() { 0 } else { part.as_ptr().addr().wrapping_sub(text.as_ptr().addr()) };
+    let start = if part.is_empty() {
+        0
+    } else {
+        part.as_ptr().addr().wrapping_sub(text.as_ptr().addr())
+    };
     (start < text.len()).then(|| start..start + part.len())
 }
 
 /// Returns `None` if a value is not in `text`, as for an ID that is spelled in another way than it is logged.
 fn locate_canonical_values(canonical: &Canonical<'_>, text: &[u8]) -> Option<CanonicalRanges> {
-    let Canonical { message, service, trace_id, span_id, parent_span_id, .. } = *canonical;
+    let Canonical {
+        message,
+        service,
+        trace_id,
+        span_id,
+        parent_span_id,
+        ..
+    } = *canonical;
     let mut ranges = CanonicalRanges::default();
-    for (range, value) in ranges.iter_mut().zip([message, service, trace_id, span_id, parent_span_id]) {
+    for (range, value) in
+        ranges
+            .iter_mut()
+            .zip([message, service, trace_id, span_id, parent_span_id])
+    {
         if let Some(value) = value {
             *range = Some(locate(text, value)?);
         }
@@ -117,7 +132,8 @@ fn locate_canonical_values(canonical: &Canonical<'_>, text: &[u8]) -> Option<Can
 #[inline]
 fn count_envelope_fields(record: &Record<'_>) -> Option<usize> {
     let count = record.fields.len();
-    (count == 0 || count == ENVELOPE_FIELD_COUNT && record.get_priority(Role::Time) == priority::ENVELOPE)
+    (count == 0
+        || count == ENVELOPE_FIELD_COUNT && record.get_priority(Role::Time) == priority::ENVELOPE)
         .then_some(count)
 }
 
@@ -135,25 +151,45 @@ impl Skeleton {
     }
 
     /// The skeleton of `text`, which the parsers have added to `record` after `envelope_field_count` fields.
-    fn create(id: u64, record: &Record<'_>, envelope_field_count: usize, text: &[u8]) -> Option<Skeleton> {
-        let Record { format, canonical, .. } = *record;
+    fn create(
+        id: u64,
+        record: &Record<'_>,
+        envelope_field_count: usize,
+        text: &[u8],
+    ) -> Option<Skeleton> {
+        let Record {
+            format, canonical, ..
+        } = *record;
         let fields = &record.fields[envelope_field_count..];
-        if record.depends_on_digits || fields.len() > MAX_FIELD_COUNT || !canonical.is_self_contained() {
+        if record.depends_on_digits
+            || fields.len() > MAX_FIELD_COUNT
+            || !canonical.is_self_contained()
+        {
             return None;
         }
         let line_length = memchr::memchr(b'\n', text).unwrap_or(text.len());
         let header = match format {
             LineFormat::Json | LineFormat::Logfmt | LineFormat::Ltsv => None,
-            LineFormat::Text | LineFormat::Syslog | LineFormat::Access => {
-                Some((line_length, Header::parse_time(&text[..line_length]).as_ref().map(TimeForm::new)))
-            }
+            LineFormat::Text | LineFormat::Syslog | LineFormat::Access => Some((
+                line_length,
+                Header::parse_time(&text[..line_length])
+                    .as_ref()
+                    .map(TimeForm::new),
+            )),
             LineFormat::Journal | LineFormat::Otlp | LineFormat::Regex => return None,
         };
         let canonical_ranges = locate_canonical_values(&canonical, text)?;
-        let ranges: Vec<Range<usize>> =
-            fields.iter().map(|field| locate(text, field.value)).collect::<Option<_>>()?;
+        let ranges: Vec<Range<usize>> = fields
+            .iter()
+            .map(|field| locate(text, field.value))
+            .collect::<Option<_>>()?;
         let mut variation = Variation::find(text, format, fields, &ranges)?;
-        for &Candidate { field_index, role, priority } in &record.passed_over {
+        for &Candidate {
+            field_index,
+            role,
+            priority,
+        } in &record.passed_over
+        {
             // A timestamp of a lower priority than the final one has no effect, whether it is valid or not.
             if let Some(range) = ranges.get(field_index.checked_sub(envelope_field_count)?)
                 && (role != Role::Time || priority >= record.get_priority(role))
@@ -161,10 +197,15 @@ impl Skeleton {
                 variation.fix_candidate(text, role, range.clone());
             }
         }
-        let time_field = fields.iter().zip(&ranges).find(|(field, _)| field.role == Role::Time);
+        let time_field = fields
+            .iter()
+            .zip(&ranges)
+            .find(|(field, _)| field.role == Role::Time);
         let time_origin = match (time_field, &header) {
             (None, _) => TimeOrigin::OutsideText,
-            (Some((field, _)), Some(_)) if field.name.is_empty() && !field.is_derived => TimeOrigin::Header,
+            (Some((field, _)), Some(_)) if field.name.is_empty() && !field.is_derived => {
+                TimeOrigin::Header
+            }
             (Some((_, range)), _) => TimeOrigin::Value(range.clone()),
         };
         let create_pattern = |(field, range): (&Field<'_>, Range<usize>)| FieldPattern {
@@ -191,8 +232,15 @@ impl Skeleton {
     }
 
     fn get_memory_size(&self) -> usize {
-        let name_bytes: usize = self.fields.iter().map(|field| field.name.len().next_multiple_of(8)).sum();
-        size_of::<Skeleton>() + self.bounds.get_memory_size() + size_of_val(&*self.fields) + name_bytes
+        let name_bytes: usize = self
+            .fields
+            .iter()
+            .map(|field| field.name.len().next_multiple_of(8))
+            .sum();
+        size_of::<Skeleton>()
+            + self.bounds.get_memory_size()
+            + size_of_val(&*self.fields)
+            + name_bytes
     }
 
     #[inline(always)]
@@ -222,21 +270,47 @@ impl Skeleton {
                 canonical.timestamp = Some(Timestamp::parse_value(&text[range.clone()])?)
             }
         }
-        let get_value = |index: usize| self.canonical_ranges[index].clone().map(|range| &text[range]);
+        let get_value = |index: usize| {
+            self.canonical_ranges[index]
+                .clone()
+                .map(|range| &text[range])
+        };
         (canonical.message, canonical.service) = (get_value(0), get_value(1));
-        (canonical.trace_id, canonical.span_id, canonical.parent_span_id) =
-            (get_value(2), get_value(3), get_value(4));
+        (
+            canonical.trace_id,
+            canonical.span_id,
+            canonical.parent_span_id,
+        ) = (get_value(2), get_value(3), get_value(4));
         (canonical.level, record.format) = (self.level, self.format);
-        record.fields.extend_from_slice_copy(create_fields(&self.fields, text, record.arena));
+        record
+            .fields
+            .extend_from_slice_copy(create_fields(&self.fields, text, record.arena));
         Some(())
     }
 }
 
 /// Not inlined, so that its loop has the registers to itself.
 #[inline(never)]
-fn create_fields<'a>(patterns: &'a [FieldPattern], text: &'a [u8], arena: &'a Bump) -> &'a [Field<'a>] {
+fn create_fields<'a>(
+    patterns: &'a [FieldPattern],
+    text: &'a [u8],
+    arena: &'a Bump,
+) -> &'a [Field<'a>] {
     arena.alloc_slice_fill_iter(patterns.iter().map(|pattern| {
-        let FieldPattern { ref name, ref value, name_id, role, is_derived, .. } = *pattern;
-        Field { name, name_id, value: &text[value.start.into()..value.end.into()], role, is_derived }
+        let FieldPattern {
+            ref name,
+            ref value,
+            name_id,
+            role,
+            is_derived,
+            ..
+        } = *pattern;
+        Field {
+            name,
+            name_id,
+            value: &text[value.start.into()..value.end.into()],
+            role,
+            is_derived,
+        }
     }))
 }

@@ -23,23 +23,45 @@ use header::Header;
 pub fn add_fields<'a>(record: &mut Record<'a>, text: &'a [u8], line_length: usize) {
     let line = &text[..line_length];
     let header = Header::parse(line);
-    record.format = if header.syslog.is_some() { LineFormat::Syslog } else { LineFormat::Text };
+    record.format = if header.syslog.is_some() {
+        LineFormat::Syslog
+    } else {
+        LineFormat::Text
+    };
     record.depends_on_digits |= header.has_second_timestamp;
     let message = &text[header.message_start..];
-    if header.message_start > 0 && line_length == text.len() && add_structured_message(record, message) {
+    if header.message_start > 0
+        && line_length == text.len()
+        && add_structured_message(record, message)
+    {
         // A record inside a syslog line knows its own service, and its time has a year and a zone.
-        add_header(record, line, &header, header.syslog.map_or(priority::HEADER, |_| priority::CARRIER));
+        add_header(
+            record,
+            line,
+            &header,
+            header
+                .syslog
+                .map_or(priority::HEADER, |_| priority::CARRIER),
+        );
         record.add_column(message);
         labels::add_pairs_and_ids(record, &text[..header.message_start]);
         labels::add_message_ids(record);
         return;
     }
     add_header(record, line, &header, priority::HEADER);
-    record.add(b"", message, false, Meaning::new(Role::Message, priority::HEADER));
+    record.add(
+        b"",
+        message,
+        false,
+        Meaning::new(Role::Message, priority::HEADER),
+    );
     let time = header.time.map_or(0..0, |(_, range)| range);
     if let Some(end) = access::add_fields(record, line, time.start) {
         record.format = LineFormat::Access;
-        labels::add_pairs_and_ids(record, &text[time.end..find_any(line, 0, [b'"']).max(time.end)]);
+        labels::add_pairs_and_ids(
+            record,
+            &text[time.end..find_any(line, 0, [b'"']).max(time.end)],
+        );
         labels::add_pairs_and_ids(record, &text[end..]);
         return;
     }
@@ -83,7 +105,12 @@ fn find_trailing_object(line: &[u8]) -> Option<usize> {
 }
 
 #[inline]
-fn add_header<'a>(record: &mut Record<'a>, line: &'a [u8], header: &Header<'a>, header_priority: u8) {
+fn add_header<'a>(
+    record: &mut Record<'a>,
+    line: &'a [u8],
+    header: &Header<'a>,
+    header_priority: u8,
+) {
     let mut columns_start = 0;
     if let Some((timestamp, range)) = &header.time {
         record.add_column(trim_punctuation(&line[..range.start]));
@@ -91,7 +118,11 @@ fn add_header<'a>(record: &mut Record<'a>, line: &'a [u8], header: &Header<'a>, 
         record.add_time(
             &line[range.clone()],
             *timestamp,
-            if has_date { header_priority } else { priority::LAST_RESORT },
+            if has_date {
+                header_priority
+            } else {
+                priority::LAST_RESORT
+            },
         );
         columns_start = range.end;
     }
@@ -104,23 +135,44 @@ fn add_header<'a>(record: &mut Record<'a>, line: &'a [u8], header: &Header<'a>, 
         record.add_level(
             name,
             level,
-            if header.is_level_leading { priority::HEADER } else { priority::FALLBACK },
+            if header.is_level_leading {
+                priority::HEADER
+            } else {
+                priority::FALLBACK
+            },
         );
     }
     if let Some(service) = header.service.or(header.ids.and_then(|ids| ids.service)) {
-        record.add(b"", service, true, Meaning::new(Role::Service, header_priority));
+        record.add(
+            b"",
+            service,
+            true,
+            Meaning::new(Role::Service, header_priority),
+        );
     }
     if let Some(syslog) = &header.syslog {
-        for (name, value) in [("host", syslog.host), ("pid", syslog.process_id), ("msgid", syslog.message_id)]
-        {
+        for (name, value) in [
+            ("host", syslog.host),
+            ("pid", syslog.process_id),
+            ("msgid", syslog.message_id),
+        ] {
             if !value.is_empty() {
                 record.add_named(name.as_bytes(), value, true);
             }
         }
     }
     if let Some(ids) = header.ids {
-        let id_priority = if ids.span_id.is_some() { priority::NESTED } else { priority::LAST_RESORT };
-        record.add(b"", ids.trace_id, true, Meaning::new(Role::TraceId, id_priority));
+        let id_priority = if ids.span_id.is_some() {
+            priority::NESTED
+        } else {
+            priority::LAST_RESORT
+        };
+        record.add(
+            b"",
+            ids.trace_id,
+            true,
+            Meaning::new(Role::TraceId, id_priority),
+        );
         if let Some(span_id) = ids.span_id {
             record.add(b"", span_id, true, Meaning::new(Role::SpanId, id_priority));
         }

@@ -33,11 +33,18 @@ fn with_key<T>(id: &[u8], consume: impl FnOnce(&[u8]) -> T) -> Option<T> {
     if let Some(number) = parse_decimal(id).filter(|_| id.len() > 16 && id.len() <= 20) {
         return Some(consume(&format_hex(number)));
     }
-    let body = Some(strip_hex_prefix(id)).filter(|body| is_hex_with_dashes(body)).unwrap_or_default();
+    let body = Some(strip_hex_prefix(id))
+        .filter(|body| is_hex_with_dashes(body))
+        .unwrap_or_default();
     // The digits are right-aligned, which restores leading zeros that a tracer trimmed.
     let mut buffer = [b'0'; MAX_ID_BYTES];
     let digits = body.iter().rev().filter(|&&byte| byte != b'-');
-    let digit_count = buffer.iter_mut().rev().zip(digits).map(|(slot, byte)| *slot = byte | 0x20).count();
+    let digit_count = buffer
+        .iter_mut()
+        .rev()
+        .zip(digits)
+        .map(|(slot, byte)| *slot = byte | 0x20)
+        .count();
     let key_length = match digit_count {
         28..=32 if buffer[MAX_ID_BYTES - 32..][..16] == [b'0'; 16] => 16,
         28..=32 => 32,
@@ -65,7 +72,9 @@ pub(crate) fn is_canonical(id: &[u8]) -> bool {
 /// The low half of `id` if it is a 64-bit ID that is padded to 128 bits, and else `id`.
 #[inline(always)]
 pub(crate) fn strip_zero_high_half(id: &[u8]) -> &[u8] {
-    id.strip_prefix(ZERO_HIGH_HALF).filter(|low| low.len() == ZERO_HIGH_HALF.len()).unwrap_or(id)
+    id.strip_prefix(ZERO_HIGH_HALF)
+        .filter(|low| low.len() == ZERO_HIGH_HALF.len())
+        .unwrap_or(id)
 }
 
 /// Removes OpenStack's `req-`, X-Ray's version and `0x`.
@@ -79,7 +88,8 @@ fn strip_hex_prefix(id: &[u8]) -> &[u8] {
 }
 
 fn is_hex_with_dashes(id: &[u8]) -> bool {
-    id.iter().all(|&byte| byte.is_ascii_hexdigit() || byte == b'-')
+    id.iter()
+        .all(|&byte| byte.is_ascii_hexdigit() || byte == b'-')
 }
 
 pub(crate) fn format_hex(number: u64) -> [u8; 16] {
@@ -101,7 +111,10 @@ pub(crate) fn split_carrier(value: &[u8]) -> Option<Carrier<'_>> {
         [b'{', guid @ .., b'}'] if is_uuid(guid) => guid,
         value => value,
     };
-    let carrier = split_header(value).unwrap_or(Carrier { trace_id: value, ..Carrier::default() });
+    let carrier = split_header(value).unwrap_or(Carrier {
+        trace_id: value,
+        ..Carrier::default()
+    });
     is_present(carrier.trace_id).then_some(carrier)
 }
 
@@ -109,41 +122,68 @@ fn split_header(value: &[u8]) -> Option<Carrier<'_>> {
     if value.len() < 32 || value.len() > 4 * MAX_ID_BYTES {
         return None;
     }
-    let find_member = |name| value.split(|&byte| byte == b';').find_map(|part| part.strip_prefix(name));
+    let find_member = |name| {
+        value
+            .split(|&byte| byte == b';')
+            .find_map(|part| part.strip_prefix(name))
+    };
     if let Some(trace_id) = find_member(b"Root=".as_slice()) {
-        return Some(Carrier { trace_id, span_id: None, parent_span_id: find_member(b"Parent=") });
+        return Some(Carrier {
+            trace_id,
+            span_id: None,
+            parent_span_id: find_member(b"Parent="),
+        });
     }
     if value.starts_with(b"projects/") {
         let trace_id = value.rsplit(|&byte| byte == b'/').next()?;
-        return Some(Carrier { trace_id, ..Carrier::default() });
+        return Some(Carrier {
+            trace_id,
+            ..Carrier::default()
+        });
     }
     let mut parts = value.split(|byte| matches!(byte, b'-' | b':' | b'/' | b'%'));
-    let (trace_id, span_id, parent_span_id) = match std::array::from_fn(|_| parts.next().unwrap_or(b"")) {
+    let (trace_id, span_id, parent_span_id) = match std::array::from_fn(|_| {
+        parts.next().unwrap_or(b"")
+    }) {
         // W3C: the span is the caller's.
         [[_, _], trace, caller, [_, _]] if is_hex_id(trace) && is_hex_id(caller) => {
             (trace, None, Some(caller))
         }
         // Jaeger's clients may leave out leading zeros.
         [trace, span, parent, [_] | [_, _]]
-            if value.get(trace.len()) == Some(&b':') && is_unpadded_id(trace) && is_unpadded_id(span) =>
+            if value.get(trace.len()) == Some(&b':')
+                && is_unpadded_id(trace)
+                && is_unpadded_id(span) =>
         {
             (trace, Some(span), Some(parent))
         }
         // They URL-encode the colons in HTTP headers.
-        [trace, [b'3', b'A', span @ ..], [b'3', b'A', parent @ ..], [b'3', b'A', ..]]
-            if value.get(trace.len()) == Some(&b'%') && is_unpadded_id(trace) && is_unpadded_id(span) =>
+        [
+            trace,
+            [b'3', b'A', span @ ..],
+            [b'3', b'A', parent @ ..],
+            [b'3', b'A', ..],
+        ] if value.get(trace.len()) == Some(&b'%')
+            && is_unpadded_id(trace)
+            && is_unpadded_id(span) =>
         {
             (trace, Some(span), Some(parent))
         }
         // B3 has the sampling flag before the parent.
-        [trace, span, _, parent] if is_hex_id(trace) && span.len() == 16 && is_hex_id(span) => {
-            (trace, Some(span), Some(parent).filter(|parent| is_hex_id(parent)))
-        }
+        [trace, span, _, parent] if is_hex_id(trace) && span.len() == 16 && is_hex_id(span) => (
+            trace,
+            Some(span),
+            Some(parent).filter(|parent| is_hex_id(parent)),
+        ),
         // Google's `X-Cloud-Trace-Context`.
         [trace, ..] if is_hex_id(trace) && value.get(32) == Some(&b'/') => (trace, None, None),
         _ => return None,
     };
-    Some(Carrier { trace_id, span_id, parent_span_id })
+    Some(Carrier {
+        trace_id,
+        span_id,
+        parent_span_id,
+    })
 }
 
 /// Whether `text` is a 64-bit or 128-bit ID in hex that may lack a few leading zeros.
@@ -168,16 +208,24 @@ pub(crate) fn is_present(id: &[u8]) -> bool {
         "ignored_trace",
     ];
     id.len() <= MAX_ID_BYTES
-        && strip_hex_prefix(id).iter().any(|&byte| byte != b'0' && !byte.is_ascii_punctuation())
+        && strip_hex_prefix(id)
+            .iter()
+            .any(|&byte| byte != b'0' && !byte.is_ascii_punctuation())
         && !matches!(id, [b'%' | b'$', ..])
-        && !PLACEHOLDERS.iter().any(|placeholder| id.eq_ignore_ascii_case(placeholder.as_bytes()))
+        && !PLACEHOLDERS
+            .iter()
+            .any(|placeholder| id.eq_ignore_ascii_case(placeholder.as_bytes()))
 }
 
 /// The display spelling of a trace or span ID: hex digits in lower case, and W3C's form for X-Ray's and for
 /// `0x`. `None` for a placeholder.
 #[inline(always)]
 pub(crate) fn spell_id<'a>(id: &'a [u8], arena: &'a Bump) -> Option<&'a [u8]> {
-    if is_canonical(id) { Some(id) } else { spell_unusual_id(id, arena) }
+    if is_canonical(id) {
+        Some(id)
+    } else {
+        spell_unusual_id(id, arena)
+    }
 }
 
 fn spell_unusual_id<'a>(id: &'a [u8], arena: &'a Bump) -> Option<&'a [u8]> {
@@ -203,7 +251,9 @@ fn spell_unusual_id<'a>(id: &'a [u8], arena: &'a Bump) -> Option<&'a [u8]> {
 
 /// Whether `text` has the form `8-4-4-4-12` in hex.
 pub(crate) fn is_uuid(text: &[u8]) -> bool {
-    text.len() == 36 && [8, 13, 18, 23].iter().all(|&index| text[index] == b'-') && is_hex_with_dashes(text)
+    text.len() == 36
+        && [8, 13, 18, 23].iter().all(|&index| text[index] == b'-')
+        && is_hex_with_dashes(text)
 }
 
 /// Whether `text` is a 64-bit or 128-bit ID in hex.

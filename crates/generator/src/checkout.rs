@@ -39,10 +39,12 @@ impl Scenario {
         let mut builder = FlowBuilder::new(config);
         let gateway = builder.open_gateway_span("POST", ROUTE);
         let checkout = builder.open_span(PoolId::Service(CHECKOUT), Some(gateway));
-        let started = Template::new(Info, "checkout started for order ").with_argument(self.get_order(), "");
+        let started =
+            Template::new(Info, "checkout started for order ").with_argument(self.get_order(), "");
         builder.add_opening_line(checkout, started.with_field("tenant", Value::Tenant));
         builder.add_callees(CHECKOUT, checkout);
-        let validated = Template::new(Debug, "cart validated").with_field("item_count", Value::Count(12));
+        let validated =
+            Template::new(Debug, "cart validated").with_field("item_count", Value::Count(12));
         builder.add_detail_line(checkout, validated.with_field("user", Value::User));
         self.add_reservation(&mut builder, checkout);
         if self.is_wide {
@@ -64,7 +66,12 @@ impl Scenario {
             (_, true) => (Template::new(Error, "checkout failed"), 502),
             _ => (Template::new(Info, "checkout completed"), 200),
         };
-        builder.add_line(checkout, result.with_field("tenant", Value::Tenant).with_status(status));
+        builder.add_line(
+            checkout,
+            result
+                .with_field("tenant", Value::Tenant)
+                .with_status(status),
+        );
         builder.close_gateway_span(gateway, ROUTE, status);
         builder.finish(schedule, Tracing::PerRequest)
     }
@@ -78,15 +85,23 @@ impl Scenario {
 
     fn add_reservation(self, builder: &mut FlowBuilder, checkout: usize) {
         let is_slow = self.incident == Some(Incident::SlowRelease);
-        let pool = if is_slow { PoolId::Canary } else { PoolId::Service(INVENTORY) };
+        let pool = if is_slow {
+            PoolId::Canary
+        } else {
+            PoolId::Service(INVENTORY)
+        };
         let span = builder.open_span(pool, Some(checkout));
         let opening = Template::new(Info, "reserving stock").with_field("depot", Value::Count(40));
         builder.add_opening_line(span, opening.with_field("weight_kg", Value::Count(24_000)));
         if is_slow {
-            builder.add_line(span, Template::new(Warn, "index stock_by_depot not found, scanning the table"));
+            builder.add_line(
+                span,
+                Template::new(Warn, "index stock_by_depot not found, scanning the table"),
+            );
             builder.work += TABLE_SCAN_LATENCY;
         } else {
-            let detail = Template::new(Debug, "locked ").with_argument(Value::Count(30), " pallet positions");
+            let detail = Template::new(Debug, "locked ")
+                .with_argument(Value::Count(30), " pallet positions");
             builder.add_detail_line(span, detail.with_field("sku", Value::Count(50_000)));
         }
         let result = match self.incident {
@@ -108,11 +123,11 @@ impl Scenario {
         };
         for attempt in 1..=self.retry_count + 1 {
             let span = builder.open_span(PoolId::Service(PAYMENT), Some(checkout));
-            let opening =
-                Template::new(Info, "charging card").with_field("amount_cents", Value::Count(900_000));
+            let opening = Template::new(Info, "charging card")
+                .with_field("amount_cents", Value::Count(900_000));
             builder.add_opening_line(span, opening.with_field("currency", Value::Text("EUR")));
-            let detail =
-                Template::new(Debug, "calling the payment provider").with_field("provider", provider);
+            let detail = Template::new(Debug, "calling the payment provider")
+                .with_field("provider", provider);
             builder.add_detail_line(span, detail);
             builder.work += PROVIDER_LATENCY;
             if attempt <= self.retry_count {
@@ -121,11 +136,15 @@ impl Scenario {
                 builder.add_line(span, retry.with_field("provider", provider));
                 builder.backoff_count += 1;
             } else if self.is_charge_failing {
-                let failure = Template::new(Error, "charge failed").with_field("provider", provider);
+                let failure =
+                    Template::new(Error, "charge failed").with_field("provider", provider);
                 builder.add_line(span, failure.with_status(504));
             } else {
                 builder.add_callees(PAYMENT, span);
-                builder.add_line(span, Template::new(Info, "charge authorized").with_status(200));
+                builder.add_line(
+                    span,
+                    Template::new(Info, "charge authorized").with_status(200),
+                );
             }
         }
     }
@@ -143,6 +162,9 @@ fn add_fan_out(builder: &mut FlowBuilder, checkout: usize, group_count: usize) {
             span,
             Template::new(Debug, "holding ").with_argument(Value::Count(30), " slots"),
         );
-        builder.add_line(span, Template::new(Info, "consolidation hold placed").with_status(200));
+        builder.add_line(
+            span,
+            Template::new(Info, "consolidation hold placed").with_status(200),
+        );
     }
 }

@@ -82,9 +82,16 @@ impl FleetConfig {
             ("nodes", self.node_count as f64, 1.0..=10_000.0),
             ("gigabytes-per-day", self.gigabytes_per_day, 0.0..=1_000.0),
             ("failure-scale", self.failure_scale, 0.0..=10_000.0),
-            ("clock-skew-ms", f64::from(self.clock_skew_ms), 0.0..=3_600_000.0),
+            (
+                "clock-skew-ms",
+                f64::from(self.clock_skew_ms),
+                0.0..=3_600_000.0,
+            ),
         ];
-        match parameters.into_iter().find(|(_, value, range)| !range.contains(value)) {
+        match parameters
+            .into_iter()
+            .find(|(_, value, range)| !range.contains(value))
+        {
             None => Ok(()),
             Some((name, value, range)) => Err(GeneratorError::InvalidConfig(format!(
                 "{name} is {value}, but must be from {} to {}",

@@ -30,9 +30,17 @@ impl<'a> StreamCursor<'a> {
         let mut next_second = i64::MAX;
         for (flow_index, flow) in fleet.flows.iter().enumerate() {
             for (span_index, span) in flow.spans.iter().enumerate() {
-                if let Ok(replica) = fleet.pools[span.pool.get_index()].streams.binary_search(&stream) {
-                    subscriptions.push(Subscription { flow: flow_index, span: span_index, replica });
-                    next_second = next_second.min(fleet.list_start_seconds(flow_index, since..since).start);
+                if let Ok(replica) = fleet.pools[span.pool.get_index()]
+                    .streams
+                    .binary_search(&stream)
+                {
+                    subscriptions.push(Subscription {
+                        flow: flow_index,
+                        span: span_index,
+                        replica,
+                    });
+                    next_second =
+                        next_second.min(fleet.list_start_seconds(flow_index, since..since).start);
                 }
             }
         }
@@ -53,8 +61,14 @@ impl<'a> StreamCursor<'a> {
         loop {
             // No later request can log before this time.
             let horizon = self.next_second * SECOND + clock_offset;
-            let due_count = self.pending.partition_point(|event| event.clock_time < horizon.min(until));
-            for event in self.pending.drain(..due_count).filter(|event| event.clock_time >= self.since) {
+            let due_count = self
+                .pending
+                .partition_point(|event| event.clock_time < horizon.min(until));
+            for event in self
+                .pending
+                .drain(..due_count)
+                .filter(|event| event.clock_time >= self.since)
+            {
                 self.renderer.append_event(&event, output);
             }
             if horizon >= until {
@@ -72,15 +86,18 @@ impl<'a> StreamCursor<'a> {
             }
             let span = &self.fleet.flows[subscription.flow].spans[subscription.span];
             let pool = &self.fleet.pools[span.pool.get_index()];
-            let assignment =
-                Assignment::new(pool, batch.get_assignment_key(subscription.span), batch.request_count);
+            let assignment = Assignment::new(
+                pool,
+                batch.get_assignment_key(subscription.span),
+                batch.request_count,
+            );
             for index in assignment.list_requests(subscription.replica) {
                 let request = batch.get_request(index);
                 let timing = request.get_timing();
-                let events = span
-                    .lines
-                    .iter()
-                    .map(|&line| self.fleet.create_event(&request, &timing, line, self.stream));
+                let events = span.lines.iter().map(|&line| {
+                    self.fleet
+                        .create_event(&request, &timing, line, self.stream)
+                });
                 self.pending.extend(events);
             }
         }

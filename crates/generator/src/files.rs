@@ -26,7 +26,11 @@ pub struct Rotation {
 
 impl Default for Rotation {
     fn default() -> Rotation {
-        Rotation { interval_seconds: 3_600, plain_file_count: 1, gzip_level: 6 }
+        Rotation {
+            interval_seconds: 3_600,
+            plain_file_count: 1,
+            gzip_level: 6,
+        }
     }
 }
 
@@ -54,7 +58,12 @@ pub fn get_current_time() -> Micros {
 impl<'a> LogWriter<'a> {
     /// A writer for all nodes, with hourly rotation.
     pub fn new(fleet: &'a Fleet, directory: &'a Path) -> LogWriter<'a> {
-        LogWriter { fleet, directory, nodes: 0..fleet.nodes.len(), rotation: Rotation::default() }
+        LogWriter {
+            fleet,
+            directory,
+            nodes: 0..fleet.nodes.len(),
+            rotation: Rotation::default(),
+        }
     }
 
     /// Writes the events with a clock time in `window`, and a [`Manifest`]. Returns the uncompressed size.
@@ -62,7 +71,8 @@ impl<'a> LogWriter<'a> {
         self.validate(&window)?;
         for node in &self.fleet.nodes[self.nodes.clone()] {
             let node_directory = self.directory.join(&node.name);
-            fs::create_dir_all(&node_directory).map_err(GeneratorError::with_path(&node_directory))?;
+            fs::create_dir_all(&node_directory)
+                .map_err(GeneratorError::with_path(&node_directory))?;
         }
         let periods = self.get_period(window.start)..=self.get_period(window.end - 1);
         let files: Vec<(usize, i64)> = self
@@ -74,8 +84,13 @@ impl<'a> LogWriter<'a> {
             .with_max_len(1)
             .map(|(stream, period)| self.write_history_file(stream, period, &window))
             .sum::<Result<u64, GeneratorError>>()?;
-        Manifest { config: self.fleet.config.clone(), since: window.start, until: window.end, byte_count }
-            .save(self.directory)?;
+        Manifest {
+            config: self.fleet.config.clone(),
+            since: window.start,
+            until: window.end,
+            byte_count,
+        }
+        .save(self.directory)?;
         Ok(byte_count)
     }
 
@@ -85,7 +100,10 @@ impl<'a> LogWriter<'a> {
         self.validate(&(since - 1..since))?;
         let open_stream = |stream| {
             let path = self.get_path(stream, None, false);
-            let file = File::options().append(true).open(&path).map_err(GeneratorError::with_path(&path))?;
+            let file = File::options()
+                .append(true)
+                .open(&path)
+                .map_err(GeneratorError::with_path(&path))?;
             Ok(LiveStream {
                 stream,
                 cursor: StreamCursor::new(self.fleet, stream, since),
@@ -93,11 +111,16 @@ impl<'a> LogWriter<'a> {
                 position: since,
             })
         };
-        let mut streams = self.list_streams().map(open_stream).collect::<Result<Vec<_>, GeneratorError>>()?;
+        let mut streams = self
+            .list_streams()
+            .map(open_stream)
+            .collect::<Result<Vec<_>, GeneratorError>>()?;
         let (rotation_sender, rotations) = std::sync::mpsc::channel();
         std::thread::scope(|scope| {
             let compressor = scope.spawn(|| {
-                rotations.into_iter().try_for_each(|(stream, period)| self.compress(stream, period))
+                rotations
+                    .into_iter()
+                    .try_for_each(|(stream, period)| self.compress(stream, period))
             });
             let rotation_sender = rotation_sender;
             let mut buffer = Vec::new();
@@ -108,8 +131,10 @@ impl<'a> LogWriter<'a> {
                         + self.fleet.nodes[self.fleet.streams[live.stream].node].clock_offset;
                     if let Some(period) = self.advance(live, clock_time, &mut buffer)? {
                         // A failed send means that the compressor has ended, and `join` returns its error.
-                        let _ = rotation_sender
-                            .send((live.stream, period - i64::from(self.rotation.plain_file_count)));
+                        let _ = rotation_sender.send((
+                            live.stream,
+                            period - i64::from(self.rotation.plain_file_count),
+                        ));
                     }
                     has_backlog |= live.position < clock_time;
                 }
@@ -125,13 +150,19 @@ impl<'a> LogWriter<'a> {
     fn validate(&self, window: &Range<Micros>) -> Result<(), GeneratorError> {
         let node_count = self.fleet.nodes.len();
         let message = if self.nodes.is_empty() || self.nodes.end > node_count {
-            format!("the node indexes {:?} are not a non-empty part of 0..{node_count}", self.nodes)
+            format!(
+                "the node indexes {:?} are not a non-empty part of 0..{node_count}",
+                self.nodes
+            )
         } else if window.is_empty() || window.start < 0 || window.end > MAX_TIME {
             "the history must start before it ends, and lie in the years 1970 to 2199".to_owned()
         } else if self.rotation.interval_seconds == 0 {
             "the rotation interval must be at least 1 s".to_owned()
         } else if self.rotation.gzip_level > 9 {
-            format!("the gzip level is {}, but must be at most 9", self.rotation.gzip_level)
+            format!(
+                "the gzip level is {}, but must be at most 9",
+                self.rotation.gzip_level
+            )
         } else {
             return Ok(());
         };
@@ -139,7 +170,9 @@ impl<'a> LogWriter<'a> {
     }
 
     fn list_streams(&self) -> impl Iterator<Item = usize> {
-        self.fleet.nodes[self.nodes.clone()].iter().flat_map(|node| node.streams.iter().copied())
+        self.fleet.nodes[self.nodes.clone()]
+            .iter()
+            .flat_map(|node| node.streams.iter().copied())
     }
 
     /// The number of the rotation interval that holds `time`.
@@ -154,8 +187,9 @@ impl<'a> LogWriter<'a> {
     /// The path of the rotated file of `period`, or else of the current file.
     fn get_path(&self, stream: usize, period: Option<i64>, is_compressed: bool) -> PathBuf {
         let stream = &self.fleet.streams[stream];
-        let suffix =
-            period.map_or(String::new(), |period| format!("-{}", self.get_period_start(period + 1) / SECOND));
+        let suffix = period.map_or(String::new(), |period| {
+            format!("-{}", self.get_period_start(period + 1) / SECOND)
+        });
         let extension = if is_compressed { ".gz" } else { "" };
         self.directory
             .join(&self.fleet.nodes[stream.node].name)
@@ -218,15 +252,21 @@ impl<'a> LogWriter<'a> {
         if clock_time <= live.position {
             return Ok(None);
         }
-        let get_error = |cause| GeneratorError::Io { path: self.get_path(live.stream, None, false), cause };
+        let get_error = |cause| GeneratorError::Io {
+            path: self.get_path(live.stream, None, false),
+            cause,
+        };
         let period = self.get_period(live.position);
         let rotated_period = (live.position == self.get_period_start(period)).then_some(period - 1);
         if rotated_period.is_some() {
             let path = self.get_path(live.stream, None, false);
-            fs::rename(&path, self.get_path(live.stream, rotated_period, false)).map_err(get_error)?;
+            fs::rename(&path, self.get_path(live.stream, rotated_period, false))
+                .map_err(get_error)?;
             live.file = File::create_new(&path).map_err(get_error)?;
         }
-        live.position = clock_time.min(live.position + SECOND).min(self.get_period_start(period + 1));
+        live.position = clock_time
+            .min(live.position + SECOND)
+            .min(self.get_period_start(period + 1));
         buffer.clear();
         live.cursor.append_until(live.position, buffer);
         live.file.write_all(buffer).map_err(get_error)?;

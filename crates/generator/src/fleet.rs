@@ -41,11 +41,27 @@ impl Fleet {
         let pools = build_pools(config.seed, &nodes, &streams);
         let mut order_offsets = vec![0];
         for (index, flow) in flows.iter().enumerate() {
-            let has_order = flow.lines.iter().any(|line| line.template.has_value(Value::Order));
-            order_offsets
-                .push(order_offsets[index] + if has_order { flow.schedule.get_max_batch_size() } else { 0 });
+            let has_order = flow
+                .lines
+                .iter()
+                .any(|line| line.template.has_value(Value::Order));
+            order_offsets.push(
+                order_offsets[index]
+                    + if has_order {
+                        flow.schedule.get_max_batch_size()
+                    } else {
+                        0
+                    },
+            );
         }
-        Ok(Fleet { config, nodes, streams, flows, pools, order_offsets })
+        Ok(Fleet {
+            config,
+            nodes,
+            streams,
+            flows,
+            pools,
+            order_offsets,
+        })
     }
 
     pub(crate) fn get_batch(&self, flow: usize, second: i64) -> Batch {
@@ -60,7 +76,11 @@ impl Fleet {
     }
 
     /// The requests of `flow` that start in `second` since the Unix epoch.
-    pub fn list_requests(&self, flow: usize, second: i64) -> impl ExactSizeIterator<Item = Request> + use<> {
+    pub fn list_requests(
+        &self,
+        flow: usize,
+        second: i64,
+    ) -> impl ExactSizeIterator<Item = Request> + use<> {
         let batch = self.get_batch(flow, second);
         (0..batch.request_count).map(move |index| batch.get_request(index))
     }
@@ -87,7 +107,9 @@ impl Fleet {
     pub fn list_services(&self, flow: usize, line: usize) -> impl Iterator<Item = &'static str> {
         let flow = &self.flows[flow];
         let pool = &self.pools[flow.spans[flow.lines[line].span].pool.get_index()];
-        pool.streams.iter().map(|&stream| self.streams[stream].service)
+        pool.streams
+            .iter()
+            .map(|&stream| self.streams[stream].service)
     }
 
     /// The event that `request` logs for `line` of its flow.
@@ -115,7 +137,12 @@ impl Fleet {
     ) -> Event {
         let clock_offset = self.nodes[self.streams[stream].node].clock_offset;
         let clock_time = timing.get_true_time(self.get_flow(request), line) + clock_offset;
-        Event { clock_time, request: *request, line: line as u32, stream: stream as u32 }
+        Event {
+            clock_time,
+            request: *request,
+            line: line as u32,
+            stream: stream as u32,
+        }
     }
 
     pub fn get_stream(&self, event: &Event) -> &Stream {
@@ -124,6 +151,9 @@ impl Fleet {
 
     /// The timestamp as the log spells it.
     pub fn get_logged_time(&self, event: &Event) -> Micros {
-        event.clock_time - event.clock_time.rem_euclid(self.get_stream(event).format.get_resolution())
+        event.clock_time
+            - event
+                .clock_time
+                .rem_euclid(self.get_stream(event).format.get_resolution())
     }
 }

@@ -85,11 +85,21 @@ pub(crate) fn has_all_services(config: &FleetConfig) -> bool {
 
 impl FlowBuilder<'_> {
     pub fn new(config: &FleetConfig) -> FlowBuilder<'_> {
-        FlowBuilder { config, spans: Vec::new(), lines: Vec::new(), work: 0, backoff_count: 0 }
+        FlowBuilder {
+            config,
+            spans: Vec::new(),
+            lines: Vec::new(),
+            work: 0,
+            backoff_count: 0,
+        }
     }
 
     pub fn open_span(&mut self, pool: PoolId, parent: Option<usize>) -> usize {
-        self.spans.push(Span { parent, pool, lines: Vec::new() });
+        self.spans.push(Span {
+            parent,
+            pool,
+            lines: Vec::new(),
+        });
         self.spans.len() - 1
     }
 
@@ -99,7 +109,12 @@ impl FlowBuilder<'_> {
             template = template.with_field("payload", Value::Payload);
         }
         self.spans[span].lines.push(self.lines.len());
-        self.lines.push(Line { span, template, work: self.work, backoff_count: self.backoff_count });
+        self.lines.push(Line {
+            span,
+            template,
+            work: self.work,
+            backoff_count: self.backoff_count,
+        });
         self.work += LINE_INTERVAL;
     }
 
@@ -113,7 +128,10 @@ impl FlowBuilder<'_> {
     /// Adds a line that variants may drop or replace.
     pub fn add_detail_line(&mut self, span: usize, template: Template) {
         if self.config.has_variant(Variant::ManyTemplates) {
-            self.add_opening_line(span, Template::new(Level::Info, "").with_argument(Value::Sentence, ""));
+            self.add_opening_line(
+                span,
+                Template::new(Level::Info, "").with_argument(Value::Sentence, ""),
+            );
         } else {
             self.add_opening_line(span, template);
         }
@@ -140,7 +158,12 @@ impl FlowBuilder<'_> {
             500.. => Template::new(Level::Error, "request failed"),
             _ => Template::new(Level::Info, "request completed"),
         };
-        self.add_line(span, template.with_field("route", Value::Text(route)).with_status(status));
+        self.add_line(
+            span,
+            template
+                .with_field("route", Value::Text(route))
+                .with_status(status),
+        );
     }
 
     /// Adds a successful call to each callee of `service`, if the fleet runs them.
@@ -164,7 +187,10 @@ impl FlowBuilder<'_> {
         if is_failing {
             self.add_line(
                 span,
-                Template::new(Level::Warn, format!("retrying {subject} query after connection reset")),
+                Template::new(
+                    Level::Warn,
+                    format!("retrying {subject} query after connection reset"),
+                ),
             );
             self.backoff_count += 1;
             self.add_line(
@@ -176,11 +202,19 @@ impl FlowBuilder<'_> {
                 .with_argument(Value::Count(200), " rows")
                 .with_field("shard", Value::Count(64));
             self.add_detail_line(span, detail);
-            self.add_line(span, Template::new(Level::Info, format!("{subject} served")).with_status(200));
+            self.add_line(
+                span,
+                Template::new(Level::Info, format!("{subject} served")).with_status(200),
+            );
         }
     }
 
     pub fn finish(self, schedule: Schedule, tracing: Tracing) -> Flow {
-        Flow { spans: self.spans, lines: self.lines, schedule, tracing }
+        Flow {
+            spans: self.spans,
+            lines: self.lines,
+            schedule,
+            tracing,
+        }
     }
 }

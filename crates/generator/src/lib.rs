@@ -62,11 +62,17 @@ pub enum GeneratorError {
     #[error("{0}")]
     InvalidConfig(String),
     #[error("{}: {cause}", path.display())]
-    Io { path: std::path::PathBuf, cause: std::io::Error },
+    Io {
+        path: std::path::PathBuf,
+        cause: std::io::Error,
+    },
 }
 
 impl GeneratorError {
     fn with_path(path: &std::path::Path) -> impl Fn(std::io::Error) -> GeneratorError {
-        move |cause| GeneratorError::Io { path: path.to_owned(), cause }
+        move |cause| GeneratorError::Io {
+            path: path.to_owned(),
+            cause,
+        }
     }
 }

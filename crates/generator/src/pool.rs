@@ -43,14 +43,28 @@ pub struct Pool {
 
 pub fn build_pools(seed: u64, nodes: &[Node], streams: &[Stream]) -> Vec<Pool> {
     let select = |is_member: &dyn Fn(&Stream) -> bool| {
-        Pool::new(seed, (0..streams.len()).filter(|&index| is_member(&streams[index])).collect())
+        Pool::new(
+            seed,
+            (0..streams.len())
+                .filter(|&index| is_member(&streams[index]))
+                .collect(),
+        )
     };
-    let mut pools: Vec<Pool> =
-        SERVICES.iter().map(|service| select(&|stream| stream.service == service.name)).collect();
+    let mut pools: Vec<Pool> = SERVICES
+        .iter()
+        .map(|service| select(&|stream| stream.service == service.name))
+        .collect();
     pools.push(select(&|stream| stream.is_canary));
     let group_count = count_node_groups(nodes.len());
     pools.extend((0..group_count).map(|group| {
-        Pool::new(seed, nodes[group..].iter().step_by(group_count).map(|node| node.streams[0]).collect())
+        Pool::new(
+            seed,
+            nodes[group..]
+                .iter()
+                .step_by(group_count)
+                .map(|node| node.streams[0])
+                .collect(),
+        )
     }));
     pools
 }
@@ -62,7 +76,8 @@ impl Pool {
         let mut total_weight = 0;
         let mut bounds = vec![0];
         for &stream in &streams {
-            total_weight += (1_000.0 + 100.0 * scale_to_signed_unit(mix_hash(!seed, stream as u64))) as u64;
+            total_weight +=
+                (1_000.0 + 100.0 * scale_to_signed_unit(mix_hash(!seed, stream as u64))) as u64;
             bounds.push(total_weight);
         }
         for bound in &mut bounds[1..] {
@@ -107,15 +122,21 @@ impl Assignment<'_> {
 
     /// The indexes of the requests that go to the pool's `replica`.
     pub fn list_requests(&self, replica: usize) -> impl Iterator<Item = u32> {
-        let positions =
-            self.get_position(self.pool.bounds[replica])..self.get_position(self.pool.bounds[replica + 1]);
-        positions.map(|position| ((position * self.multiplier + self.increment) % self.request_count) as u32)
+        let positions = self.get_position(self.pool.bounds[replica])
+            ..self.get_position(self.pool.bounds[replica + 1]);
+        positions.map(|position| {
+            ((position * self.multiplier + self.increment) % self.request_count) as u32
+        })
     }
 
     pub fn find_stream(&self, request_index: u32) -> usize {
         let shifted = u64::from(request_index) + self.request_count - self.increment;
         let position = shifted * self.inverse % self.request_count;
-        self.pool.streams[self.pool.bounds.partition_point(|&bound| self.get_position(bound) <= position) - 1]
+        self.pool.streams[self
+            .pool
+            .bounds
+            .partition_point(|&bound| self.get_position(bound) <= position)
+            - 1]
     }
 }
 
@@ -126,7 +147,8 @@ fn invert_modulo(value: u64, modulus: u64) -> Option<u64> {
     while next_remainder != 0 {
         let quotient = remainder / next_remainder;
         (remainder, next_remainder) = (next_remainder, remainder - quotient * next_remainder);
-        (coefficient, next_coefficient) = (next_coefficient, coefficient - quotient * next_coefficient);
+        (coefficient, next_coefficient) =
+            (next_coefficient, coefficient - quotient * next_coefficient);
     }
     (remainder == 1).then(|| coefficient.rem_euclid(modulus as i64) as u64)
 }

@@ -15,16 +15,35 @@ struct Syntax {
     quote: &'static str,
 }
 
-const JSON: Syntax = Syntax { separator: ",\"", assignment: "\":", word_quote: "\"", quote: "\"" };
-const LOGFMT: Syntax = Syntax { separator: " ", assignment: "=", word_quote: "", quote: "\"" };
-const ESCAPED_LOGFMT: Syntax = Syntax { quote: "\\\"", ..LOGFMT };
+const JSON: Syntax = Syntax {
+    separator: ",\"",
+    assignment: "\":",
+    word_quote: "\"",
+    quote: "\"",
+};
+const LOGFMT: Syntax = Syntax {
+    separator: " ",
+    assignment: "=",
+    word_quote: "",
+    quote: "\"",
+};
+const ESCAPED_LOGFMT: Syntax = Syntax {
+    quote: "\\\"",
+    ..LOGFMT
+};
 
 /// The keys for the service, host, trace ID, span ID and parent span ID. An empty key omits its field.
 type ContextKeys = [&'static str; 5];
 
 const PLAIN_KEYS: ContextKeys = ["service", "host", "trace_id", "span_id", "parent_span_id"];
 const PINO_KEYS: ContextKeys = ["service", "hostname", "traceId", "spanId", "parentSpanId"];
-const ECS_KEYS: ContextKeys = ["service.name", "host.name", "trace.id", "span.id", "parent.id"];
+const ECS_KEYS: ContextKeys = [
+    "service.name",
+    "host.name",
+    "trace.id",
+    "span.id",
+    "parent.id",
+];
 const TEXT_KEYS: ContextKeys = ["", "", "trace_id", "span_id", "parent_span_id"];
 const DOCKER_KEYS: ContextKeys = ["", "", "trace_id", "span_id", ""];
 const SHORT_KEYS: ContextKeys = ["", "", "trace_id", "", ""];
@@ -44,7 +63,11 @@ pub struct Renderer<'a> {
 
 impl<'a> Renderer<'a> {
     pub fn new(fleet: &'a Fleet) -> Renderer<'a> {
-        Renderer { fleet, cached_second: i64::MIN, cached_prefix: String::new() }
+        Renderer {
+            fleet,
+            cached_second: i64::MIN,
+            cached_prefix: String::new(),
+        }
     }
 
     /// Appends the event's exact bytes and a newline.
@@ -60,7 +83,14 @@ impl<'a> Renderer<'a> {
                 output.push(b'}');
             }
             LogFormat::Pino => {
-                append_texts(["{\"level\":", ["20", "30", "40", "50"][level as usize], ",\"time\":"], output);
+                append_texts(
+                    [
+                        "{\"level\":",
+                        ["20", "30", "40", "50"][level as usize],
+                        ",\"time\":",
+                    ],
+                    output,
+                );
                 append_number(event.clock_time.div_euclid(1_000), output);
                 self.append_pairs(event, &JSON, &PINO_KEYS, "msg", output);
                 output.push(b'}');
@@ -74,7 +104,11 @@ impl<'a> Renderer<'a> {
             LogFormat::Logfmt | LogFormat::ShortLogfmt => {
                 self.append_time("time=", event, output);
                 append_texts([" level=", level_name], output);
-                let keys = if stream.format == LogFormat::Logfmt { &PLAIN_KEYS } else { &SHORT_KEYS };
+                let keys = if stream.format == LogFormat::Logfmt {
+                    &PLAIN_KEYS
+                } else {
+                    &SHORT_KEYS
+                };
                 self.append_pairs(event, &LOGFMT, keys, "msg", output);
             }
             LogFormat::Docker => {
@@ -97,7 +131,11 @@ impl<'a> Renderer<'a> {
         let level = self.get_template(event).level;
         self.append_time("", event, output);
         append_texts(
-            [" ", ["DEBUG", " INFO", " WARN", "ERROR"][level as usize], " [http-nio-8080-exec-"],
+            [
+                " ",
+                ["DEBUG", " INFO", " WARN", "ERROR"][level as usize],
+                " [http-nio-8080-exec-",
+            ],
             output,
         );
         append_number(1 + event.request.index % 32, output);
@@ -113,15 +151,25 @@ impl<'a> Renderer<'a> {
     fn append_time(&mut self, prefix: &str, event: &Event, output: &mut Vec<u8>) {
         let second = event.clock_time.div_euclid(SECOND);
         if second != self.cached_second {
-            let timestamp = Timestamp::from_second(second).expect("LogWriter validates the time range");
+            let timestamp =
+                Timestamp::from_second(second).expect("LogWriter validates the time range");
             self.cached_prefix = timestamp.strftime("%Y-%m-%dT%H:%M:%S.").to_string();
             self.cached_second = second;
         }
         // The leading 1 pads the fraction with zeros.
         let padded: Micros = SECOND + event.clock_time.rem_euclid(SECOND);
-        let digit_count = if self.fleet.get_stream(event).format.get_resolution() == 1 { 6 } else { 3 };
+        let digit_count = if self.fleet.get_stream(event).format.get_resolution() == 1 {
+            6
+        } else {
+            3
+        };
         append_texts(
-            [prefix, &self.cached_prefix, &itoa::Buffer::new().format(padded)[1..=digit_count], "Z"],
+            [
+                prefix,
+                &self.cached_prefix,
+                &itoa::Buffer::new().format(padded)[1..=digit_count],
+                "Z",
+            ],
             output,
         );
     }
@@ -136,18 +184,35 @@ impl<'a> Renderer<'a> {
         output: &mut Vec<u8>,
     ) {
         self.append_context(event, syntax, keys, output);
-        append_texts([syntax.separator, message_key, syntax.assignment, syntax.quote], output);
+        append_texts(
+            [
+                syntax.separator,
+                message_key,
+                syntax.assignment,
+                syntax.quote,
+            ],
+            output,
+        );
         self.append_message(event, output);
         append_texts([syntax.quote], output);
         self.append_fields(event, syntax, output);
     }
 
     #[inline(always)]
-    fn append_context(&self, event: &Event, syntax: &Syntax, keys: &ContextKeys, output: &mut Vec<u8>) {
+    fn append_context(
+        &self,
+        event: &Event,
+        syntax: &Syntax,
+        keys: &ContextKeys,
+        output: &mut Vec<u8>,
+    ) {
         let [service_key, host_key, trace_key, span_key, parent_key] = *keys;
         let mut append_pair = |key: &str, value: &[u8]| {
             if !key.is_empty() {
-                append_texts([syntax.separator, key, syntax.assignment, syntax.word_quote], output);
+                append_texts(
+                    [syntax.separator, key, syntax.assignment, syntax.word_quote],
+                    output,
+                );
                 output.extend_from_slice(value);
                 append_texts([syntax.word_quote], output);
             }
@@ -155,12 +220,18 @@ impl<'a> Renderer<'a> {
         let stream = self.fleet.get_stream(event);
         append_pair(service_key, stream.service.as_bytes());
         append_pair(host_key, self.fleet.nodes[stream.node].name.as_bytes());
-        let Some(trace_id) = self.fleet.get_trace_id(&event.request) else { return };
+        let Some(trace_id) = self.fleet.get_trace_id(&event.request) else {
+            return;
+        };
         let flow = self.fleet.get_flow(&event.request);
         let span = flow.lines[event.line as usize].span;
         append_pair(
             trace_key,
-            [encode_hex((trace_id >> 64) as u64), encode_hex(trace_id as u64)].as_flattened(),
+            [
+                encode_hex((trace_id >> 64) as u64),
+                encode_hex(trace_id as u64),
+            ]
+            .as_flattened(),
         );
         append_pair(span_key, &encode_hex(event.request.get_span_id(span)));
         if let Some(parent) = flow.spans[span].parent {

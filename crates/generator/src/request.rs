@@ -61,22 +61,31 @@ impl Batch {
         let vary = |per_second: f64| {
             let by_minute = scale_to_signed_unit(mix_hash(!flow_key, second.div_euclid(60) as u64));
             let by_second = scale_to_signed_unit(mix_hash(!key, 0));
-            let mean =
-                per_second * (1.0 + MINUTE_VARIATION * by_minute) * (1.0 + SECOND_VARIATION * by_second);
+            let mean = per_second
+                * (1.0 + MINUTE_VARIATION * by_minute)
+                * (1.0 + SECOND_VARIATION * by_second);
             (mean + 0.5 + 0.5 * scale_to_signed_unit(mix_hash(!key, 1))) as u32
         };
         let request_count = match schedule {
             Schedule::Steady { per_second } => vary(per_second),
-            Schedule::Since { per_second, start_second } if second >= start_second => vary(per_second),
-            Schedule::Hourly { per_second, active_seconds }
-                if (-1 - second).rem_euclid(3_600) < active_seconds =>
-            {
-                vary(per_second)
-            }
+            Schedule::Since {
+                per_second,
+                start_second,
+            } if second >= start_second => vary(per_second),
+            Schedule::Hourly {
+                per_second,
+                active_seconds,
+            } if (-1 - second).rem_euclid(3_600) < active_seconds => vary(per_second),
             Schedule::Once { second: scheduled } => u32::from(second == scheduled),
             Schedule::Since { .. } | Schedule::Hourly { .. } => 0,
         };
-        Batch { flow: flow as u32, flow_key, second, key, request_count }
+        Batch {
+            flow: flow as u32,
+            flow_key,
+            second,
+            key,
+            request_count,
+        }
     }
 
     pub fn get_assignment_key(&self, span: usize) -> u64 {
@@ -111,8 +120,9 @@ impl Schedule {
 impl Flow {
     /// An upper bound on the time from a request's start to its last line.
     pub fn get_max_duration(&self) -> Micros {
-        let get_max_offset =
-            |line: &Line| line.work * MAX_SLOWDOWN / SLOWDOWN_UNIT + line.backoff_count * MAX_BACKOFF;
+        let get_max_offset = |line: &Line| {
+            line.work * MAX_SLOWDOWN / SLOWDOWN_UNIT + line.backoff_count * MAX_BACKOFF
+        };
         self.lines.iter().map(get_max_offset).max().unwrap_or(0) + MAX_JITTER
     }
 }
@@ -168,12 +178,19 @@ impl Request {
             + scale_to_range(self.draw(Attribute::Arrival), SECOND as u64);
         let hash = self.draw(Attribute::Slowdown);
         let min_slowdown = SLOWDOWN_UNIT / 2;
-        let spread = if hash.is_multiple_of(64) { MAX_SLOWDOWN - min_slowdown } else { SLOWDOWN_UNIT };
+        let spread = if hash.is_multiple_of(64) {
+            MAX_SLOWDOWN - min_slowdown
+        } else {
+            SLOWDOWN_UNIT
+        };
         Timing {
             start: self.second * SECOND + (arrival / u64::from(self.batch_size)) as Micros,
             slowdown: min_slowdown + scale_to_range(hash, spread as u64) as i64,
             backoff: MIN_BACKOFF
-                + scale_to_range(self.draw(Attribute::Backoff), (MAX_BACKOFF - MIN_BACKOFF) as u64) as Micros,
+                + scale_to_range(
+                    self.draw(Attribute::Backoff),
+                    (MAX_BACKOFF - MIN_BACKOFF) as u64,
+                ) as Micros,
             line_key: self.draw(Attribute::Line),
         }
     }
@@ -183,7 +200,13 @@ impl Timing {
     /// The time of one line by a clock without offset.
     pub fn get_true_time(&self, flow: &Flow, line_index: usize) -> Micros {
         let line = &flow.lines[line_index];
-        let jitter = scale_to_range(mix_hash(!self.line_key, line_index as u64), MAX_JITTER as u64) as Micros;
-        self.start + line.work * self.slowdown / SLOWDOWN_UNIT + line.backoff_count * self.backoff + jitter
+        let jitter = scale_to_range(
+            mix_hash(!self.line_key, line_index as u64),
+            MAX_JITTER as u64,
+        ) as Micros;
+        self.start
+            + line.work * self.slowdown / SLOWDOWN_UNIT
+            + line.backoff_count * self.backoff
+            + jitter
     }
 }

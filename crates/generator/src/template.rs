@@ -52,7 +52,12 @@ pub struct Template {
 
 impl Template {
     pub(crate) fn new(level: Level, message: impl Into<String>) -> Template {
-        Template { level, message: message.into(), arguments: Vec::new(), fields: Vec::new() }
+        Template {
+            level,
+            message: message.into(),
+            arguments: Vec::new(),
+            fields: Vec::new(),
+        }
     }
 
     pub(crate) fn with_argument(mut self, value: Value, suffix: &'static str) -> Template {
@@ -67,7 +72,8 @@ impl Template {
 
     /// Adds the fields of a span's last line.
     pub(crate) fn with_status(self, status: u32) -> Template {
-        self.with_field("status", Value::Number(status)).with_field("duration_ms", Value::Duration)
+        self.with_field("status", Value::Number(status))
+            .with_field("duration_ms", Value::Duration)
     }
 
     /// Whether `value` is in the message or in a field.

@@ -66,7 +66,9 @@ pub fn assign_replicas(config: &FleetConfig, flows: &[Flow]) -> (Vec<Node>, Vec<
     services[CORE_SERVICE_COUNT..]
         .sort_by(|&left, &right| get_replica_load(right).total_cmp(&get_replica_load(left)));
 
-    let mut nodes: Vec<Node> = (0..config.node_count).map(|index| create_node(config, index)).collect();
+    let mut nodes: Vec<Node> = (0..config.node_count)
+        .map(|index| create_node(config, index))
+        .collect();
     let mut node_loads = vec![0.0_f64; nodes.len()];
     let mut streams = Vec::new();
     for service in services {
@@ -80,7 +82,12 @@ pub fn assign_replicas(config: &FleetConfig, flows: &[Flow]) -> (Vec<Node>, Vec<
             nodes[node].streams.push(streams.len());
             node_loads[node] += get_replica_load(service);
             let is_canary = service == INVENTORY && replica % 3 == 0;
-            streams.push(Stream { node, service: name, format: choose_format(config, service), is_canary });
+            streams.push(Stream {
+                node,
+                service: name,
+                format: choose_format(config, service),
+                is_canary,
+            });
         }
     }
     (nodes, streams)
@@ -91,7 +98,11 @@ fn create_node(config: &FleetConfig, index: usize) -> Node {
     let deviation = scale_to_signed_unit(mix_hash(mix_hash(config.seed, u64::MAX), index as u64));
     let clock_offset =
         (deviation * deviation * deviation * f64::from(config.clock_skew_ms) * 500.0) as Micros;
-    Node { name: String::new(), clock_offset, streams: Vec::new() }
+    Node {
+        name: String::new(),
+        clock_offset,
+        streams: Vec::new(),
+    }
 }
 
 fn choose_format(config: &FleetConfig, service: usize) -> LogFormat {
@@ -113,7 +124,9 @@ fn compute_service_loads(config: &FleetConfig, flows: &[Flow]) -> Vec<f64> {
     }
     let mut line_rates = vec![f64::MIN_POSITIVE; SERVICES.len()];
     for flow in flows {
-        let Schedule::Steady { per_second } = flow.schedule else { continue };
+        let Schedule::Steady { per_second } = flow.schedule else {
+            continue;
+        };
         for span in &flow.spans {
             if let PoolId::Service(service) = span.pool {
                 line_rates[service] += per_second * span.lines.len() as f64;
@@ -121,7 +134,10 @@ fn compute_service_loads(config: &FleetConfig, flows: &[Flow]) -> Vec<f64> {
         }
     }
     let total_rate: f64 = line_rates.iter().sum();
-    line_rates.iter().map(|rate| rate / total_rate * config.node_count as f64).collect()
+    line_rates
+        .iter()
+        .map(|rate| rate / total_rate * config.node_count as f64)
+        .collect()
 }
 
 fn count_replicas(config: &FleetConfig, loads: &[f64]) -> Vec<usize> {
@@ -131,7 +147,11 @@ fn count_replicas(config: &FleetConfig, loads: &[f64]) -> Vec<usize> {
         _ => 1,
     };
     let mut counts: Vec<usize> = (0..loads.len())
-        .map(|service| (loads[service] as usize).max(get_minimum(service)).min(config.node_count))
+        .map(|service| {
+            (loads[service] as usize)
+                .max(get_minimum(service))
+                .min(config.node_count)
+        })
         .collect();
     for _ in counts.iter().sum::<usize>()..config.node_count {
         let get_replica_load = |service: usize| loads[service] / counts[service] as f64;

@@ -8,8 +8,8 @@ const PROVIDERS: [&str; 4] = ["harborpay", "cargocard", "eurogiro", INCIDENT_PRO
 const PAYLOAD_LENGTH: usize = 4_720;
 
 const ADJECTIVES: [&str; 16] = [
-    "stale", "pending", "inbound", "outbound", "bonded", "chilled", "oversize", "partial", "sealed",
-    "overdue", "domestic", "priority", "returned", "unsigned", "draft", "archived",
+    "stale", "pending", "inbound", "outbound", "bonded", "chilled", "oversize", "partial",
+    "sealed", "overdue", "domestic", "priority", "returned", "unsigned", "draft", "archived",
 ];
 const NOUNS: [&str; 16] = [
     "manifest",
@@ -60,8 +60,12 @@ pub fn append_texts<const N: usize>(texts: [&str; N], output: &mut Vec<u8>) {
 
 pub fn append_value(fleet: &Fleet, event: &Event, value: Value, output: &mut Vec<u8>) {
     let request = &event.request;
-    let draw_for_line =
-        |salt: u32| mix_hash(request.draw(Attribute::Line), u64::from(event.line) << 32 | u64::from(salt));
+    let draw_for_line = |salt: u32| {
+        mix_hash(
+            request.draw(Attribute::Line),
+            u64::from(event.line) << 32 | u64::from(salt),
+        )
+    };
     match value {
         Value::Order => {
             output.extend_from_slice(b"o-");
@@ -77,23 +81,30 @@ pub fn append_value(fleet: &Fleet, event: &Event, value: Value, output: &mut Vec
             output.extend_from_slice(b"u-");
             append_number(1_000_000 + (hash >> (42 + hash % 16)), output);
         }
-        Value::Provider => {
-            append_texts([PROVIDERS[request.draw(Attribute::Provider) as usize % PROVIDERS.len()]], output)
-        }
-        Value::Version => {
-            append_texts([if fleet.get_stream(event).is_canary { "2.4.0" } else { "2.3.1" }], output)
-        }
+        Value::Provider => append_texts(
+            [PROVIDERS[request.draw(Attribute::Provider) as usize % PROVIDERS.len()]],
+            output,
+        ),
+        Value::Version => append_texts(
+            [if fleet.get_stream(event).is_canary {
+                "2.4.0"
+            } else {
+                "2.3.1"
+            }],
+            output,
+        ),
         Value::Duration => {
             let flow = fleet.get_flow(request);
             let first_line = flow.spans[flow.lines[event.line as usize].span].lines[0];
             let timing = request.get_timing();
-            let duration =
-                timing.get_true_time(flow, event.line as usize) - timing.get_true_time(flow, first_line);
+            let duration = timing.get_true_time(flow, event.line as usize)
+                - timing.get_true_time(flow, first_line);
             append_number(duration / 1_000, output);
         }
-        Value::Count(bound) => {
-            append_number(1 + scale_to_range(draw_for_line(bound), u64::from(bound)), output)
-        }
+        Value::Count(bound) => append_number(
+            1 + scale_to_range(draw_for_line(bound), u64::from(bound)),
+            output,
+        ),
         Value::Number(number) => append_number(number, output),
         Value::Text(text) => append_texts([text], output),
         Value::Sentence => append_sentence(draw_for_line(0), output),
@@ -111,7 +122,10 @@ pub fn append_value(fleet: &Fleet, event: &Event, value: Value, output: &mut Vec
 
 fn append_sentence(hash: u64, output: &mut Vec<u8>) {
     let get_nibble = |index: u32| (hash >> (4 * index)) as usize % 16;
-    append_texts([ADJECTIVES[get_nibble(0)], " ", NOUNS[get_nibble(1)], " "], output);
+    append_texts(
+        [ADJECTIVES[get_nibble(0)], " ", NOUNS[get_nibble(1)], " "],
+        output,
+    );
     append_number((hash >> 12) % 100_000, output);
     append_texts([" ", VERBS[get_nibble(2)], " batch "], output);
     append_number((hash >> 40) % 1_000, output);

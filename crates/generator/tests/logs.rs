@@ -1,8 +1,8 @@
 //! Holds the written logs, the per-stream cursors and the fleet-wide model to one sequence of events.
 
 use insitu_generator::{
-    Event, Fleet, FleetConfig, INCIDENT_ORDER, Level, LogWriter, Manifest, Micros, Renderer, Rotation,
-    SECOND, StreamCursor, Variant, get_current_time,
+    Event, Fleet, FleetConfig, INCIDENT_ORDER, Level, LogWriter, Manifest, Micros, Renderer,
+    Rotation, SECOND, StreamCursor, Variant, get_current_time,
 };
 use std::collections::HashSet;
 use std::io::Read;
@@ -15,7 +15,13 @@ const START: Micros = 1_800_000_000 * SECOND;
 
 fn create_fleet(node_count: usize, gigabytes_per_day: f64, variants: &[Variant]) -> Fleet {
     let variants = variants.to_vec();
-    Fleet::new(FleetConfig { node_count, gigabytes_per_day, variants, ..FleetConfig::default() }).unwrap()
+    Fleet::new(FleetConfig {
+        node_count,
+        gigabytes_per_day,
+        variants,
+        ..FleetConfig::default()
+    })
+    .unwrap()
 }
 
 fn render_stream(fleet: &Fleet, stream: usize, window: Range<Micros>) -> String {
@@ -25,7 +31,9 @@ fn render_stream(fleet: &Fleet, stream: usize, window: Range<Micros>) -> String 
 }
 
 fn render_fleet(fleet: &Fleet, window: Range<Micros>) -> String {
-    (0..fleet.streams.len()).map(|stream| render_stream(fleet, stream, window.clone())).collect()
+    (0..fleet.streams.len())
+        .map(|stream| render_stream(fleet, stream, window.clone()))
+        .collect()
 }
 
 fn list_model_events(fleet: &Fleet, window: Range<Micros>) -> Vec<Event> {
@@ -35,7 +43,11 @@ fn list_model_events(fleet: &Fleet, window: Range<Micros>) -> Vec<Event> {
             .list_start_seconds(flow, window.clone())
             .flat_map(|second| fleet.list_requests(flow, second))
         {
-            events.extend(fleet.list_events(&request).filter(|event| window.contains(&event.clock_time)));
+            events.extend(
+                fleet
+                    .list_events(&request)
+                    .filter(|event| window.contains(&event.clock_time)),
+            );
         }
     }
     events.sort();
@@ -56,8 +68,11 @@ fn read_stream(fleet: &Fleet, directory: &Path, stream: usize) -> (Vec<String>, 
     let mut content = String::new();
     for name in &names {
         let file = std::fs::File::open(node_directory.join(name)).unwrap();
-        let mut reader: Box<dyn Read> =
-            if name.ends_with(".gz") { Box::new(flate2::read::GzDecoder::new(file)) } else { Box::new(file) };
+        let mut reader: Box<dyn Read> = if name.ends_with(".gz") {
+            Box::new(flate2::read::GzDecoder::new(file))
+        } else {
+            Box::new(file)
+        };
         reader.read_to_string(&mut content).unwrap();
     }
     (names, content)
@@ -84,7 +99,10 @@ fn cursors_and_model_agree() {
         assert!(!expected[0].is_empty());
         for (stream, expected) in expected.iter().enumerate() {
             let actual = render_stream(&fleet, stream, window.clone());
-            assert!(actual.as_bytes() == expected, "stream {stream} of {node_count} nodes differs");
+            assert!(
+                actual.as_bytes() == expected,
+                "stream {stream} of {node_count} nodes differs"
+            );
         }
     }
 }
@@ -92,7 +110,12 @@ fn cursors_and_model_agree() {
 #[test]
 fn seed_determines_the_logs() {
     let render = |seed| {
-        let fleet = Fleet::new(FleetConfig { seed, node_count: 8, ..FleetConfig::default() }).unwrap();
+        let fleet = Fleet::new(FleetConfig {
+            seed,
+            node_count: 8,
+            ..FleetConfig::default()
+        })
+        .unwrap();
         render_stream(&fleet, 0, START..START + SECOND)
     };
     assert!(render(1) == render(1));
@@ -109,17 +132,30 @@ fn volume_is_near_the_configured_one() {
         Variant::ManyTemplates,
     ];
     for variant in variants {
-        let byte_count = render_fleet(&create_fleet(12, 0.1, &[variant]), START..START + 864 * SECOND).len();
-        assert!((10_000_000..14_000_000).contains(&byte_count), "{variant:?} wrote {byte_count} bytes");
+        let byte_count = render_fleet(
+            &create_fleet(12, 0.1, &[variant]),
+            START..START + 864 * SECOND,
+        )
+        .len();
+        assert!(
+            (10_000_000..14_000_000).contains(&byte_count),
+            "{variant:?} wrote {byte_count} bytes"
+        );
     }
 }
 
 #[test]
 fn json_formats_are_valid() {
-    let log = render_fleet(&create_fleet(24, 1.0, &[Variant::LongLines]), START..START + 20 * SECOND);
+    let log = render_fleet(
+        &create_fleet(24, 1.0, &[Variant::LongLines]),
+        START..START + 20 * SECOND,
+    );
     let json_lines: Vec<&str> = log.lines().filter(|line| line.starts_with('{')).collect();
     for prefix in ["{\"ts\"", "{\"level\"", "{\"@timestamp\"", "{\"log\""] {
-        assert!(json_lines.iter().any(|line| line.starts_with(prefix)), "no line starts with {prefix}");
+        assert!(
+            json_lines.iter().any(|line| line.starts_with(prefix)),
+            "no line starts with {prefix}"
+        );
     }
     for line in json_lines {
         serde_json::from_str::<serde_json::Value>(line).unwrap();
@@ -130,26 +166,54 @@ fn json_formats_are_valid() {
 fn thousand_nodes_have_the_fleet_workload() {
     let fleet = create_fleet(1_000, 40.0, &[]);
     assert_eq!(fleet.streams.len(), 1_000);
-    assert_eq!(fleet.nodes.iter().map(|node| &node.name).collect::<HashSet<_>>().len(), 1_000);
-    assert_eq!(fleet.streams.iter().map(|stream| stream.service).collect::<HashSet<_>>().len(), 70);
+    assert_eq!(
+        fleet
+            .nodes
+            .iter()
+            .map(|node| &node.name)
+            .collect::<HashSet<_>>()
+            .len(),
+        1_000
+    );
+    assert_eq!(
+        fleet
+            .streams
+            .iter()
+            .map(|stream| stream.service)
+            .collect::<HashSet<_>>()
+            .len(),
+        70
+    );
     let count_hourly_events = |level: Level, message: &str| -> usize {
         let count_flow_events = |(index, flow): (usize, &insitu_generator::Flow)| {
-            let lines = flow
-                .lines
-                .iter()
-                .filter(|line| line.template.level == level && line.template.message.starts_with(message));
-            lines.count() * (0..3_600).map(|second| fleet.list_requests(index, second).len()).sum::<usize>()
+            let lines = flow.lines.iter().filter(|line| {
+                line.template.level == level && line.template.message.starts_with(message)
+            });
+            lines.count()
+                * (0..3_600)
+                    .map(|second| fleet.list_requests(index, second).len())
+                    .sum::<usize>()
         };
         fleet.flows.iter().enumerate().map(count_flow_events).sum()
     };
     assert!((100_000..120_000).contains(&count_hourly_events(Level::Warn, "retrying charge")));
     assert!((17_000..22_000).contains(&count_hourly_events(Level::Error, "checkout failed")));
-    assert!((90_000_000..150_000_000).contains(&count_hourly_events(Level::Info, "request received")));
+    assert!(
+        (90_000_000..150_000_000).contains(&count_hourly_events(Level::Info, "request received"))
+    );
 
-    let wide_flow = fleet.flows.iter().position(|flow| flow.spans.len() > 300).unwrap();
-    let request = (0..).find_map(|second| fleet.list_requests(wide_flow, second).next()).unwrap();
-    let nodes: HashSet<usize> =
-        fleet.list_events(&request).map(|event| fleet.get_stream(&event).node).collect();
+    let wide_flow = fleet
+        .flows
+        .iter()
+        .position(|flow| flow.spans.len() > 300)
+        .unwrap();
+    let request = (0..)
+        .find_map(|second| fleet.list_requests(wide_flow, second).next())
+        .unwrap();
+    let nodes: HashSet<usize> = fleet
+        .list_events(&request)
+        .map(|event| fleet.get_stream(&event).node)
+        .collect();
     assert!(nodes.len() >= 300);
 }
 
@@ -162,8 +226,11 @@ fn order_numbers_are_unique() {
         ..FleetConfig::default()
     };
     let log = render_fleet(&Fleet::new(config).unwrap(), START..START + 90 * SECOND);
-    let orders: Vec<&str> =
-        log.split("for order ").skip(1).map(|rest| rest.split('"').next().unwrap()).collect();
+    let orders: Vec<&str> = log
+        .split("for order ")
+        .skip(1)
+        .map(|rest| rest.split('"').next().unwrap())
+        .collect();
     assert!(orders.contains(&INCIDENT_ORDER));
     assert_eq!(orders.iter().collect::<HashSet<_>>().len(), orders.len());
 }
@@ -172,18 +239,42 @@ fn order_numbers_are_unique() {
 fn history_is_rotated_and_never_overwritten() {
     let fleet = create_fleet(8, 1.0, &[]);
     let directory = tempfile::tempdir().unwrap();
-    let rotation = Rotation { interval_seconds: 10, ..Rotation::default() };
-    let writer = LogWriter { nodes: 0..1, rotation, ..LogWriter::new(&fleet, directory.path()) };
+    let rotation = Rotation {
+        interval_seconds: 10,
+        ..Rotation::default()
+    };
+    let writer = LogWriter {
+        nodes: 0..1,
+        rotation,
+        ..LogWriter::new(&fleet, directory.path())
+    };
     let window = START + 5 * SECOND..START + 30 * SECOND;
     let byte_count = writer.write_history(window.clone()).unwrap();
-    assert!(writer.write_history(window.clone()).unwrap_err().to_string().contains("exists"));
+    assert!(
+        writer
+            .write_history(window.clone())
+            .unwrap_err()
+            .to_string()
+            .contains("exists")
+    );
 
     let (names, content) = read_stream(&fleet, directory.path(), 0);
-    assert_eq!(names, ["gateway.log-1800000010.gz", "gateway.log-1800000020", "gateway.log"]);
+    assert_eq!(
+        names,
+        [
+            "gateway.log-1800000010.gz",
+            "gateway.log-1800000020",
+            "gateway.log"
+        ]
+    );
     assert_eq!(byte_count, content.len() as u64);
     assert!(content == render_stream(&fleet, 0, window.clone()));
-    let expected =
-        Manifest { config: fleet.config.clone(), since: window.start, until: window.end, byte_count };
+    let expected = Manifest {
+        config: fleet.config.clone(),
+        since: window.start,
+        until: window.end,
+        byte_count,
+    };
     assert_eq!(Manifest::load(directory.path()).unwrap(), expected);
 }
 
@@ -191,14 +282,23 @@ fn history_is_rotated_and_never_overwritten() {
 fn live_traffic_continues_the_history() {
     let fleet = create_fleet(8, 1.0, &[]);
     let directory = tempfile::tempdir().unwrap();
-    let rotation = Rotation { interval_seconds: 2, ..Rotation::default() };
-    let writer = LogWriter { nodes: 0..1, rotation, ..LogWriter::new(&fleet, directory.path()) };
+    let rotation = Rotation {
+        interval_seconds: 2,
+        ..Rotation::default()
+    };
+    let writer = LogWriter {
+        nodes: 0..1,
+        rotation,
+        ..LogWriter::new(&fleet, directory.path())
+    };
     let end_second = get_current_time() / SECOND / 2 * 2 - 2;
     let since = (end_second - 10) * SECOND;
     writer.write_history(since..since + 3 * SECOND).unwrap();
 
     let is_stopped = AtomicBool::new(false);
-    let last_rotated_path = directory.path().join(format!("gateway-1/gateway.log-{end_second}"));
+    let last_rotated_path = directory
+        .path()
+        .join(format!("gateway-1/gateway.log-{end_second}"));
     std::thread::scope(|scope| {
         scope.spawn(|| writer.write_live(since + 3 * SECOND, &is_stopped).unwrap());
         let deadline = Instant::now() + Duration::from_secs(60);
@@ -212,14 +312,29 @@ fn live_traffic_continues_the_history() {
     });
 
     let (names, content) = read_stream(&fleet, directory.path(), 0);
-    assert_eq!(names.iter().filter(|name| !name.ends_with(".gz")).count(), 2, "{names:?}");
+    assert_eq!(
+        names.iter().filter(|name| !name.ends_with(".gz")).count(),
+        2,
+        "{names:?}"
+    );
     assert!(content.starts_with(&render_stream(&fleet, 0, since..end_second * SECOND)));
     assert!(render_stream(&fleet, 0, since..get_current_time() + SECOND).starts_with(&content));
 }
 
 #[test]
 fn invalid_parameters_are_named() {
-    let error = Fleet::new(FleetConfig { node_count: 0, ..FleetConfig::default() }).err().unwrap();
+    let error = Fleet::new(FleetConfig {
+        node_count: 0,
+        ..FleetConfig::default()
+    })
+    .err()
+    .unwrap();
     assert_eq!(error.to_string(), "nodes is 0, but must be from 1 to 10000");
-    assert!(Fleet::new(FleetConfig { gigabytes_per_day: f64::NAN, ..FleetConfig::default() }).is_err());
+    assert!(
+        Fleet::new(FleetConfig {
+            gigabytes_per_day: f64::NAN,
+            ..FleetConfig::default()
+        })
+        .is_err()
+    );
 }

@@ -2,7 +2,10 @@
 //! With 32 arenas, a network thread seldom shares a lock with a thread of low priority.
 //! journal/allocator.md compares it with glibc's allocator and mimalloc.
 
-#![expect(unsafe_code, reason = "jemalloc is configured through an exported symbol and a C function")]
+#![expect(
+    unsafe_code,
+    reason = "jemalloc is configured through an exported symbol and a C function"
+)]
 
 use std::ffi::CString;
 use std::ptr::null_mut;
@@ -30,7 +33,13 @@ pub fn set_immediate_purge(is_enabled: bool) {
         let value = (&raw mut decay_ms).cast();
         // SAFETY: the name is NUL-terminated, and this control takes an `ssize_t`.
         unsafe {
-            tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), value, size_of::<isize>())
+            tikv_jemalloc_sys::mallctl(
+                name.as_ptr(),
+                null_mut(),
+                null_mut(),
+                value,
+                size_of::<isize>(),
+            )
         };
     }
 }

@@ -14,8 +14,8 @@ use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
 use insitu_query::time::HOUR;
 use insitu_trust::{
-    Authority, Credential, Inventory, Node, Revocations, Role, SignedInventory, Visibility, get_current_time,
-    write_atomically,
+    Authority, Credential, Inventory, Node, Revocations, Role, SignedInventory, Visibility,
+    get_current_time, write_atomically,
 };
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -77,13 +77,24 @@ impl Deployment {
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
         let lock = lock_directory(directory)?;
-        let (authority_path, inventory_path) =
-            (directory.join(AUTHORITY_FILE_NAME), directory.join(INVENTORY_FILE_NAME));
+        let (authority_path, inventory_path) = (
+            directory.join(AUTHORITY_FILE_NAME),
+            directory.join(INVENTORY_FILE_NAME),
+        );
         if !authority_path.try_exists()? && !inventory_path.try_exists()? {
             let authority = Authority::generate()?;
-            let inventory = Inventory { serial: 0, fingerprint_seed: rand::random(), nodes: Vec::new() };
+            let inventory = Inventory {
+                serial: 0,
+                fingerprint_seed: rand::random(),
+                nodes: Vec::new(),
+            };
             let signed = authority.sign_inventory(inventory, Revocations::new());
-            write_atomically(&authority_path, authority.to_pem().as_bytes(), Visibility::Private, true)?;
+            write_atomically(
+                &authority_path,
+                authority.to_pem().as_bytes(),
+                Visibility::Private,
+                true,
+            )?;
             write_atomically(&inventory_path, signed.as_bytes(), Visibility::Public, true)?;
         }
         Deployment::load(directory, lock)
@@ -92,8 +103,11 @@ impl Deployment {
     fn load(directory: &Path, lock: File) -> anyhow::Result<Deployment> {
         let authority = Authority::load(&directory.join(AUTHORITY_FILE_NAME))
             .context("this command needs the output directory of `insitu init`")?;
-        let operator =
-            authority.issue_user_credential(OPERATOR_USER, get_current_time() + OPERATOR_LIFETIME, 0)?;
+        let operator = authority.issue_user_credential(
+            OPERATOR_USER,
+            get_current_time() + OPERATOR_LIFETIME,
+            0,
+        )?;
         let published = SignedInventory::load(&directory.join(INVENTORY_FILE_NAME), &operator)?;
         Ok(Deployment {
             inventory: (*published.inventory).clone(),
@@ -120,7 +134,12 @@ impl Deployment {
 
     /// Appends `node` to the inventory, or updates the address and labels of the node with its name.
     pub fn register_node(&mut self, node: &Node) -> anyhow::Result<()> {
-        match self.inventory.nodes.iter_mut().find(|known| known.name == node.name) {
+        match self
+            .inventory
+            .nodes
+            .iter_mut()
+            .find(|known| known.name == node.name)
+        {
             Some(known) => {
                 ensure!(
                     known.retired.is_none(),
@@ -131,7 +150,10 @@ impl Deployment {
             }
             None => {
                 let joined = (self.inventory.serial > 0).then(get_current_time);
-                self.inventory.nodes.push(Node { joined, ..node.clone() });
+                self.inventory.nodes.push(Node {
+                    joined,
+                    ..node.clone()
+                });
             }
         }
         Ok(())
@@ -143,21 +165,34 @@ impl Deployment {
         let mut names_by_address = BTreeMap::new();
         for node in self.inventory.list_active_nodes() {
             if let Some(other) = names_by_address.insert(&node.address, &node.name) {
-                bail!("nodes {other:?} and {:?} have the same address {}", node.name, node.address);
+                bail!(
+                    "nodes {other:?} and {:?} have the same address {}",
+                    node.name,
+                    node.address
+                );
             }
         }
-        let is_changed =
-            self.inventory != *self.published.inventory || self.revocations != self.published.revocations;
+        let is_changed = self.inventory != *self.published.inventory
+            || self.revocations != self.published.revocations;
         if is_changed {
             self.inventory.serial += 1;
-            self.published = self.authority.sign_inventory(self.inventory.clone(), self.revocations.clone());
+            self.published = self
+                .authority
+                .sign_inventory(self.inventory.clone(), self.revocations.clone());
             let path = self.directory.join(INVENTORY_FILE_NAME);
             write_atomically(&path, self.published.as_bytes(), Visibility::Public, true)?;
         }
         for node in self.inventory.list_active_nodes() {
             self.link_inventory(&self.get_node_directory(&node.name))?;
         }
-        for entry in self.directory.join("users").read_dir().into_iter().flatten().flatten() {
+        for entry in self
+            .directory
+            .join("users")
+            .read_dir()
+            .into_iter()
+            .flatten()
+            .flatten()
+        {
             if entry.path().is_dir() {
                 self.link_inventory(&entry.path())?;
             }
@@ -174,31 +209,46 @@ impl Deployment {
         let source = self.directory.join(INVENTORY_FILE_NAME);
         std::fs::create_dir_all(directory)
             .and_then(|()| {
-                tempfile::Builder::new().make_in(directory, |link| std::fs::hard_link(&source, link))
+                tempfile::Builder::new()
+                    .make_in(directory, |link| std::fs::hard_link(&source, link))
             })
             .and_then(|link| Ok(link.persist(&path)?))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Writes the node's config, and a credential for `lifetime` unless it has a valid one.
-    pub fn write_node_files(&self, settings: &NodeSettings, lifetime: Micros) -> anyhow::Result<()> {
+    pub fn write_node_files(
+        &self,
+        settings: &NodeSettings,
+        lifetime: Micros,
+    ) -> anyhow::Result<()> {
         let directory = self.get_node_directory(&settings.node.name);
-        write_if_changed(&directory.join(AGENT_CONFIG_FILE_NAME), &toml::to_string(&settings.table)?)?;
+        write_if_changed(
+            &directory.join(AGENT_CONFIG_FILE_NAME),
+            &toml::to_string(&settings.table)?,
+        )?;
         if !self.has_valid_credential(&directory, Role::Node) {
-            self.issue_node_credential(&settings.node.name, get_current_time().saturating_add(lifetime))?;
+            self.issue_node_credential(
+                &settings.node.name,
+                get_current_time().saturating_add(lifetime),
+            )?;
         }
         Ok(())
     }
 
     pub fn issue_node_credential(&self, name: &str, expiry: Micros) -> anyhow::Result<()> {
-        write_credential(&self.get_node_directory(name), &self.authority.issue_node_credential(name, expiry)?)
+        write_credential(
+            &self.get_node_directory(name),
+            &self.authority.issue_node_credential(name, expiry)?,
+        )
     }
 
     /// Writes the user's whole directory.
     pub fn issue_user_credential(&self, name: &str, expiry: Micros) -> anyhow::Result<()> {
         let directory = self.get_user_directory(name);
         let credential =
-            self.authority.issue_user_credential(name, expiry, self.published.inventory.serial)?;
+            self.authority
+                .issue_user_credential(name, expiry, self.published.inventory.serial)?;
         write_client_config(&directory, CREDENTIAL_FILE_NAME)?;
         self.link_inventory(&directory)?;
         write_credential(&directory, &credential)
@@ -206,21 +256,33 @@ impl Deployment {
 
     /// Keeps the inventory file's `[defaults]` for nodes that are added later.
     pub fn write_defaults(&self, defaults: &toml::Table) -> anyhow::Result<()> {
-        write_if_changed(&self.directory.join(DEFAULTS_FILE_NAME), &toml::to_string(defaults)?)
+        write_if_changed(
+            &self.directory.join(DEFAULTS_FILE_NAME),
+            &toml::to_string(defaults)?,
+        )
     }
 
     pub fn read_defaults(&self) -> anyhow::Result<toml::Table> {
         let path = self.directory.join(DEFAULTS_FILE_NAME);
-        if path.try_exists()? { ConfigText::read(&path)?.parse() } else { Ok(toml::Table::new()) }
+        if path.try_exists()? {
+            ConfigText::read(&path)?.parse()
+        } else {
+            Ok(toml::Table::new())
+        }
     }
 
     /// Adds the first user unless it has a valid credential or was revoked, and returns the path of its config.
     pub fn write_first_user(&self, lifetime: Micros) -> anyhow::Result<PathBuf> {
         let is_revoked = self.revocations.contains_key(FIRST_USER);
-        if !is_revoked && !self.has_valid_credential(&self.get_user_directory(FIRST_USER), Role::User) {
+        if !is_revoked
+            && !self.has_valid_credential(&self.get_user_directory(FIRST_USER), Role::User)
+        {
             self.issue_user_credential(FIRST_USER, get_current_time().saturating_add(lifetime))?;
         }
-        write_client_config(&self.directory, &format!("users/{FIRST_USER}/{CREDENTIAL_FILE_NAME}"))
+        write_client_config(
+            &self.directory,
+            &format!("users/{FIRST_USER}/{CREDENTIAL_FILE_NAME}"),
+        )
     }
 
     fn has_valid_credential(&self, directory: &Path, role: Role) -> bool {
@@ -232,8 +294,10 @@ impl Deployment {
 }
 
 fn lock_directory(directory: &Path) -> anyhow::Result<File> {
-    let lock = File::open(directory).with_context(|| format!("cannot open {}", directory.display()))?;
-    lock.lock().with_context(|| format!("cannot lock {}", directory.display()))?;
+    let lock =
+        File::open(directory).with_context(|| format!("cannot open {}", directory.display()))?;
+    lock.lock()
+        .with_context(|| format!("cannot lock {}", directory.display()))?;
     Ok(lock)
 }
 

@@ -42,12 +42,18 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Returns when every agent accepts queries. Call it on the main thread: agents die with the thread that
     /// started them.
-    pub async fn start(logs_directory: &Path, state_directory: &Path) -> anyhow::Result<LocalCluster> {
+    pub async fn start(
+        logs_directory: &Path,
+        state_directory: &Path,
+    ) -> anyhow::Result<LocalCluster> {
         host::raise_descriptor_limit()?;
         let log_directories = list_log_directories(logs_directory)?;
         check_state_location(
             state_directory,
-            log_directories.values().map(PathBuf::as_path).chain([logs_directory]),
+            log_directories
+                .values()
+                .map(PathBuf::as_path)
+                .chain([logs_directory]),
         )?;
         let mut deployment = Deployment::open_or_create(state_directory)?;
         let lock_path = state_directory.join(LOCK_FILE_NAME);
@@ -74,9 +80,16 @@ impl LocalCluster {
             )?);
         }
         // No agent is running, so a node without a log directory can be removed instead of retired.
-        for node in deployment.inventory.nodes.iter().filter(|node| !log_directories.contains_key(&node.name))
+        for node in deployment
+            .inventory
+            .nodes
+            .iter()
+            .filter(|node| !log_directories.contains_key(&node.name))
         {
-            eprintln!("node {} has no directory below --logs any more, so its state is removed", node.name);
+            eprintln!(
+                "node {} has no directory below --logs any more, so its state is removed",
+                node.name
+            );
             let directory = deployment.get_node_directory(&node.name);
             if directory.try_exists()? {
                 std::fs::remove_dir_all(&directory)
@@ -99,8 +112,9 @@ impl LocalCluster {
         };
         let mut outputs = Vec::new();
         while let Some((name, socket)) = sockets.pop_first() {
-            let output =
-                cluster.spawn_agent(&name, socket).with_context(|| format!("cannot start agent {name}"))?;
+            let output = cluster
+                .spawn_agent(&name, socket)
+                .with_context(|| format!("cannot start agent {name}"))?;
             outputs.push((name, output));
         }
         for (name, output) in outputs {
@@ -116,8 +130,10 @@ impl LocalCluster {
     /// The agent inherits the bound `socket`, so no other process can take its port meanwhile.
     fn spawn_agent(&mut self, name: &str, socket: TcpListener) -> anyhow::Result<ChildStdout> {
         let directory = &self.node_directories[name];
-        let (config, output_path) =
-            (directory.join(AGENT_CONFIG_FILE_NAME), directory.join(AGENT_OUTPUT_FILE_NAME));
+        let (config, output_path) = (
+            directory.join(AGENT_CONFIG_FILE_NAME),
+            directory.join(AGENT_OUTPUT_FILE_NAME),
+        );
         let mut child = Command::new(std::env::current_exe()?)
             .args(["agent", "--config"])
             .arg(config)
@@ -133,7 +149,10 @@ impl LocalCluster {
         let name = name.to_owned();
         self.children.spawn(async move {
             if let Ok(status) = child.wait().await {
-                eprintln!("agent {name} ended with {status}; its output is in {}", output_path.display());
+                eprintln!(
+                    "agent {name} ended with {status}; its output is in {}",
+                    output_path.display()
+                );
             }
         });
         Ok(output)
@@ -141,7 +160,8 @@ impl LocalCluster {
 
     async fn wait_until_ready(&self, name: &str, mut output: ChildStdout) -> anyhow::Result<()> {
         if output.read_u8().await.is_err() {
-            let cause = std::fs::read_to_string(self.node_directories[name].join(AGENT_OUTPUT_FILE_NAME))?;
+            let cause =
+                std::fs::read_to_string(self.node_directories[name].join(AGENT_OUTPUT_FILE_NAME))?;
             bail!("agent {name} did not start:\n{}", cause.trim_end());
         }
         Ok(())
@@ -150,7 +170,10 @@ impl LocalCluster {
     /// Sends `signal` to the running agents, including any that was restarted by hand, and waits for them to end.
     fn signal_agents(&self, signal: Signal) {
         let mut directories = Vec::from_iter(self.node_directories.values());
-        for pid in directories.iter().filter_map(|directory| find_running_agent(directory)) {
+        for pid in directories
+            .iter()
+            .filter_map(|directory| find_running_agent(directory))
+        {
             // Either call fails only if the agent has just ended. A paused agent needs SIGCONT to react.
             let _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
         }

@@ -21,7 +21,10 @@ fn measure_kernel<T>(item_count: usize, mut run: impl FnMut() -> T) -> (f64, T) 
     let mut run_once = || {
         let start = Instant::now();
         let result = black_box(run());
-        (start.elapsed().as_secs_f64() * 1e9 / item_count as f64, result)
+        (
+            start.elapsed().as_secs_f64() * 1e9 / item_count as f64,
+            result,
+        )
     };
     let fastest = (0..4).map(|_| run_once().0).fold(f64::MAX, f64::min);
     let (last, result) = run_once();
@@ -29,7 +32,12 @@ fn measure_kernel<T>(item_count: usize, mut run: impl FnMut() -> T) -> (f64, T) 
 }
 
 /// One hour in which each trace has `events_per_step` events of each step, each step on its own node, 20 ms apart on average.
-fn measure_join(pattern_text: &str, trace_count: usize, events_per_step: Micros, random: &mut StdRng) {
+fn measure_join(
+    pattern_text: &str,
+    trace_count: usize,
+    events_per_step: Micros,
+    random: &mut StdRng,
+) {
     let pattern = parse_pattern(pattern_text).unwrap();
     let fingerprints: Vec<u64> = (0..trace_count).map(|_| random.random()).collect();
     let mut runs = Vec::new();
@@ -46,7 +54,15 @@ fn measure_join(pattern_text: &str, trace_count: usize, events_per_step: Micros,
             })
             .collect();
         for (position, chunk) in (0..).step_by(RUN_TUPLES).zip(tuples.chunks(RUN_TUPLES)) {
-            runs.push((step, TupleRun { stream: 0, position, tuples: chunk.to_vec(), groups: Vec::new() }));
+            runs.push((
+                step,
+                TupleRun {
+                    stream: 0,
+                    position,
+                    tuples: chunk.to_vec(),
+                    groups: Vec::new(),
+                },
+            ));
         }
     }
     let tuple_count = trace_count * pattern.steps.len() * events_per_step as usize;
@@ -55,15 +71,22 @@ fn measure_join(pattern_text: &str, trace_count: usize, events_per_step: Micros,
         for node in 0..pattern.steps.len() as u32 {
             let emit = |partition, bytes| batches.lock().push((partition, node, bytes));
             let writer = BatchWriter::new(8, 0..8, get_existence_steps(&pattern.root), &emit);
-            runs.iter().filter(|run| run.0 == node).for_each(|(_, run)| writer.push_run(run));
+            runs.iter()
+                .filter(|run| run.0 == node)
+                .for_each(|(_, run)| writer.push_run(run));
             writer.finish();
         }
         batches.into_inner()
     });
     let byte_count: usize = batches.iter().map(|batch| batch.2.len()).sum();
     let mut partitions = vec![Vec::new(); 8];
-    batches.iter().for_each(|(partition, node, bytes)| partitions[*partition].push((*node, &bytes[..])));
-    let clocks = Clocks { skew: 500_000, offsets: Vec::new() };
+    batches
+        .iter()
+        .for_each(|(partition, node, bytes)| partitions[*partition].push((*node, &bytes[..])));
+    let clocks = Clocks {
+        skew: 500_000,
+        offsets: Vec::new(),
+    };
     let context = MatchContext {
         pattern: &pattern,
         window: Window::ALL,
@@ -71,7 +94,10 @@ fn measure_join(pattern_text: &str, trace_count: usize, events_per_step: Micros,
         has_gaps: false,
         clocks: &clocks,
     };
-    let histogram = AggregateSpec { step: Some(60 * SECOND), ..AggregateSpec::default() };
+    let histogram = AggregateSpec {
+        step: Some(60 * SECOND),
+        ..AggregateSpec::default()
+    };
     let request = JoinRequest {
         context,
         limit: 100,
@@ -79,21 +105,33 @@ fn measure_join(pattern_text: &str, trace_count: usize, events_per_step: Micros,
         aggregate: Some(&histogram),
         work: &Work::default(),
     };
-    let join = |batches: &Vec<_>| join_batches(&request, batches).unwrap().get_count(true).total;
-    let (join_time, match_count) = measure_kernel(tuple_count, || partitions.iter().map(join).sum::<u64>());
+    let join = |batches: &Vec<_>| {
+        join_batches(&request, batches)
+            .unwrap()
+            .get_count(true)
+            .total
+    };
+    let (join_time, match_count) =
+        measure_kernel(tuple_count, || partitions.iter().map(join).sum::<u64>());
     println!(
         "{pattern_text}, {tuple_count} tuples: {:.1} B, encode {encode_time:.1} ns, join {join_time:.1} ns per tuple; {match_count} matches",
         byte_count as f64 / tuple_count as f64,
     );
 }
 
-fn measure_filter(name: &str, encode: fn(&[u64]) -> Vec<u8>, key_count: usize, random: &mut StdRng) {
+fn measure_filter(
+    name: &str,
+    encode: fn(&[u64]) -> Vec<u8>,
+    key_count: usize,
+    random: &mut StdRng,
+) {
     let keys: Vec<u64> = (0..key_count).map(|_| random.random()).collect();
     let probes: Vec<u64> = (0..1_000_000).map(|_| random.random()).collect();
     let (encode_time, bytes) = measure_kernel(key_count, || encode(&keys));
     let (decode_time, filter) = measure_kernel(key_count, || IdFilter::decode(&bytes).unwrap());
-    let (probe_time, pass_count) =
-        measure_kernel(probes.len(), || probes.iter().filter(|&&key| filter.contains(key)).count());
+    let (probe_time, pass_count) = measure_kernel(probes.len(), || {
+        probes.iter().filter(|&&key| filter.contains(key)).count()
+    });
     println!(
         "{name}, {key_count} keys: {:.2} B, encode {encode_time:.1} ns, decode {decode_time:.1} ns per key; probe {probe_time:.1} ns, {:.2}% false positives",
         bytes.len() as f64 / key_count as f64,

@@ -78,13 +78,20 @@ impl FieldLayout {
         for tuple in tuples {
             let attributes = get_attributes(tuple);
             (min_time, max_time) = (min_time.min(tuple.time), max_time.max(tuple.time));
-            (min_attributes, max_attributes) =
-                (min_attributes.min(attributes), max_attributes.max(attributes));
+            (min_attributes, max_attributes) = (
+                min_attributes.min(attributes),
+                max_attributes.max(attributes),
+            );
         }
         let is_in_milliseconds = tuples.iter().all(|tuple| tuple.time % MILLISECOND == 0);
         let count_bits = |range: u64| (u64::BITS - range.leading_zeros()) as u8;
-        let mut layout =
-            FieldLayout { min_time, is_in_milliseconds, time_bits: 0, min_attributes, attribute_bits: 0 };
+        let mut layout = FieldLayout {
+            min_time,
+            is_in_milliseconds,
+            time_bits: 0,
+            min_attributes,
+            attribute_bits: 0,
+        };
         layout.time_bits = count_bits(max_time.abs_diff(min_time) / layout.get_time_unit());
         layout.attribute_bits = count_bits((max_attributes - min_attributes).into());
         (layout.count_bits() < u64::BITS).then_some(layout)
@@ -92,7 +99,11 @@ impl FieldLayout {
 
     #[inline]
     fn get_time_unit(&self) -> u64 {
-        if self.is_in_milliseconds { MILLISECOND as u64 } else { 1 }
+        if self.is_in_milliseconds {
+            MILLISECOND as u64
+        } else {
+            1
+        }
     }
 
     #[inline]
@@ -104,7 +115,11 @@ impl FieldLayout {
     fn encode_record(&self, tuple: &Tuple) -> u128 {
         let time = tuple.time.wrapping_sub(self.min_time).cast_unsigned();
         // A constant divisor compiles to a multiplication.
-        let time = if self.is_in_milliseconds { time / MILLISECOND as u64 } else { time };
+        let time = if self.is_in_milliseconds {
+            time / MILLISECOND as u64
+        } else {
+            time
+        };
         let fields = match self.attribute_bits {
             0 => time,
             _ => u64::from(get_attributes(tuple) - self.min_attributes) << self.time_bits | time,
@@ -114,7 +129,8 @@ impl FieldLayout {
 
     #[inline(always)]
     pub fn decode_fields(&self, record: u128) -> (Micros, StepMask, Resolution) {
-        let time = (record as u64 & get_mask(self.time_bits.into())).wrapping_mul(self.get_time_unit());
+        let time =
+            (record as u64 & get_mask(self.time_bits.into())).wrapping_mul(self.get_time_unit());
         let attributes = match self.attribute_bits {
             0 => self.min_attributes,
             bits => self
@@ -126,7 +142,11 @@ impl FieldLayout {
             1 => Resolution::Millisecond,
             _ => Resolution::Second,
         };
-        (self.min_time.wrapping_add_unsigned(time), (attributes >> RESOLUTION_BITS) as StepMask, resolution)
+        (
+            self.min_time.wrapping_add_unsigned(time),
+            (attributes >> RESOLUTION_BITS) as StepMask,
+            resolution,
+        )
     }
 }
 
@@ -137,7 +157,8 @@ impl Header {
     }
 
     pub fn count_record_bytes(&self) -> usize {
-        (self.fields.count_bits() + count_fingerprint_bits(self.count_all_slices())).div_ceil(8) as usize
+        (self.fields.count_bits() + count_fingerprint_bits(self.count_all_slices())).div_ceil(8)
+            as usize
     }
 
     /// Includes the padding.
@@ -160,9 +181,20 @@ pub(crate) fn encode_batch(
     bytes.extend(slice_starts.flat_map(u16::to_le_bytes));
     let start = bytes.len();
     bytes.resize(start + header.count_all_record_bytes(), 0);
-    write_records(header.fields, header.count_record_bytes(), indexes, tuples, &mut bytes[start..]);
+    write_records(
+        header.fields,
+        header.count_record_bytes(),
+        indexes,
+        tuples,
+        &mut bytes[start..],
+    );
     if !groups.is_empty() {
-        append_groups(indexes.iter().map(|&index| groups[usize::from(index)].as_deref()), &mut bytes);
+        append_groups(
+            indexes
+                .iter()
+                .map(|&index| groups[usize::from(index)].as_deref()),
+            &mut bytes,
+        );
     }
     bytes
 }

@@ -70,12 +70,16 @@ impl<'a> Batch<'a> {
             header,
             slice_width: ((1 << u64::BITS) / u128::from(header.count_all_slices())) as u64,
             record_bytes: header.count_record_bytes(),
-            slice_starts: rest.split_off(..(2 << header.slice_bits) - 2)?.as_chunks().0,
+            slice_starts: rest
+                .split_off(..(2 << header.slice_bits) - 2)?
+                .as_chunks()
+                .0,
             records: rest.split_off(..header.count_all_record_bytes())?,
             groups: rest,
         };
         let mut records = 0..usize::from(header.tuple_count);
-        let is_valid = (0..=1 << header.slice_bits).is_sorted_by_key(|slice| batch.get_slice_start(slice))
+        let is_valid = (0..=1 << header.slice_bits)
+            .is_sorted_by_key(|slice| batch.get_slice_start(slice))
             && (rest.is_empty() || records.all(|record| batch.read_group(record).is_some()));
         is_valid.then_some(batch)
     }
@@ -89,7 +93,9 @@ impl<'a> Batch<'a> {
 
     #[inline(always)]
     fn get_slice_start(&self, slice: usize) -> usize {
-        let Some(index) = slice.checked_sub(1) else { return 0 };
+        let Some(index) = slice.checked_sub(1) else {
+            return 0;
+        };
         self.slice_starts
             .get(index)
             .map_or(self.header.tuple_count, |&start| u16::from_le_bytes(start))
@@ -104,15 +110,22 @@ impl<'a> Batch<'a> {
     /// Loads `records` into the CPU's cache. Done for many batches in a row, the cache misses overlap, which
     /// those of the decoder do not.
     fn prefetch_records(&self, records: Range<usize>) {
-        let bytes = &self.records[records.start * self.record_bytes..records.end * self.record_bytes];
+        let bytes =
+            &self.records[records.start * self.record_bytes..records.end * self.record_bytes];
         std::hint::black_box(
-            bytes.iter().step_by(CACHE_LINE_BYTES).chain(bytes.last()).fold(0, |sum, byte| sum ^ byte),
+            bytes
+                .iter()
+                .step_by(CACHE_LINE_BYTES)
+                .chain(bytes.last())
+                .fold(0, |sum, byte| sum ^ byte),
         );
     }
 
     /// The outer `None` stands for a malformed batch, or one without groups.
     fn read_group(&self, record: usize) -> Option<Option<&'a [u8]>> {
-        let (offsets, values) = self.groups.split_at_checked(4 * usize::from(self.header.tuple_count))?;
+        let (offsets, values) = self
+            .groups
+            .split_at_checked(4 * usize::from(self.header.tuple_count))?;
         let mut value = values.get(u32::from_le_bytes(offsets.as_chunks().0[record]) as usize..)?;
         match read_varint(&mut value)?.checked_sub(1) {
             None => Some(None),
@@ -129,8 +142,12 @@ pub(crate) struct BatchReader<'a> {
 impl<'a> BatchReader<'a> {
     /// Each batch comes with the index of its node.
     pub fn parse(batches: &[(u32, &'a [u8])]) -> Result<BatchReader<'a>, DecodeError> {
-        let batches = batches.iter().map(|&(node, bytes)| Batch::parse(node, bytes).ok_or(MALFORMED));
-        Ok(BatchReader { batches: batches.collect::<Result<_, _>>()? })
+        let batches = batches
+            .iter()
+            .map(|&(node, bytes)| Batch::parse(node, bytes).ok_or(MALFORMED));
+        Ok(BatchReader {
+            batches: batches.collect::<Result<_, _>>()?,
+        })
     }
 
     pub fn count_batches(&self) -> usize {
@@ -141,14 +158,19 @@ impl<'a> BatchReader<'a> {
     pub fn count_decoded_tuples(&self, range_bits: u8) -> usize {
         let headers = self.batches.iter().map(|batch| &batch.header);
         headers
-            .map(|header| usize::from(header.tuple_count) << range_bits.saturating_sub(header.slice_bits))
+            .map(|header| {
+                usize::from(header.tuple_count) << range_bits.saturating_sub(header.slice_bits)
+            })
             .sum()
     }
 
     /// Replaces `tuples` with those of `range`.
     pub fn decode_range(&self, range: HashRange, tuples: &mut DecodedTuples) {
-        let records: Vec<_> =
-            self.batches.iter().map(|batch| batch.find_records(batch.find_slices(range))).collect();
+        let records: Vec<_> = self
+            .batches
+            .iter()
+            .map(|batch| batch.find_records(batch.find_slices(range)))
+            .collect();
         self.batches
             .iter()
             .zip(&records)
@@ -160,20 +182,30 @@ impl<'a> BatchReader<'a> {
                 tuples.fingerprints.resize(end, 0);
                 tuples.events.resize(end, TraceEvent::default());
             }
-            let (fingerprints, events) =
-                (&mut tuples.fingerprints[start..end], &mut tuples.events[start..end]);
+            let (fingerprints, events) = (
+                &mut tuples.fingerprints[start..end],
+                &mut tuples.events[start..end],
+            );
             decode_slices(batch, batch.find_slices(range), fingerprints, events);
-            tuples.ends.push(match range.bits > batch.header.slice_bits {
-                true => start + retain_range(fingerprints, events, &batch.header, range),
-                false => end,
-            });
+            tuples
+                .ends
+                .push(match range.bits > batch.header.slice_bits {
+                    true => start + retain_range(fingerprints, events, &batch.header, range),
+                    false => end,
+                });
         }
     }
 
     /// The group of the tuple at `index`.
     pub fn get_group(&self, tuples: &DecodedTuples, index: usize) -> Option<&'a [u8]> {
         let batch = &self.batches[tuples.ends.partition_point(|&end| end <= index)];
-        batch.read_group(tuples.events[index].position.wrapping_sub(batch.header.position) as usize).flatten()
+        batch
+            .read_group(
+                tuples.events[index]
+                    .position
+                    .wrapping_sub(batch.header.position) as usize,
+            )
+            .flatten()
     }
 }
 
@@ -186,25 +218,41 @@ fn decode_slices(
     events: &mut [TraceEvent],
 ) {
     let (header, node, record_bytes) = (batch.header, batch.node, batch.record_bytes);
-    let (field_bits, mask) =
-        (header.fields.count_bits() % u64::BITS, get_mask(count_fingerprint_bits(header.count_all_slices())));
+    let (field_bits, mask) = (
+        header.fields.count_bits() % u64::BITS,
+        get_mask(count_fingerprint_bits(header.count_all_slices())),
+    );
     let first_record = batch.get_slice_start(slices.start);
     let all_records = &batch.records[first_record * record_bytes..];
-    let (mut records, mut position) = (all_records, header.position.wrapping_add(first_record as u64));
+    let (mut records, mut position) = (
+        all_records,
+        header.position.wrapping_add(first_record as u64),
+    );
     for event in events {
-        let (time, steps, resolution) = header.fields.decode_fields(take_word(&mut records, record_bytes));
-        *event = TraceEvent { time, node, stream: header.stream, position, steps, resolution };
+        let (time, steps, resolution) = header
+            .fields
+            .decode_fields(take_word(&mut records, record_bytes));
+        *event = TraceEvent {
+            time,
+            node,
+            stream: header.stream,
+            position,
+            steps,
+            resolution,
+        };
         position = position.wrapping_add(1);
     }
     records = all_records;
     for slice in slices {
         let min_fingerprint =
             (u64::from(header.partition) << header.slice_bits | slice as u64) * batch.slice_width;
-        for fingerprint in
-            fingerprints.split_off_mut(..batch.find_records(slice..slice + 1).len()).unwrap_or_default()
+        for fingerprint in fingerprints
+            .split_off_mut(..batch.find_records(slice..slice + 1).len())
+            .unwrap_or_default()
         {
             let low_bits = (take_word(&mut records, record_bytes) >> field_bits) as u64;
-            *fingerprint = min_fingerprint.wrapping_add(low_bits.wrapping_sub(min_fingerprint) & mask);
+            *fingerprint =
+                min_fingerprint.wrapping_add(low_bits.wrapping_sub(min_fingerprint) & mask);
         }
     }
 }
@@ -212,7 +260,9 @@ fn decode_slices(
 /// Removes one record from `records`, and returns it with the bytes that follow it in a word.
 #[inline(always)]
 fn take_word(records: &mut &[u8], record_bytes: usize) -> u128 {
-    let word = *records.first_chunk().expect("the last record is padded to a word");
+    let word = *records
+        .first_chunk()
+        .expect("the last record is padded to a word");
     *records = &records[record_bytes.min(WORD_BYTES)..];
     u128::from_le_bytes(word)
 }

@@ -41,7 +41,10 @@ struct DeferredRuns {
 pub fn filter_run(run: &TupleRun, mut is_included: impl FnMut(usize, &Tuple) -> bool) -> TupleRun {
     let mut indexes = Vec::new();
     select_indexes(
-        run.tuples.iter().enumerate().map(|(index, tuple)| is_included(index, tuple)),
+        run.tuples
+            .iter()
+            .enumerate()
+            .map(|(index, tuple)| is_included(index, tuple)),
         &mut indexes,
     );
     let indexes = indexes.iter().map(|&index| index as usize);
@@ -49,7 +52,9 @@ pub fn filter_run(run: &TupleRun, mut is_included: impl FnMut(usize, &Tuple) -> 
         stream: run.stream,
         position: run.position,
         tuples: indexes.clone().map(|index| run.tuples[index]).collect(),
-        groups: indexes.map_while(|index| run.groups.get(index).cloned()).collect(),
+        groups: indexes
+            .map_while(|index| run.groups.get(index).cloned())
+            .collect(),
     }
 }
 
@@ -63,8 +68,16 @@ impl<'a> BatchWriter<'a> {
         existence_steps: StepMask,
         emit: &'a (dyn Fn(usize, Vec<u8>) + Sync),
     ) -> BatchWriter<'a> {
-        assert!(!partitions.is_empty() && (partitions.end..=MAX_PARTITIONS).contains(&partition_count));
-        BatchWriter { partition_count, partitions, existence_steps, emit, deferred: Mutex::default() }
+        assert!(
+            !partitions.is_empty() && (partitions.end..=MAX_PARTITIONS).contains(&partition_count)
+        );
+        BatchWriter {
+            partition_count,
+            partitions,
+            existence_steps,
+            emit,
+            deferred: Mutex::default(),
+        }
     }
 
     pub fn push_run(&self, run: &TupleRun) {
@@ -95,8 +108,9 @@ impl<'a> BatchWriter<'a> {
         let mut runs = std::mem::take(&mut self.deferred.lock().runs);
         runs.sort_unstable_by_key(|run| (run.stream, run.position));
         runs.dedup_by(|next, previous| {
-            let is_adjacent =
-                next.stream == previous.stream && !next.tuples.is_empty() && !previous.tuples.is_empty();
+            let is_adjacent = next.stream == previous.stream
+                && !next.tuples.is_empty()
+                && !previous.tuples.is_empty();
             if is_adjacent {
                 previous.tuples.append(&mut next.tuples);
                 previous.groups.append(&mut next.groups);
@@ -129,8 +143,9 @@ impl<'a> BatchWriter<'a> {
     /// Emits the tuples of `run` in `range`, which is not empty, as one batch per partition if they fit.
     fn encode_range(&self, run: &TupleRun, range: Range<usize>) {
         let tuples = &run.tuples[range.clone()];
-        let Some(fields) =
-            (tuples.len() <= MAX_BATCH_TUPLES).then(|| FieldLayout::fit_tuples(tuples)).flatten()
+        let Some(fields) = (tuples.len() <= MAX_BATCH_TUPLES)
+            .then(|| FieldLayout::fit_tuples(tuples))
+            .flatten()
         else {
             let middle = range.start.midpoint(range.end);
             self.encode_range(run, range.start..middle);
@@ -139,7 +154,9 @@ impl<'a> BatchWriter<'a> {
         let slice_bits = self.choose_slice_bits(tuples.len(), &fields);
         let (indexes, slice_starts) = self.sort_by_slice(tuples, slice_bits);
         let groups = run.groups.get(range.clone()).unwrap_or_default();
-        let starts_by_partition = slice_starts.windows((1 << slice_bits) + 1).step_by(1 << slice_bits);
+        let starts_by_partition = slice_starts
+            .windows((1 << slice_bits) + 1)
+            .step_by(1 << slice_bits);
         for (partition, starts) in self.partitions.clone().zip(starts_by_partition) {
             let (start, end) = (starts[0], starts[1 << slice_bits]);
             if start < end {
@@ -152,31 +169,46 @@ impl<'a> BatchWriter<'a> {
                     tuple_count: end - start,
                     fields,
                 };
-                let inner_starts = starts[1..1 << slice_bits].iter().map(|inner_start| inner_start - start);
+                let inner_starts = starts[1..1 << slice_bits]
+                    .iter()
+                    .map(|inner_start| inner_start - start);
                 let indexes = &indexes[start.into()..end.into()];
-                (self.emit)(partition, encode_batch(&header, inner_starts, indexes, tuples, groups));
+                (self.emit)(
+                    partition,
+                    encode_batch(&header, inner_starts, indexes, tuples, groups),
+                );
             }
         }
     }
 
     fn choose_slice_bits(&self, tuple_count: usize, fields: &FieldLayout) -> u8 {
         let max_slice_count = tuple_count / self.partitions.len() / MIN_SLICE_TUPLES;
-        let Some(slice_bits) = max_slice_count.checked_ilog2() else { return 0 };
+        let Some(slice_bits) = max_slice_count.checked_ilog2() else {
+            return 0;
+        };
         // Twice as many slices imply one more bit of the fingerprint, which may save a byte in every record.
-        let saves_byte =
-            (fields.count_bits() + count_fingerprint_bits((self.partition_count as u64) << slice_bits)) % 8
-                == 1;
+        let saves_byte = (fields.count_bits()
+            + count_fingerprint_bits((self.partition_count as u64) << slice_bits))
+            % 8
+            == 1;
         MAX_SLICE_BITS.min(slice_bits as u8 + u8::from(saves_byte))
     }
 
     /// A stable counting sort. Returns the indexes of `tuples`, and where in them each slice starts and the last
     /// one ends.
     fn sort_by_slice(&self, tuples: &[Tuple], slice_bits: u8) -> (Vec<u16>, Vec<u16>) {
-        let (all_count, first) = (self.partition_count << slice_bits, self.partitions.start << slice_bits);
-        let slices: Vec<u16> =
-            tuples.iter().map(|tuple| (scale_hash(tuple.fingerprint, all_count) - first) as u16).collect();
+        let (all_count, first) = (
+            self.partition_count << slice_bits,
+            self.partitions.start << slice_bits,
+        );
+        let slices: Vec<u16> = tuples
+            .iter()
+            .map(|tuple| (scale_hash(tuple.fingerprint, all_count) - first) as u16)
+            .collect();
         let mut bounds = vec![0u16; (self.partitions.len() << slice_bits) + 1];
-        slices.iter().for_each(|&slice| bounds[usize::from(slice)] += 1);
+        slices
+            .iter()
+            .for_each(|&slice| bounds[usize::from(slice)] += 1);
         (1..bounds.len()).for_each(|slice| bounds[slice] += bounds[slice - 1]);
         let mut indexes = vec![0; tuples.len()];
         // Each bound moves from its slice's end to its start.

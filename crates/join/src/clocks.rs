@@ -44,7 +44,11 @@ pub struct ClockOffset {
 impl ClockOffset {
     #[inline]
     pub fn covers(&self, time: Micros) -> bool {
-        self.window.contains(time) && !self.interruptions.iter().any(|window| window.contains(time))
+        self.window.contains(time)
+            && !self
+                .interruptions
+                .iter()
+                .any(|window| window.contains(time))
     }
 }
 
@@ -89,24 +93,53 @@ pub(crate) struct TestResult {
 
 impl TestResult {
     pub fn get_certainty(self) -> Option<Certainty> {
-        self.is_possible.then_some(if self.is_certain { Certainty::Certain } else { Certainty::Possible })
+        self.is_possible.then_some(if self.is_certain {
+            Certainty::Certain
+        } else {
+            Certainty::Possible
+        })
     }
 }
 
 impl Clocks {
     #[inline(always)]
     pub(crate) fn resolve_event(&self, event: &TraceEvent) -> ResolvedEvent {
-        let TraceEvent { time: start, node, stream, position, resolution, .. } = *event;
+        let TraceEvent {
+            time: start,
+            node,
+            stream,
+            position,
+            resolution,
+            ..
+        } = *event;
         let end = start.wrapping_add(resolution.as_micros() - 1);
-        let measured = self
-            .get_offset(event)
-            .map(|offset| (start.wrapping_sub(offset.high), end.wrapping_sub(offset.low)));
-        ResolvedEvent { node, stream, position, logged: (start, end), measured }
+        let measured = self.get_offset(event).map(|offset| {
+            (
+                start.wrapping_sub(offset.high),
+                end.wrapping_sub(offset.low),
+            )
+        });
+        ResolvedEvent {
+            node,
+            stream,
+            position,
+            logged: (start, end),
+            measured,
+        }
     }
 
     #[inline(always)]
-    pub(crate) fn test_pair(&self, test: PairTest, first: &TraceEvent, second: &TraceEvent) -> TestResult {
-        self.test_resolved_pair(test, &self.resolve_event(first), &self.resolve_event(second))
+    pub(crate) fn test_pair(
+        &self,
+        test: PairTest,
+        first: &TraceEvent,
+        second: &TraceEvent,
+    ) -> TestResult {
+        self.test_resolved_pair(
+            test,
+            &self.resolve_event(first),
+            &self.resolve_event(second),
+        )
     }
 
     #[inline(always)]
@@ -122,7 +155,11 @@ impl Clocks {
             true if (first.node, first.stream) != (second.node, second.stream) => {
                 (0, test.max_distance, true)
             }
-            true => (-test.max_distance, test.max_distance, first.position < second.position),
+            true => (
+                -test.max_distance,
+                test.max_distance,
+                first.position < second.position,
+            ),
         };
         TestResult {
             is_possible: is_in_file_order & (best.0 <= max) & (best.1 >= min),
@@ -133,9 +170,12 @@ impl Clocks {
     /// The largest difference between two clocks that any test allows for.
     pub(crate) fn get_max_skew(&self) -> Micros {
         let offsets = self.offsets.iter().flatten();
-        let (high, low) =
-            (offsets.clone().map(|offset| offset.high).max(), offsets.map(|offset| offset.low).min());
-        self.skew.max(high.unwrap_or(0).saturating_sub(low.unwrap_or(0)))
+        let (high, low) = (
+            offsets.clone().map(|offset| offset.high).max(),
+            offsets.map(|offset| offset.low).min(),
+        );
+        self.skew
+            .max(high.unwrap_or(0).saturating_sub(low.unwrap_or(0)))
     }
 
     /// Only a malformed timestamp or offset makes the arithmetic wrap.
@@ -146,17 +186,30 @@ impl Clocks {
         };
         let logged = subtract(second.logged, first.logged);
         let is_one_node = first.node == second.node;
-        let skew = if is_one_node { 0 } else { self.skew.min(MAX_SKEW) };
+        let skew = if is_one_node {
+            0
+        } else {
+            self.skew.min(MAX_SKEW)
+        };
         let bounded = subtract(logged, (-skew, skew));
         let (Some(from), Some(to), false) = (first.measured, second.measured, is_one_node) else {
-            return Elapsed { worst: bounded, best: bounded };
+            return Elapsed {
+                worst: bounded,
+                best: bounded,
+            };
         };
         let worst = subtract(to, from);
-        Elapsed { worst, best: (worst.0.min(bounded.0), worst.1.max(bounded.1)) }
+        Elapsed {
+            worst,
+            best: (worst.0.min(bounded.0), worst.1.max(bounded.1)),
+        }
     }
 
     #[inline]
     pub(crate) fn get_offset(&self, event: &TraceEvent) -> Option<&ClockOffset> {
-        self.offsets.get(event.node as usize)?.as_ref().filter(|offset| offset.covers(event.time))
+        self.offsets
+            .get(event.node as usize)?
+            .as_ref()
+            .filter(|offset| offset.covers(event.time))
     }
 }

@@ -41,7 +41,12 @@ impl JoinResult {
         let [possible, certain_if_covered, certain] = self.match_counts;
         let total = possible + certain_if_covered + certain;
         let certain = certain + if is_covered { certain_if_covered } else { 0 };
-        Count { total, certain, possible: total - certain, exact: self.undecided_count == 0 }
+        Count {
+            total,
+            certain,
+            possible: total - certain,
+            exact: self.undecided_count == 0,
+        }
     }
 
     /// Adds the result of another partition, and keeps the newest `limit` winners with their ties.
@@ -54,18 +59,31 @@ impl JoinResult {
     }
 
     fn add_counts(&mut self, match_counts: [u64; 3], first_match_time: Option<Micros>) {
-        self.match_counts.iter_mut().zip(match_counts).for_each(|(sum, count)| *sum += count);
-        self.first_match_time = self.first_match_time.into_iter().chain(first_match_time).min();
+        self.match_counts
+            .iter_mut()
+            .zip(match_counts)
+            .for_each(|(sum, count)| *sum += count);
+        self.first_match_time = self
+            .first_match_time
+            .into_iter()
+            .chain(first_match_time)
+            .min();
     }
 
     /// Sorts the winners and drops those behind `limit`. Returns the match time that a new winner needs.
     fn truncate_winners(&mut self, limit: usize) -> Micros {
         self.winners.sort_by_key(|&winner| Reverse(winner));
         let min_match_time = match limit.checked_sub(1) {
-            Some(last) => self.winners.get(last).map_or(Micros::MIN, |winner| winner.match_time),
+            Some(last) => self
+                .winners
+                .get(last)
+                .map_or(Micros::MIN, |winner| winner.match_time),
             None => Micros::MAX,
         };
-        self.winners.truncate(self.winners.partition_point(|winner| winner.match_time >= min_match_time));
+        self.winners.truncate(
+            self.winners
+                .partition_point(|winner| winner.match_time >= min_match_time),
+        );
         min_match_time
     }
 }
@@ -80,7 +98,12 @@ pub(crate) struct Matches {
 
 impl Matches {
     pub fn new() -> Matches {
-        Matches { count: 0, traces: [0; _], times: [0; _], verdicts: [Verdict::Possible; _] }
+        Matches {
+            count: 0,
+            traces: [0; _],
+            times: [0; _],
+            verdicts: [Verdict::Possible; _],
+        }
     }
 
     /// Each candidate has whether it is a match, on which no branch depends, its trace, match time and verdict.
@@ -124,12 +147,27 @@ impl<'a> Collector<'a> {
     }
 
     pub fn add_matches(&mut self, matches: &Matches, pass: &Pass<'_>) {
-        let (times, verdicts) = (&matches.times[..matches.count], &matches.verdicts[..matches.count]);
-        let Some((first_time, last_time)) = find_min_and_max(times) else { return };
-        let count_verdict =
-            |expected| verdicts.iter().map(|&verdict| u16::from(verdict == expected)).sum::<u16>();
-        let counts = [Verdict::Possible, Verdict::CertainIfCovered, Verdict::Certain].map(count_verdict);
-        self.result.add_counts(counts.map(u64::from), Some(first_time));
+        let (times, verdicts) = (
+            &matches.times[..matches.count],
+            &matches.verdicts[..matches.count],
+        );
+        let Some((first_time, last_time)) = find_min_and_max(times) else {
+            return;
+        };
+        let count_verdict = |expected| {
+            verdicts
+                .iter()
+                .map(|&verdict| u16::from(verdict == expected))
+                .sum::<u16>()
+        };
+        let counts = [
+            Verdict::Possible,
+            Verdict::CertainIfCovered,
+            Verdict::Certain,
+        ]
+        .map(count_verdict);
+        self.result
+            .add_counts(counts.map(u64::from), Some(first_time));
         match self.request.aggregate {
             None => {}
             Some(spec) if spec.by == GroupBy::Nothing => self.add_time_counts(spec, times),
@@ -182,11 +220,15 @@ impl<'a> Collector<'a> {
     }
 
     fn flush_time_counts(&mut self) {
-        let Some(spec) = self.request.aggregate else { return };
+        let Some(spec) = self.request.aggregate else {
+            return;
+        };
         // An aggregate keeps the oldest time that it gets, so none may lie before the first match.
         let first_time = self.result.first_match_time.unwrap_or(Micros::MIN);
         for (bucket, count) in self.time_counts.drain() {
-            self.result.aggregate.add(spec, bucket.max(first_time), &[], count, None);
+            self.result
+                .aggregate
+                .add(spec, bucket.max(first_time), &[], count, None);
         }
     }
 

@@ -22,7 +22,10 @@ pub(crate) struct ColumnSearch {
 impl ColumnSearch {
     /// `None` unless a match of `pattern` has exactly one event for each step.
     pub fn new(pattern: &Pattern) -> Option<ColumnSearch> {
-        let mut search = ColumnSearch { tests: BTreeMap::new(), columns: Box::new([[0; _]; _]) };
+        let mut search = ColumnSearch {
+            tests: BTreeMap::new(),
+            columns: Box::new([[0; _]; _]),
+        };
         search.add_tests(&pattern.root).then_some(search)
     }
 
@@ -56,23 +59,46 @@ impl ColumnSearch {
         matches: &mut Matches,
     ) {
         let match_times = self.fill_columns(context.pattern.steps.len(), pass, traces);
-        let mut results = [TestResult { is_possible: true, is_certain: true }; MAX_MATCHES];
+        let mut results = [TestResult {
+            is_possible: true,
+            is_certain: true,
+        }; MAX_MATCHES];
         for (&(first_step, second_step), &test) in &self.tests {
             let columns = [&self.columns[first_step], &self.columns[second_step]];
-            test_pairs(context.clocks, test, columns, pass.events, &mut results[..traces.len()]);
+            test_pairs(
+                context.clocks,
+                test,
+                columns,
+                pass.events,
+                &mut results[..traces.len()],
+            );
         }
         let window = context.window;
         matches.replace_with(traces.iter().zip(&results).zip(&match_times).map(
             |((&trace, result), &time)| {
-                let verdict = if result.is_certain { Verdict::Certain } else { Verdict::Possible };
-                (result.is_possible & window.contains(time), trace, time, verdict)
+                let verdict = if result.is_certain {
+                    Verdict::Certain
+                } else {
+                    Verdict::Possible
+                };
+                (
+                    result.is_possible & window.contains(time),
+                    trace,
+                    time,
+                    verdict,
+                )
             },
         ));
     }
 
     /// Returns the time of each trace's latest event.
     #[inline(never)]
-    fn fill_columns(&mut self, step_count: usize, pass: &Pass<'_>, traces: &[u32]) -> [Micros; MAX_MATCHES] {
+    fn fill_columns(
+        &mut self,
+        step_count: usize,
+        pass: &Pass<'_>,
+        traces: &[u32],
+    ) -> [Micros; MAX_MATCHES] {
         let (mut match_times, mut tuples) = ([Micros::MIN; MAX_MATCHES], [0; MAX_MATCHES]);
         tuples[..traces.len()].copy_from_slice(traces);
         // A malformed event without steps would otherwise leave an index of an earlier pass.
@@ -81,8 +107,10 @@ impl ColumnSearch {
             for trace in 0..traces.len().min(MAX_MATCHES) {
                 let (tuple, event) = (tuples[trace], &pass.events[tuples[trace] as usize]);
                 self.columns[event.steps.trailing_zeros() as usize % MAX_STEPS][trace] = tuple;
-                (tuples[trace], match_times[trace]) =
-                    (pass.table.get_previous(tuple), event.time.max(match_times[trace]));
+                (tuples[trace], match_times[trace]) = (
+                    pass.table.get_previous(tuple),
+                    event.time.max(match_times[trace]),
+                );
             }
         }
         match_times
@@ -98,9 +126,14 @@ fn test_pairs(
     events: &[TraceEvent],
     results: &mut [TestResult],
 ) {
-    for (result, (&first, &second)) in results.iter_mut().zip(first_column.iter().zip(second_column)) {
-        let TestResult { is_possible, is_certain } =
-            clocks.test_pair(test, &events[first as usize], &events[second as usize]);
+    for (result, (&first, &second)) in results
+        .iter_mut()
+        .zip(first_column.iter().zip(second_column))
+    {
+        let TestResult {
+            is_possible,
+            is_certain,
+        } = clocks.test_pair(test, &events[first as usize], &events[second as usize]);
         result.is_possible &= is_possible;
         result.is_certain &= is_certain;
     }

@@ -12,10 +12,16 @@ pub(crate) struct PairTest {
 }
 
 impl PairTest {
-    pub const ORDER: PairTest = PairTest { is_ordered: true, max_distance: Micros::MAX };
+    pub const ORDER: PairTest = PairTest {
+        is_ordered: true,
+        max_distance: Micros::MAX,
+    };
 
     pub fn from_distance(max_distance: Micros) -> PairTest {
-        PairTest { is_ordered: false, max_distance }
+        PairTest {
+            is_ordered: false,
+            max_distance,
+        }
     }
 
     /// The test that a pair passes if it passes both.

@@ -22,8 +22,13 @@ pub enum Verdict {
 impl Verdict {
     /// `is_covered`: no node is missing or partial in the range of the negated steps.
     pub fn get_certainty(self, is_covered: bool) -> Certainty {
-        let is_certain = self == Verdict::Certain || (self == Verdict::CertainIfCovered && is_covered);
-        if is_certain { Certainty::Certain } else { Certainty::Possible }
+        let is_certain =
+            self == Verdict::Certain || (self == Verdict::CertainIfCovered && is_covered);
+        if is_certain {
+            Certainty::Certain
+        } else {
+            Certainty::Possible
+        }
     }
 }
 
@@ -52,16 +57,27 @@ pub struct Match {
 
 /// Evaluates the pattern on one trace's events, which may be in any order and may include events of no step.
 pub fn find_match(context: MatchContext<'_>, events: &[TraceEvent]) -> Option<Match> {
-    let mut order: Vec<usize> = (0..events.len()).filter(|&index| events[index].steps != 0).collect();
+    let mut order: Vec<usize> = (0..events.len())
+        .filter(|&index| events[index].steps != 0)
+        .collect();
     order.sort_unstable_by_key(|&index| events[index]);
     let mut sorted: Vec<TraceEvent> = order.iter().map(|&index| events[index]).collect();
     let mut evaluator = Evaluator::new(context);
     let (outcome, match_time) = evaluator.evaluate(&mut sorted)?;
-    let mut matched: Vec<usize> = evaluator.witness.iter().map(|&index| order[index as usize]).collect();
+    let mut matched: Vec<usize> = evaluator
+        .witness
+        .iter()
+        .map(|&index| order[index as usize])
+        .collect();
     matched.sort_unstable();
     matched.dedup();
     let reason = outcome.describe(&sorted, context.clocks);
-    Some(Match { verdict: outcome.get_verdict(), match_time, events: matched, reason })
+    Some(Match {
+        verdict: outcome.get_verdict(),
+        match_time,
+        events: matched,
+        reason,
+    })
 }
 
 /// A match, named by what limits its certainty.
@@ -97,7 +113,9 @@ impl Outcome {
             Outcome::Absence | Outcome::UncoveredAbsence => {
                 "a node is missing or partial in the range of a negated step".into()
             }
-            Outcome::UnsettledAbsence => "newer than --settle, so a negated step may still occur".into(),
+            Outcome::UnsettledAbsence => {
+                "newer than --settle, so a negated step may still occur".into()
+            }
             Outcome::PossibleNegatedMatch => "the negated pattern has a possible match".into(),
             Outcome::Undecided => "too many combinations of events to test them all".into(),
             Outcome::UncertainPair(first, second) => {
@@ -112,17 +130,27 @@ fn describe_pair(first: &TraceEvent, second: &TraceEvent, clocks: &Clocks) -> St
     let distance = to_milliseconds(first.time.saturating_sub(second.time).saturating_abs());
     let resolution = first.resolution.max(second.resolution).as_micros();
     let mut reason = format!("{distance} ms apart on ");
-    reason += &match (first.node == second.node, clocks.get_offset(first), clocks.get_offset(second)) {
+    reason += &match (
+        first.node == second.node,
+        clocks.get_offset(first),
+        clocks.get_offset(second),
+    ) {
         (true, ..) => "one node".into(),
         (_, Some(from), Some(to)) => {
-            let (low, high) = (to.low.saturating_sub(from.high), to.high.saturating_sub(from.low));
+            let (low, high) = (
+                to.low.saturating_sub(from.high),
+                to.high.saturating_sub(from.low),
+            );
             format!(
                 "two nodes, clock offset measured as {} to {} ms",
                 to_milliseconds(low),
                 to_milliseconds(high)
             )
         }
-        _ => format!("two nodes, clocks within {} ms", to_milliseconds(clocks.skew)),
+        _ => format!(
+            "two nodes, clocks within {} ms",
+            to_milliseconds(clocks.skew)
+        ),
     };
     if resolution > 1 {
         reason += &format!(", timestamp resolution {} ms", to_milliseconds(resolution));
@@ -168,7 +196,10 @@ impl<'a> Evaluator<'a> {
         }
         self.witness.clear();
         let is_settled = match_time <= self.context.settled_until;
-        Some((self.evaluate_expression(&self.context.pattern.root, events, is_settled)?, match_time))
+        Some((
+            self.evaluate_expression(&self.context.pattern.root, events, is_settled)?,
+            match_time,
+        ))
     }
 
     /// Appends the events of a match to the witness. Without a match, what it appends is to be discarded.
@@ -179,16 +210,23 @@ impl<'a> Evaluator<'a> {
         is_settled: bool,
     ) -> Option<Outcome> {
         match expression {
-            Expression::Sequence(Sequence { groups, .. }) if let [Group { step, count: 1 }] = groups[..] => {
-                self.witness.push(events.iter().position(|event| event.has_step(step))? as u32);
+            Expression::Sequence(Sequence { groups, .. })
+                if let [Group { step, count: 1 }] = groups[..] =>
+            {
+                self.witness
+                    .push(events.iter().position(|event| event.has_step(step))? as u32);
                 Some(Outcome::Certain)
             }
-            Expression::Sequence(sequence) if events.len() <= small_search::MAX_EVENTS => {
-                self.small_search.find_match(sequence, events, &mut self.witness)
-            }
-            Expression::Sequence(sequence) => {
-                large_search::find(sequence, events, self.context.clocks, self.max_skew, &mut self.witness)
-            }
+            Expression::Sequence(sequence) if events.len() <= small_search::MAX_EVENTS => self
+                .small_search
+                .find_match(sequence, events, &mut self.witness),
+            Expression::Sequence(sequence) => large_search::find(
+                sequence,
+                events,
+                self.context.clocks,
+                self.max_skew,
+                &mut self.witness,
+            ),
             Expression::And(left, right) => {
                 let left = self.evaluate_expression(left, events, is_settled)?;
                 let right = self.evaluate_expression(right, events, is_settled)?;

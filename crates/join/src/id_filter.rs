@@ -13,7 +13,9 @@ const MALFORMED: DecodeError = DecodeError("ID filter");
 static BLOOM_MASKS: [u64; 256] = {
     let (mut masks, mut index, mut state) = ([0u64; 256], 0, 0u64);
     while index < masks.len() {
-        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        state = state
+            .wrapping_mul(6_364_136_223_846_793_005)
+            .wrapping_add(1_442_695_040_888_963_407);
         masks[index] |= 1 << (state >> 58);
         index += (masks[index].count_ones() == 5) as usize;
     }
@@ -24,7 +26,10 @@ pub struct IdFilter(Set);
 
 enum Set {
     /// A key is a bucket and a low byte, with one bucket per key: 0.4% false positives.
-    Sorted { bucket_starts: Vec<u32>, low_bytes: Vec<u8> },
+    Sorted {
+        bucket_starts: Vec<u32>,
+        low_bytes: Vec<u8>,
+    },
     /// A key sets five bits of one word: 1% false positives.
     Bloom(Vec<u64>),
 }
@@ -37,9 +42,15 @@ impl IdFilter {
         fingerprints.sort_unstable_by_key(|fingerprint| fingerprint.rotate_left(32));
         fingerprints.dedup();
         let key_count = fingerprints.len();
-        let keys = fingerprints.iter().map(|&fingerprint| get_sorted_key(fingerprint, key_count));
+        let keys = fingerprints
+            .iter()
+            .map(|&fingerprint| get_sorted_key(fingerprint, key_count));
         let mut bytes = vec![SORTED_SET_TAG];
-        bytes.extend(u32::try_from(key_count).expect("a filter has under 2^32 keys").to_le_bytes());
+        bytes.extend(
+            u32::try_from(key_count)
+                .expect("a filter has under 2^32 keys")
+                .to_le_bytes(),
+        );
         let mut quotient_bits: Vec<u8> = Vec::new();
         let (mut previous_key, mut bit_index) = (0, 0);
         for key in keys {
@@ -61,16 +72,18 @@ impl IdFilter {
             let (index, bits) = get_bloom_bits(fingerprint, words.len());
             words[index] |= bits;
         }
-        std::iter::once(BLOOM_TAG).chain(words.into_iter().flat_map(u64::to_le_bytes)).collect()
+        std::iter::once(BLOOM_TAG)
+            .chain(words.into_iter().flat_map(u64::to_le_bytes))
+            .collect()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<IdFilter, DecodeError> {
         match bytes.split_first() {
             Some((&SORTED_SET_TAG, rest)) => decode_sorted_set(rest).map(IdFilter),
             Some((&BLOOM_TAG, rest)) => match rest.as_chunks() {
-                (words @ [_, ..], []) => {
-                    Ok(IdFilter(Set::Bloom(words.iter().copied().map(u64::from_le_bytes).collect())))
-                }
+                (words @ [_, ..], []) => Ok(IdFilter(Set::Bloom(
+                    words.iter().copied().map(u64::from_le_bytes).collect(),
+                ))),
                 _ => Err(MALFORMED),
             },
             _ => Err(MALFORMED),
@@ -80,9 +93,14 @@ impl IdFilter {
     #[inline]
     pub fn contains(&self, fingerprint: u64) -> bool {
         match &self.0 {
-            Set::Sorted { bucket_starts, low_bytes } => {
+            Set::Sorted {
+                bucket_starts,
+                low_bytes,
+            } => {
                 let key = get_sorted_key(fingerprint, low_bytes.len());
-                let Some(&[start, end]) = bucket_starts.get(key >> 8..(key >> 8) + 2) else { return false };
+                let Some(&[start, end]) = bucket_starts.get(key >> 8..(key >> 8) + 2) else {
+                    return false;
+                };
                 low_bytes[start as usize..end as usize].contains(&(key as u8))
             }
             Set::Bloom(words) => {
@@ -101,7 +119,8 @@ fn get_sorted_key(fingerprint: u64, key_count: usize) -> usize {
 /// The index of a key's word, and its bits there: one of [`BLOOM_MASKS`], rotated.
 #[inline]
 fn get_bloom_bits(fingerprint: u64, word_count: usize) -> (usize, u64) {
-    let mask = BLOOM_MASKS[fingerprint as usize % BLOOM_MASKS.len()].rotate_left(fingerprint as u32 >> 8);
+    let mask =
+        BLOOM_MASKS[fingerprint as usize % BLOOM_MASKS.len()].rotate_left(fingerprint as u32 >> 8);
     (scale_hash(fingerprint << 16, word_count), mask)
 }
 
@@ -109,7 +128,9 @@ fn decode_sorted_set(bytes: &[u8]) -> Result<Set, DecodeError> {
     let (key_count, rest) = bytes.split_first_chunk().ok_or(MALFORMED)?;
     let key_count = u32::from_le_bytes(*key_count) as usize;
     let (remainders, quotient_bits) = rest.split_at_checked(key_count).ok_or(MALFORMED)?;
-    let mut bits = quotient_bits.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1));
+    let mut bits = quotient_bits
+        .iter()
+        .flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1));
     let mut bucket_starts = Vec::with_capacity(key_count + 1);
     let mut low_bytes = Vec::with_capacity(key_count);
     let mut key = 0;
@@ -122,5 +143,8 @@ fn decode_sorted_set(bytes: &[u8]) -> Result<Set, DecodeError> {
         low_bytes.push(key as u8);
     }
     bucket_starts.push(key_count as u32);
-    Ok(Set::Sorted { bucket_starts, low_bytes })
+    Ok(Set::Sorted {
+        bucket_starts,
+        low_bytes,
+    })
 }

@@ -39,14 +39,21 @@ pub struct JoinRequest<'a> {
 }
 
 /// The fingerprints of the tuples that have one of `steps`, to build an [`crate::IdFilter`] from. A few may repeat.
-pub fn read_fingerprints(batches: &[(u32, &[u8])], steps: StepMask) -> Result<Vec<u64>, DecodeError> {
+pub fn read_fingerprints(
+    batches: &[(u32, &[u8])],
+    steps: StepMask,
+) -> Result<Vec<u64>, DecodeError> {
     let reader = BatchReader::parse(batches)?;
     let mut fingerprints = Vec::with_capacity(reader.count_decoded_tuples(0));
     let (bits, mut tuples) = (choose_pass_bits(&reader), DecodedTuples::default());
     for index in 0..1 << bits {
         reader.decode_range(HashRange { index, bits }, &mut tuples);
         let pairs = tuples.get_fingerprints().iter().zip(tuples.get_events());
-        fingerprints.extend(pairs.filter(|(_, event)| event.steps & steps != 0).map(|pair| pair.0));
+        fingerprints.extend(
+            pairs
+                .filter(|(_, event)| event.steps & steps != 0)
+                .map(|pair| pair.0),
+        );
     }
     // The events of a trace are close in a file, and so usually adjacent in a slice.
     fingerprints.dedup();
@@ -60,7 +67,10 @@ pub fn count_useful_threads(batches: &[(u32, &[u8])]) -> usize {
 }
 
 /// Evaluates the pattern on `batches`, each with the index of its node. No tuple may occur twice.
-pub fn join_batches(request: &JoinRequest<'_>, batches: &[(u32, &[u8])]) -> Result<JoinResult, DecodeError> {
+pub fn join_batches(
+    request: &JoinRequest<'_>,
+    batches: &[(u32, &[u8])],
+) -> Result<JoinResult, DecodeError> {
     join_passes(request, batches, &AtomicUsize::new(0))
 }
 
@@ -81,7 +91,13 @@ pub fn join_passes(
         reader.decode_range(HashRange { index, bits }, &mut tuples);
         let (fingerprints, events) = (tuples.get_fingerprints(), tuples.get_events());
         table.group_tuples(fingerprints, events);
-        joiner.evaluate_traces(&Pass { reader, tuples: &tuples, fingerprints, events, table: &table });
+        joiner.evaluate_traces(&Pass {
+            reader,
+            tuples: &tuples,
+            fingerprints,
+            events,
+            table: &table,
+        });
         request.work.progress.fetch_add(1, Relaxed);
     }
     Ok(joiner.collector.finish())
@@ -99,9 +115,16 @@ pub(crate) struct Pass<'a> {
 impl Pass<'_> {
     /// The group of the latest event of `trace` that has a group and one of `steps`.
     pub fn find_group(&self, trace: u32, steps: StepMask) -> Option<&[u8]> {
-        let tuples = self.table.iterate_tuples(trace).filter(|&tuple| self.events[tuple].steps & steps != 0);
-        let groups =
-            tuples.filter_map(|tuple| Some((self.events[tuple], self.reader.get_group(self.tuples, tuple)?)));
+        let tuples = self
+            .table
+            .iterate_tuples(trace)
+            .filter(|&tuple| self.events[tuple].steps & steps != 0);
+        let groups = tuples.filter_map(|tuple| {
+            Some((
+                self.events[tuple],
+                self.reader.get_group(self.tuples, tuple)?,
+            ))
+        });
         groups.max().map(|(_, group)| group)
     }
 }
@@ -152,15 +175,19 @@ impl<'a> Joiner<'a> {
         let mut column_steps = TraceSteps::default();
         if let Some(search) = &mut self.column_search {
             column_steps = TraceSteps::from_one_to_one(steps);
-            select_indexes(trace_steps.iter().map(|&trace| trace == column_steps), &mut self.selected_traces);
+            select_indexes(
+                trace_steps.iter().map(|&trace| trace == column_steps),
+                &mut self.selected_traces,
+            );
             for chunk in self.selected_traces.chunks(MAX_MATCHES) {
                 search.find_matches(&self.context, pass, chunk, &mut matches);
                 self.collector.add_matches(&matches, pass);
             }
         }
         let repeated_steps = self.repeated_steps;
-        let needs_search =
-            trace_steps.iter().map(|&trace| trace.may_have(steps, repeated_steps) & (trace != column_steps));
+        let needs_search = trace_steps
+            .iter()
+            .map(|&trace| trace.may_have(steps, repeated_steps) & (trace != column_steps));
         // This loop vectorizes, and the selection does not.
         if needs_search.clone().map(u32::from).sum::<u32>() == 0 {
             return;
@@ -168,12 +195,15 @@ impl<'a> Joiner<'a> {
         select_indexes(needs_search, &mut self.selected_traces);
         let root = &self.context.pattern.root;
         if !could_match(root, steps) {
-            self.selected_traces.retain(|&trace| could_match(root, trace_steps[trace as usize].get_steps()));
+            self.selected_traces
+                .retain(|&trace| could_match(root, trace_steps[trace as usize].get_steps()));
         }
         for chunk in self.selected_traces.chunks(MAX_MATCHES) {
             matches.replace_with(chunk.iter().filter_map(|&trace| {
                 self.events.clear();
-                pass.table.iterate_tuples(trace).for_each(|tuple| self.events.push(pass.events[tuple]));
+                pass.table
+                    .iterate_tuples(trace)
+                    .for_each(|tuple| self.events.push(pass.events[tuple]));
                 let (outcome, match_time) = self.evaluator.evaluate(&mut self.events)?;
                 if outcome == Outcome::Undecided {
                     self.collector.add_undecided_match();

@@ -46,10 +46,9 @@ impl<'a> SmallSearch<'a> {
         witness: &mut Vec<u32>,
     ) -> Option<Outcome> {
         for (candidates, group) in self.candidates_by_group.iter_mut().zip(&sequence.groups) {
-            *candidates = events
-                .iter()
-                .rev()
-                .fold(0, |set, event| set << 1 | EventSet::from(event.has_step(group.step)));
+            *candidates = events.iter().rev().fold(0, |set, event| {
+                set << 1 | EventSet::from(event.has_step(group.step))
+            });
             if *candidates == 0 || group.count > events.len() {
                 return None;
             }
@@ -57,15 +56,25 @@ impl<'a> SmallSearch<'a> {
         for (resolved, event) in self.events.iter_mut().zip(events) {
             *resolved = self.clocks.resolve_event(event);
         }
-        let prefix = Prefix { events: 0, uncertain_pair: None };
-        self.choose_events(sequence, 0, sequence.groups[0].count, self.candidates_by_group[0], prefix);
-        let Prefix { events: chosen, uncertain_pair } = self.best.take()?;
+        let prefix = Prefix {
+            events: 0,
+            uncertain_pair: None,
+        };
+        self.choose_events(
+            sequence,
+            0,
+            sequence.groups[0].count,
+            self.candidates_by_group[0],
+            prefix,
+        );
+        let Prefix {
+            events: chosen,
+            uncertain_pair,
+        } = self.best.take()?;
         iterate_events(chosen).for_each(|event| witness.push(event.into()));
-        Some(
-            uncertain_pair.map_or(Outcome::Certain, |(first, second)| {
-                Outcome::UncertainPair(first.into(), second.into())
-            }),
-        )
+        Some(uncertain_pair.map_or(Outcome::Certain, |(first, second)| {
+            Outcome::UncertainPair(first.into(), second.into())
+        }))
     }
 
     /// Tries each way to add `needed_count` of `options` to `group`, and to fill the later groups. Returns true
@@ -80,7 +89,9 @@ impl<'a> SmallSearch<'a> {
     ) -> bool {
         for event in iterate_events(options) {
             options ^= 1 << event;
-            let Some(prefix) = self.add_event(sequence, group, event, prefix) else { continue };
+            let Some(prefix) = self.add_event(sequence, group, event, prefix) else {
+                continue;
+            };
             self.chosen_by_group[group] ^= 1 << event;
             let is_certain = if needed_count > 1 {
                 self.choose_events(sequence, group, needed_count - 1, options, prefix)
@@ -101,11 +112,19 @@ impl<'a> SmallSearch<'a> {
 
     /// Tests `event` of `group` against the chosen events. `None` if it fails, or cannot improve on `self.best`.
     #[inline(always)]
-    fn add_event(&self, sequence: &Sequence, group: usize, event: u8, mut prefix: Prefix) -> Option<Prefix> {
+    fn add_event(
+        &self,
+        sequence: &Sequence,
+        group: usize,
+        event: u8,
+        mut prefix: Prefix,
+    ) -> Option<Prefix> {
         let get_event = |index: u8| &self.events[usize::from(index) % MAX_EVENTS];
         for (first_group, test) in iterate_constraints(sequence, group) {
             for first in iterate_events(self.chosen_by_group[first_group]) {
-                let result = self.clocks.test_resolved_pair(test, get_event(first), get_event(event));
+                let result =
+                    self.clocks
+                        .test_resolved_pair(test, get_event(first), get_event(event));
                 if !result.is_certain {
                     prefix.uncertain_pair = Some((first, event));
                     if !result.is_possible || self.best.is_some() {

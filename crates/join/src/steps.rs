@@ -17,7 +17,12 @@ pub fn get_step_scans(pattern: &Pattern, window: Window, options: &Options) -> V
         false => window.widen(options.lookback, 0),
     };
     let steps = pattern.steps.iter();
-    steps.map(|step| StepScan { filter: step.filter.clone(), window: get_window(step.is_negated) }).collect()
+    steps
+        .map(|step| StepScan {
+            filter: step.filter.clone(),
+            window: get_window(step.is_negated),
+        })
+        .collect()
 }
 
 /// The steps with the fewest tuples such that every match has an event of one of them, and that number of
@@ -26,10 +31,17 @@ pub fn choose_source_steps(expression: &Expression, tuple_counts: &[u64]) -> (St
     let choose = |operand| choose_source_steps(operand, tuple_counts);
     match expression {
         Expression::Sequence(sequence) => {
-            let sources = sequence.groups.iter().map(|group| (1 << group.step, tuple_counts[group.step]));
-            sources.min_by_key(|source| source.1).expect("a sequence has at least one group")
+            let sources = sequence
+                .groups
+                .iter()
+                .map(|group| (1 << group.step, tuple_counts[group.step]));
+            sources
+                .min_by_key(|source| source.1)
+                .expect("a sequence has at least one group")
         }
-        Expression::And(left, right) => std::cmp::min_by_key(choose(left), choose(right), |source| source.1),
+        Expression::And(left, right) => {
+            std::cmp::min_by_key(choose(left), choose(right), |source| source.1)
+        }
         Expression::AndNot(left, _) => choose(left),
         Expression::Or(left, right) => {
             let (left, right) = (choose(left), choose(right));
@@ -45,30 +57,39 @@ pub fn get_existence_steps(expression: &Expression) -> StepMask {
             [group] if group.count == 1 => 1 << group.step,
             _ => 0,
         },
-        Expression::And(left, right) | Expression::AndNot(left, right) | Expression::Or(left, right) => {
-            get_existence_steps(left) | get_existence_steps(right)
-        }
+        Expression::And(left, right)
+        | Expression::AndNot(left, right)
+        | Expression::Or(left, right) => get_existence_steps(left) | get_existence_steps(right),
     }
 }
 
 /// The steps that are not negated.
 pub(crate) fn get_positive_steps(pattern: &Pattern) -> StepMask {
     let steps = pattern.steps.iter().enumerate();
-    steps.filter(|(_, step)| !step.is_negated).map(|(index, _)| 1 << index).sum()
+    steps
+        .filter(|(_, step)| !step.is_negated)
+        .map(|(index, _)| 1 << index)
+        .sum()
 }
 
 /// The steps of which every match has an event.
 pub(crate) fn get_required_steps(expression: &Expression) -> StepMask {
     let is_required = |step: &u32| !could_match(expression, !(1 << step));
-    (0..StepMask::BITS).filter(is_required).map(|step| 1 << step).sum()
+    (0..StepMask::BITS)
+        .filter(is_required)
+        .map(|step| 1 << step)
+        .sum()
 }
 
 /// Steps of which every match has several events.
 pub(crate) fn get_repeated_steps(expression: &Expression) -> StepMask {
     match expression {
-        Expression::Sequence(sequence) => {
-            sequence.groups.iter().filter(|group| group.count > 1).map(|group| 1 << group.step).sum()
-        }
+        Expression::Sequence(sequence) => sequence
+            .groups
+            .iter()
+            .filter(|group| group.count > 1)
+            .map(|group| 1 << group.step)
+            .sum(),
         Expression::And(left, right) => get_repeated_steps(left) | get_repeated_steps(right),
         Expression::AndNot(left, _) => get_repeated_steps(left),
         Expression::Or(..) => 0,
@@ -78,7 +99,10 @@ pub(crate) fn get_repeated_steps(expression: &Expression) -> StepMask {
 /// Whether a trace with events of exactly these steps could match.
 pub(crate) fn could_match(expression: &Expression, steps: StepMask) -> bool {
     match expression {
-        Expression::Sequence(sequence) => sequence.groups.iter().all(|group| steps >> group.step & 1 == 1),
+        Expression::Sequence(sequence) => sequence
+            .groups
+            .iter()
+            .all(|group| steps >> group.step & 1 == 1),
         Expression::And(left, right) => could_match(left, steps) && could_match(right, steps),
         Expression::AndNot(left, _) => could_match(left, steps),
         Expression::Or(left, right) => could_match(left, steps) || could_match(right, steps),

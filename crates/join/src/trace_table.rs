@@ -54,14 +54,18 @@ impl TraceTable {
     /// Each tuple has one entry in `fingerprints` and one in `events`.
     pub fn group_tuples(&mut self, fingerprints: &[u64], events: &[TraceEvent]) {
         self.slots.clear();
-        self.slots.resize((events.len() * MIN_SLOTS_PER_TUPLE).next_power_of_two(), EMPTY_SLOT);
+        self.slots.resize(
+            (events.len() * MIN_SLOTS_PER_TUPLE).next_power_of_two(),
+            EMPTY_SLOT,
+        );
         self.previous_tuples.resize(events.len(), 0);
         link_tuples(fingerprints, &mut self.slots, &mut self.previous_tuples);
         self.trace_steps.clear();
         self.trace_steps.resize(events.len(), TraceSteps::default());
         let trace_steps = &mut self.trace_steps[..events.len()];
         for (index, (event, &previous)) in events.iter().zip(&self.previous_tuples).enumerate() {
-            trace_steps[index] = std::mem::take(&mut trace_steps[previous as usize]).add_event(event.steps);
+            trace_steps[index] =
+                std::mem::take(&mut trace_steps[previous as usize]).add_event(event.steps);
         }
     }
 
@@ -83,7 +87,9 @@ impl TraceTable {
 /// `slots` are empty, and their number is a power of two above that of `fingerprints`.
 fn link_tuples(fingerprints: &[u64], slots: &mut [u32], previous_tuples: &mut [u32]) {
     let slot_mask = slots.len() - 1;
-    for (index, (&fingerprint, previous_tuple)) in fingerprints.iter().zip(previous_tuples).enumerate() {
+    for (index, (&fingerprint, previous_tuple)) in
+        fingerprints.iter().zip(previous_tuples).enumerate()
+    {
         let mut slot = fingerprint as usize & slot_mask;
         // An empty slot yields `index`, so the tuple then matches itself.
         let mut previous = index.min(slots[slot] as usize);

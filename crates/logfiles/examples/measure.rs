@@ -43,7 +43,9 @@ fn scan_in_parallel(generation: &Arc<Generation>, length: u64, thread_count: usi
             && start < length
         {
             for offset in (start..start + SCAN_RANGE_LENGTH).step_by(buffer.len()) {
-                let count = reader.read_at(offset, &mut buffer).expect("the file is intact");
+                let count = reader
+                    .read_at(offset, &mut buffer)
+                    .expect("the file is intact");
                 match_count.fetch_add(
                     memchr::memmem::find_iter(&buffer[..count], "retrying").count() as u64,
                     Relaxed,
@@ -57,17 +59,24 @@ fn scan_in_parallel(generation: &Arc<Generation>, length: u64, thread_count: usi
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
-    let directory = arguments.next().ok_or("usage: measure DIRECTORY [THREAD_COUNT]")?;
+    let directory = arguments
+        .next()
+        .ok_or("usage: measure DIRECTORY [THREAD_COUNT]")?;
     let thread_count = arguments.next().map_or(Ok(8), |text| text.parse())?;
     let cache = tempfile::tempdir()?;
-    let open_catalog =
-        || Catalog::new(vec![SourcePaths::Directory(directory.clone().into())], Some(cache.path().into()));
+    let open_catalog = || {
+        Catalog::new(
+            vec![SourcePaths::Directory(directory.clone().into())],
+            Some(cache.path().into()),
+        )
+    };
 
     let catalog = open_catalog()?;
     print_duration("first listing", || catalog.list());
     drop(catalog);
-    let catalog =
-        print_duration("restart and listing", || open_catalog().inspect(|catalog| drop(catalog.list())))?;
+    let catalog = print_duration("restart and listing", || {
+        open_catalog().inspect(|catalog| drop(catalog.list()))
+    })?;
     print_percentiles("listing", || drop(catalog.list()));
 
     let find_largest = || {
@@ -81,11 +90,17 @@ fn main() -> Result<(), Box<dyn Error>> {
     let largest = find_largest().ok_or("the directory has no log file")?;
     let state_size = catalog.prune_cache(&catalog.list());
     print_duration("building checkpoints", || largest.build_checkpoints())?;
-    let length = find_largest().and_then(|file| file.length).ok_or("the largest file is not seekable")?;
+    let length = find_largest()
+        .and_then(|file| file.length)
+        .ok_or("the largest file is not seekable")?;
     let checkpoint_size = catalog.prune_cache(&catalog.list()) - state_size;
-    println!("state: {state_size} bytes; checkpoints: {checkpoint_size} bytes for {length} bytes of content");
+    println!(
+        "state: {state_size} bytes; checkpoints: {checkpoint_size} bytes for {length} bytes of content"
+    );
 
-    let match_count = print_duration("parallel scan", || scan_in_parallel(&largest, length, thread_count));
+    let match_count = print_duration("parallel scan", || {
+        scan_in_parallel(&largest, length, thread_count)
+    });
     println!("matches: {match_count}");
     let mut random = SmallRng::seed_from_u64(0);
     print_percentiles("fetch", || {

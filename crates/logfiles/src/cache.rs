@@ -38,14 +38,22 @@ impl Quota {
     }
 
     pub fn take(&self, bytes: usize) -> io::Result<()> {
-        let result = self.0.fetch_update(SeqCst, SeqCst, |quota| quota.checked_sub(bytes as u64));
-        result.map(drop).map_err(|_| io::ErrorKind::QuotaExceeded.into())
+        let result = self
+            .0
+            .fetch_update(SeqCst, SeqCst, |quota| quota.checked_sub(bytes as u64));
+        result
+            .map(drop)
+            .map_err(|_| io::ErrorKind::QuotaExceeded.into())
     }
 }
 
 impl Cache {
     pub fn open(directory: Option<PathBuf>) -> Cache {
-        let cache = Cache { directory, is_dirty: false.into(), quota: Quota(Arc::new(u64::MAX.into())) };
+        let cache = Cache {
+            directory,
+            is_dirty: false.into(),
+            quota: Quota(Arc::new(u64::MAX.into())),
+        };
         cache.remove_files(TEMPORARY_EXTENSION, |_| true);
         cache
     }
@@ -68,19 +76,27 @@ impl Cache {
 
     /// The bytes for [`Cache::write_state`], if anything was learned since the last call.
     pub fn encode_dirty_state(&self, state: &impl Serialize) -> Option<Vec<u8>> {
-        (self.is_enabled() && self.is_dirty.swap(false, SeqCst)).then(|| postcard::to_vec(state).ok())?
+        (self.is_enabled() && self.is_dirty.swap(false, SeqCst))
+            .then(|| postcard::to_vec(state).ok())?
     }
 
     pub fn write_state(&self, body: &[u8]) {
-        let Some(path) = self.directory.as_ref().map(|directory| directory.join(STATE_FILE_NAME)) else {
+        let Some(path) = self
+            .directory
+            .as_ref()
+            .map(|directory| directory.join(STATE_FILE_NAME))
+        else {
             return;
         };
-        let result = self.quota.take(size_of::<u64>() + body.len()).and_then(|()| {
-            let mut file = create_temporary_file(&path)?;
-            file.write_all(&xxh3_64_with_seed(body, STATE_VERSION).to_le_bytes())?;
-            file.write_all(body)?;
-            Ok(file.persist(&path)?)
-        });
+        let result = self
+            .quota
+            .take(size_of::<u64>() + body.len())
+            .and_then(|()| {
+                let mut file = create_temporary_file(&path)?;
+                file.write_all(&xxh3_64_with_seed(body, STATE_VERSION).to_le_bytes())?;
+                file.write_all(body)?;
+                Ok(file.persist(&path)?)
+            });
         if let Err(error) = result {
             tracing::debug!(path = %path.display(), %error, "cannot store file fingerprints");
             self.mark_dirty();
@@ -88,8 +104,10 @@ impl Cache {
     }
 
     pub fn get_checkpoint_file(&self, fingerprint: &Fingerprint) -> Option<CheckpointFile> {
-        let directory =
-            self.directory.as_ref().filter(|_| fingerprint.compression == Some(Compression::Gzip))?;
+        let directory = self
+            .directory
+            .as_ref()
+            .filter(|_| fingerprint.compression == Some(Compression::Gzip))?;
         let key = fingerprint.get_archive_key();
         Some(CheckpointFile {
             path: directory.join(format!("{key:016x}.{CHECKPOINT_EXTENSION}")),
@@ -101,12 +119,25 @@ impl Cache {
     /// Deletes all other checkpoint files, and returns the size of what the cache still holds.
     pub fn retain_checkpoints(&self, kept_paths: &HashSet<PathBuf>) -> u64 {
         self.remove_files(CHECKPOINT_EXTENSION, |path| !kept_paths.contains(path));
-        let entries = self.directory.iter().flat_map(fs::read_dir).flatten().flatten();
-        entries.filter_map(|entry| entry.metadata().ok()).map(|file| file.len()).sum()
+        let entries = self
+            .directory
+            .iter()
+            .flat_map(fs::read_dir)
+            .flatten()
+            .flatten();
+        entries
+            .filter_map(|entry| entry.metadata().ok())
+            .map(|file| file.len())
+            .sum()
     }
 
     fn remove_files(&self, extension: &str, is_obsolete: impl Fn(&Path) -> bool) {
-        let entries = self.directory.iter().flat_map(fs::read_dir).flatten().flatten();
+        let entries = self
+            .directory
+            .iter()
+            .flat_map(fs::read_dir)
+            .flatten()
+            .flatten();
         for path in entries.map(|entry| entry.path()) {
             if path.extension().is_some_and(|found| found == extension)
                 && is_obsolete(&path)
@@ -122,5 +153,7 @@ impl Cache {
 pub(crate) fn create_temporary_file(target: &Path) -> io::Result<NamedTempFile> {
     let directory = target.parent().ok_or(io::ErrorKind::InvalidInput)?;
     fs::create_dir_all(directory)?;
-    tempfile::Builder::new().suffix(&format!(".{TEMPORARY_EXTENSION}")).tempfile_in(directory)
+    tempfile::Builder::new()
+        .suffix(&format!(".{TEMPORARY_EXTENSION}"))
+        .tempfile_in(directory)
 }

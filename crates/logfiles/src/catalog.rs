@@ -51,7 +51,10 @@ struct State {
 
 impl Catalog {
     /// `cache_directory` holds decompression checkpoints and other facts that can be computed again.
-    pub fn new(sources: Vec<SourcePaths>, cache_directory: Option<PathBuf>) -> Result<Catalog, GlobError> {
+    pub fn new(
+        sources: Vec<SourcePaths>,
+        cache_directory: Option<PathBuf>,
+    ) -> Result<Catalog, GlobError> {
         let patterns = Pattern::parse_sources(sources)?;
         let cache = Arc::new(Cache::open(cache_directory));
         let streams = cache.load_state().unwrap_or_default();
@@ -62,7 +65,12 @@ impl Catalog {
             listing: Listing::default(),
             listing_start: None,
         });
-        Ok(Catalog(Arc::new(SharedCatalog { patterns, cache, state, save_lock: Mutex::new(()) })))
+        Ok(Catalog(Arc::new(SharedCatalog {
+            patterns,
+            cache,
+            state,
+            save_lock: Mutex::new(()),
+        })))
     }
 
     /// A consistent view of all streams, with each piece of content once and each length fixed.
@@ -84,11 +92,19 @@ impl Catalog {
     pub fn prune_cache(&self, listing: &Listing) -> u64 {
         self.0.save_state();
         let state = self.0.state.lock();
-        let listed =
-            listing.streams.iter().flat_map(|stream| &stream.generations).map(|file| &*file.fingerprint);
-        let fingerprints = state.streams.values().flat_map(StreamState::list_fingerprints).chain(listed);
-        let kept_paths =
-            fingerprints.filter_map(|file| Some(self.0.cache.get_checkpoint_file(file)?.path)).collect();
+        let listed = listing
+            .streams
+            .iter()
+            .flat_map(|stream| &stream.generations)
+            .map(|file| &*file.fingerprint);
+        let fingerprints = state
+            .streams
+            .values()
+            .flat_map(StreamState::list_fingerprints)
+            .chain(listed);
+        let kept_paths = fingerprints
+            .filter_map(|file| Some(self.0.cache.get_checkpoint_file(file)?.path))
+            .collect();
         drop(state);
         self.0.cache.retain_checkpoints(&kept_paths)
     }
@@ -102,11 +118,17 @@ impl Drop for Catalog {
 
 impl SharedCatalog {
     /// Where the content of `lost` is, now that it is no longer where `tried` has it.
-    pub fn relocate(self: &Arc<Self>, lost: &Generation, tried: &Arc<Generation>) -> Option<Arc<Generation>> {
+    pub fn relocate(
+        self: &Arc<Self>,
+        lost: &Generation,
+        tried: &Arc<Generation>,
+    ) -> Option<Arc<Generation>> {
         let call_start = Instant::now();
         let mut state = self.state.lock();
         // Another reader has usually listed since the rotation.
-        if let Some(found) = find_successor(&state.listing, lost).filter(|found| !Arc::ptr_eq(found, tried)) {
+        if let Some(found) =
+            find_successor(&state.listing, lost).filter(|found| !Arc::ptr_eq(found, tried))
+        {
             return Some(found);
         }
         self.refresh_listing(&mut state, call_start);
@@ -127,9 +149,16 @@ impl SharedCatalog {
         state.listing_start = Some(Instant::now());
         let (discovery, mut observations, mut problems) = self.observe_streams(state);
         problems.extend(discovery.problems.iter().cloned());
-        update_identities(&mut state.streams, &mut state.retired_ids, &discovery, &observations, &self.cache);
+        update_identities(
+            &mut state.streams,
+            &mut state.retired_ids,
+            &discovery,
+            &observations,
+            &self.cache,
+        );
         let mut listed_inodes = HashSet::default();
-        let (mut streams, mut copy_holders) = (Vec::with_capacity(discovery.streams.len()), Vec::new());
+        let (mut streams, mut copy_holders) =
+            (Vec::with_capacity(discovery.streams.len()), Vec::new());
         for files in &discovery.streams {
             let key = files.real_path.as_os_str();
             let (Some(observation), Some(stream_state)) =
@@ -175,33 +204,48 @@ impl SharedCatalog {
             let later_streams = (!Arc::ptr_eq(&later, &discovery)).then(|| later.index_streams());
             for observation in observed {
                 let key = observation.files.real_path.as_os_str();
-                if later_streams.as_ref().is_none_or(|streams| streams.get(key) == Some(&&observation.files))
+                if later_streams
+                    .as_ref()
+                    .is_none_or(|streams| streams.get(key) == Some(&&observation.files))
                 {
                     observations.insert(key.to_owned(), observation);
                 }
             }
             pending = list_pending(&later, &pending, attempt, &mut observations);
             discovery = later;
-            if pending.is_empty() || (attempt > IMMEDIATE_ATTEMPT_COUNT && Instant::now() > deadline) {
+            if pending.is_empty()
+                || (attempt > IMMEDIATE_ATTEMPT_COUNT && Instant::now() > deadline)
+            {
                 break;
             }
             if attempt >= IMMEDIATE_ATTEMPT_COUNT && attempt % 2 == 1 {
                 std::thread::sleep(RETRY_INTERVAL);
             }
         }
-        let cause =
-            format!("its files were renamed or truncated without a pause for {CONSISTENCY_TIMEOUT:?}");
+        let cause = format!(
+            "its files were renamed or truncated without a pause for {CONSISTENCY_TIMEOUT:?}"
+        );
         let describe = |files: &Arc<StreamFiles>| Problem {
             path: files.path.clone(),
             modified: None,
             error: ReadError::Unreadable(cause.clone()),
         };
-        (discovery, observations, pending.iter().map(describe).collect())
+        (
+            discovery,
+            observations,
+            pending.iter().map(describe).collect(),
+        )
     }
 
     fn discover_files(&self, state: &mut State) -> Arc<Discovery> {
-        let current = state.discovery.take().filter(|discovery| discovery.is_current());
-        state.discovery.insert(current.unwrap_or_else(|| Arc::new(Discovery::new(&self.patterns)))).clone()
+        let current = state
+            .discovery
+            .take()
+            .filter(|discovery| discovery.is_current());
+        state
+            .discovery
+            .insert(current.unwrap_or_else(|| Arc::new(Discovery::new(&self.patterns))))
+            .clone()
     }
 }
 
@@ -213,14 +257,24 @@ fn list_pending(
     attempt: usize,
     observations: &mut HashMap<OsString, Observation>,
 ) -> Vec<Arc<StreamFiles>> {
-    let examined_paths: HashSet<_> = examined.iter().map(|files| files.real_path.as_os_str()).collect();
+    let examined_paths: HashSet<_> = examined
+        .iter()
+        .map(|files| files.real_path.as_os_str())
+        .collect();
     let is_pending = |files: &StreamFiles, observations: &HashMap<OsString, Observation>| {
         let key = files.real_path.as_os_str();
         !observations.contains_key(key)
-            && (attempt < IMMEDIATE_ATTEMPT_COUNT || files.may_hold_copies || examined_paths.contains(key))
+            && (attempt < IMMEDIATE_ATTEMPT_COUNT
+                || files.may_hold_copies
+                || examined_paths.contains(key))
     };
     let list = |observations: &HashMap<_, _>| -> Vec<_> {
-        discovery.streams.iter().filter(|files| is_pending(files, observations)).cloned().collect()
+        discovery
+            .streams
+            .iter()
+            .filter(|files| is_pending(files, observations))
+            .cloned()
+            .collect()
     };
     let pending = list(observations);
     if pending.iter().all(|files| files.may_hold_copies) {
@@ -232,7 +286,10 @@ fn list_pending(
 
 /// The generation with the ID of `lost`, or else one of another stream that starts with the same events.
 fn find_successor(listing: &Listing, lost: &Generation) -> Option<Arc<Generation>> {
-    let generations = listing.streams.iter().flat_map(|stream| &stream.generations);
+    let generations = listing
+        .streams
+        .iter()
+        .flat_map(|stream| &stream.generations);
     let similar = generations.filter(|found| found.fingerprint.starts_like(&lost.fingerprint));
     let rank_match = |found: &Generation| {
         let has_same_inode = found.fingerprint.stamp.inode == lost.fingerprint.stamp.inode;
@@ -240,5 +297,8 @@ fn find_successor(listing: &Listing, lost: &Generation) -> Option<Arc<Generation
             && lost.fingerprint.get_end_mark().is_some();
         [found.id == lost.id, has_same_inode, has_same_events]
     };
-    similar.max_by_key(|found| rank_match(found)).filter(|found| rank_match(found).contains(&true)).cloned()
+    similar
+        .max_by_key(|found| rank_match(found))
+        .filter(|found| rank_match(found).contains(&true))
+        .cloned()
 }

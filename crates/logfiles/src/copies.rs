@@ -33,18 +33,26 @@ pub(crate) fn remove_copies(
 ) -> Result<(), ReadError> {
     // In this order, the files that start with a file's head follow it directly.
     let mut order: Vec<usize> = (0..candidates.len()).collect();
-    order.sort_by_key(|&index| (candidates[index].fingerprint.start, &*candidates[index].fingerprint.head));
+    order.sort_by_key(|&index| {
+        (
+            candidates[index].fingerprint.start,
+            &*candidates[index].fingerprint.head,
+        )
+    });
     let mut is_copy = vec![false; candidates.len()];
     for (position, &first_index) in order.iter().enumerate() {
         let first = &candidates[first_index];
         for &second_index in &order[position + 1..] {
             let second = &candidates[second_index];
-            if is_copy[first_index] || !second.fingerprint.head.starts_with(&first.fingerprint.head) {
+            if is_copy[first_index] || !second.fingerprint.head.starts_with(&first.fingerprint.head)
+            {
                 break;
             }
             if !is_copy[second_index] && first.fingerprint.starts_like(&second.fingerprint) {
                 match find_copy(first, second, cache) {
-                    Ok(Some(copy)) if copy.member_index == first.member_index => is_copy[first_index] = true,
+                    Ok(Some(copy)) if copy.member_index == first.member_index => {
+                        is_copy[first_index] = true
+                    }
                     Ok(copy) => is_copy[second_index] = copy.is_some(),
                     Err(error) => return Err(error),
                 }
@@ -64,19 +72,33 @@ pub(crate) fn remove_copies_between_streams(streams: &mut [Stream], holder_index
     }
     let mut live_files: HashMap<_, Vec<_>> = HashMap::default();
     for stream in streams.iter() {
-        let live_file = stream.generations.last().filter(|file| file.path == stream.path);
-        live_files.entry(stream.path.file_name()).or_default().extend(live_file);
+        let live_file = stream
+            .generations
+            .last()
+            .filter(|file| file.path == stream.path);
+        live_files
+            .entry(stream.path.file_name())
+            .or_default()
+            .extend(live_file);
     }
     let mut removed_ids = Vec::new();
     for holder in holder_indexes.iter().map(|&index| &streams[index]) {
         for source in &live_files[&holder.path.file_name()] {
-            for copy in holder.generations.iter().filter(|file| is_copy_of(file, source)) {
+            for copy in holder
+                .generations
+                .iter()
+                .filter(|file| is_copy_of(file, source))
+            {
                 let is_longer = copy.fingerprint.get_length() > source.length;
                 removed_ids.push(if is_longer { source.id } else { copy.id });
             }
         }
     }
-    streams.iter_mut().for_each(|stream| stream.generations.retain(|file| !removed_ids.contains(&file.id)));
+    streams.iter_mut().for_each(|stream| {
+        stream
+            .generations
+            .retain(|file| !removed_ids.contains(&file.id))
+    });
 }
 
 /// Whether one file is a prefix of the other. If one has just been truncated or compressed, their starts decide.
@@ -86,7 +108,8 @@ fn is_copy_of(copy: &Generation, source: &Generation) -> bool {
         cursor.and_then(|mut cursor| cursor.is_continuation_of(&other.fingerprint)) == Ok(false)
     };
     // Even the first bytes of a copy are one, if they end within a line.
-    let is_fragment = !copy.fingerprint.head.contains(&b'\n') && copy.file_size < MARK_LENGTH as u64;
+    let is_fragment =
+        !copy.fingerprint.head.contains(&b'\n') && copy.file_size < MARK_LENGTH as u64;
     copy.fingerprint.starts_like(&source.fingerprint)
         && (is_fragment
             || (copy.fingerprint.is_short_copy_of(&source.fingerprint)
@@ -102,7 +125,8 @@ fn find_copy<'a, 'b>(
 ) -> Result<Option<&'a Candidate<'b>>, ReadError> {
     let is_one_name = have_same_base_name(first.member, second.member);
     for (archive, source) in [(first, second), (second, first)] {
-        let is_source = source.fingerprint.compression.is_none() && source.fingerprint.prefix_hash.is_some();
+        let is_source =
+            source.fingerprint.compression.is_none() && source.fingerprint.prefix_hash.is_some();
         if is_one_name && is_source && archive.is_being_compressed() {
             return Ok(Some(archive));
         }
@@ -110,7 +134,10 @@ fn find_copy<'a, 'b>(
             archive.fingerprint.inherit_from(&source.fingerprint);
         }
     }
-    let mut pair = [(first, first.read_end_mark(cache)?), (second, second.read_end_mark(cache)?)];
+    let mut pair = [
+        (first, first.read_end_mark(cache)?),
+        (second, second.read_end_mark(cache)?),
+    ];
     pair.sort_by_key(|(candidate, end)| (end.offset, candidate.get_preference()));
     let [(shorter, shorter_end), (longer, longer_end)] = pair;
     if !longer.has_mark(&shorter_end, cache)? {
@@ -122,7 +149,11 @@ fn find_copy<'a, 'b>(
     if shorter.member.rank == NameRank::Live && shorter_end.offset < longer_end.offset {
         // A copy is never longer than its source, unless the source has grown since it was examined.
         let stamp = Stamp::read(&shorter.member.real_path)?;
-        return if stamp == shorter.fingerprint.stamp { Ok(None) } else { Err(ReadError::Gone) };
+        return if stamp == shorter.fingerprint.stamp {
+            Ok(None)
+        } else {
+            Err(ReadError::Gone)
+        };
     }
     Ok((!shorter.is_only_banner() || shorter.may_be_copied_from(longer)).then_some(shorter))
 }
@@ -134,7 +165,9 @@ pub(crate) fn have_same_base_name(first: &Member, second: &Member) -> bool {
 
 impl Candidate<'_> {
     fn is_being_compressed(&self) -> bool {
-        let Fingerprint { compression, stamp, .. } = &*self.fingerprint;
+        let Fingerprint {
+            compression, stamp, ..
+        } = &*self.fingerprint;
         compression.is_some() && stamp.size > SMALL_ARCHIVE_SIZE && stamp.is_recent()
     }
 
@@ -142,7 +175,12 @@ impl Candidate<'_> {
     fn get_preference(&self) -> impl Ord {
         let is_intact = self.fingerprint.get_damage().is_none();
         let name_length = self.member.get_name().len();
-        (is_intact, self.fingerprint.compression.is_none(), Reverse(name_length), self.member_index)
+        (
+            is_intact,
+            self.fingerprint.compression.is_none(),
+            Reverse(name_length),
+            self.member_index,
+        )
     }
 
     /// Whether the content is a few whole lines without a time, which a program may write into each new file.
@@ -153,7 +191,8 @@ impl Candidate<'_> {
 
     /// A copy is created after the live file. A renamed predecessor was created before it.
     fn may_be_copied_from(&self, source: &Candidate<'_>) -> bool {
-        let get_birth = |file: &Candidate<'_>| fs::metadata(&file.member.real_path).ok()?.created().ok();
+        let get_birth =
+            |file: &Candidate<'_>| fs::metadata(&file.member.real_path).ok()?.created().ok();
         source.member.rank == NameRank::Live
             && self.fingerprint.compression.is_none()
             && get_birth(self) >= get_birth(source)
@@ -167,7 +206,9 @@ impl Candidate<'_> {
     }
 
     fn has_mark(&self, mark: &ContentMark, cache: &Arc<Cache>) -> Result<bool, ReadError> {
-        self.fingerprint.look_up_mark(mark).map_or_else(|| self.open_cursor(cache)?.has_mark(mark), Ok)
+        self.fingerprint
+            .look_up_mark(mark)
+            .map_or_else(|| self.open_cursor(cache)?.has_mark(mark), Ok)
     }
 
     fn open_cursor(&self, cache: &Arc<Cache>) -> Result<FileCursor, ReadError> {

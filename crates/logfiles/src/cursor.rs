@@ -38,7 +38,12 @@ impl FileCursor {
                 end: fingerprint.decoded_end.clone(),
             })
         });
-        Ok(FileCursor { file, fingerprint: fingerprint.clone(), decompressor, cache: cache.clone() })
+        Ok(FileCursor {
+            file,
+            fingerprint: fingerprint.clone(),
+            decompressor,
+            cache: cache.clone(),
+        })
     }
 
     pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
@@ -55,8 +60,9 @@ impl FileCursor {
         report_progress: &dyn Fn(),
     ) -> Result<(), ReadError> {
         let result = ranges.iter().try_for_each(|range| {
-            let mut rest =
-                buffer.split_off_mut(..(range.end - range.start) as usize).ok_or(ReadError::Gone)?;
+            let mut rest = buffer
+                .split_off_mut(..(range.end - range.start) as usize)
+                .ok_or(ReadError::Gone)?;
             while !rest.is_empty() {
                 match self.read_unchecked(range.end - rest.len() as u64, rest)? {
                     0 => return Err(ReadError::Gone),
@@ -74,7 +80,11 @@ impl FileCursor {
         let Some(decompressor) = &mut self.decompressor else {
             let buffer = clip_buffer(buffer, offset, self.fingerprint.get_used_size());
             let count = self.file.read_at(offset, buffer)?;
-            return if count == buffer.len() { Ok(count) } else { Err(ReadError::Gone) };
+            return if count == buffer.len() {
+                Ok(count)
+            } else {
+                Err(ReadError::Gone)
+            };
         };
         decompressor.read_at(offset, buffer)
     }
@@ -84,7 +94,11 @@ impl FileCursor {
         if !self.fingerprint.matches(&self.file)? {
             return Err(ReadError::Gone);
         }
-        if self.decompressor.as_mut().is_some_and(Decompressor::publish_end) {
+        if self
+            .decompressor
+            .as_mut()
+            .is_some_and(Decompressor::publish_end)
+        {
             self.cache.mark_dirty();
         }
         Ok(())
@@ -101,14 +115,24 @@ impl FileCursor {
 
     /// Decodes one step of the way to `offset`, and returns whether more steps may be needed.
     pub fn step_toward(&mut self, offset: u64) -> Result<bool, ReadError> {
-        let step = self.decompressor.as_ref().and_then(|decompressor| decompressor.find_step_toward(offset));
+        let step = self
+            .decompressor
+            .as_ref()
+            .and_then(|decompressor| decompressor.find_step_toward(offset));
         step.map_or(Ok(false), |step| self.has_content_at(step))
     }
 
     /// Decodes a compressed file to its end, which shows its length and stores its checkpoints.
     pub fn decode_to_end(&mut self, report_progress: &dyn Fn()) -> Result<(), ReadError> {
-        let verified_end = self.fingerprint.decoded_end.lock().clone().filter(|end| end.is_verified);
-        let last_offset = verified_end.map_or(u64::MAX, |end| end.mark.offset).saturating_sub(1);
+        let verified_end = self
+            .fingerprint
+            .decoded_end
+            .lock()
+            .clone()
+            .filter(|end| end.is_verified);
+        let last_offset = verified_end
+            .map_or(u64::MAX, |end| end.mark.offset)
+            .saturating_sub(1);
         while self.step_toward(last_offset)? {
             report_progress();
         }
@@ -126,13 +150,17 @@ impl FileCursor {
     /// Whether this file, which starts like `original`, is `original` with any later appends, or a copy of it
     /// that was cut short.
     pub fn is_continuation_of(&mut self, original: &Fingerprint) -> Result<bool, ReadError> {
-        let Some(end) = original.get_end_mark().filter(|_| !self.fingerprint.is_known_to_hold(original))
+        let Some(end) = original
+            .get_end_mark()
+            .filter(|_| !self.fingerprint.is_known_to_hold(original))
         else {
             return Ok(true);
         };
         match self.read_mark(end.offset) {
             Ok(Some(mark)) => Ok(mark == end),
-            Ok(None) | Err(ReadError::Damaged(_)) => Ok(self.fingerprint.is_short_copy_of(original)),
+            Ok(None) | Err(ReadError::Damaged(_)) => {
+                Ok(self.fingerprint.is_short_copy_of(original))
+            }
             Err(error) => Err(error),
         }
     }

@@ -49,7 +49,9 @@ pub(crate) struct Member {
 
 impl StreamFiles {
     pub fn has_live_file(&self) -> bool {
-        self.members.iter().any(|member| member.rank == NameRank::Live)
+        self.members
+            .iter()
+            .any(|member| member.rank == NameRank::Live)
     }
 
     pub fn get_file_order(&self) -> FileOrder {
@@ -81,7 +83,10 @@ pub(crate) struct Discovery {
 
 impl Discovery {
     pub fn new(patterns: &[Pattern]) -> Discovery {
-        let mut walk = Walk { is_reusable: true, ..Walk::default() };
+        let mut walk = Walk {
+            is_reusable: true,
+            ..Walk::default()
+        };
         for pattern in patterns {
             walk.visited.clear();
             walk.visit_directory(pattern, &pattern.root, &pattern.directories);
@@ -89,35 +94,57 @@ impl Discovery {
         let mut streams: Vec<_> = walk.streams.into_values().collect();
         streams.sort_by_key(|stream| stream.source_index);
         let get_name = |stream: &StreamFiles| stream.real_path.file_name().map(OsStr::to_owned);
-        let live_names: HashSet<_> =
-            streams.iter().filter(|stream| stream.has_live_file()).map(get_name).collect();
+        let live_names: HashSet<_> = streams
+            .iter()
+            .filter(|stream| stream.has_live_file())
+            .map(get_name)
+            .collect();
         for stream in &mut streams {
-            stream.may_hold_copies = !stream.has_live_file() && live_names.contains(&get_name(stream));
-            stream.members.sort_by(|a, b| (&a.rank, &a.real_path).cmp(&(&b.rank, &b.real_path)));
+            stream.may_hold_copies =
+                !stream.has_live_file() && live_names.contains(&get_name(stream));
+            stream
+                .members
+                .sort_by(|a, b| (&a.rank, &a.real_path).cmp(&(&b.rank, &b.real_path)));
         }
         Discovery {
             streams: streams.into_iter().map(Arc::new).collect(),
             problems: walk.problems,
-            dependencies: walk.is_reusable.then(|| walk.dependencies.into_iter().collect()),
+            dependencies: walk
+                .is_reusable
+                .then(|| walk.dependencies.into_iter().collect()),
         }
     }
 
     /// The streams by their real path.
     pub fn index_streams(&self) -> HashMap<&OsStr, &Arc<StreamFiles>> {
-        self.streams.iter().map(|files| (files.real_path.as_os_str(), files)).collect()
+        self.streams
+            .iter()
+            .map(|files| (files.real_path.as_os_str(), files))
+            .collect()
     }
 
     /// Whether another walk is certain to give the same result.
     pub fn is_current(&self) -> bool {
         let is_unchanged = |(path, stamp): &(PathBuf, _)| read_dependency(path).ok() == *stamp;
-        self.dependencies.as_ref().is_some_and(|dependencies| dependencies.iter().all(is_unchanged))
+        self.dependencies
+            .as_ref()
+            .is_some_and(|dependencies| dependencies.iter().all(is_unchanged))
     }
 }
 
 /// The stamp of a directory, or only the identity of the file that a symlink leads to.
 fn read_dependency(path: &Path) -> io::Result<Stamp> {
     let stamp = Stamp::read(path)?;
-    Ok(if stamp.is_regular_file { Stamp { size: 0, modified: 0, changed: 0, ..stamp } } else { stamp })
+    Ok(if stamp.is_regular_file {
+        Stamp {
+            size: 0,
+            modified: 0,
+            changed: 0,
+            ..stamp
+        }
+    } else {
+        stamp
+    })
 }
 
 struct Directory {
@@ -173,17 +200,30 @@ impl Walk {
         if let [Component::Literal(name), rest @ ..] = components {
             return self.visit_child(pattern, &path.join(name), rest);
         }
-        let Some(directory) = self.read_directory(path) else { return };
-        if !self.visited.insert((directory.real_path.clone(), components.len())) {
+        let Some(directory) = self.read_directory(path) else {
+            return;
+        };
+        if !self
+            .visited
+            .insert((directory.real_path.clone(), components.len()))
+        {
             return;
         }
-        let [component, rest @ ..] = components else { return self.select_files(pattern, path, &directory) };
+        let [component, rest @ ..] = components else {
+            return self.select_files(pattern, path, &directory);
+        };
         let is_recursive = matches!(component, Component::Recursive);
         if is_recursive {
             self.visit_directory(pattern, path, rest);
         }
-        for entry in directory.entries.iter().filter(|entry| !entry.file_type.is_file()) {
-            if component.matches(entry.get_name()) && !(is_recursive && directory.is_outside_walk(entry)) {
+        for entry in directory
+            .entries
+            .iter()
+            .filter(|entry| !entry.file_type.is_file())
+        {
+            if component.matches(entry.get_name())
+                && !(is_recursive && directory.is_outside_walk(entry))
+            {
                 let child_components = if is_recursive { components } else { rest };
                 self.visit_child(pattern, &path.join(entry.get_name()), child_components);
             }
@@ -201,15 +241,25 @@ impl Walk {
 
     fn select_files(&mut self, pattern: &Pattern, path: &Path, directory: &Directory) {
         for entry in &directory.entries {
-            let named_stream =
-                entry.name_without_extension.as_deref().filter(|name| pattern.file.is_literal(name));
-            let Some(stream_name) = named_stream.or_else(|| pattern.file.select_stream(&entry.base_names))
+            let named_stream = entry
+                .name_without_extension
+                .as_deref()
+                .filter(|name| pattern.file.is_literal(name));
+            let Some(stream_name) =
+                named_stream.or_else(|| pattern.file.select_stream(&entry.base_names))
             else {
                 continue;
             };
             let (file_path, stream_path) = (path.join(entry.get_name()), path.join(stream_name));
             if entry.file_type.is_file() {
-                self.add_member(pattern, directory, entry, stream_name, file_path, &stream_path);
+                self.add_member(
+                    pattern,
+                    directory,
+                    entry,
+                    stream_name,
+                    file_path,
+                    &stream_path,
+                );
             } else if entry.file_type.is_symlink() {
                 self.follow_link(pattern, &file_path, &stream_path);
             }
@@ -217,7 +267,12 @@ impl Walk {
     }
 
     /// Adds the link's target, and the rotated files beside the target, which have no link.
-    fn follow_link(&mut self, pattern: &Pattern, link_path: &Path, stream_path: &Path) -> Option<()> {
+    fn follow_link(
+        &mut self,
+        pattern: &Pattern,
+        link_path: &Path,
+        stream_path: &Path,
+    ) -> Option<()> {
         self.add_dependency(link_path);
         let chain = LinkChain::resolve(link_path)?;
         let target = &chain.target;
@@ -234,7 +289,11 @@ impl Walk {
                     self.report_error(link_path, error);
                     continue;
                 }
-                let path = if entry.get_name() == target_name { link_path.into() } else { real_path };
+                let path = if entry.get_name() == target_name {
+                    link_path.into()
+                } else {
+                    real_path
+                };
                 self.add_member(pattern, &directory, entry, &stream_name, path, stream_path);
             }
         }
@@ -251,19 +310,27 @@ impl Walk {
         stream_path: &Path,
     ) {
         let real_path = directory.real_path.join(entry.get_name());
-        if self.claimed_files.contains(&real_path) || !self.check_limit(self.claimed_files.len(), &path) {
+        if self.claimed_files.contains(&real_path)
+            || !self.check_limit(self.claimed_files.len(), &path)
+        {
             return;
         }
         self.claimed_files.insert(real_path.clone());
         let rank = NameRank::new(entry.get_name(), stream_name);
         let is_archived = rank != NameRank::Live
-            && directory.real_path.file_name().is_some_and(names::is_archive_directory);
-        let locate = |path: PathBuf| match path.parent().and_then(Path::parent).zip(path.file_name()) {
-            Some((parent, name)) if is_archived => parent.join(name),
-            _ => path,
-        };
-        let stream =
-            self.streams.entry(locate(directory.real_path.join(stream_name))).or_insert_with_key(|key| {
+            && directory
+                .real_path
+                .file_name()
+                .is_some_and(names::is_archive_directory);
+        let locate =
+            |path: PathBuf| match path.parent().and_then(Path::parent).zip(path.file_name()) {
+                Some((parent, name)) if is_archived => parent.join(name),
+                _ => path,
+            };
+        let stream = self
+            .streams
+            .entry(locate(directory.real_path.join(stream_name)))
+            .or_insert_with_key(|key| {
                 let (source_index, path) = (pattern.source_index, locate(stream_path.into()));
                 StreamFiles {
                     source_index,
@@ -273,7 +340,13 @@ impl Walk {
                     may_hold_copies: false,
                 }
             });
-        stream.members.push(Member { real_path, path, rank, is_archived, inode: entry.inode });
+        stream.members.push(Member {
+            real_path,
+            path,
+            rank,
+            is_archived,
+            inode: entry.inode,
+        });
     }
 
     fn read_directory(&mut self, path: &Path) -> Option<Rc<Directory>> {
@@ -284,7 +357,10 @@ impl Walk {
             return None;
         }
         self.add_dependency(path);
-        let directory = read_entries(path).map_err(|error| self.report_error(path, error)).ok().map(Rc::new);
+        let directory = read_entries(path)
+            .map_err(|error| self.report_error(path, error))
+            .ok()
+            .map(Rc::new);
         self.directories.insert(path.to_owned(), directory.clone());
         directory
     }
@@ -296,18 +372,25 @@ impl Walk {
     }
 
     fn report_error(&mut self, path: &Path, error: io::Error) {
-        let is_absent = matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
-            || error.raw_os_error() == Some(rustix::io::Errno::LOOP.raw_os_error());
+        let is_absent = matches!(
+            error.kind(),
+            io::ErrorKind::NotFound | io::ErrorKind::NotADirectory
+        ) || error.raw_os_error() == Some(rustix::io::Errno::LOOP.raw_os_error());
         if !is_absent {
             self.is_reusable = false;
-            self.problems.push(Problem { path: path.to_owned(), modified: None, error: error.into() });
+            self.problems.push(Problem {
+                path: path.to_owned(),
+                modified: None,
+                error: error.into(),
+            });
         }
     }
 
     /// Whether `count` leaves room for `path`. The first path that is left out becomes a problem.
     fn check_limit(&mut self, count: usize, path: &Path) -> bool {
         if count >= MAX_FILE_COUNT && !std::mem::replace(&mut self.is_over_limit, true) {
-            let cause = format!("the sources match more than {MAX_FILE_COUNT} files or directories");
+            let cause =
+                format!("the sources match more than {MAX_FILE_COUNT} files or directories");
             self.problems.push(Problem {
                 path: path.into(),
                 modified: None,
@@ -324,7 +407,9 @@ fn read_entries(path: &Path) -> io::Result<Directory> {
     for entry in fs::read_dir(path)? {
         let entry = entry?;
         if entries.len() == MAX_ENTRY_COUNT {
-            return Err(io::Error::other(format!("the directory has more than {MAX_ENTRY_COUNT} entries")));
+            return Err(io::Error::other(format!(
+                "the directory has more than {MAX_ENTRY_COUNT} entries"
+            )));
         }
         let file_type = match entry.file_type() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
@@ -332,24 +417,41 @@ fn read_entries(path: &Path) -> io::Result<Directory> {
         };
         if file_type.is_file() || file_type.is_dir() || file_type.is_symlink() {
             let base_names = names::list_base_names(&entry.file_name());
-            entries.push(Entry { base_names, name_without_extension: None, inode: entry.ino(), file_type });
+            entries.push(Entry {
+                base_names,
+                name_without_extension: None,
+                inode: entry.ino(),
+                file_type,
+            });
         }
     }
     entries.sort_by(|a, b| {
         (a.file_type.is_symlink(), a.get_name()).cmp(&(b.file_type.is_symlink(), b.get_name()))
     });
     remove_added_extensions(&mut entries);
-    Ok(Directory { real_path: fs::canonicalize(path)?, entries })
+    Ok(Directory {
+        real_path: fs::canonicalize(path)?,
+        entries,
+    })
 }
 
 /// Gives `syslog.1.log` to the stream `syslog` if that file exists and `syslog.log` does not.
 fn remove_added_extensions(entries: &mut [Entry]) {
-    let live_files = entries.iter().filter(|entry| entry.base_names.len() == 1 && !entry.file_type.is_dir());
-    let live_names: HashSet<OsString> = live_files.map(|entry| entry.get_name().to_owned()).collect();
-    for entry in entries.iter_mut().filter(|entry| !live_names.contains(entry.get_stream_name())) {
-        let name =
-            names::strip_added_extension(entry.get_name(), entry.get_stream_name()).map(OsStr::to_owned);
-        entry.base_names.extend(name.clone().filter(|name| live_names.contains(name)));
+    let live_files = entries
+        .iter()
+        .filter(|entry| entry.base_names.len() == 1 && !entry.file_type.is_dir());
+    let live_names: HashSet<OsString> = live_files
+        .map(|entry| entry.get_name().to_owned())
+        .collect();
+    for entry in entries
+        .iter_mut()
+        .filter(|entry| !live_names.contains(entry.get_stream_name()))
+    {
+        let name = names::strip_added_extension(entry.get_name(), entry.get_stream_name())
+            .map(OsStr::to_owned);
+        entry
+            .base_names
+            .extend(name.clone().filter(|name| live_names.contains(name)));
         entry.name_without_extension = name;
     }
 }

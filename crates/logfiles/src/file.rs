@@ -31,7 +31,8 @@ impl LogFile {
     pub fn open(path: &Path) -> io::Result<Arc<LogFile>> {
         // Without NONBLOCK, a FIFO that has taken the file's name would block the call. Discovery has resolved
         // and checked symlinks, so NOFOLLOW refuses one that has taken the name since.
-        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
+        let flags =
+            OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
         let file = rustix::fs::open(path, flags, Mode::empty())?.into();
         Ok(Arc::new(LogFile {
             file,
@@ -52,8 +53,11 @@ impl LogFile {
         let mut filled = 0;
         while filled < buffer.len() {
             let (position, rest) = (offset + filled as u64, &mut buffer[filled..]);
-            match if is_scan { self.read_uncached(position, rest) } else { self.file.read_at(rest, position) }
-            {
+            match if is_scan {
+                self.read_uncached(position, rest)
+            } else {
+                self.file.read_at(rest, position)
+            } {
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -64,13 +68,20 @@ impl LogFile {
     }
 
     fn read_uncached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        if let Some(result) = self.read_with_flag(offset, buffer, DONT_CACHE, &self.supports_dont_cache) {
+        if let Some(result) =
+            self.read_with_flag(offset, buffer, DONT_CACHE, &self.supports_dont_cache)
+        {
             return result;
         }
         // Older kernels: find out whether the range is cached, and evict it afterwards if it was not. Pages
         // from readahead would pass for the application's, so readahead is turned off.
         rustix::fs::fadvise(&self.file, 0, None, Advice::Random)?;
-        match self.read_with_flag(offset, buffer, ReadWriteFlags::NOWAIT, &self.supports_no_wait) {
+        match self.read_with_flag(
+            offset,
+            buffer,
+            ReadWriteFlags::NOWAIT,
+            &self.supports_no_wait,
+        ) {
             Some(Err(error)) if error.kind() == io::ErrorKind::WouldBlock => {}
             Some(result) => return result,
             None => return self.file.read_at(buffer, offset),
@@ -108,11 +119,16 @@ impl LogFile {
     /// `previous_offset` is the last result for this size, which saves reading all the padding again.
     pub fn find_padding(&self, size: u64, previous_offset: Option<u64>) -> io::Result<u64> {
         let mut end = size;
-        if self.find_last_data(size.saturating_sub(MIN_PADDING_LENGTH), size)?.is_some() {
+        if self
+            .find_last_data(size.saturating_sub(MIN_PADDING_LENGTH), size)?
+            .is_some()
+        {
             return Ok(size);
         }
         if let Some(mut start) = previous_offset.filter(|&offset| offset > 0) {
-            while let Some(data_end) = self.find_last_data(start, size.min(start + PADDING_READ_LENGTH))? {
+            while let Some(data_end) =
+                self.find_last_data(start, size.min(start + PADDING_READ_LENGTH))?
+            {
                 start = data_end;
             }
             end = start;
@@ -132,7 +148,10 @@ impl LogFile {
     fn find_last_data(&self, start: u64, end: u64) -> io::Result<Option<u64>> {
         let mut buffer = vec![0; (end - start) as usize];
         self.read_at(start, &mut buffer)?;
-        Ok(buffer.iter().rposition(|&byte| byte != 0).map(|index| start + index as u64 + 1))
+        Ok(buffer
+            .iter()
+            .rposition(|&byte| byte != 0)
+            .map(|index| start + index as u64 + 1))
     }
 
     /// Returns after a write that is in progress. `SEEK_DATA` takes the inode lock that the write holds.
@@ -159,7 +178,9 @@ pub(crate) struct FileRange {
 
 impl io::Read for FileRange {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.file.read_at(self.position, clip_buffer(buffer, self.position, self.end))?;
+        let count = self
+            .file
+            .read_at(self.position, clip_buffer(buffer, self.position, self.end))?;
         self.position += count as u64;
         Ok(count)
     }

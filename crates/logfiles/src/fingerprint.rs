@@ -48,11 +48,14 @@ pub(crate) struct Fingerprint {
 impl Fingerprint {
     /// Reads as little as `previous`, a fingerprint of the same inode, allows. [`ReadError::Gone`] means that
     /// the file was truncated meanwhile.
-    pub fn read(file: &Arc<LogFile>, previous: Option<&Fingerprint>) -> Result<Fingerprint, ReadError> {
+    pub fn read(
+        file: &Arc<LogFile>,
+        previous: Option<&Fingerprint>,
+    ) -> Result<Fingerprint, ReadError> {
         let mut stamp = file.get_stamp()?;
-        if previous
-            .is_some_and(|known| known.stamp.size == stamp.size && known.stamp.modified != stamp.modified)
-        {
+        if previous.is_some_and(|known| {
+            known.stamp.size == stamp.size && known.stamp.modified != stamp.modified
+        }) {
             // An append sets the modification time before the size, and must not pass for an overwrite.
             file.wait_for_write();
             stamp = file.get_stamp()?;
@@ -63,10 +66,14 @@ impl Fingerprint {
 
         let is_settled = stamp.is_settled();
         let compression = detect_compression(file)?;
-        let previous_end =
-            previous.filter(|known| known.stamp.size == stamp.size).map(Fingerprint::get_used_size);
-        let used_size =
-            if compression.is_some() { stamp.size } else { file.find_padding(stamp.size, previous_end)? };
+        let previous_end = previous
+            .filter(|known| known.stamp.size == stamp.size)
+            .map(Fingerprint::get_used_size);
+        let used_size = if compression.is_some() {
+            stamp.size
+        } else {
+            file.find_padding(stamp.size, previous_end)?
+        };
         // A write into the padding of a memory-mapped file need not change the stamp.
         let is_settled = is_settled && used_size == stamp.size;
         let read_anchor = |offset| file.read_mark(offset)?.ok_or(ReadError::Gone);
@@ -77,7 +84,12 @@ impl Fingerprint {
         {
             if previous.get_used_size() == used_size || previous.prefix_hash.is_some() {
                 let anchors = [previous.anchors[0], end_anchor];
-                return Ok(Fingerprint { stamp, is_settled, anchors, ..previous.clone() });
+                return Ok(Fingerprint {
+                    stamp,
+                    is_settled,
+                    anchors,
+                    ..previous.clone()
+                });
             }
             marks = previous.marks.clone();
         }
@@ -103,7 +115,11 @@ impl Fingerprint {
             marks,
             trailer_length: read_trailer_length(file, stamp.size, compression)?,
         };
-        if fingerprint.has_anchors(file)? { Ok(fingerprint) } else { Err(ReadError::Gone) }
+        if fingerprint.has_anchors(file)? {
+            Ok(fingerprint)
+        } else {
+            Err(ReadError::Gone)
+        }
     }
 
     /// Whether a rename or an append explains the change to `stamp`. A write that adds nothing has overwritten.
@@ -133,7 +149,8 @@ impl Fingerprint {
 
     /// Whether this file, which has the name and the samples of `earlier`, may differ from it elsewhere.
     pub fn may_be_edit_of(&self, earlier: &Fingerprint) -> bool {
-        let is_written_in_full = self.compression.is_none() && self.get_used_size() == self.stamp.size;
+        let is_written_in_full =
+            self.compression.is_none() && self.get_used_size() == self.stamp.size;
         is_written_in_full && self.stamp.modified != earlier.stamp.modified
     }
 
@@ -145,7 +162,10 @@ impl Fingerprint {
     /// Whether one of the two contents could be a prefix of the other.
     pub fn starts_like(&self, other: &Fingerprint) -> bool {
         self.start == other.start
-            && self.prefix_hash.zip(other.prefix_hash).is_none_or(|(own, other)| own == other)
+            && self
+                .prefix_hash
+                .zip(other.prefix_hash)
+                .is_none_or(|(own, other)| own == other)
             && (self.head.starts_with(&other.head) || other.head.starts_with(&self.head))
     }
 
@@ -171,9 +191,12 @@ impl Fingerprint {
     pub fn get_length(&self) -> Option<u64> {
         match self.compression {
             None => Some(self.get_used_size()),
-            Some(_) => {
-                self.decoded_end.lock().as_ref().filter(|end| end.damage.is_none()).map(|end| end.mark.offset)
-            }
+            Some(_) => self
+                .decoded_end
+                .lock()
+                .as_ref()
+                .filter(|end| end.damage.is_none())
+                .map(|end| end.mark.offset),
         }
     }
 
@@ -212,7 +235,9 @@ impl Fingerprint {
 
     /// Whether the content is known, without a read, to have the end mark of `other`.
     pub fn is_known_to_hold(&self, other: &Fingerprint) -> bool {
-        other.get_end_mark().is_some_and(|end| self.look_up_mark(&end) == Some(true))
+        other
+            .get_end_mark()
+            .is_some_and(|end| self.look_up_mark(&end) == Some(true))
     }
 
     /// Records that the content has `mark`, and returns whether that is new.
@@ -247,8 +272,8 @@ fn read_trailer_length(
     compression: Option<Compression>,
 ) -> io::Result<Option<u32>> {
     let mut bytes = [0; 4];
-    let is_read =
-        compression == Some(Compression::Gzip) && file.read_at(size.saturating_sub(4), &mut bytes)? == 4;
+    let is_read = compression == Some(Compression::Gzip)
+        && file.read_at(size.saturating_sub(4), &mut bytes)? == 4;
     Ok(is_read.then(|| u32::from_le_bytes(bytes)))
 }
 
@@ -268,7 +293,13 @@ fn read_prefix(
 ) -> Result<(u64, Vec<u8>), ReadError> {
     let mut decompressor = compression.map(|compression| {
         let (file, end) = (file.clone(), decoded_end.clone());
-        Decompressor::new(Archive { file, file_size, compression, checkpoint_file: None, end })
+        Decompressor::new(Archive {
+            file,
+            file_size,
+            compression,
+            checkpoint_file: None,
+            end,
+        })
     });
     let mut prefix = vec![0; PREFIX_LENGTH];
     let mut start = 0;
@@ -280,7 +311,10 @@ fn read_prefix(
                 result => result?,
             },
         };
-        let hole_length = prefix[..length].iter().take_while(|&&byte| byte == 0).count();
+        let hole_length = prefix[..length]
+            .iter()
+            .take_while(|&&byte| byte == 0)
+            .count();
         if hole_length == 0 {
             decompressor.as_mut().map(Decompressor::publish_end);
             prefix.truncate(length);
@@ -298,7 +332,10 @@ fn is_binary(prefix: &[u8]) -> bool {
     const SAMPLE_LENGTH: usize = 4096;
     const MAX_NUL_RUN_COUNT: usize = 2;
     let sample = &prefix[..prefix.len().min(SAMPLE_LENGTH)];
-    let run_count = sample.windows(2).filter(|pair| pair[1] == 0 && !matches!(pair[0], 0 | b'\n')).count();
+    let run_count = sample
+        .windows(2)
+        .filter(|pair| pair[1] == 0 && !matches!(pair[0], 0 | b'\n'))
+        .count();
     run_count > MAX_NUL_RUN_COUNT
 }
 

@@ -46,23 +46,32 @@ impl Generation {
     }
 
     /// Like [`Generation::has_mark`], and calls `report_progress` often if that takes a pass over an archive.
-    pub fn has_mark_with_progress(self: &Arc<Self>, mark: &ContentMark, report_progress: &dyn Fn()) -> bool {
-        self.fingerprint.look_up_mark(&mark.toggle_revision(self.revision)).unwrap_or_else(|| {
-            // With checkpoints, the file's other marks cost a short read each instead of a pass each.
-            let is_readable = self.run_checkpoint_pass(report_progress).is_ok();
-            let mut reader = self.open_reader();
-            while reader.step_toward(mark.offset.saturating_sub(MARK_LENGTH as u64)) == Ok(true) {
-                report_progress();
-            }
-            is_readable && reader.has_mark(mark)
-        })
+    pub fn has_mark_with_progress(
+        self: &Arc<Self>,
+        mark: &ContentMark,
+        report_progress: &dyn Fn(),
+    ) -> bool {
+        self.fingerprint
+            .look_up_mark(&mark.toggle_revision(self.revision))
+            .unwrap_or_else(|| {
+                // With checkpoints, the file's other marks cost a short read each instead of a pass each.
+                let is_readable = self.run_checkpoint_pass(report_progress).is_ok();
+                let mut reader = self.open_reader();
+                while reader.step_toward(mark.offset.saturating_sub(MARK_LENGTH as u64)) == Ok(true)
+                {
+                    report_progress();
+                }
+                is_readable && reader.has_mark(mark)
+            })
     }
 
     /// Whether a read at any offset is cheap: the file is plain, small, or has checkpoints.
     pub fn is_seekable(&self) -> bool {
         let end = self.fingerprint.decoded_end.lock();
         !self.is_compressed
-            || end.as_ref().is_some_and(|end| end.has_checkpoints || end.mark.offset <= SPACING)
+            || end
+                .as_ref()
+                .is_some_and(|end| end.has_checkpoints || end.mark.offset <= SPACING)
     }
 
     /// Makes a gzip file seekable, by one pass over it. Does nothing for other files, or without a cache directory.

@@ -45,10 +45,14 @@ pub(crate) fn update_identities(
     let mut orphans = Vec::new();
     for files in &discovery.streams {
         let key = files.real_path.as_os_str();
-        let Some((observation, stream)) = observations.get(key).zip(streams.get(key)) else { continue };
+        let Some((observation, stream)) = observations.get(key).zip(streams.get(key)) else {
+            continue;
+        };
         let Observation { contents, .. } = observation;
         if stream.identities.len() == contents.len()
-            && contents.iter().all(|(_, file)| is_known(&stream.identities, file))
+            && contents
+                .iter()
+                .all(|(_, file)| is_known(&stream.identities, file))
         {
             continue;
         }
@@ -67,7 +71,9 @@ pub(crate) fn update_identities(
     if streams.len() > discovery.streams.len() && discovery.problems.is_empty() {
         let current = discovery.index_streams();
         let removed = streams.extract_if(|key, _| !current.contains_key(key.as_os_str()));
-        orphans.extend(removed.map(|(key, stream)| (key.into(), stream.identities.into_values().collect())));
+        orphans.extend(
+            removed.map(|(key, stream)| (key.into(), stream.identities.into_values().collect())),
+        );
     }
     for (path, mut orphans) in orphans {
         cache.mark_dirty();
@@ -92,15 +98,26 @@ pub(crate) fn update_identities(
 }
 
 fn is_known(identities: &HashMap<u64, Identity>, file: &Fingerprint) -> bool {
-    identities.get(&file.stamp.inode).is_some_and(|identity| identity.fingerprint.has_same_lineage(file))
+    identities
+        .get(&file.stamp.inode)
+        .is_some_and(|identity| identity.fingerprint.has_same_lineage(file))
 }
 
 /// Gives the IDs of `orphans`, which have left another stream, to the files that hold their content now.
-fn adopt_orphans(identities: &mut HashMap<u64, Identity>, orphans: &mut Vec<Identity>, cache: &Arc<Cache>) {
+fn adopt_orphans(
+    identities: &mut HashMap<u64, Identity>,
+    orphans: &mut Vec<Identity>,
+    cache: &Arc<Cache>,
+) {
     for identity in identities.values_mut() {
-        if let Some(orphan) = take_orphan(orphans, identity.real_path.as_ref(), &identity.fingerprint, cache)
-        {
-            (identity.id, identity.revision, identity.generation) = (orphan.id, orphan.revision, None);
+        if let Some(orphan) = take_orphan(
+            orphans,
+            identity.real_path.as_ref(),
+            &identity.fingerprint,
+            cache,
+        ) {
+            (identity.id, identity.revision, identity.generation) =
+                (orphan.id, orphan.revision, None);
         }
     }
 }
@@ -113,25 +130,39 @@ fn assign_ids(
     retired_ids: &RetiredIds,
     cache: &Arc<Cache>,
 ) -> Vec<Identity> {
-    let Observation { files, contents, .. } = observation;
-    let (known, unknown): (Vec<_>, Vec<_>) =
-        contents.iter().partition(|(_, file)| is_known(identities, file));
+    let Observation {
+        files, contents, ..
+    } = observation;
+    let (known, unknown): (Vec<_>, Vec<_>) = contents
+        .iter()
+        .partition(|(_, file)| is_known(identities, file));
     let known_inodes: HashSet<u64> = known.iter().map(|(_, file)| file.stamp.inode).collect();
     // An orphan's file was deleted or truncated. Its content may live on in a copy or an archive.
-    let mut orphans: Vec<_> =
-        identities.extract_if(|inode, _| !known_inodes.contains(inode)).map(|entry| entry.1).collect();
+    let mut orphans: Vec<_> = identities
+        .extract_if(|inode, _| !known_inodes.contains(inode))
+        .map(|entry| entry.1)
+        .collect();
     // The longest orphan matches first, since one that is only a banner starts every other file too.
-    orphans
-        .sort_by_key(|orphan| (Reverse(orphan.fingerprint.get_end_mark().map(|end| end.offset)), orphan.id));
+    orphans.sort_by_key(|orphan| {
+        (
+            Reverse(orphan.fingerprint.get_end_mark().map(|end| end.offset)),
+            orphan.id,
+        )
+    });
     let stream_hash = xxh3_64(files.real_path.as_os_str().as_encoded_bytes());
     for (member_index, fingerprint) in unknown {
         let path = &files.members[*member_index].real_path;
         let (id, revision) = match take_orphan(&mut orphans, path, fingerprint, cache) {
-            Some(orphan) if orphan.real_path == *path && fingerprint.may_be_edit_of(&orphan.fingerprint) => {
+            Some(orphan)
+                if orphan.real_path == *path && fingerprint.may_be_edit_of(&orphan.fingerprint) =>
+            {
                 (orphan.id, fingerprint.stamp.changed as u64)
             }
             Some(orphan) => (orphan.id, orphan.revision),
-            None => (derive_id(stream_hash, &fingerprint.head, used_ids, retired_ids), 0),
+            None => (
+                derive_id(stream_hash, &fingerprint.head, used_ids, retired_ids),
+                0,
+            ),
         };
         let identity = Identity {
             id,
@@ -152,10 +183,12 @@ fn take_orphan(
     fingerprint: &Arc<Fingerprint>,
     cache: &Arc<Cache>,
 ) -> Option<Identity> {
-    let is_source = |index: &usize| has_taken_over(path, fingerprint, &orphans[*index].fingerprint, cache);
+    let is_source =
+        |index: &usize| has_taken_over(path, fingerprint, &orphans[*index].fingerprint, cache);
     let sources: Vec<usize> = (0..orphans.len()).filter(is_source).collect();
     // Verifying has left the mark of each orphan that the file holds in full, which beats a short copy.
-    let is_held_in_full = |index: &&usize| fingerprint.is_known_to_hold(&orphans[**index].fingerprint);
+    let is_held_in_full =
+        |index: &&usize| fingerprint.is_known_to_hold(&orphans[**index].fingerprint);
     let orphan = orphans.remove(*sources.iter().find(is_held_in_full).or(sources.first())?);
     fingerprint.inherit_from(&orphan.fingerprint);
     Some(orphan)
@@ -169,14 +202,21 @@ fn has_taken_over(
     orphan: &Fingerprint,
     cache: &Arc<Cache>,
 ) -> bool {
-    let is_cheap =
-        fingerprint.compression.is_none() || orphan.get_end_mark().is_some_and(|end| end.offset <= SPACING);
+    let is_cheap = fingerprint.compression.is_none()
+        || orphan
+            .get_end_mark()
+            .is_some_and(|end| end.offset <= SPACING);
     let verify = || FileCursor::open(path, fingerprint, cache)?.is_continuation_of(orphan);
     orphan.starts_like(fingerprint) && (!is_cheap || verify() != Ok(false))
 }
 
 /// Hashes as little of `head` as tells generations apart, so that the result does not change as a file grows.
-fn derive_id(stream_hash: u64, head: &[u8], used_ids: &mut HashSet<u64>, retired_ids: &RetiredIds) -> u64 {
+fn derive_id(
+    stream_hash: u64,
+    head: &[u8],
+    used_ids: &mut HashSet<u64>,
+    retired_ids: &RetiredIds,
+) -> u64 {
     let first_line_end = || memchr::memchr(b'\n', head).map(|index| index + 1);
     let timed_line_end = find_timed_line_end(head);
     let length = timed_line_end.or_else(first_line_end).unwrap_or(head.len());

@@ -19,11 +19,18 @@ impl LinkChain {
     /// `None` for a loop. A `path` that is no symlink is its own target.
     pub fn resolve(path: &Path) -> Option<LinkChain> {
         let trusted_owners = [0, rustix::process::geteuid().as_raw()];
-        let mut chain = LinkChain { target: path.to_owned(), untrusted_owners: Vec::new() };
+        let mut chain = LinkChain {
+            target: path.to_owned(),
+            untrusted_owners: Vec::new(),
+        };
         for _ in 0..MAX_LINK_COUNT {
-            let Ok(next) = fs::read_link(&chain.target) else { return Some(chain) };
+            let Ok(next) = fs::read_link(&chain.target) else {
+                return Some(chain);
+            };
             let owner = fs::symlink_metadata(&chain.target).ok()?.uid();
-            chain.untrusted_owners.extend((!trusted_owners.contains(&owner)).then_some(owner));
+            chain
+                .untrusted_owners
+                .extend((!trusted_owners.contains(&owner)).then_some(owner));
             // Collecting drops a trailing `/` or `/.`, with which the next call would follow a link unseen.
             chain.target = chain.target.parent()?.join(next).components().collect();
         }
@@ -34,7 +41,8 @@ impl LinkChain {
     pub fn check_access(&self, path: &Path) -> io::Result<()> {
         for &owner in &self.untrusted_owners {
             if fs::metadata(path)?.uid() != owner {
-                let cause = format!("the symlink belongs to user {owner}, who does not own its target");
+                let cause =
+                    format!("the symlink belongs to user {owner}, who does not own its target");
                 return Err(io::Error::new(io::ErrorKind::PermissionDenied, cause));
             }
         }

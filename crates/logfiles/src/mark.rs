@@ -16,7 +16,10 @@ pub struct ContentMark {
 impl ContentMark {
     /// `preceding` ends at `offset`, and holds at least the range that the mark covers.
     pub(crate) fn new(offset: u64, preceding: &[u8]) -> ContentMark {
-        ContentMark { offset, hash: xxh3_64(&preceding[preceding.len().saturating_sub(MARK_LENGTH)..]) }
+        ContentMark {
+            offset,
+            hash: xxh3_64(&preceding[preceding.len().saturating_sub(MARK_LENGTH)..]),
+        }
     }
 
     /// Marks `offset` with the bytes that `read_at` gives. `None` if they end before `offset`.
@@ -32,7 +35,10 @@ impl ContentMark {
 
     /// Converts between the mark that an index holds for this revision and the plain one, in either direction.
     pub(crate) fn toggle_revision(&self, revision: u64) -> ContentMark {
-        ContentMark { offset: self.offset, hash: self.hash ^ revision }
+        ContentMark {
+            offset: self.offset,
+            hash: self.hash ^ revision,
+        }
     }
 
     pub(crate) fn get_hash(&self) -> u64 {

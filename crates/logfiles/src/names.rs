@@ -36,7 +36,9 @@ static SUFFIX_RULES: LazyLock<[Regex; 5]> = LazyLock::new(|| {
 /// `name`, then `name` without one more rotation or compression suffix each time. The last is the stream's.
 pub(crate) fn list_base_names(name: &OsStr) -> Vec<OsString> {
     let strip_suffix = |name: &OsString| {
-        let captures = SUFFIX_RULES.iter().find_map(|rule| rule.captures(name.as_bytes()))?;
+        let captures = SUFFIX_RULES
+            .iter()
+            .find_map(|rule| rule.captures(name.as_bytes()))?;
         Some(OsStr::from_bytes(&[&captures[1], &captures[2]].concat()).to_owned())
     };
     std::iter::successors(Some(name.to_owned()), strip_suffix).collect()
@@ -47,35 +49,46 @@ pub(crate) fn strip_compression(name: &OsStr) -> &[u8] {
     static SUFFIX: LazyLock<Regex> =
         LazyLock::new(|| compile_regex(&format!(r"(?:{COMPRESSION_EXTENSION}|\.tmp)+$")));
     let name = name.as_bytes();
-    SUFFIX.find(name).map_or(name, |suffix| &name[..suffix.start()])
+    SUFFIX
+        .find(name)
+        .map_or(name, |suffix| &name[..suffix.start()])
 }
 
 pub(crate) fn has_compression_extension(name: &OsStr) -> bool {
-    static EXTENSION: LazyLock<Regex> = LazyLock::new(|| compile_regex(&format!("{COMPRESSION_EXTENSION}$")));
+    static EXTENSION: LazyLock<Regex> =
+        LazyLock::new(|| compile_regex(&format!("{COMPRESSION_EXTENSION}$")));
     EXTENSION.is_match(name.as_bytes())
 }
 
 /// `name` without an extension that logs have, if it has one.
 pub(crate) fn strip_log_extension(name: &OsStr) -> Option<&OsStr> {
-    static EXTENSION: LazyLock<Regex> = LazyLock::new(|| compile_regex(&format!("{LOG_EXTENSION}$")));
+    static EXTENSION: LazyLock<Regex> =
+        LazyLock::new(|| compile_regex(&format!("{LOG_EXTENSION}$")));
     let name = name.as_bytes();
-    EXTENSION.find(name).map(|extension| OsStr::from_bytes(&name[..extension.start()]))
+    EXTENSION
+        .find(name)
+        .map(|extension| OsStr::from_bytes(&name[..extension.start()]))
 }
 
 /// `stream_name` without its extension, if `name` has its number or date before that extension.
 pub(crate) fn strip_added_extension<'a>(name: &OsStr, stream_name: &'a OsStr) -> Option<&'a OsStr> {
-    strip_log_extension(stream_name).filter(|_| !name.as_bytes().starts_with(stream_name.as_bytes()))
+    strip_log_extension(stream_name)
+        .filter(|_| !name.as_bytes().starts_with(stream_name.as_bytes()))
 }
 
 /// Whether the rotated files in a directory of this name belong to the streams of its parent.
 pub(crate) fn is_archive_directory(name: &OsStr) -> bool {
-    static ARCHIVE: LazyLock<Regex> =
-        LazyLock::new(|| compile_regex(r"^(?i:old|archive[sd]?|rotated|backups?)(?:[-_.]?logs?)?$"));
+    static ARCHIVE: LazyLock<Regex> = LazyLock::new(|| {
+        compile_regex(r"^(?i:old|archive[sd]?|rotated|backups?)(?:[-_.]?logs?)?$")
+    });
     ARCHIVE.is_match(name.as_bytes())
 }
 
 pub(crate) fn is_editor_file(name: &OsStr) -> bool {
-    matches!(name.as_bytes(), [.., b'~'] | [b'#', .., b'#'] | [.., b'.', b's', b'w', b'n'..=b'p'])
+    matches!(
+        name.as_bytes(),
+        [.., b'~'] | [b'#', .., b'#'] | [.., b'.', b's', b'w', b'n'..=b'p']
+    )
 }
 
 /// Whether a stream with this name is known to be something else than a log.
@@ -109,8 +122,13 @@ impl NameRank {
             return NameRank::Live;
         }
         let has_final_suffix = name.as_bytes().starts_with(stream_name.as_bytes());
-        let stem = Path::new(stream_name).file_stem().filter(|_| !has_final_suffix).unwrap_or(stream_name);
-        let suffixes = strip_compression(name).get(stem.len()..).unwrap_or_default();
+        let stem = Path::new(stream_name)
+            .file_stem()
+            .filter(|_| !has_final_suffix)
+            .unwrap_or(stream_name);
+        let suffixes = strip_compression(name)
+            .get(stem.len()..)
+            .unwrap_or_default();
         let numbers: Vec<u64> = suffixes
             .split(|byte| !byte.is_ascii_digit())
             .filter_map(|digits| str::from_utf8(digits).ok()?.parse().ok())
@@ -128,7 +146,11 @@ mod tests {
     use super::*;
 
     fn get_stream_name(name: &str) -> String {
-        list_base_names(name.as_ref()).pop().unwrap().into_string().unwrap()
+        list_base_names(name.as_ref())
+            .pop()
+            .unwrap()
+            .into_string()
+            .unwrap()
     }
 
     #[test]
@@ -169,10 +191,20 @@ mod tests {
             ("a.log", "a.log.10.bz2 a.log.9.gz a.log.1 a.log.tmp a.log"),
             ("a.log", "a.log-20150816.gz a.log-20150817 a.log"),
             ("db.audit", "db.10.audit.gz db.9.audit db.audit"),
-            ("a2.log", "a2-2027-01-07-9.log a2-2027-01-07-10.log a2-2027-01-08-1.log a2.log"),
+            (
+                "a2.log",
+                "a2-2027-01-07-9.log a2-2027-01-07-10.log a2-2027-01-08-1.log a2.log",
+            ),
         ] {
-            let ranks = names.split(' ').map(|name| NameRank::new(name.as_ref(), stream_name.as_ref()));
-            assert!(ranks.collect::<Vec<_>>().is_sorted_by(|older, newer| older < newer), "{names}");
+            let ranks = names
+                .split(' ')
+                .map(|name| NameRank::new(name.as_ref(), stream_name.as_ref()));
+            assert!(
+                ranks
+                    .collect::<Vec<_>>()
+                    .is_sorted_by(|older, newer| older < newer),
+                "{names}"
+            );
         }
     }
 }

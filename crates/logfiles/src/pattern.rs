@@ -65,7 +65,9 @@ impl Component {
         let is_selected = base_names.iter().any(|name| self.matches(name));
         match self {
             Component::Literal(name) => is_selected.then_some(name),
-            Component::Glob(_) => (is_selected && !names::is_editor_file(stream_name)).then_some(stream_name),
+            Component::Glob(_) => {
+                (is_selected && !names::is_editor_file(stream_name)).then_some(stream_name)
+            }
             _ => (is_selected && !names::is_excluded_name(stream_name)).then_some(stream_name),
         }
     }
@@ -78,7 +80,12 @@ impl Pattern {
             match source {
                 SourcePaths::Directory(root) => {
                     let directories = vec![Component::Recursive];
-                    patterns.push(Pattern { source_index, root, directories, file: Component::Any });
+                    patterns.push(Pattern {
+                        source_index,
+                        root,
+                        directories,
+                        file: Component::Any,
+                    });
                 }
                 SourcePaths::Globs(globs) => {
                     for glob in globs {
@@ -95,10 +102,20 @@ impl Pattern {
         if !glob.starts_with('/') {
             return Err("the path is not absolute".to_owned());
         }
-        let components = glob.split('/').filter(|text| !matches!(*text, "" | ".")).map(Component::parse);
-        let mut directories: Vec<_> =
-            components.collect::<Result<_, _>>().map_err(|error| error.kind().to_string())?;
-        let file = directories.pop_if(|last| !matches!(last, Component::Recursive) && !glob.ends_with('/'));
-        Ok(Pattern { source_index, root: "/".into(), directories, file: file.unwrap_or(Component::Any) })
+        let components = glob
+            .split('/')
+            .filter(|text| !matches!(*text, "" | "."))
+            .map(Component::parse);
+        let mut directories: Vec<_> = components
+            .collect::<Result<_, _>>()
+            .map_err(|error| error.kind().to_string())?;
+        let file = directories
+            .pop_if(|last| !matches!(last, Component::Recursive) && !glob.ends_with('/'));
+        Ok(Pattern {
+            source_index,
+            root: "/".into(),
+            directories,
+            file: file.unwrap_or(Component::Any),
+        })
     }
 }

@@ -22,7 +22,11 @@ pub struct ContentReader {
 
 impl ContentReader {
     pub(crate) fn new(generation: Arc<Generation>) -> ContentReader {
-        ContentReader { listed: generation.clone(), current: generation, cursor: None }
+        ContentReader {
+            listed: generation.clone(),
+            current: generation,
+            cursor: None,
+        }
     }
 
     /// Fills `buffer` from `offset`, and returns less only at the listed end of the content, or before damage,
@@ -54,8 +58,13 @@ impl ContentReader {
     ) -> Result<(), ReadError> {
         self.call_cursor(|cursor| cursor.read_ranges(ranges, buffer, report_progress))?;
         let mut rest = buffer;
-        for range in ranges.iter().take_while(|range| range.start < self.listed.fingerprint.cr_lines_end) {
-            let bytes = rest.split_off_mut(..(range.end - range.start) as usize).unwrap_or_default();
+        for range in ranges
+            .iter()
+            .take_while(|range| range.start < self.listed.fingerprint.cr_lines_end)
+        {
+            let bytes = rest
+                .split_off_mut(..(range.end - range.start) as usize)
+                .unwrap_or_default();
             self.translate_line_ends(range.start, bytes);
         }
         Ok(())
@@ -64,12 +73,17 @@ impl ContentReader {
     /// Replaces each CR that ends a line with LF, which keeps all offsets. `bytes` start at `offset`.
     fn translate_line_ends(&self, offset: u64, bytes: &mut [u8]) {
         let cr_lines = clip_buffer(bytes, offset, self.listed.fingerprint.cr_lines_end);
-        cr_lines.iter_mut().filter(|byte| **byte == b'\r').for_each(|byte| *byte = b'\n');
+        cr_lines
+            .iter_mut()
+            .filter(|byte| **byte == b'\r')
+            .for_each(|byte| *byte = b'\n');
     }
 
     /// Marks the content before `offset`. Cheap just after a read that passed `offset`.
     pub fn create_mark(&mut self, offset: u64) -> Result<ContentMark, ReadError> {
-        let mark = self.call_cursor(|cursor| cursor.read_mark(offset))?.ok_or(ReadError::Gone)?;
+        let mark = self
+            .call_cursor(|cursor| cursor.read_mark(offset))?
+            .ok_or(ReadError::Gone)?;
         Ok(mark.toggle_revision(self.listed.revision))
     }
 
@@ -109,15 +123,24 @@ impl ContentReader {
             }
             self.cursor = None;
             let catalog = self.listed.catalog.upgrade().ok_or(ReadError::Gone)?;
-            self.current = catalog.relocate(&self.listed, &self.current).ok_or(ReadError::Gone)?;
+            self.current = catalog
+                .relocate(&self.listed, &self.current)
+                .ok_or(ReadError::Gone)?;
         }
         Err(ReadError::Gone)
     }
 
     /// `None` if the current file starts like the listed content but continues differently.
     fn open_cursor(&self) -> Result<Option<FileCursor>, ReadError> {
-        let Generation { real_path, fingerprint, cache, .. } = &*self.current;
+        let Generation {
+            real_path,
+            fingerprint,
+            cache,
+            ..
+        } = &*self.current;
         let mut cursor = FileCursor::open(real_path, fingerprint, cache)?;
-        Ok(cursor.is_continuation_of(&self.listed.fingerprint)?.then_some(cursor))
+        Ok(cursor
+            .is_continuation_of(&self.listed.fingerprint)?
+            .then_some(cursor))
     }
 }

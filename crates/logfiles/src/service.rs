@@ -21,20 +21,34 @@ pub(crate) fn derive_service(stream_path: &Path) -> String {
             compile_regex(r"(?:^|/)([^/_]+)_[^/_]+_[^/_]+-[0-9a-f]{64}\.log$"),
         ]
     });
-    static DEPLOYMENT_SUFFIX: LazyLock<Regex> =
-        LazyLock::new(|| compile_regex(&format!("-(?:{RANDOM}{{6,10}}|[0-9a-f]{{8,10}})-[a-z0-9]{{5}}$")));
+    static DEPLOYMENT_SUFFIX: LazyLock<Regex> = LazyLock::new(|| {
+        compile_regex(&format!(
+            "-(?:{RANDOM}{{6,10}}|[0-9a-f]{{8,10}})-[a-z0-9]{{5}}$"
+        ))
+    });
     // Outside the kubelet's layouts, such a suffix could be an instance number or an abbreviation.
     static POD_SUFFIX: LazyLock<Regex> =
         LazyLock::new(|| compile_regex(&format!(r"-(?:{RANDOM}{{5}}|\d+)$")));
 
     let path = stream_path.to_string_lossy();
-    if let Some(captures) = KUBELET_LAYOUTS.iter().find_map(|layout| layout.captures(&path)) {
+    if let Some(captures) = KUBELET_LAYOUTS
+        .iter()
+        .find_map(|layout| layout.captures(&path))
+    {
         let pod = &captures[1];
-        let suffix = if DEPLOYMENT_SUFFIX.is_match(pod) { &DEPLOYMENT_SUFFIX } else { &POD_SUFFIX };
+        let suffix = if DEPLOYMENT_SUFFIX.is_match(pod) {
+            &DEPLOYMENT_SUFFIX
+        } else {
+            &POD_SUFFIX
+        };
         return suffix.replace(pod, "").into_owned();
     }
-    let name = list_base_names(stream_path.file_name().unwrap_or_default()).pop().unwrap_or_default();
-    let stem = strip_log_extension(&name).unwrap_or(&name).to_string_lossy();
+    let name = list_base_names(stream_path.file_name().unwrap_or_default())
+        .pop()
+        .unwrap_or_default();
+    let stem = strip_log_extension(&name)
+        .unwrap_or(&name)
+        .to_string_lossy();
     DEPLOYMENT_SUFFIX.replace(&stem, "").into_owned()
 }
 
@@ -44,20 +58,34 @@ mod tests {
 
     #[test]
     fn service_is_the_name_without_suffixes() {
-        let container_link =
-            format!("/var/log/containers/cart-9cdb6588f-554sm_shop_app-{}.log", "0f".repeat(32));
+        let container_link = format!(
+            "/var/log/containers/cart-9cdb6588f-554sm_shop_app-{}.log",
+            "0f".repeat(32)
+        );
         for (path, expected) in [
             ("/logs/payment.log", "payment"),
             ("/logs/nova-api.log", "nova-api"),
             ("/logs/app-1.log", "app-1"),
             ("/logs/syslog", "syslog"),
             ("/logs/api.access.jsonl", "api.access"),
-            ("/logs/ts-basic-service-5dc8d4f9fd-46997.log", "ts-basic-service"),
-            ("/logs/shippingservice-7b598fc7d-lmggd.log", "shippingservice"),
+            (
+                "/logs/ts-basic-service-5dc8d4f9fd-46997.log",
+                "ts-basic-service",
+            ),
+            (
+                "/logs/shippingservice-7b598fc7d-lmggd.log",
+                "shippingservice",
+            ),
             ("/logs/order-processor-audit.log", "order-processor-audit"),
-            ("/var/log/pods/shop_cart-9cdb6588f-554sm_0b1e-77/app/0.log", "cart"),
+            (
+                "/var/log/pods/shop_cart-9cdb6588f-554sm_0b1e-77/app/0.log",
+                "cart",
+            ),
             ("/var/log/pods/shop_kafka-2_0b1e-77/broker/3.log", "kafka"),
-            ("/var/log/pods/kube-system_kube-proxy-x7k2p_0b1e-77/proxy/0.log", "kube-proxy"),
+            (
+                "/var/log/pods/kube-system_kube-proxy-x7k2p_0b1e-77/proxy/0.log",
+                "kube-proxy",
+            ),
             (&container_link, "cart"),
         ] {
             assert_eq!(derive_service(path.as_ref()), expected);

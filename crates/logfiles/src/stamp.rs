@@ -24,7 +24,8 @@ pub(crate) struct Stamp {
 
 impl From<Stat> for Stamp {
     fn from(stat: Stat) -> Stamp {
-        let to_nanos = |seconds: i64, nanos: i64| seconds.saturating_mul(SECOND_NANOS).saturating_add(nanos);
+        let to_nanos =
+            |seconds: i64, nanos: i64| seconds.saturating_mul(SECOND_NANOS).saturating_add(nanos);
         Stamp {
             device: stat.st_dev as _,
             inode: stat.st_ino as _,
@@ -50,7 +51,11 @@ impl Stamp {
     /// system's clock does not, so call this before reading the content that the stamp is to identify.
     pub fn is_settled(&self) -> bool {
         let has_whole_seconds = self.changed % SECOND_NANOS == 0;
-        let margin = if has_whole_seconds { 2 * SECOND_NANOS } else { TICK_MARGIN_NANOS };
+        let margin = if has_whole_seconds {
+            2 * SECOND_NANOS
+        } else {
+            TICK_MARGIN_NANOS
+        };
         self.get_age_nanos().saturating_abs() > margin
     }
 
@@ -64,7 +69,9 @@ impl Stamp {
     }
 
     fn get_age_nanos(&self) -> i64 {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let now = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default();
         (now.as_nanos() as i64).saturating_sub(self.changed)
     }
 }

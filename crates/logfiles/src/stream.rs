@@ -76,7 +76,12 @@ pub(crate) struct StreamState {
 type StoredStream = (HashMap<u64, Identity>, HashMap<u64, Arc<Fingerprint>>);
 
 impl From<StreamState> for StoredStream {
-    fn from(StreamState { mut fingerprints, identities }: StreamState) -> StoredStream {
+    fn from(
+        StreamState {
+            mut fingerprints,
+            identities,
+        }: StreamState,
+    ) -> StoredStream {
         fingerprints.retain(|inode, _| !identities.contains_key(inode));
         (identities, fingerprints)
     }
@@ -84,15 +89,25 @@ impl From<StreamState> for StoredStream {
 
 impl From<StoredStream> for StreamState {
     fn from((identities, mut fingerprints): StoredStream) -> StreamState {
-        fingerprints
-            .extend(identities.iter().map(|(inode, identity)| (*inode, identity.fingerprint.clone())));
-        StreamState { fingerprints, identities }
+        fingerprints.extend(
+            identities
+                .iter()
+                .map(|(inode, identity)| (*inode, identity.fingerprint.clone())),
+        );
+        StreamState {
+            fingerprints,
+            identities,
+        }
     }
 }
 
 impl StreamState {
     /// Examines the files. `None` if one of them was moved or truncated meanwhile.
-    pub fn observe_files(&mut self, files: &Arc<StreamFiles>, cache: &Arc<Cache>) -> Option<Observation> {
+    pub fn observe_files(
+        &mut self,
+        files: &Arc<StreamFiles>,
+        cache: &Arc<Cache>,
+    ) -> Option<Observation> {
         let mut candidates = Vec::with_capacity(files.members.len());
         let mut failures = Vec::new();
         // A source has a shorter name than its copy. Examining it first means that if it was already
@@ -113,7 +128,11 @@ impl StreamState {
                 .map_err(ReadError::from)
                 .and_then(|stamp| self.examine_member(member, stamp, &files.real_path, cache))
             {
-                Ok(Some(fingerprint)) => candidates.push(Candidate { member_index, member, fingerprint }),
+                Ok(Some(fingerprint)) => candidates.push(Candidate {
+                    member_index,
+                    member,
+                    fingerprint,
+                }),
                 Ok(None) => {}
                 Err(ReadError::Gone) => return None,
                 Err(error) => failures.push((member, error)),
@@ -122,20 +141,35 @@ impl StreamState {
         // A compressor's output is unreadable at first, and adds nothing while its source exists.
         failures.retain(|(member, _)| {
             let is_output = strip_compression(member.get_name()).len() < member.get_name().len();
-            !(is_output && candidates.iter().any(|source| have_same_base_name(source.member, member)))
+            !(is_output
+                && candidates
+                    .iter()
+                    .any(|source| have_same_base_name(source.member, member)))
         });
-        let mut problems: Vec<_> =
-            failures.into_iter().map(|(member, error)| create_problem(member, error)).collect();
+        let mut problems: Vec<_> = failures
+            .into_iter()
+            .map(|(member, error)| create_problem(member, error))
+            .collect();
         match remove_copies(&mut candidates, cache) {
             Ok(()) => {}
             Err(ReadError::Gone) => return None,
-            Err(error) => {
-                problems.extend(candidates.drain(..).map(|file| create_problem(file.member, error.clone())))
-            }
+            Err(error) => problems.extend(
+                candidates
+                    .drain(..)
+                    .map(|file| create_problem(file.member, error.clone())),
+            ),
         }
         candidates.sort_unstable_by_key(|candidate| candidate.member_index);
-        let contents = candidates.into_iter().map(|file| (file.member_index, file.fingerprint)).collect();
-        Some(Observation { files: files.clone(), contents, inodes, problems })
+        let contents = candidates
+            .into_iter()
+            .map(|file| (file.member_index, file.fingerprint))
+            .collect();
+        Some(Observation {
+            files: files.clone(),
+            contents,
+            inodes,
+            problems,
+        })
     }
 
     /// The member's fingerprint, or `None` if it is empty or no log.
@@ -157,18 +191,26 @@ impl StreamState {
                 if fingerprint.compression.is_some() || known.is_none() {
                     cache.mark_dirty();
                 }
-                self.fingerprints.insert(fingerprint.stamp.inode, fingerprint.clone());
+                self.fingerprints
+                    .insert(fingerprint.stamp.inode, fingerprint.clone());
                 fingerprint
             }
         };
         if fingerprint.head.is_empty() {
-            return fingerprint.get_damage().map_or(Ok(None), |cause| Err(ReadError::Damaged(cause)));
+            return fingerprint
+                .get_damage()
+                .map_or(Ok(None), |cause| Err(ReadError::Damaged(cause)));
         }
         if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = *fingerprint.head {
-            return Err(ReadError::Unreadable("the UTF-16 encoding is not supported".to_owned()));
+            return Err(ReadError::Unreadable(
+                "the UTF-16 encoding is not supported".to_owned(),
+            ));
         }
         let is_text = !fingerprint.is_binary && stamp.size >= MAGIC_LENGTH as u64;
-        if !is_text && fingerprint.compression.is_none() && has_compression_extension(member.get_name()) {
+        if !is_text
+            && fingerprint.compression.is_none()
+            && has_compression_extension(member.get_name())
+        {
             return Err(ReadError::Damaged(
                 "the file lacks the header that its extension implies".to_owned(),
             ));
@@ -182,7 +224,12 @@ impl StreamState {
     /// Makes an observation, during which no file was renamed, the stream's current state. The identities
     /// must be up to date.
     pub fn commit(&mut self, observation: &Observation, catalog: &Arc<SharedCatalog>) -> Stream {
-        let Observation { files, contents, inodes, .. } = observation;
+        let Observation {
+            files,
+            contents,
+            inodes,
+            ..
+        } = observation;
         if self.fingerprints.len() > contents.len() {
             let inodes: HashSet<_> = inodes.iter().collect();
             self.fingerprints.retain(|inode, _| inodes.contains(inode));
@@ -190,7 +237,11 @@ impl StreamState {
         let get_generation = |(member_index, fingerprint): &(usize, Arc<Fingerprint>)| {
             let member = &files.members[*member_index];
             let identity = self.identities.get_mut(&fingerprint.stamp.inode)?;
-            if !identity.generation.as_ref().is_some_and(|known| is_unchanged(known, member, fingerprint)) {
+            if !identity
+                .generation
+                .as_ref()
+                .is_some_and(|known| is_unchanged(known, member, fingerprint))
+            {
                 (identity.fingerprint, identity.real_path) =
                     (fingerprint.clone(), member.real_path.clone().into());
                 identity.generation = Some(create_generation(identity, member, catalog));
@@ -212,13 +263,27 @@ impl StreamState {
 }
 
 fn open_directory(files: &StreamFiles) -> Option<OwnedFd> {
-    let path = files.real_path.parent().filter(|_| files.members.len() >= MIN_FILES_PER_OPEN_DIRECTORY)?;
-    rustix::fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()
+    let path = files
+        .real_path
+        .parent()
+        .filter(|_| files.members.len() >= MIN_FILES_PER_OPEN_DIRECTORY)?;
+    rustix::fs::open(
+        path,
+        OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC,
+        Mode::empty(),
+    )
+    .ok()
 }
 
 fn create_problem(member: &Member, error: ReadError) -> Problem {
-    let modified = Stamp::read(&member.real_path).ok().map(|stamp| stamp.get_modified_micros());
-    Problem { path: member.path.clone(), modified, error }
+    let modified = Stamp::read(&member.real_path)
+        .ok()
+        .map(|stamp| stamp.get_modified_micros());
+    Problem {
+        path: member.path.clone(),
+        modified,
+        error,
+    }
 }
 
 fn is_unchanged(generation: &Generation, member: &Member, fingerprint: &Arc<Fingerprint>) -> bool {
@@ -228,8 +293,17 @@ fn is_unchanged(generation: &Generation, member: &Member, fingerprint: &Arc<Fing
         && generation.length == fingerprint.get_length()
 }
 
-fn create_generation(identity: &Identity, member: &Member, catalog: &Arc<SharedCatalog>) -> Arc<Generation> {
-    let Identity { id, revision, fingerprint, .. } = identity;
+fn create_generation(
+    identity: &Identity,
+    member: &Member,
+    catalog: &Arc<SharedCatalog>,
+) -> Arc<Generation> {
+    let Identity {
+        id,
+        revision,
+        fingerprint,
+        ..
+    } = identity;
     Arc::new(Generation {
         id: *id,
         revision: *revision,

@@ -39,7 +39,9 @@ impl AggregateSpec {
     /// The start of the bucket that holds `time`, or `None` without a positive `step`.
     #[inline]
     pub fn get_bucket(&self, time: Micros) -> Option<Micros> {
-        self.step.filter(|step| *step > 0).map(|step| time.saturating_sub(time.rem_euclid(step)))
+        self.step
+            .filter(|step| *step > 0)
+            .map(|step| time.saturating_sub(time.rem_euclid(step)))
     }
 }
 
@@ -97,7 +99,11 @@ impl Aggregate {
         buffer.extend(spec.get_bucket(time).unwrap_or(0).to_le_bytes());
         for field in key {
             let field = field.map(|field| &field[..field.len().min(MAX_GROUP_VALUE_BYTES)]);
-            buffer.extend(field.map_or(ABSENT_LENGTH, |field| field.len() as u16).to_le_bytes());
+            buffer.extend(
+                field
+                    .map_or(ABSENT_LENGTH, |field| field.len() as u16)
+                    .to_le_bytes(),
+            );
             buffer.extend_from_slice(field.unwrap_or_default());
         }
         self.update_cell(&buffer, count, |sketch| {
@@ -133,18 +139,27 @@ impl Aggregate {
     }
 
     #[inline]
-    fn update_cell(&mut self, key: &[u8], count: u64, update_sketch: impl FnOnce(&mut Option<Box<Sketch>>)) {
+    fn update_cell(
+        &mut self,
+        key: &[u8],
+        count: u64,
+        update_sketch: impl FnOnce(&mut Option<Box<Sketch>>),
+    ) {
         let cell = match self.cells.get_mut(key) {
             Some(cell) => cell,
             None => {
-                self.size_bytes = self.size_bytes.saturating_add(CELL_OVERHEAD_BYTES + key.len());
+                self.size_bytes = self
+                    .size_bytes
+                    .saturating_add(CELL_OVERHEAD_BYTES + key.len());
                 self.cells.entry(key.into()).or_default()
             }
         };
         let previous_size = cell.get_sketch_size();
         cell.count = cell.count.saturating_add(count);
         update_sketch(&mut cell.sketch);
-        self.size_bytes = self.size_bytes.saturating_add(cell.get_sketch_size() - previous_size);
+        self.size_bytes = self
+            .size_bytes
+            .saturating_add(cell.get_sketch_size() - previous_size);
     }
 
     #[inline]
@@ -158,13 +173,23 @@ impl Aggregate {
     #[cold]
     fn evict_smaller_half(&mut self) {
         let get_rank = |key: &[u8], cell: &Cell| (cell.count, FixedState::default().hash_one(key));
-        let mut ranks: Vec<_> = self.cells.iter().map(|(key, cell)| get_rank(key, cell)).collect();
+        let mut ranks: Vec<_> = self
+            .cells
+            .iter()
+            .map(|(key, cell)| get_rank(key, cell))
+            .collect();
         let middle = ranks.len() / 2;
-        let median = if ranks.is_empty() { (0, 0) } else { *ranks.select_nth_unstable(middle).1 };
+        let median = if ranks.is_empty() {
+            (0, 0)
+        } else {
+            *ranks.select_nth_unstable(middle).1
+        };
         self.cells.retain(|key, cell| get_rank(key, cell) > median);
         self.count_error = self.count_error.saturating_add(median.0);
-        let sizes =
-            self.cells.iter().map(|(key, cell)| CELL_OVERHEAD_BYTES + key.len() + cell.get_sketch_size());
+        let sizes = self
+            .cells
+            .iter()
+            .map(|(key, cell)| CELL_OVERHEAD_BYTES + key.len() + cell.get_sketch_size());
         self.size_bytes = sizes.sum();
     }
 

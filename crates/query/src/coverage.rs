@@ -81,15 +81,23 @@ impl Coverage {
     /// The window's upper bound or, without one, the latest snapshot time of any node.
     pub fn get_end(&self) -> Option<Micros> {
         let is_bounded = |until: &Micros| *until != Micros::MAX;
-        let range_ends = self.nodes.iter().flat_map(|node| &node.ranges).map(|range| range.until);
-        Some(self.window.until).filter(is_bounded).or_else(|| range_ends.filter(is_bounded).max())
+        let range_ends = self
+            .nodes
+            .iter()
+            .flat_map(|node| &node.ranges)
+            .map(|range| range.until);
+        Some(self.window.until)
+            .filter(is_bounded)
+            .or_else(|| range_ends.filter(is_bounded).max())
     }
 
     /// The union of the gaps that make a node partial or missing, as disjoint windows in ascending order.
     pub fn get_uncovered_windows(&self) -> Vec<Window> {
         let gaps = self.nodes.iter().flat_map(|node| &node.gaps);
-        let mut windows: Vec<Window> =
-            gaps.filter(|gap| gap.reason != GapReason::BeforeOldestLog).map(|gap| gap.window).collect();
+        let mut windows: Vec<Window> = gaps
+            .filter(|gap| gap.reason != GapReason::BeforeOldestLog)
+            .map(|gap| gap.window)
+            .collect();
         windows.sort_unstable_by_key(|window| window.since);
         windows.dedup_by(|next, merged| {
             let is_adjacent = next.since <= merged.until;

@@ -22,15 +22,29 @@ pub struct EventText {
 impl EventText {
     /// Removes the trace and span IDs from the message, since a timeline shows them once.
     pub fn remove_ids(&mut self, line: &Line) {
-        for id in [line.content.get_trace_id(), line.content.get_span_id(), line.content.get_parent_span_id()]
-            .into_iter()
-            .flatten()
+        for id in [
+            line.content.get_trace_id(),
+            line.content.get_span_id(),
+            line.content.get_parent_span_id(),
+        ]
+        .into_iter()
+        .flatten()
         {
             // `contains` takes a fraction of the time that `split_once` needs to prepare its search.
-            let parts = self.message.contains(id).then(|| self.message.split_once(id));
-            let Some((before, after)) = parts.flatten() else { continue };
-            if let Some((before, after)) = strip_label(before, after).or(strip_brackets(before, after)) {
-                self.message = [before, after.trim_start_matches(' ')].concat().trim_end().to_owned();
+            let parts = self
+                .message
+                .contains(id)
+                .then(|| self.message.split_once(id));
+            let Some((before, after)) = parts.flatten() else {
+                continue;
+            };
+            if let Some((before, after)) =
+                strip_label(before, after).or(strip_brackets(before, after))
+            {
+                self.message = [before, after.trim_start_matches(' ')]
+                    .concat()
+                    .trim_end()
+                    .to_owned();
             }
         }
     }
@@ -38,18 +52,24 @@ impl EventText {
 
 /// The text around `TraceID: ID` or `trace_id=ID`, given the text around the ID.
 fn strip_label<'a>(before: &'a str, after: &'a str) -> Option<(&'a str, &'a str)> {
-    let labelled = before.strip_suffix(": ").or(before.strip_suffix(['=', ':']))?;
-    let start =
-        labelled.trim_end_matches(|character: char| character.is_alphanumeric() || "_.-".contains(character));
-    let is_whole_token =
-        (start.is_empty() || start.ends_with(' ')) && after.chars().next().is_none_or(char::is_whitespace);
+    let labelled = before
+        .strip_suffix(": ")
+        .or(before.strip_suffix(['=', ':']))?;
+    let start = labelled.trim_end_matches(|character: char| {
+        character.is_alphanumeric() || "_.-".contains(character)
+    });
+    let is_whole_token = (start.is_empty() || start.ends_with(' '))
+        && after.chars().next().is_none_or(char::is_whitespace);
     (is_whole_token && labelled.to_ascii_lowercase().ends_with("id")).then_some((start, after))
 }
 
 /// The text around a request context such as `[ID user project]`, given the text around the ID.
 fn strip_brackets<'a>(before: &'a str, after: &'a str) -> Option<(&'a str, &'a str)> {
     let (context, after) = after.split_once(']')?;
-    before.strip_suffix('[').filter(|_| !context.contains(['\n', '['])).map(|before| (before, after))
+    before
+        .strip_suffix('[')
+        .filter(|_| !context.contains(['\n', '[']))
+        .map(|before| (before, after))
 }
 
 /// Parses events again on the client, since a result holds only their bytes.
@@ -63,11 +83,13 @@ impl EventParser {
     /// The whole text becomes the message unless it parses as exactly one event.
     pub fn parse_line(&mut self, line: &Line) -> EventText {
         if self.reader.is_none() {
-            let format =
-                Format::new(&FormatConfig { timezone: Some("UTC".to_owned()), ..FormatConfig::default() });
-            self.reader = format
-                .ok()
-                .map(|format| EventReader::new(Arc::new(format), line.key.time, ReadState::default()));
+            let format = Format::new(&FormatConfig {
+                timezone: Some("UTC".to_owned()),
+                ..FormatConfig::default()
+            });
+            self.reader = format.ok().map(|format| {
+                EventReader::new(Arc::new(format), line.key.time, ReadState::default())
+            });
         }
         let (mut text, mut event_count) = (None, 0);
         if let Some(reader) = &mut self.reader {
@@ -77,8 +99,9 @@ impl EventParser {
                 ControlFlow::Continue(())
             });
         }
-        let text =
-            text.filter(|text| event_count == 1 && !(text.message.is_empty() && text.fields.is_empty()));
+        let text = text.filter(|text| {
+            event_count == 1 && !(text.message.is_empty() && text.fields.is_empty())
+        });
         text.unwrap_or_else(|| EventText {
             message: format_message(line.content.get_text()),
             ..EventText::default()
@@ -92,7 +115,10 @@ fn format_message(message: &[u8]) -> String {
 
 fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
     let (mut header, mut fields) = (String::new(), String::new());
-    for field in event.fields().filter(|field| field.role == Role::Other && !field.is_derived) {
+    for field in event
+        .fields()
+        .filter(|field| field.role == Role::Other && !field.is_derived)
+    {
         let value = field.value.trim_ascii();
         if field.name.is_empty() {
             header.extend([" ", &String::from_utf8_lossy(value)]);
@@ -101,7 +127,11 @@ fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
         if ENVELOPE_FIELDS.contains(&field.name) || value == line.key.node.as_bytes() {
             continue;
         }
-        let quote = if value.is_empty() || value.contains(&b' ') { "\"" } else { "" };
+        let quote = if value.is_empty() || value.contains(&b' ') {
+            "\""
+        } else {
+            ""
+        };
         let separator = if fields.is_empty() { "" } else { " " };
         fields.extend([
             separator,
@@ -112,7 +142,8 @@ fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
             quote,
         ]);
     }
-    let is_level = |column: &str| Level::parse(column.trim_matches(['[', ']', ':']).as_bytes()).is_some();
+    let is_level =
+        |column: &str| Level::parse(column.trim_matches(['[', ']', ':']).as_bytes()).is_some();
     let columns = header
         .split_whitespace()
         .filter(|column| column.contains(char::is_alphanumeric) && !is_level(column));
@@ -131,10 +162,15 @@ mod tests {
     fn only_labels_and_brackets_around_an_id_are_stripped() {
         assert_eq!(strip_label("a TraceID: ", " b"), Some(("a ", " b")));
         assert_eq!(
-            strip_label("", "\nb").or(strip_label("GET /a?id=", " b")).or(strip_label("order=", "")),
+            strip_label("", "\nb")
+                .or(strip_label("GET /a?id=", " b"))
+                .or(strip_label("order=", "")),
             None
         );
-        assert_eq!(strip_brackets("nova [", " user -] b"), Some(("nova ", " b")));
+        assert_eq!(
+            strip_brackets("nova [", " user -] b"),
+            Some(("nova ", " b"))
+        );
         assert_eq!(strip_brackets("nova [", "\nb]"), None);
     }
 }

@@ -87,7 +87,11 @@ impl SameTraceId {
     pub(crate) fn new(id: &str) -> Option<SameTraceId> {
         let normalized = normalize_trace_id(id.as_bytes())?;
         let unseeded_fingerprint = fingerprint_trace_id(0, id.as_bytes())?;
-        Some(SameTraceId { id: id.to_owned(), normalized, unseeded_fingerprint })
+        Some(SameTraceId {
+            id: id.to_owned(),
+            normalized,
+            unseeded_fingerprint,
+        })
     }
 
     /// The fingerprint under `seed` of every event that matches.
@@ -108,7 +112,9 @@ impl Test {
             Test::Present => true,
             Test::Phrase(phrase) => phrase.matches(value),
             Test::Equals(equals) => equals.matches(value),
-            Test::Compare(compare) => Number::parse(value).is_some_and(|value| compare.matches_number(value)),
+            Test::Compare(compare) => {
+                Number::parse(value).is_some_and(|value| compare.matches_number(value))
+            }
             Test::Regex(regex) => regex.is_match(value),
             Test::SameTraceId(id) => id.matches(value),
         }
@@ -127,7 +133,9 @@ impl Test {
 
 impl Predicate {
     pub fn matches(&self, event: &Event<'_>, source: &SourceFields) -> bool {
-        self.target.find_value(event, source, |value| self.test.matches(value)).is_some()
+        self.target
+            .find_value(event, source, |value| self.test.matches(value))
+            .is_some()
     }
 }
 

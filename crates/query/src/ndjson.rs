@@ -42,7 +42,11 @@ impl Serialize for JsonTime {
 impl<'de> Deserialize<'de> for JsonTime {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<JsonTime, D::Error> {
         let timestamp = String::deserialize(deserializer)?.parse::<jiff::Timestamp>();
-        Ok(JsonTime(timestamp.map_err(serde::de::Error::custom)?.as_microsecond()))
+        Ok(JsonTime(
+            timestamp
+                .map_err(serde::de::Error::custom)?
+                .as_microsecond(),
+        ))
     }
 }
 
@@ -65,7 +69,9 @@ pub fn write_record(
         Record::Node(node) => JsonRecord::Node(node.into()),
         Record::Query(query) => JsonRecord::Query(query.into()),
         Record::Progress(progress) => JsonRecord::Progress(progress),
-        Record::Summary(summary) => JsonRecord::Summary(Box::new(JsonSummary::new(*summary, request))),
+        Record::Summary(summary) => {
+            JsonRecord::Summary(Box::new(JsonSummary::new(*summary, request)))
+        }
     };
     serde_json::to_writer(&mut *output, &record)?;
     output.write_all(b"\n")
@@ -76,7 +82,10 @@ pub enum ReadError {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("line {line_number} is not a record of `--output ndjson`: {cause}")]
-    Invalid { line_number: usize, cause: serde_json::Error },
+    Invalid {
+        line_number: usize,
+        cause: serde_json::Error,
+    },
 }
 
 /// Reads saved results, one after another.
@@ -93,7 +102,9 @@ pub struct SavedResult {
 
 impl<R: BufRead> ResultReader<R> {
     pub fn new(input: R) -> ResultReader<R> {
-        ResultReader { lines: input.lines().enumerate() }
+        ResultReader {
+            lines: input.lines().enumerate(),
+        }
     }
 
     /// The records up to the next summary, or `None` at the end of the input.
@@ -105,7 +116,10 @@ impl<R: BufRead> ResultReader<R> {
             if line.is_empty() {
                 continue;
             }
-            let invalid = |cause| ReadError::Invalid { line_number: index + 1, cause };
+            let invalid = |cause| ReadError::Invalid {
+                line_number: index + 1,
+                cause,
+            };
             match serde_json::from_str(line).map_err(invalid)? {
                 JsonRecord::Line(line) => records.push(Record::Line(line.into())),
                 JsonRecord::Trace(trace) => records.push(Record::Trace(trace.into())),
@@ -115,12 +129,23 @@ impl<R: BufRead> ResultReader<R> {
                 JsonRecord::Progress(_) => {}
                 JsonRecord::Summary(summary) => {
                     let (request, summary) = summary.into_parts();
-                    records.extend(rows.into_iter().map(|row| Record::Row(row.into_row(&request))));
+                    records.extend(
+                        rows.into_iter()
+                            .map(|row| Record::Row(row.into_row(&request))),
+                    );
                     records.push(Record::Summary(Box::new(summary)));
-                    return Ok(Some(SavedResult { request: Some(request), records }));
+                    return Ok(Some(SavedResult {
+                        request: Some(request),
+                        records,
+                    }));
                 }
             }
         }
-        Ok((!records.is_empty() || !rows.is_empty()).then_some(SavedResult { request: None, records }))
+        Ok(
+            (!records.is_empty() || !rows.is_empty()).then_some(SavedResult {
+                request: None,
+                records,
+            }),
+        )
     }
 }

@@ -19,7 +19,11 @@ impl Number {
         let text = str::from_utf8(text).ok()?;
         match text.parse() {
             Ok(integer) => Some(Number::Integer(integer)),
-            Err(_) => text.parse().ok().filter(|float: &f64| float.is_finite()).map(Number::Float),
+            Err(_) => text
+                .parse()
+                .ok()
+                .filter(|float: &f64| float.is_finite())
+                .map(Number::Float),
         }
     }
 
@@ -44,10 +48,14 @@ impl PartialOrd for Number {
             (Number::Integer(left), Number::Integer(right)) => Some(left.cmp(&right)),
             (Number::Float(left), Number::Float(right)) => left.partial_cmp(&right),
             // Rounding keeps order, so only a tie needs the exact values, and the float is then integral.
-            (Number::Integer(left), Number::Float(right)) => {
-                Some((left as f64).partial_cmp(&right)?.then_with(|| left.cmp(&(right as i128))))
+            (Number::Integer(left), Number::Float(right)) => Some(
+                (left as f64)
+                    .partial_cmp(&right)?
+                    .then_with(|| left.cmp(&(right as i128))),
+            ),
+            (Number::Float(_), Number::Integer(_)) => {
+                other.partial_cmp(self).map(Ordering::reverse)
             }
-            (Number::Float(_), Number::Integer(_)) => other.partial_cmp(self).map(Ordering::reverse),
         }
     }
 }
@@ -70,7 +78,9 @@ mod tests {
 
     #[test]
     fn rejects_other_text() {
-        for text in ["", ".", "-", "inf", "NaN", "1e999", "12ms", "0x10", "1.2.3", " 1"] {
+        for text in [
+            "", ".", "-", "inf", "NaN", "1e999", "12ms", "0x10", "1.2.3", " 1",
+        ] {
             assert_eq!(parse(text), None, "{text}");
         }
     }

@@ -92,7 +92,10 @@ impl Trace {
     /// The earliest and the latest timestamp.
     pub fn get_time_range(&self) -> (Micros, Micros) {
         let times = || self.events.iter().map(|event| event.key.time);
-        (times().min().unwrap_or(self.match_time), times().max().unwrap_or(self.match_time))
+        (
+            times().min().unwrap_or(self.match_time),
+            times().max().unwrap_or(self.match_time),
+        )
     }
 }
 

@@ -90,7 +90,11 @@ impl TupleRun {
     /// Adds the number of tuples of each step to its entry of `counts`.
     pub fn add_step_counts(&self, counts: &mut [u64]) {
         for (step, count) in counts.iter_mut().enumerate() {
-            *count += self.tuples.iter().map(|tuple| u64::from(tuple.steps >> step & 1)).sum::<u64>();
+            *count += self
+                .tuples
+                .iter()
+                .map(|tuple| u64::from(tuple.steps >> step & 1))
+                .sum::<u64>();
         }
     }
 }

@@ -29,27 +29,39 @@ pub struct SyntaxError {
 
 impl SyntaxError {
     fn new(position: usize, message: impl Into<String>) -> SyntaxError {
-        SyntaxError { position, message: message.into() }
+        SyntaxError {
+            position,
+            message: message.into(),
+        }
     }
 
     /// The message with its column, an excerpt of the query `text`, and a caret under the position.
     pub fn render(&self, text: &str) -> String {
         const EXCERPT_RADIUS: usize = 100;
-        let index = text.char_indices().take_while(|(offset, _)| *offset < self.position).count();
+        let index = text
+            .char_indices()
+            .take_while(|(offset, _)| *offset < self.position)
+            .count();
         let first_index = index.saturating_sub(EXCERPT_RADIUS);
         let excerpt = text.chars().skip(first_index).take(2 * EXCERPT_RADIUS);
-        let excerpt: String = excerpt.map(|c| if c.is_control() { ' ' } else { c }).collect();
+        let excerpt: String = excerpt
+            .map(|c| if c.is_control() { ' ' } else { c })
+            .collect();
         let indent = " ".repeat(index - first_index);
-        format!("syntax error at column {}: {}\n  {excerpt}\n  {indent}^", index + 1, self.message)
+        format!(
+            "syntax error at column {}: {}\n  {excerpt}\n  {indent}^",
+            index + 1,
+            self.message
+        )
     }
 }
 
 pub fn parse_filter(text: &str) -> Result<Filter, SyntaxError> {
     let mut cursor = Cursor::new(text)?;
     if text.trim_start_matches(['(', ' ']).starts_with('{') {
-        return Err(
-            cursor.fail("expected a filter, found a pattern: remove the braces, or use `insitu traces`")
-        );
+        return Err(cursor.fail(
+            "expected a filter, found a pattern: remove the braces, or use `insitu traces`",
+        ));
     }
     let filter = filter::parse_disjunction(&mut cursor, None)?;
     cursor.expect_end("a filter, `and`, `or` or the end of the query")?;
@@ -59,8 +71,10 @@ pub fn parse_filter(text: &str) -> Result<Filter, SyntaxError> {
 pub fn parse_pattern(text: &str) -> Result<Pattern, SyntaxError> {
     let mut cursor = Cursor::new(text)?;
     if !text.contains('{') && parse_filter(text).is_ok() {
-        let message =
-            format!("expected `{{`: a pattern has its filters in braces, as in {{{}}}", text.trim());
+        let message = format!(
+            "expected `{{`: a pattern has its filters in braces, as in {{{}}}",
+            text.trim()
+        );
         return Err(cursor.fail(message));
     }
     let pattern = pattern::parse_pattern(&mut cursor)?;

@@ -28,7 +28,10 @@ pub struct Window {
 }
 
 impl Window {
-    pub const ALL: Window = Window { since: Micros::MIN, until: Micros::MAX };
+    pub const ALL: Window = Window {
+        since: Micros::MIN,
+        until: Micros::MAX,
+    };
 
     pub fn contains(self, time: Micros) -> bool {
         self.since <= time && time < self.until
@@ -40,19 +43,33 @@ impl Window {
 
     /// The smallest window that contains both.
     pub fn unite(self, other: Window) -> Window {
-        Window { since: self.since.min(other.since), until: self.until.max(other.until) }
+        Window {
+            since: self.since.min(other.since),
+            until: self.until.max(other.until),
+        }
     }
 
     /// The times in both windows. Unless they overlap, `until` is not after `since`.
     pub fn intersect(self, other: Window) -> Window {
-        Window { since: self.since.max(other.since), until: self.until.min(other.until) }
+        Window {
+            since: self.since.max(other.since),
+            until: self.until.min(other.until),
+        }
     }
 
     /// Moves each bound outward. `Micros::MAX` as a distance removes the bound.
     pub fn widen(self, before: Micros, after: Micros) -> Window {
         Window {
-            since: if before == Micros::MAX { Micros::MIN } else { self.since.saturating_sub(before) },
-            until: if after == Micros::MAX { Micros::MAX } else { self.until.saturating_add(after) },
+            since: if before == Micros::MAX {
+                Micros::MIN
+            } else {
+                self.since.saturating_sub(before)
+            },
+            until: if after == Micros::MAX {
+                Micros::MAX
+            } else {
+                self.until.saturating_add(after)
+            },
         }
     }
 }
@@ -61,7 +78,12 @@ impl Window {
 pub fn choose_step(duration: Micros, bucket_count: i64) -> Micros {
     let seconds = [1, 2, 5, 10, 30].map(|count| count * SECOND);
     let minutes = [1, 2, 5, 10, 30].map(|count| count * MINUTE);
-    let mut steps = seconds.into_iter().chain(minutes).chain([1, 3, 6, 12].map(|count| count * HOUR));
+    let mut steps = seconds
+        .into_iter()
+        .chain(minutes)
+        .chain([1, 3, 6, 12].map(|count| count * HOUR));
     let least_step = duration / bucket_count;
-    steps.find(|step| *step >= least_step).unwrap_or((least_step + DAY - 1) / DAY * DAY)
+    steps
+        .find(|step| *step >= least_step)
+        .unwrap_or((least_step + DAY - 1) / DAY * DAY)
 }

@@ -12,8 +12,13 @@ fn classify_first(text: &[u8]) -> (usize, bool) {
     if text[0].is_ascii() {
         return (1, text[0].is_ascii_alphanumeric());
     }
-    let character = text[..text.len().min(4)].utf8_chunks().next().and_then(|c| c.valid().chars().next());
-    character.map_or((1, false), |character| (character.len_utf8(), character.is_alphanumeric()))
+    let character = text[..text.len().min(4)]
+        .utf8_chunks()
+        .next()
+        .and_then(|c| c.valid().chars().next());
+    character.map_or((1, false), |character| {
+        (character.len_utf8(), character.is_alphanumeric())
+    })
 }
 
 /// Whether the first character of `text` is a letter or digit.
@@ -26,7 +31,9 @@ pub fn starts_with_word(text: &[u8]) -> bool {
 #[inline]
 pub fn ends_with_word(text: &[u8]) -> bool {
     let is_continuation = |index: &usize| text[*index] & 0xc0 == 0x80;
-    let start = (text.len().saturating_sub(4)..text.len()).rev().find(|index| !is_continuation(index));
+    let start = (text.len().saturating_sub(4)..text.len())
+        .rev()
+        .find(|index| !is_continuation(index));
     start.is_some_and(|start| classify_first(&text[start..]) == (text.len() - start, true))
 }
 
@@ -62,7 +69,9 @@ pub fn fold_character(character: char) -> char {
     }
     // The round trip through upper case unites letters with two lower-case forms, such as the Greek sigma.
     let upper = get_only(character.to_uppercase()).unwrap_or(character);
-    get_only(upper.to_lowercase()).filter(|lower| !lower.is_ascii()).unwrap_or(character)
+    get_only(upper.to_lowercase())
+        .filter(|lower| !lower.is_ascii())
+        .unwrap_or(character)
 }
 
 /// Appends the case-folded `text` to `output`. Invalid UTF-8 is copied unchanged.
@@ -73,7 +82,11 @@ pub fn fold_case_into(text: &[u8], output: &mut Vec<u8>) {
     }
     for chunk in text.utf8_chunks() {
         for character in chunk.valid().chars() {
-            output.extend_from_slice(fold_character(character).encode_utf8(&mut [0; 4]).as_bytes());
+            output.extend_from_slice(
+                fold_character(character)
+                    .encode_utf8(&mut [0; 4])
+                    .as_bytes(),
+            );
         }
         output.extend_from_slice(chunk.invalid());
     }
@@ -91,7 +104,10 @@ pub fn with_folded_case<T>(text: &[u8], visit: impl FnOnce(&[u8]) -> T) -> T {
     let mut buffer = [0; 256];
     match buffer.get_mut(..text.len()) {
         Some(folded) if text.is_ascii() => {
-            folded.iter_mut().zip(text).for_each(|(target, byte)| *target = byte.to_ascii_lowercase());
+            folded
+                .iter_mut()
+                .zip(text)
+                .for_each(|(target, byte)| *target = byte.to_ascii_lowercase());
             visit(folded)
         }
         _ => visit(&fold_case(text)),
@@ -105,7 +121,9 @@ mod tests {
     #[test]
     fn splits_at_separators_and_invalid_utf8() {
         let text = b"Gr\xc3\xb6\xc3\x9fe_42\xffab\xc3 \xe2\x80\x94x";
-        let words: Vec<_> = find_words(text).map(|range| str::from_utf8(&text[range]).unwrap()).collect();
+        let words: Vec<_> = find_words(text)
+            .map(|range| str::from_utf8(&text[range]).unwrap())
+            .collect();
         assert_eq!(words, ["Größe", "42", "ab", "x"]);
         assert!(ends_with_word("é".as_bytes()));
         assert!(!ends_with_word(b"\xc3\xa9\xa9"));
@@ -116,7 +134,11 @@ mod tests {
     fn folding_keeps_its_invariants_for_every_character() {
         for character in '\0'..=char::MAX {
             let folded = fold_character(character);
-            assert_eq!(folded.is_alphanumeric(), character.is_alphanumeric(), "{character:?}");
+            assert_eq!(
+                folded.is_alphanumeric(),
+                character.is_alphanumeric(),
+                "{character:?}"
+            );
             assert_eq!(folded.is_ascii(), character.is_ascii(), "{character:?}");
             assert_eq!(fold_character(folded), folded, "{character:?}");
         }

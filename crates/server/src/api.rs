@@ -10,8 +10,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures::{StreamExt, stream};
 use insitu_client::arguments::{
-    BuildQuery, ContextArguments, FieldsArguments, QueriesArguments, SearchArguments, StatsArguments,
-    StatusArguments, TraceArguments, TracesArguments, ValuesArguments, parse_parameters,
+    BuildQuery, ContextArguments, FieldsArguments, QueriesArguments, SearchArguments,
+    StatsArguments, StatusArguments, TraceArguments, TracesArguments, ValuesArguments,
+    parse_parameters,
 };
 use insitu_client::{CancellationToken, run_query};
 use insitu_cluster::Client;
@@ -42,30 +43,46 @@ async fn stream_result<Arguments: BuildQuery>(
     parameters: Result<Query<Vec<(String, String)>>, QueryRejection>,
 ) -> Result<Response, ApiError> {
     let Query(mut parameters) = parameters?;
-    let is_readable =
-        parameters.extract_if(.., |(name, _)| name == "readable").any(|(_, value)| value != "false");
+    let is_readable = parameters
+        .extract_if(.., |(name, _)| name == "readable")
+        .any(|(_, value)| value != "false");
     let now = jiff::ZonedDateTime::now();
     let query = parse_parameters::<Arguments>(&parameters, &now).map_err(ApiError::bad_request)?;
     let request = query.request.clone();
     let (sender, mut receiver) = mpsc::channel(1);
     let task =
-        tokio::spawn(async move { run_query(&client, &query, sender, &CancellationToken::new()).await });
+        tokio::spawn(
+            async move { run_query(&client, &query, sender, &CancellationToken::new()).await },
+        );
     let batches = stream::poll_fn(move |context| receiver.poll_recv(context));
     // The status line has been sent by the time a query fails, so the failure is the last record.
     let failure = stream::once(task).map(|result| match result? {
         Ok(()) => Ok(Vec::new()),
-        Err(error) => {
-            Ok(format!("{}\n", json!({ "type": "error", "error": error.to_string() })).into_bytes())
-        }
+        Err(error) => Ok(format!(
+            "{}\n",
+            json!({ "type": "error", "error": error.to_string() })
+        )
+        .into_bytes()),
     });
     let body = Body::from_stream(
-        batches.map(move |batch| encode_batch(batch, &request, is_readable)).chain(failure),
+        batches
+            .map(move |batch| encode_batch(batch, &request, is_readable))
+            .chain(failure),
     );
-    Ok(([(CONTENT_TYPE, "application/x-ndjson"), (CACHE_CONTROL, "no-store")], body).into_response())
+    Ok((
+        [
+            (CONTENT_TYPE, "application/x-ndjson"),
+            (CACHE_CONTROL, "no-store"),
+        ],
+        body,
+    )
+        .into_response())
 }
 
 fn encode_batch(batch: Vec<Record>, request: &Request, is_readable: bool) -> io::Result<Vec<u8>> {
     let (mut bytes, mut parser) = (Vec::new(), is_readable.then(EventParser::default));
-    batch.into_iter().try_for_each(|record| write_record(record, request, parser.as_mut(), &mut bytes))?;
+    batch
+        .into_iter()
+        .try_for_each(|record| write_record(record, request, parser.as_mut(), &mut bytes))?;
     Ok(bytes)
 }

@@ -22,7 +22,15 @@ const FILES: [(&str, &str, &str); 10] = [
 ];
 
 pub(crate) fn create_router() -> Router {
-    FILES.into_iter().fold(Router::new(), |router, (path, content_type, content)| {
-        router.route(path, get(([(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-cache")], content)))
-    })
+    FILES
+        .into_iter()
+        .fold(Router::new(), |router, (path, content_type, content)| {
+            router.route(
+                path,
+                get((
+                    [(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-cache")],
+                    content,
+                )),
+            )
+        })
 }

@@ -14,7 +14,10 @@ pub(crate) struct ApiError {
 
 impl ApiError {
     pub fn new(status: StatusCode, message: impl ToString) -> ApiError {
-        ApiError { status, message: message.to_string() }
+        ApiError {
+            status,
+            message: message.to_string(),
+        }
     }
 
     pub fn bad_request(message: impl ToString) -> ApiError {
@@ -37,6 +40,10 @@ impl From<QueryRejection> for ApiError {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let jaeger_errors = json!([{ "code": self.status.as_u16(), "msg": self.message }]);
-        (self.status, Json(json!({ "error": self.message, "errors": jaeger_errors }))).into_response()
+        (
+            self.status,
+            Json(json!({ "error": self.message, "errors": jaeger_errors })),
+        )
+            .into_response()
     }
 }

@@ -14,7 +14,8 @@ use std::sync::Arc;
 use subtle::ConstantTimeEq;
 
 /// The page may load and contact only its own origin, and runs no inline script.
-const POLICY: &str = "default-src 'self'; img-src 'self' data:; base-uri 'none'; frame-ancestors 'none'";
+const POLICY: &str =
+    "default-src 'self'; img-src 'self' data:; base-uri 'none'; frame-ancestors 'none'";
 
 pub(crate) struct Access {
     pub token: String,
@@ -28,13 +29,20 @@ pub(crate) async fn check_host_and_origin(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let host_header = request.headers().get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    let host_header = request
+        .headers()
+        .get(HOST)
+        .and_then(|host| Authority::try_from(host.as_bytes()).ok());
     let authority = request.uri().authority().cloned().or(host_header);
-    let authority =
-        authority.ok_or_else(|| ApiError::new(StatusCode::BAD_REQUEST, "the Host header is missing"))?;
+    let authority = authority
+        .ok_or_else(|| ApiError::new(StatusCode::BAD_REQUEST, "the Host header is missing"))?;
     let host = authority.host();
     let is_address = host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-    let mut names = access.host_names.iter().map(String::as_str).chain(["localhost"]);
+    let mut names = access
+        .host_names
+        .iter()
+        .map(String::as_str)
+        .chain(["localhost"]);
     if !is_address && !names.any(|name| name.eq_ignore_ascii_case(host)) {
         return Err(ApiError::new(
             StatusCode::FORBIDDEN,
@@ -44,7 +52,10 @@ pub(crate) async fn check_host_and_origin(
     if let Some(origin) = request.headers().get(ORIGIN)
         && *origin != format!("{}://{authority}", access.scheme)
     {
-        return Err(ApiError::new(StatusCode::FORBIDDEN, format!("origin {origin:?} is not allowed")));
+        return Err(ApiError::new(
+            StatusCode::FORBIDDEN,
+            format!("origin {origin:?} is not allowed"),
+        ));
     }
     let mut response = next.run(request).await;
     for (name, value) in [
@@ -52,7 +63,9 @@ pub(crate) async fn check_host_and_origin(
         (X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (REFERRER_POLICY, "no-referrer"),
     ] {
-        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response
+            .headers_mut()
+            .insert(name, HeaderValue::from_static(value));
     }
     Ok(response)
 }
@@ -62,7 +75,10 @@ pub(crate) async fn check_token(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    let header = request
+        .headers()
+        .get(AUTHORIZATION)
+        .and_then(|value| value.to_str().ok()?.split_once(' '));
     let is_valid = header.is_some_and(|(scheme, token)| {
         scheme.eq_ignore_ascii_case("bearer")
             && bool::from(token.trim().as_bytes().ct_eq(access.token.as_bytes()))

@@ -21,16 +21,30 @@ pub(crate) fn create_router() -> Router<Client> {
     Router::new()
         .route("/api/services", get(list_services))
         // Logs name no operations.
-        .route("/api/services/{service}/operations", get(Json(json!({ "data": [] }))))
+        .route(
+            "/api/services/{service}/operations",
+            get(Json(json!({ "data": [] }))),
+        )
         .route("/api/traces", get(search_traces))
         .route("/api/traces/{trace_id}", get(get_trace))
 }
 
 /// Lists the services of the whole retention, since the request has no window.
 async fn list_services(State(client): State<Client>) -> Result<Json<Value>, ApiError> {
-    let aggregate = AggregateSpec { by: GroupBy::Fields(vec!["service".into()]), ..AggregateSpec::default() };
-    let (records, _) =
-        run_request(&client, Operation::Stats { filter: "*".into(), aggregate }, Window::ALL, None).await?;
+    let aggregate = AggregateSpec {
+        by: GroupBy::Fields(vec!["service".into()]),
+        ..AggregateSpec::default()
+    };
+    let (records, _) = run_request(
+        &client,
+        Operation::Stats {
+            filter: "*".into(),
+            aggregate,
+        },
+        Window::ALL,
+        None,
+    )
+    .await?;
     let names = records.into_iter().filter_map(|record| match record {
         Record::Row(row) => row.group.into_iter().next()?,
         _ => None,
@@ -57,12 +71,26 @@ async fn search_traces(
     match Search::parse(&parameters?, get_current_time())? {
         Search::ByIds(trace_ids) => {
             for trace_id in trace_ids {
-                traces.extend(find_traces(&client, Operation::Trace { trace_id }, Window::ALL, 1).await?);
+                traces.extend(
+                    find_traces(&client, Operation::Trace { trace_id }, Window::ALL, 1).await?,
+                );
             }
         }
-        Search::ByPattern { pattern, window, limit } => {
-            traces =
-                find_traces(&client, Operation::Traces { pattern, aggregate: None }, window, limit).await?;
+        Search::ByPattern {
+            pattern,
+            window,
+            limit,
+        } => {
+            traces = find_traces(
+                &client,
+                Operation::Traces {
+                    pattern,
+                    aggregate: None,
+                },
+                window,
+                limit,
+            )
+            .await?;
         }
     }
     Ok(Json(json!({ "data": traces })))
@@ -89,12 +117,20 @@ async fn run_request(
     window: Window,
     limit: Option<u64>,
 ) -> Result<(Vec<Record>, Summary), ApiError> {
-    let mut response =
-        client.run(Request { operation, window, options: Options { limit, ..Options::default() } });
+    let mut response = client.run(Request {
+        operation,
+        window,
+        options: Options {
+            limit,
+            ..Options::default()
+        },
+    });
     let mut records = Vec::new();
     while let Some(record) = response.next_record().await? {
         match record {
-            Record::Summary(summary) if records.is_empty() && summary.status != Status::Complete => {
+            Record::Summary(summary)
+                if records.is_empty() && summary.status != Status::Complete =>
+            {
                 let message = format!(
                     "nothing found, but the search is incomplete: {}",
                     convert::describe_coverage(&summary)
@@ -108,5 +144,8 @@ async fn run_request(
             record => records.push(record),
         }
     }
-    Err(ApiError::new(StatusCode::BAD_GATEWAY, "the result ended before its summary"))
+    Err(ApiError::new(
+        StatusCode::BAD_GATEWAY,
+        "the result ended before its summary",
+    ))
 }

@@ -46,7 +46,9 @@ impl Default for ServerConfig {
 pub enum ServerError {
     #[error("{0} is not a loopback address, so it needs --tls-certificate and --tls-key")]
     TlsRequired(SocketAddr),
-    #[error("the token must have at least {MIN_TOKEN_LENGTH} characters, all letters, digits, `-` or `_`")]
+    #[error(
+        "the token must have at least {MIN_TOKEN_LENGTH} characters, all letters, digits, `-` or `_`"
+    )]
     InvalidToken,
     #[error("cannot load --tls-certificate and --tls-key")]
     Tls(#[source] io::Error),
@@ -64,15 +66,21 @@ pub struct Server {
 impl Server {
     pub async fn bind(config: ServerConfig) -> Result<Server, ServerError> {
         let tls = match config.tls {
-            Some((chain, key)) => {
-                Some(RustlsConfig::from_pem_file(chain, key).await.map_err(ServerError::Tls)?)
-            }
+            Some((chain, key)) => Some(
+                RustlsConfig::from_pem_file(chain, key)
+                    .await
+                    .map_err(ServerError::Tls)?,
+            ),
             None if config.listen.ip().is_loopback() => None,
             None => return Err(ServerError::TlsRequired(config.listen)),
         };
-        let token = config.token.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let token = config
+            .token
+            .unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
         if token.len() < MIN_TOKEN_LENGTH
-            || !token.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
+            || !token
+                .bytes()
+                .all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
         {
             return Err(ServerError::InvalidToken);
         }
@@ -80,33 +88,56 @@ impl Server {
             let listener = tokio::net::TcpListener::bind(config.listen).await?;
             Ok((listener.local_addr()?, listener.into_std()?))
         };
-        let (address, listener) = listen.await.map_err(|error| ServerError::Listen(config.listen, error))?;
+        let (address, listener) = listen
+            .await
+            .map_err(|error| ServerError::Listen(config.listen, error))?;
         let scheme = if tls.is_some() { "https" } else { "http" };
         Ok(Server {
             listener,
             address,
             tls,
-            access: Arc::new(guard::Access { token, host_names: config.host_names, scheme }),
+            access: Arc::new(guard::Access {
+                token,
+                host_names: config.host_names,
+                scheme,
+            }),
         })
     }
 
     /// The page's URL. The token is in its fragment, which a browser sends to no server.
     pub fn get_url(&self) -> String {
-        let guard::Access { token, host_names, scheme } = &*self.access;
-        let named = host_names.first().map(|name| format!("{name}:{}", self.address.port()));
-        format!("{scheme}://{}/#token={token}", named.unwrap_or_else(|| self.address.to_string()))
+        let guard::Access {
+            token,
+            host_names,
+            scheme,
+        } = &*self.access;
+        let named = host_names
+            .first()
+            .map(|name| format!("{name}:{}", self.address.port()));
+        format!(
+            "{scheme}://{}/#token={token}",
+            named.unwrap_or_else(|| self.address.to_string())
+        )
     }
 
     pub async fn run(self, client: Client) -> io::Result<()> {
-        let service = (api::create_router().merge(jaeger::create_router()).with_state(client))
-            .route_layer(from_fn_with_state(self.access.clone(), guard::check_token))
-            .merge(assets::create_router())
-            .layer(from_fn_with_state(self.access, guard::check_host_and_origin))
-            .into_make_service();
+        let service = (api::create_router()
+            .merge(jaeger::create_router())
+            .with_state(client))
+        .route_layer(from_fn_with_state(self.access.clone(), guard::check_token))
+        .merge(assets::create_router())
+        .layer(from_fn_with_state(
+            self.access,
+            guard::check_host_and_origin,
+        ))
+        .into_make_service();
         let server = axum_server::from_tcp(self.listener)?;
         match self.tls {
             Some(tls) => {
-                server.acceptor(RustlsAcceptor::new(tls).acceptor(NoDelayAcceptor)).serve(service).await
+                server
+                    .acceptor(RustlsAcceptor::new(tls).acceptor(NoDelayAcceptor))
+                    .serve(service)
+                    .await
             }
             None => server.acceptor(NoDelayAcceptor).serve(service).await,
         }

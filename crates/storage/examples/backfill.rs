@@ -18,7 +18,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     for log_directory in std::env::args().skip(1) {
         let index_directory = tempfile::tempdir()?;
         let start = get_background_cpu_time()?;
-        let store = open_store(create_config(log_directory.as_ref(), index_directory.path()))?;
+        let store = open_store(create_config(
+            log_directory.as_ref(),
+            index_directory.path(),
+        ))?;
         let status = loop {
             std::thread::sleep(POLL_INTERVAL);
             let status = store.get_status();
@@ -27,9 +30,14 @@ fn main() -> Result<(), Box<dyn Error>> {
             }
         };
         let seconds = (get_background_cpu_time()? - start).as_secs_f64();
-        let (rate, share) =
-            (status.log_bytes as f64 / 1e6 / seconds, status.index_bytes as f64 / status.log_bytes as f64);
-        println!("{log_directory}: {rate:.0} MB/s, index {:.2}% of the files' size", 100.0 * share);
+        let (rate, share) = (
+            status.log_bytes as f64 / 1e6 / seconds,
+            status.index_bytes as f64 / status.log_bytes as f64,
+        );
+        println!(
+            "{log_directory}: {rate:.0} MB/s, index {:.2}% of the files' size",
+            100.0 * share
+        );
     }
     Ok(())
 }

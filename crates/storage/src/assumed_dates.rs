@@ -26,14 +26,25 @@ pub fn assume_dates(
     scan_cache: &ScanCache,
     work: &Arc<Work>,
 ) {
-    let Some(first_time) = head.first_time else { return };
-    let newest_extent =
-        segments.get_extents(content.generation.id).iter().max_by_key(|extent| extent.segment.id);
-    let indexed_time = newest_extent.and_then(|extent| extent.chunk.start.state.get_assumed_start());
-    let guess = scan_cache.get_assumed_start(&content.generation).or(indexed_time).unwrap_or(first_time);
+    let Some(first_time) = head.first_time else {
+        return;
+    };
+    let newest_extent = segments
+        .get_extents(content.generation.id)
+        .iter()
+        .max_by_key(|extent| extent.segment.id);
+    let indexed_time =
+        newest_extent.and_then(|extent| extent.chunk.start.state.get_assumed_start());
+    let guess = scan_cache
+        .get_assumed_start(&content.generation)
+        .or(indexed_time)
+        .unwrap_or(first_time);
     content.assumed_start = Some(guess);
     // A read error becomes a gap when the file is scanned.
-    let start = correct_start(content, segments, scan_cache, work).ok().flatten().unwrap_or(guess);
+    let start = correct_start(content, segments, scan_cache, work)
+        .ok()
+        .flatten()
+        .unwrap_or(guess);
     content.assumed_start = Some(start);
     scan_cache.set_assumed_start(&content.generation, start);
     head.move_to(start);
@@ -47,14 +58,25 @@ fn correct_start(
     work: &Arc<Work>,
 ) -> Result<Option<Micros>, ReadError> {
     let state = read_last_state(content, segments, scan_cache, work)?;
-    let Some(last_time) = state.get_time().filter(|_| state.is_date_assumed()) else { return Ok(None) };
+    let Some(last_time) = state.get_time().filter(|_| state.is_date_assumed()) else {
+        return Ok(None);
+    };
     let day_count = (content.generation.modified + CLOCK_TOLERANCE - last_time).div_euclid(DAY);
     if day_count == 0 {
         return Ok(None);
     }
     // Daylight saving changes the length of a day, so the first event is parsed again, from well before it.
-    let assumed_start = content.assumed_start.map(|start| start + day_count * DAY - DAY / 2);
-    Ok(Head::read(&Content { assumed_start, ..content.clone() }, work)?.first_time)
+    let assumed_start = content
+        .assumed_start
+        .map(|start| start + day_count * DAY - DAY / 2);
+    Ok(Head::read(
+        &Content {
+            assumed_start,
+            ..content.clone()
+        },
+        work,
+    )?
+    .first_time)
 }
 
 /// Parses only what follows the last known chunk.

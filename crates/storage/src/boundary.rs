@@ -11,7 +11,13 @@ const MAX_SAMPLE_COUNT: u64 = 4;
 /// The sample that ends at `end`, and its offset.
 fn read_sample(content: &Content, end: u64, work: &Arc<Work>) -> Option<(Vec<u8>, u64)> {
     let offset = end.checked_sub(SAMPLE_BYTES)?;
-    Some((content.open_reader(work).read_prefix(offset, SAMPLE_BYTES as usize).ok()?, offset))
+    Some((
+        content
+            .open_reader(work)
+            .read_prefix(offset, SAMPLE_BYTES as usize)
+            .ok()?,
+        offset,
+    ))
 }
 
 /// Where a parse that reads up to `end` probably stops before its last frame. The caller must verify it.
@@ -19,7 +25,10 @@ pub fn guess_cursor(content: &Content, end: u64, work: &Arc<Work>) -> Option<Cur
     let (sample, offset) = read_sample(content, end, work)?;
     let (mut parser, mut event_count) = (content.create_parser(content.get_start().state), 0);
     let length = parse_events(&mut parser, &sample, offset, false, |_| event_count += 1);
-    (event_count > 1).then(|| Cursor { offset: offset + length as u64, state: parser.get_state() })
+    (event_count > 1).then(|| Cursor {
+        offset: offset + length as u64,
+        state: parser.get_state(),
+    })
 }
 
 /// A cursor at most 512 KiB before `end` that needs no verification. Logs without complete timestamps and
@@ -27,7 +36,12 @@ pub fn guess_cursor(content: &Content, end: u64, work: &Arc<Work>) -> Option<Cur
 pub fn find_cursor(content: &Content, end: u64, work: &Arc<Work>) -> Option<Cursor> {
     (0..MAX_SAMPLE_COUNT).find_map(|index| {
         let (sample, offset) = read_sample(content, end.checked_sub(index * SAMPLE_BYTES)?, work)?;
-        let (length, state) = content.create_parser(content.get_start().state).find_boundary(&sample)?;
-        Some(Cursor { offset: offset + length as u64, state })
+        let (length, state) = content
+            .create_parser(content.get_start().state)
+            .find_boundary(&sample)?;
+        Some(Cursor {
+            offset: offset + length as u64,
+            state,
+        })
     })
 }

@@ -34,7 +34,11 @@ pub struct TimeRange {
 
 impl Default for TimeRange {
     fn default() -> TimeRange {
-        TimeRange { min: Micros::MAX, max: Micros::MIN, uses_modified: false }
+        TimeRange {
+            min: Micros::MAX,
+            max: Micros::MIN,
+            uses_modified: false,
+        }
     }
 }
 
@@ -63,7 +67,10 @@ impl TimeRange {
             true => (self.min.min(modified), self.max.max(modified)),
             false => (self.min, self.max),
         };
-        Window { since: min, until: max.saturating_add(1) }
+        Window {
+            since: min,
+            until: max.saturating_add(1),
+        }
     }
 }
 
@@ -96,13 +103,27 @@ pub fn parse_events(
 ) -> usize {
     let mut min_offset = 0;
     parser.read(buffer, is_end, |event| {
-        let start = event.parts.first().map_or(event.frame.start, |part| part.start);
+        let start = event
+            .parts
+            .first()
+            .map_or(event.frame.start, |part| part.start);
         // The records of one line share their first byte, but need distinct identities.
         let offset = min_offset.max(buffer_offset + start as u64);
         min_offset = offset + 1;
-        let frames = buffer_offset + event.frame.start as u64..buffer_offset + event.frame.end as u64;
-        let locator = Locator { offset, frames, time: event.time, resolution: event.resolution };
-        visit(LocatedEvent { event, locator, buffer, buffer_offset });
+        let frames =
+            buffer_offset + event.frame.start as u64..buffer_offset + event.frame.end as u64;
+        let locator = Locator {
+            offset,
+            frames,
+            time: event.time,
+            resolution: event.resolution,
+        };
+        visit(LocatedEvent {
+            event,
+            locator,
+            buffer,
+            buffer_offset,
+        });
         ControlFlow::Continue(())
     })
 }
@@ -132,12 +153,22 @@ pub struct Continuation {
 impl Content {
     pub fn new(generation: Arc<Generation>, source: Arc<Source>, now: Micros) -> Content {
         // A modification time in the future is not that of a write in progress either.
-        let is_settled = generation.is_compressed || now.abs_diff(generation.modified) >= SETTLE_TIME as u64;
-        Content { generation, source, is_settled, continuation: None, assumed_start: None }
+        let is_settled =
+            generation.is_compressed || now.abs_diff(generation.modified) >= SETTLE_TIME as u64;
+        Content {
+            generation,
+            source,
+            is_settled,
+            continuation: None,
+            assumed_start: None,
+        }
     }
 
     pub fn get_start(&self) -> Cursor {
-        Cursor { offset: self.generation.start, state: ReadState::new(self.assumed_start) }
+        Cursor {
+            offset: self.generation.start,
+            state: ReadState::new(self.assumed_start),
+        }
     }
 
     /// Whether a parse from `cursor` gives events the dates that they have now.
@@ -155,7 +186,11 @@ impl Content {
     }
 
     pub fn open_reader(&self, work: &Arc<Work>) -> Reader {
-        Reader { content: self.clone(), work: work.clone(), inner: self.generation.open_reader() }
+        Reader {
+            content: self.clone(),
+            work: work.clone(),
+            inner: self.generation.open_reader(),
+        }
     }
 }
 
@@ -176,7 +211,9 @@ impl Reader {
             }
         }
         let length = self.inner.read_at(offset, buffer)?;
-        self.work.log_bytes_read.fetch_add(length as u64, Ordering::Relaxed);
+        self.work
+            .log_bytes_read
+            .fetch_add(length as u64, Ordering::Relaxed);
         self.work.progress.fetch_add(1, Ordering::Relaxed);
         Ok(length)
     }
@@ -190,7 +227,8 @@ impl Reader {
         let length = (range.end - range.start) as usize;
         buffer.resize(buffer.len().max(length + CACHE_LINE_BYTES), 0);
         // The kernel copies fastest between equally aligned addresses.
-        let padding = (range.start as usize).wrapping_sub(buffer.as_ptr().addr()) % CACHE_LINE_BYTES;
+        let padding =
+            (range.start as usize).wrapping_sub(buffer.as_ptr().addr()) % CACHE_LINE_BYTES;
         let buffer = &mut buffer[padding..];
         let mut own_length = length;
         if let Some(continuation) = &self.content.continuation
@@ -198,7 +236,10 @@ impl Reader {
         {
             own_length = continuation.offset.saturating_sub(range.start) as usize;
             let start = range.start.saturating_sub(continuation.offset) as usize;
-            let bytes = continuation.bytes.get(start..start + length - own_length).ok_or(ReadError::Gone)?;
+            let bytes = continuation
+                .bytes
+                .get(start..start + length - own_length)
+                .ok_or(ReadError::Gone)?;
             buffer[own_length..length].copy_from_slice(bytes);
         }
         let mut filled = 0;
@@ -220,11 +261,17 @@ impl Reader {
         if let [range] = ranges {
             return self.read_range(range.clone(), buffer);
         }
-        let length = ranges.iter().map(|range| range.end - range.start).sum::<u64>() as usize;
+        let length = ranges
+            .iter()
+            .map(|range| range.end - range.start)
+            .sum::<u64>() as usize;
         buffer.resize(buffer.len().max(length), 0);
         let report_progress = || _ = self.work.progress.fetch_add(1, Ordering::Relaxed);
-        self.inner.read_ranges(ranges, &mut buffer[..length], &report_progress)?;
-        self.work.log_bytes_read.fetch_add(length as u64, Ordering::Relaxed);
+        self.inner
+            .read_ranges(ranges, &mut buffer[..length], &report_progress)?;
+        self.work
+            .log_bytes_read
+            .fetch_add(length as u64, Ordering::Relaxed);
         Ok(&buffer[..length])
     }
 
@@ -268,7 +315,12 @@ pub struct EventStream {
 }
 
 impl EventStream {
-    pub fn new(content: &Content, work: &Arc<Work>, start: Cursor, end: Option<u64>) -> EventStream {
+    pub fn new(
+        content: &Content,
+        work: &Arc<Work>,
+        start: Cursor,
+        end: Option<u64>,
+    ) -> EventStream {
         EventStream {
             reader: content.open_reader(work),
             parser: content.create_parser(start.state),
@@ -295,7 +347,10 @@ impl EventStream {
 
     /// The position after the frames that were visited.
     pub fn get_cursor(&self) -> Cursor {
-        Cursor { offset: self.offset, state: self.parser.get_state() }
+        Cursor {
+            offset: self.offset,
+            state: self.parser.get_state(),
+        }
     }
 
     /// Visits the next events. Before it returns an error, it visits the whole lines that it has read.
@@ -323,8 +378,11 @@ impl EventStream {
         let length = remaining.min(READ_BYTES.max(self.pending_length) as u64) as usize;
         let range = self.pending_length..self.pending_length + length;
         self.buffer.resize(self.buffer.len().max(range.end), 0);
-        let count =
-            if length == 0 { 0 } else { self.reader.read_at(read_offset, &mut self.buffer[range])? };
+        let count = if length == 0 {
+            0
+        } else {
+            self.reader.read_at(read_offset, &mut self.buffer[range])?
+        };
         if count == 0 && length > 0 && known_end.is_some() {
             return Err(ReadError::Gone);
         }
@@ -357,7 +415,11 @@ impl EventStream {
     fn parse_pending(&mut self, is_end: bool, visit: impl FnMut(LocatedEvent<'_, '_>)) {
         let pending = &self.buffer[..self.pending_length];
         let parsed_length = parse_events(&mut self.parser, pending, self.offset, is_end, visit);
-        let length = if is_end { self.pending_length } else { parsed_length };
+        let length = if is_end {
+            self.pending_length
+        } else {
+            parsed_length
+        };
         self.buffer.copy_within(length..self.pending_length, 0);
         self.pending_length -= length;
         self.offset += length as u64;

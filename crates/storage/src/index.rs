@@ -58,13 +58,18 @@ impl SegmentSet {
         let mut extents: HashMap<u64, Vec<ExtentRef>> = HashMap::default();
         let directories = TraceDirectory::resolve_all(&segments);
         for segment in &segments {
-            let Some(traces) = directories.get(&segment.id) else { continue };
+            let Some(traces) = directories.get(&segment.id) else {
+                continue;
+            };
             for (index, extent) in segment.header.extents.iter().enumerate() {
-                extents.entry(extent.generation).or_default().push(ExtentRef {
-                    segment: segment.clone(),
-                    index,
-                    traces: traces.clone(),
-                });
+                extents
+                    .entry(extent.generation)
+                    .or_default()
+                    .push(ExtentRef {
+                        segment: segment.clone(),
+                        index,
+                        traces: traces.clone(),
+                    });
             }
         }
         for list in extents.values_mut() {
@@ -85,7 +90,10 @@ impl SegmentSet {
     }
 
     pub fn get_size(&self) -> u64 {
-        self.segments.iter().map(|segment| segment.reader.length).sum()
+        self.segments
+            .iter()
+            .map(|segment| segment.reader.length)
+            .sum()
     }
 }
 
@@ -105,7 +113,10 @@ impl Default for Index {
     fn default() -> Index {
         Index {
             segments: Mutex::default(),
-            cache: Mutex::new(Cache { entries: LruCache::unbounded(), size: 0 }),
+            cache: Mutex::new(Cache {
+                entries: LruCache::unbounded(),
+                size: 0,
+            }),
         }
     }
 }
@@ -119,10 +130,15 @@ impl Index {
         let set = Arc::new(SegmentSet::new(segments));
         let previous = std::mem::replace(&mut *self.segments.lock(), set.clone());
         let Cache { entries, size } = &mut *self.cache.lock();
-        for removed in previous.segments.iter().filter(|old| set.segments.iter().all(|new| new.id != old.id))
+        for removed in previous
+            .segments
+            .iter()
+            .filter(|old| set.segments.iter().all(|new| new.id != old.id))
         {
             for type_id in [TypeId::of::<ShapeTable>(), TypeId::of::<Vec<Block>>()] {
-                *size -= entries.pop(&(removed.id, type_id)).map_or(0, |entry| entry.1);
+                *size -= entries
+                    .pop(&(removed.id, type_id))
+                    .map_or(0, |entry| entry.1);
             }
         }
     }
@@ -141,7 +157,12 @@ impl Index {
         read: impl FnOnce() -> Result<(T, usize)>,
     ) -> Result<Arc<T>> {
         let key = (segment.id, TypeId::of::<T>());
-        let cached = self.cache.lock().entries.get(&key).and_then(|entry| entry.0.clone().downcast().ok());
+        let cached = self
+            .cache
+            .lock()
+            .entries
+            .get(&key)
+            .and_then(|entry| entry.0.clone().downcast().ok());
         if let Some(value) = cached {
             return Ok(value);
         }
@@ -149,7 +170,9 @@ impl Index {
         let value = Arc::new(value);
         let Cache { entries, size } = &mut *self.cache.lock();
         *size += value_size;
-        *size -= entries.put(key, (value.clone(), value_size)).map_or(0, |entry| entry.1);
+        *size -= entries
+            .put(key, (value.clone(), value_size))
+            .map_or(0, |entry| entry.1);
         while *size > CACHE_BYTES
             && let Some((_, entry)) = entries.pop_lru()
         {

@@ -70,32 +70,42 @@ impl IndexerHandle {
         thread_count: usize,
     ) -> Result<IndexerHandle, OpenError> {
         let control = Arc::new(Control::default());
-        let thread_count =
-            if config.backfill_bytes_per_second.is_some() { 1 } else { thread_count.min(MAX_THREAD_COUNT) };
+        let thread_count = if config.backfill_bytes_per_second.is_some() {
+            1
+        } else {
+            thread_count.min(MAX_THREAD_COUNT)
+        };
         let jobs = Jobs::new(&config, thread_count);
         let disk = Disk::open(shared.clone(), config)?;
         let thread_control = control.clone();
-        let thread = std::thread::Builder::new().name("indexer".to_owned()).spawn(move || {
-            // These threads keep the caller's priority: queries share their locks (journal/priority.md).
-            let Ok(pool) = Pool::new("indexer", thread_count).or_else(|_| Pool::new("indexer", 1)) else {
-                return;
-            };
-            let (control, unused_since) = (thread_control, HashMap::default());
-            Indexer {
-                shared,
-                control,
-                pool,
-                disk,
-                jobs,
-                unused_since,
-                write_error: None,
-                is_backfilling: true,
-            }
-            .run();
-        });
-        let thread =
-            thread.map_err(|error| OpenError(format!("cannot start the indexer thread: {error}")))?;
-        Ok(IndexerHandle { control, thread: Some(thread) })
+        let thread = std::thread::Builder::new()
+            .name("indexer".to_owned())
+            .spawn(move || {
+                // These threads keep the caller's priority: queries share their locks (journal/priority.md).
+                let Ok(pool) =
+                    Pool::new("indexer", thread_count).or_else(|_| Pool::new("indexer", 1))
+                else {
+                    return;
+                };
+                let (control, unused_since) = (thread_control, HashMap::default());
+                Indexer {
+                    shared,
+                    control,
+                    pool,
+                    disk,
+                    jobs,
+                    unused_since,
+                    write_error: None,
+                    is_backfilling: true,
+                }
+                .run();
+            });
+        let thread = thread
+            .map_err(|error| OpenError(format!("cannot start the indexer thread: {error}")))?;
+        Ok(IndexerHandle {
+            control,
+            thread: Some(thread),
+        })
     }
 
     pub fn wake(&self) {
@@ -107,8 +117,10 @@ impl IndexerHandle {
     pub fn add_status(&self, layout: &Layout, status: &mut StoreStatus) {
         let report = self.control.report.lock();
         if !report.is_paused {
-            let files =
-                layout.files.iter().filter(|file| !report.skipped.contains(&file.content.generation.id));
+            let files = layout
+                .files
+                .iter()
+                .filter(|file| !report.skipped.contains(&file.content.generation.id));
             status.index_lag_bytes =
                 report.pending_bytes + files.map(|file| file.get_unindexed_length()).sum::<u64>();
         }
@@ -122,7 +134,10 @@ impl IndexerHandle {
 
 impl Drop for IndexerHandle {
     fn drop(&mut self) {
-        self.control.work.is_cancelled.store(true, Ordering::Relaxed);
+        self.control
+            .work
+            .is_cancelled
+            .store(true, Ordering::Relaxed);
         self.wake();
         let _ = self.thread.take().map(JoinHandle::join);
     }
@@ -154,7 +169,9 @@ impl Indexer {
                 |_| !control.work.is_cancelled.load(Ordering::Relaxed),
                 min_delay,
             );
-            control.wakeup.wait_while_for(&mut is_woken, |is_woken| !*is_woken, delay - min_delay);
+            control
+                .wakeup
+                .wait_while_for(&mut is_woken, |is_woken| !*is_woken, delay - min_delay);
             *is_woken = false;
         }
     }
@@ -167,11 +184,15 @@ impl Indexer {
         let interval = (started.elapsed() * LISTING_TIME_DIVISOR).clamp(INTERVAL, MAX_INTERVAL);
         let uses = layout.group_by_segment();
         self.delete_unused_segments(&layout, &uses);
-        self.write_error.take_if(|(time, _)| time.elapsed() >= WRITE_RETRY_DELAY);
+        self.write_error
+            .take_if(|(time, _)| time.elapsed() >= WRITE_RETRY_DELAY);
         self.jobs.update(&layout, &self.disk);
         let result = match &self.write_error {
             Some(_) => Ok(interval),
-            None => self.disk.check_free_space(0).and_then(|()| self.run_next_job(&layout, &uses, interval)),
+            None => self
+                .disk
+                .check_free_space(0)
+                .and_then(|()| self.run_next_job(&layout, &uses, interval)),
         };
         let delay = result.unwrap_or_else(|error| {
             tracing::warn!(%error, "indexing is paused");
@@ -180,8 +201,11 @@ impl Indexer {
         });
         let mut report = self.control.report.lock();
         (report.skipped, report.notices) = self.jobs.get_skipped();
-        report.notices.extend(self.write_error.iter().map(|(_, message)| message.clone()));
-        (report.is_paused, report.cache_bytes) = (self.write_error.is_some(), self.disk.cache_bytes);
+        report
+            .notices
+            .extend(self.write_error.iter().map(|(_, message)| message.clone()));
+        (report.is_paused, report.cache_bytes) =
+            (self.write_error.is_some(), self.disk.cache_bytes);
         delay
     }
 
@@ -200,7 +224,9 @@ impl Indexer {
         };
         // Counting this as lag makes `status --wait-indexed` return only when queries are at full speed.
         self.control.report.lock().pending_bytes = u64::from(self.is_backfilling);
-        if let Some(compaction) = compaction::choose_compaction(uses, phase, self.disk.get_merge_quota()) {
+        if let Some(compaction) =
+            compaction::choose_compaction(uses, phase, self.disk.get_merge_quota())
+        {
             self.compact(layout, compaction)?;
             return Ok(Duration::ZERO);
         }
@@ -208,20 +234,32 @@ impl Indexer {
             self.is_backfilling = false;
             self.control.report.lock().pending_bytes = 0;
         }
-        let delay = self.jobs.run(&self.shared, &self.pool, &self.control.work, &mut self.disk)?;
-        Ok(if has_backlog { delay.min(INTERVAL) } else { interval })
+        let delay = self
+            .jobs
+            .run(&self.shared, &self.pool, &self.control.work, &mut self.disk)?;
+        Ok(if has_backlog {
+            delay.min(INTERVAL)
+        } else {
+            interval
+        })
     }
 
     fn compact(&mut self, layout: &Layout, compaction: Compaction<'_>) -> Result<(), WriteError> {
         let (result, inputs) = match compaction {
             Compaction::Merge(inputs) => (self.merge(layout, &inputs), inputs),
-            Compaction::ShareTraceDirectory(members) => (self.disk.share_trace_directory(&members), members),
+            Compaction::ShareTraceDirectory(members) => {
+                (self.disk.share_trace_directory(&members), members)
+            }
             Compaction::DropTraceDirectory(used) => {
                 (self.disk.drop_trace_directory(&used.segment), vec![used])
             }
         };
         // The next pass deletes a damaged input.
-        if inputs.iter().any(|used| used.segment.is_damaged()) { Ok(()) } else { result }
+        if inputs.iter().any(|used| used.segment.is_damaged()) {
+            Ok(())
+        } else {
+            result
+        }
     }
 
     fn merge(&mut self, layout: &Layout, inputs: &[&SegmentUse]) -> Result<(), WriteError> {
@@ -235,14 +273,25 @@ impl Indexer {
     }
 
     fn delete_unused_segments(&mut self, layout: &Layout, uses: &[SegmentUse]) {
-        let used_ids: HashSet<u64> =
-            uses.iter().flat_map(|used| [used.segment.id, used.get_trace_directory().file.id]).collect();
+        let used_ids: HashSet<u64> = uses
+            .iter()
+            .flat_map(|used| [used.segment.id, used.get_trace_directory().file.id])
+            .collect();
         let timeout = UNUSED_TIMEOUTS[usize::from(!layout.listing.problems.is_empty())];
         let (mut unused_since, mut deleted_ids) = (HashMap::default(), Vec::new());
-        for segment in
-            self.shared.index.get_segments().segments.iter().filter(|segment| !used_ids.contains(&segment.id))
+        for segment in self
+            .shared
+            .index
+            .get_segments()
+            .segments
+            .iter()
+            .filter(|segment| !used_ids.contains(&segment.id))
         {
-            let since = self.unused_since.get(&segment.id).copied().unwrap_or_else(Instant::now);
+            let since = self
+                .unused_since
+                .get(&segment.id)
+                .copied()
+                .unwrap_or_else(Instant::now);
             if segment.is_damaged() || since.elapsed() >= timeout {
                 deleted_ids.push(segment.id);
             } else {

@@ -85,13 +85,19 @@ impl LogFile {
     fn get_age_key(&self) -> (bool, [Micros; 2], Micros) {
         let Generation { path, modified, .. } = &*self.content.generation;
         let times = self.head.order_times.unwrap_or([*modified; 2]);
-        let closing_time = if modified.abs_diff(times[1]) < MINUTE as u64 { *modified } else { Micros::MAX };
+        let closing_time = if modified.abs_diff(times[1]) < MINUTE as u64 {
+            *modified
+        } else {
+            Micros::MAX
+        };
         (*path == self.get_stream().path, times, closing_time)
     }
 
     pub fn get_fields(&self) -> &SourceFields {
         self.fields.get_or_init(|| {
-            self.content.source.create_fields(self.get_stream(), &self.content.generation.path)
+            self.content
+                .source
+                .create_fields(self.get_stream(), &self.content.generation.path)
         })
     }
 
@@ -102,7 +108,11 @@ impl LogFile {
     /// Equal for the files whose events are ordered by their position.
     pub fn get_ordered_stream(&self) -> u32 {
         let is_ordered = !self.is_concurrent && self.get_stream().file_order != FileOrder::Unknown;
-        if is_ordered { self.index - self.rank as u32 } else { self.index }
+        if is_ordered {
+            self.index - self.rank as u32
+        } else {
+            self.index
+        }
     }
 
     /// The position of `offset` in the whole stream.
@@ -115,10 +125,15 @@ impl LogFile {
         let modified = self.content.generation.modified;
         let first_time = self.head.first_time.unwrap_or(modified);
         let since = first_time.min(self.oldest_scanned_time.load(Ordering::Relaxed));
-        let mut window = Window { since, until: first_time.saturating_add(1) };
+        let mut window = Window {
+            since,
+            until: first_time.saturating_add(1),
+        };
         for part in &self.parts {
             match part {
-                Part::Indexed(extent) => window = window.unite(extent.chunk.times.to_window(modified)),
+                Part::Indexed(extent) => {
+                    window = window.unite(extent.chunk.times.to_window(modified))
+                }
                 Part::Unindexed { start, end } => {
                     let chunks = scan_cache.get_chunks(&self.content, start.offset, *end);
                     window = chunks
@@ -136,9 +151,9 @@ impl LogFile {
         let generation = &self.content.generation;
         let get_length = |part: &Part| match part {
             Part::Indexed(_) => 0,
-            Part::Unindexed { start, end } => {
-                end.or(generation.length).map_or(generation.file_size, |end| end.saturating_sub(start.offset))
-            }
+            Part::Unindexed { start, end } => end
+                .or(generation.length)
+                .map_or(generation.file_size, |end| end.saturating_sub(start.offset)),
         };
         self.parts.iter().map(get_length).sum()
     }
@@ -151,14 +166,22 @@ impl Layout {
         let time = get_current_time();
         let listing = Arc::new(shared.catalog.list());
         work.progress.fetch_add(1, Ordering::Relaxed);
-        let generations = listing.streams.iter().flat_map(|stream| &stream.generations);
-        shared.scan_cache.retain(generations.map(|generation| generation.id));
+        let generations = listing
+            .streams
+            .iter()
+            .flat_map(|stream| &stream.generations);
+        shared
+            .scan_cache
+            .retain(generations.map(|generation| generation.id));
         let mut files = Vec::new();
         for (stream_index, stream) in listing.streams.iter().enumerate() {
             let first_index = files.len();
             for generation in &stream.generations {
-                let mut content =
-                    Content::new(generation.clone(), shared.sources[stream.source_index].clone(), time);
+                let mut content = Content::new(
+                    generation.clone(),
+                    shared.sources[stream.source_index].clone(),
+                    time,
+                );
                 let mut parts = split_content(&content, &segments, work);
                 let mut head = find_head(shared, &content, &parts, work);
                 if head.is_date_assumed {
@@ -188,7 +211,11 @@ impl Layout {
                 file.is_concurrent = is_concurrent;
             }
         }
-        Layout { time, listing, files }
+        Layout {
+            time,
+            listing,
+            files,
+        }
     }
 
     /// The segments in use, newest first.
@@ -196,17 +223,26 @@ impl Layout {
         let mut uses: HashMap<u64, SegmentUse> = HashMap::default();
         for (file_index, file) in self.files.iter().enumerate() {
             for part in &file.parts {
-                let Part::Indexed(extent) = part else { continue };
-                let window = extent.chunk.times.to_window(file.content.generation.modified);
-                let create_use =
-                    || SegmentUse { segment: extent.segment.clone(), extents: Vec::new(), window };
+                let Part::Indexed(extent) = part else {
+                    continue;
+                };
+                let window = extent
+                    .chunk
+                    .times
+                    .to_window(file.content.generation.modified);
+                let create_use = || SegmentUse {
+                    segment: extent.segment.clone(),
+                    extents: Vec::new(),
+                    window,
+                };
                 let used = uses.entry(extent.segment.id).or_insert_with(create_use);
                 used.extents.push((file_index, extent.clone()));
                 used.window = used.window.unite(window);
             }
         }
         let mut uses: Vec<SegmentUse> = uses.into_values().collect();
-        uses.iter_mut().for_each(|used| used.extents.sort_by_key(|(_, extent)| extent.index));
+        uses.iter_mut()
+            .for_each(|used| used.extents.sort_by_key(|(_, extent)| extent.index));
         uses.sort_by_key(|used| std::cmp::Reverse((used.window.until, used.segment.id)));
         uses
     }
@@ -217,7 +253,10 @@ impl Layout {
         for index in 1..self.files.len() {
             let (older, newer) = self.files.split_at_mut(index);
             let (owner, file) = (&mut older[owner_index], &mut newer[0]);
-            if file.head.could_continue && file.stream_index == owner.stream_index && !file.is_concurrent {
+            if file.head.could_continue
+                && file.stream_index == owner.stream_index
+                && !file.is_concurrent
+            {
                 // A read error becomes a gap when the file is scanned.
                 let _ = join_continuation(scan_cache, owner, file, work);
             }
@@ -245,13 +284,19 @@ pub fn split_content(content: &Content, segments: &SegmentSet, work: &Work) -> V
             continue;
         }
         if chunk.start.offset > cursor.offset {
-            parts.push(Part::Unindexed { start: cursor, end: Some(chunk.start.offset) });
+            parts.push(Part::Unindexed {
+                start: cursor,
+                end: Some(chunk.start.offset),
+            });
         }
         parts.push(Part::Indexed(extent.clone()));
         cursor = chunk.end.clone();
     }
     if generation.length != Some(cursor.offset) {
-        parts.push(Part::Unindexed { start: cursor, end: None });
+        parts.push(Part::Unindexed {
+            start: cursor,
+            end: None,
+        });
     }
     parts
 }
@@ -287,7 +332,10 @@ fn join_continuation(
         Some(Part::Unindexed { start, end: None }) => (owner.parts.len() - 1, start.clone()),
         _ => return Ok(()),
     };
-    let tail = Part::Unindexed { start: start.clone(), end: None };
+    let tail = Part::Unindexed {
+        start: start.clone(),
+        end: None,
+    };
     if let Some(chunk) = scan_cache
         .get_chunks(&owner.content, start.offset, None)
         .into_iter()
@@ -295,7 +343,8 @@ fn join_continuation(
     {
         start = chunk.end;
     }
-    let (frame_offset, frame) = read_last_frame(EventStream::new(&owner.content, work, start, None))?;
+    let (frame_offset, frame) =
+        read_last_frame(EventStream::new(&owner.content, work, start, None))?;
     let bytes = read_continuation(&file.content, &frame, work)?;
     let length = bytes.len();
     if length == 0 || frame.is_empty() {
@@ -303,12 +352,18 @@ fn join_continuation(
         return Ok(());
     }
     let empty = || {
-        Continuation { offset: frame_offset + frame.len() as u64, bytes: Vec::new(), origins: Vec::new() }
-            .into()
+        Continuation {
+            offset: frame_offset + frame.len() as u64,
+            bytes: Vec::new(),
+            origins: Vec::new(),
+        }
+        .into()
     };
     let continuation = Arc::make_mut(owner.content.continuation.get_or_insert_with(empty));
     continuation.bytes.extend_from_slice(&bytes);
-    continuation.origins.push((generation.clone(), length as u64));
+    continuation
+        .origins
+        .push((generation.clone(), length as u64));
     owner.parts.truncate(part_count);
     owner.parts.push(tail);
     file.visible_start += length as u64;
@@ -316,11 +371,18 @@ fn join_continuation(
 }
 
 /// The first lines of `content` that continue `frame`.
-fn read_continuation(content: &Content, frame: &[u8], work: &Arc<Work>) -> Result<Vec<u8>, ReadError> {
+fn read_continuation(
+    content: &Content,
+    frame: &[u8],
+    work: &Arc<Work>,
+) -> Result<Vec<u8>, ReadError> {
     let (mut reader, mut max_length) = (content.open_reader(work), HEAD_BYTES);
     loop {
         let mut head = reader.read_prefix(content.generation.start, max_length)?;
-        let length = content.source.format.measure_continuation(Some(frame), &head);
+        let length = content
+            .source
+            .format
+            .measure_continuation(Some(frame), &head);
         let has_next_line = head[length..].trim_ascii_start().contains(&b'\n');
         if has_next_line || head.len() < max_length || max_length >= MAX_FRAME_BYTES {
             head.truncate(length);

@@ -14,7 +14,9 @@ const MAX_SKIPPED_BYTES: u64 = 4 << 10;
 
 /// The number of leading `frames`, which ascend, that one read should fetch, and the range of that read.
 pub fn group_frames(mut frames: impl Iterator<Item = Range<u64>>) -> (usize, Range<u64>) {
-    let Some(mut range) = frames.next() else { return (0, 0..0) };
+    let Some(mut range) = frames.next() else {
+        return (0, 0..0);
+    };
     let mut count = 1;
     for next in frames {
         if next.start < range.start
@@ -39,7 +41,11 @@ pub struct LocatedReader {
 impl LocatedReader {
     pub fn new(content: &Content, work: &Arc<Work>) -> LocatedReader {
         let parser = content.create_parser(ReadState::default());
-        LocatedReader { reader: content.open_reader(work), parser, buffer: Vec::new() }
+        LocatedReader {
+            reader: content.open_reader(work),
+            parser,
+            buffer: Vec::new(),
+        }
     }
 
     /// Visits the events of `locators`, which ascend.
@@ -54,7 +60,8 @@ impl LocatedReader {
                 && byte_count < BATCH_BYTES
                 && (groups.is_empty() || self.reader.can_batch_reads())
             {
-                let (count, range) = group_frames(locators.iter().map(|locator| locator.frames.clone()));
+                let (count, range) =
+                    group_frames(locators.iter().map(|locator| locator.frames.clone()));
                 byte_count += range.end - range.start;
                 ranges.push(range);
                 groups.extend(locators.split_off(..count));
@@ -63,7 +70,9 @@ impl LocatedReader {
             for (group, range) in groups.into_iter().zip(ranges) {
                 let bytes;
                 (bytes, rest) = rest.split_at((range.end - range.start) as usize);
-                parse_located_events(&mut self.parser, bytes, range.start, group, |_, event| visit(event))?;
+                parse_located_events(&mut self.parser, bytes, range.start, group, |_, event| {
+                    visit(event)
+                })?;
             }
         }
         Ok(())
@@ -83,13 +92,25 @@ pub fn parse_located_events(
         let first_index = index;
         let frame_bytes = &bytes[(frames.start - offset) as usize..(frames.end - offset) as usize];
         parse_events(parser, frame_bytes, frames.start, true, |event| {
-            if let Some(locator) = locators.get(index).filter(|next| next.offset == event.locator.offset) {
-                visit(index, LocatedEvent { locator: locator.clone(), ..event });
+            if let Some(locator) = locators
+                .get(index)
+                .filter(|next| next.offset == event.locator.offset)
+            {
+                visit(
+                    index,
+                    LocatedEvent {
+                        locator: locator.clone(),
+                        ..event
+                    },
+                );
                 index += 1;
             }
         });
         if index == first_index {
-            return Err(ReadError::Damaged(format!("the content at offset {} has changed", frames.start)));
+            return Err(ReadError::Damaged(format!(
+                "the content at offset {} has changed",
+                frames.start
+            )));
         }
     }
     Ok(())

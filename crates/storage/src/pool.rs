@@ -26,10 +26,16 @@ impl Pool {
     /// `thread_count` includes the calling thread.
     pub fn new(name: &'static str, thread_count: usize) -> Result<Pool, OpenError> {
         let helper_count = thread_count.saturating_sub(1);
-        let builder = rayon::ThreadPoolBuilder::new().num_threads(helper_count).thread_name(|_| name.into());
+        let builder = rayon::ThreadPoolBuilder::new()
+            .num_threads(helper_count)
+            .thread_name(|_| name.into());
         let threads = (helper_count > 0).then(|| builder.build()).transpose();
-        let threads = threads.map_err(|error| OpenError(format!("cannot start {name} threads: {error}")))?;
-        Ok(Pool { threads, idle_count: AtomicUsize::new(helper_count) })
+        let threads =
+            threads.map_err(|error| OpenError(format!("cannot start {name} threads: {error}")))?;
+        Ok(Pool {
+            threads,
+            idle_count: AtomicUsize::new(helper_count),
+        })
     }
 
     /// Starts `tasks` in order, on as many threads as their total `cost` justifies, until one breaks.
@@ -40,7 +46,11 @@ impl Pool {
         run_task: impl Fn(&T) -> ControlFlow<()> + Sync,
     ) -> ControlFlow<()> {
         let max_thread_count = (cost / THREAD_COST) as usize;
-        let Some(threads) = self.threads.as_ref().filter(|_| max_thread_count.min(tasks.len()) > 1) else {
+        let Some(threads) = self
+            .threads
+            .as_ref()
+            .filter(|_| max_thread_count.min(tasks.len()) > 1)
+        else {
             return tasks.iter().try_for_each(run_task);
         };
         const STOPPED: usize = usize::MAX / 2;
@@ -55,7 +65,9 @@ impl Pool {
         threads.in_place_scope(|scope| {
             let mut thread_count = 1;
             loop {
-                let waiting_count = tasks.len().saturating_sub(next_index.load(Ordering::Relaxed));
+                let waiting_count = tasks
+                    .len()
+                    .saturating_sub(next_index.load(Ordering::Relaxed));
                 while thread_count < max_thread_count.min(waiting_count)
                     && let Some(permit) = self.acquire_permit()
                 {
@@ -71,7 +83,11 @@ impl Pool {
                 }
             }
         });
-        if next_index.into_inner() >= STOPPED { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        if next_index.into_inner() >= STOPPED {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
     }
 
     /// Like [`Pool::run`], and returns the tasks' results in order.
@@ -86,12 +102,18 @@ impl Pool {
             *slot.lock() = Some(run_task(task));
             ControlFlow::Continue(())
         });
-        slots.into_iter().filter_map(|(_, slot)| slot.into_inner()).collect()
+        slots
+            .into_iter()
+            .filter_map(|(_, slot)| slot.into_inner())
+            .collect()
     }
 
     fn acquire_permit(&self) -> Option<Permit<'_>> {
-        let result =
-            self.idle_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1));
+        let result = self
+            .idle_count
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| {
+                count.checked_sub(1)
+            });
         result.ok().map(|_| Permit(&self.idle_count))
     }
 }

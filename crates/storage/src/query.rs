@@ -93,8 +93,14 @@ impl Snapshot for NodeSnapshot {
         emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
     ) {
         let targets = group_by.map(Target::from_name).into_iter().collect();
-        let projection = Projection { targets, aggregate: None };
-        self.select_matches(&Selection::from_steps(steps, projection), &TupleSink { emit });
+        let projection = Projection {
+            targets,
+            aggregate: None,
+        };
+        self.select_matches(
+            &Selection::from_steps(steps, projection),
+            &TupleSink { emit },
+        );
     }
 
     fn read_traces(
@@ -117,7 +123,10 @@ impl Snapshot for NodeSnapshot {
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {
         let sink = AggregateSink::new(spec);
-        self.select_matches(&Selection::from_filter(filter, window, Projection::from_aggregate(spec)), &sink);
+        self.select_matches(
+            &Selection::from_filter(filter, window, Projection::from_aggregate(spec)),
+            &sink,
+        );
         sink.into_aggregate()
     }
 

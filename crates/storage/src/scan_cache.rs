@@ -47,7 +47,12 @@ impl Head {
                 break;
             }
         }
-        Ok(Head::parse(content, &bytes, HEAD_BYTES, ReadState::assume_last_day(content.generation.modified)))
+        Ok(Head::parse(
+            content,
+            &bytes,
+            HEAD_BYTES,
+            ReadState::assume_last_day(content.generation.modified),
+        ))
     }
 
     /// `bytes` are the file's first `max_length` bytes, or all of it.
@@ -55,10 +60,16 @@ impl Head {
         let has_assumed_start = state.is_date_assumed();
         let (mut parser, mut times) = (content.create_parser(state), Vec::new());
         let mut event_count = 0;
-        parse_events(&mut parser, bytes, 0, bytes.len() < max_length, |LocatedEvent { event, .. }| {
-            times.extend((event.time_source == TimeSource::Own).then_some(event.time));
-            event_count += 1;
-        });
+        parse_events(
+            &mut parser,
+            bytes,
+            0,
+            bytes.len() < max_length,
+            |LocatedEvent { event, .. }| {
+                times.extend((event.time_source == TimeSource::Own).then_some(event.time));
+                event_count += 1;
+            },
+        );
         // A few times of day among other lines do not date those lines.
         if has_assumed_start && 2 * times.len() < event_count {
             times.clear();
@@ -78,7 +89,9 @@ impl Head {
     /// Moves all times so that the first is `first_time`.
     pub fn move_to(&mut self, first_time: Micros) {
         let difference = first_time - self.first_time.replace(first_time).unwrap_or(first_time);
-        self.order_times = self.order_times.map(|times| times.map(|time| time + difference));
+        self.order_times = self
+            .order_times
+            .map(|times| times.map(|time| time + difference));
     }
 }
 
@@ -128,7 +141,11 @@ impl ScanCache {
 
     /// Applies `access` to the entry of `generation`, after discarding chunks of content that has changed.
     fn access<T>(&self, generation: &Arc<Generation>, access: impl FnOnce(&mut Entry) -> T) -> T {
-        let is_listed = |chunk: &&Chunk| generation.length.is_none_or(|length| chunk.end.offset <= length);
+        let is_listed = |chunk: &&Chunk| {
+            generation
+                .length
+                .is_none_or(|length| chunk.end.offset <= length)
+        };
         let unchecked_mark = (self.0.lock().get(&generation.id))
             .filter(|entry| !Arc::ptr_eq(&entry.generation, generation))
             .and_then(|entry| Some(entry.chunks.values().rev().find(is_listed)?.mark));
@@ -146,7 +163,11 @@ impl ScanCache {
         if has_changed {
             *entry = create_entry();
         } else if !Arc::ptr_eq(&entry.generation, generation) {
-            if entry.generation.length.is_some_and(|length| length < HEAD_BYTES as u64) {
+            if entry
+                .generation
+                .length
+                .is_some_and(|length| length < HEAD_BYTES as u64)
+            {
                 entry.unrelated_predecessor = None;
             }
             entry.generation = generation.clone();
@@ -190,18 +211,25 @@ impl ScanCache {
 
     /// Whether `generation` is known not to continue the last frame of `previous`.
     pub fn is_unrelated(&self, previous: &Generation, generation: &Arc<Generation>) -> bool {
-        self.access(generation, |entry| entry.unrelated_predecessor == Some((previous.id, previous.length)))
+        self.access(generation, |entry| {
+            entry.unrelated_predecessor == Some((previous.id, previous.length))
+        })
     }
 
     pub fn set_unrelated(&self, previous: &Generation, generation: &Arc<Generation>) {
-        self.access(generation, |entry| entry.unrelated_predecessor = Some((previous.id, previous.length)));
+        self.access(generation, |entry| {
+            entry.unrelated_predecessor = Some((previous.id, previous.length))
+        });
     }
 
     /// The consecutive chunks from `start` that end no later than `end`.
     pub fn get_chunks(&self, content: &Content, start: u64, end: Option<u64>) -> Vec<Chunk> {
         self.access(&content.generation, |entry| {
             let chunks = std::iter::successors(entry.chunks.get(&start), |chunk| {
-                entry.chunks.get(&chunk.end.offset).filter(|_| !chunk.is_last_frame)
+                entry
+                    .chunks
+                    .get(&chunk.end.offset)
+                    .filter(|_| !chunk.is_last_frame)
             });
             let is_valid = |chunk: &&Chunk| match chunk.is_last_frame {
                 true => end.is_none() && content.is_final_at(chunk.end.offset),
@@ -222,7 +250,11 @@ impl ScanCache {
         mut visit: impl FnMut(Option<LocatedEvent<'_, '_>>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, ReadError> {
         let content = stream.reader.content.clone();
-        let min_bytes = if content.generation.is_compressed { 1 } else { MIN_CHUNK_BYTES };
+        let min_bytes = if content.generation.is_compressed {
+            1
+        } else {
+            MIN_CHUNK_BYTES
+        };
         let (mut start, mut times) = (stream.get_cursor(), TimeRange::default());
         let mut last_frame_offset = None;
         loop {
@@ -251,8 +283,16 @@ impl ScanCache {
             if is_complete && let Ok(mark) = stream.reader.create_mark(end.offset) {
                 let is_last_frame = stage == Stage::Finished && !is_bounded;
                 let start = std::mem::replace(&mut start, end.clone());
-                let chunk = Chunk { start, end, times: std::mem::take(&mut times), is_last_frame, mark };
-                self.access(&content.generation, |entry| entry.chunks.insert(chunk.start.offset, chunk));
+                let chunk = Chunk {
+                    start,
+                    end,
+                    times: std::mem::take(&mut times),
+                    is_last_frame,
+                    mark,
+                };
+                self.access(&content.generation, |entry| {
+                    entry.chunks.insert(chunk.start.offset, chunk)
+                });
             }
             if stage == Stage::Finished {
                 return Ok(ControlFlow::Continue(()));

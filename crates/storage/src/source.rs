@@ -20,7 +20,9 @@ impl Source {
     pub fn new(store: &StoreConfig, source: &SourceConfig) -> Result<Source, OpenError> {
         let path_pattern = source.path_pattern.as_deref().map(Regex::new).transpose();
         Ok(Source {
-            format: Arc::new(Format::new(&source.format).map_err(|error| OpenError(error.to_string()))?),
+            format: Arc::new(
+                Format::new(&source.format).map_err(|error| OpenError(error.to_string()))?,
+            ),
             node_fields: SourceFields {
                 node: store.node.clone(),
                 labels: store.labels.clone(),
@@ -40,7 +42,9 @@ impl Source {
         let mut service = self.service.clone();
         let stream_path = stream.path.to_string_lossy();
         if let Some(pattern) = &self.path_pattern
-            && let Some(captures) = pattern.captures(&stream_path).or_else(|| pattern.captures(&fields.path))
+            && let Some(captures) = pattern
+                .captures(&stream_path)
+                .or_else(|| pattern.captures(&fields.path))
         {
             for name in pattern.capture_names().flatten() {
                 let Some(value) = captures.name(name).map(|group| group.as_str().to_owned()) else {

@@ -39,30 +39,50 @@ struct Store {
 
 /// Validates `config` and starts the background indexer, which stops when the store is dropped.
 pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
-    let sources = config.sources.iter().map(|source| Source::new(&config, source).map(Arc::new));
-    let paths = config.sources.iter().map(|source| source.paths.clone()).collect();
-    let cache_directory = config.index.as_ref().map(|index| index.directory.join("files"));
+    let sources = config
+        .sources
+        .iter()
+        .map(|source| Source::new(&config, source).map(Arc::new));
+    let paths = config
+        .sources
+        .iter()
+        .map(|source| source.paths.clone())
+        .collect();
+    let cache_directory = config
+        .index
+        .as_ref()
+        .map(|index| index.directory.join("files"));
     let shared = Arc::new(Shared {
         node: config.node.clone(),
         fingerprint_seed: config.fingerprint_seed,
         sources: sources.collect::<Result<_, _>>()?,
-        catalog: Catalog::new(paths, cache_directory).map_err(|error| OpenError(error.to_string()))?,
+        catalog: Catalog::new(paths, cache_directory)
+            .map_err(|error| OpenError(error.to_string()))?,
         scan_cache: ScanCache::default(),
         index: Index::default(),
         pool: Pool::new("scan", config.scan_thread_count)?,
     });
     // The indexer grants a quota once it has measured the directory.
     shared.catalog.set_cache_quota(0);
-    let indexer =
-        config.index.map(|index| IndexerHandle::start(shared.clone(), index, config.scan_thread_count));
-    Ok(Arc::new(Store { shared, indexer: indexer.transpose()? }))
+    let indexer = config
+        .index
+        .map(|index| IndexerHandle::start(shared.clone(), index, config.scan_thread_count));
+    Ok(Arc::new(Store {
+        shared,
+        indexer: indexer.transpose()?,
+    }))
 }
 
 impl LogStore for Store {
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
         let mut layout = Layout::create(&self.shared, &work);
         if let Some(indexer) = &self.indexer
-            && layout.files.iter().map(LogFile::get_unindexed_length).sum::<u64>() > WAKEUP_LAG_BYTES
+            && layout
+                .files
+                .iter()
+                .map(LogFile::get_unindexed_length)
+                .sum::<u64>()
+                > WAKEUP_LAG_BYTES
         {
             indexer.wake();
         }
@@ -72,12 +92,19 @@ impl LogStore for Store {
 
     fn get_status(&self) -> StoreStatus {
         let layout = Layout::create(&self.shared, &Arc::default());
-        let windows: Vec<Window> =
-            layout.files.iter().map(|file| file.get_known_window(&self.shared.scan_cache)).collect();
+        let windows: Vec<Window> = layout
+            .files
+            .iter()
+            .map(|file| file.get_known_window(&self.shared.scan_cache))
+            .collect();
         let problems = layout.listing.problems.iter();
         let mut status = StoreStatus {
             file_count: layout.files.len() as u64,
-            log_bytes: layout.files.iter().map(|file| file.content.generation.file_size).sum(),
+            log_bytes: layout
+                .files
+                .iter()
+                .map(|file| file.content.generation.file_size)
+                .sum(),
             oldest_time: windows.iter().map(|window| window.since).min(),
             newest_time: windows
                 .iter()
@@ -100,12 +127,19 @@ impl LogStore for Store {
 /// The newest timestamp near the end of a plain file that the index does not cover up to its end.
 fn read_last_time(file: &LogFile) -> Option<Micros> {
     let generation = &file.content.generation;
-    let Some(Part::Unindexed { start, end: None }) = file.parts.last().filter(|_| !generation.is_compressed)
+    let Some(Part::Unindexed { start, end: None }) =
+        file.parts.last().filter(|_| !generation.is_compressed)
     else {
         return None;
     };
     let offset = generation.length?.saturating_sub(TAIL_BYTES);
-    let (is_boundary, cursor) = (offset <= start.offset, Cursor { offset, ..Cursor::default() });
+    let (is_boundary, cursor) = (
+        offset <= start.offset,
+        Cursor {
+            offset,
+            ..Cursor::default()
+        },
+    );
     let mut stream = EventStream::new(
         &file.content,
         &Arc::default(),

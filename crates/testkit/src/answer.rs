@@ -206,11 +206,16 @@ pub struct Stats {
 
 impl Answer {
     pub fn parse(ndjson: &str, exit_code: i32) -> Result<Answer> {
-        let mut answer = Answer { exit_code, ..Answer::default() };
+        let mut answer = Answer {
+            exit_code,
+            ..Answer::default()
+        };
         let mut has_summary = false;
         for text in ndjson.lines() {
             ensure!(!has_summary, "a record follows the summary: {text:.300}");
-            has_summary = answer.add_record(text).with_context(|| format!("invalid record: {text:.600}"))?;
+            has_summary = answer
+                .add_record(text)
+                .with_context(|| format!("invalid record: {text:.600}"))?;
         }
         ensure!(has_summary, "the output has no summary");
         Ok(answer)
@@ -220,7 +225,9 @@ impl Answer {
     fn add_record(&mut self, text: &str) -> Result<bool> {
         let record: Value = serde_json::from_str(text)?;
         match record["type"].as_str() {
-            Some("line") if record["context"] == true => self.context_lines.push(Line::deserialize(record)?),
+            Some("line") if record["context"] == true => {
+                self.context_lines.push(Line::deserialize(record)?)
+            }
             Some("row") => self.rows.push(Row::deserialize(record)?),
             Some("line") => self.lines.push(Line::deserialize(record)?),
             Some("trace") => self.traces.push(Trace::deserialize(record)?),
@@ -245,6 +252,8 @@ impl Answer {
 
     /// The lines of a search and the events of all timelines.
     pub fn get_all_lines(&self) -> impl Iterator<Item = &Line> {
-        self.lines.iter().chain(self.traces.iter().flat_map(|trace| &trace.events))
+        self.lines
+            .iter()
+            .chain(self.traces.iter().flat_map(|trace| &trace.events))
     }
 }

@@ -31,37 +31,60 @@ pub struct Output {
 
 impl Output {
     pub fn parse_answer(&self) -> Result<Answer> {
-        Answer::parse(str::from_utf8(&self.stdout)?, self.exit_code)
-            .with_context(|| format!("exit code {}, stderr: {:.1000}", self.exit_code, self.stderr))
+        Answer::parse(str::from_utf8(&self.stdout)?, self.exit_code).with_context(|| {
+            format!(
+                "exit code {}, stderr: {:.1000}",
+                self.exit_code, self.stderr
+            )
+        })
     }
 }
 
 impl Client {
     pub fn new(binary: impl Into<PathBuf>, config: PathBuf) -> Client {
-        Client { binary: binary.into(), config, stall_timeout: None }
+        Client {
+            binary: binary.into(),
+            config,
+            stall_timeout: None,
+        }
     }
 
     /// The same user with a second config, which allows only `nodes` as coordinators.
     pub fn with_coordinators(&self, nodes: &[String]) -> Result<Client> {
         let mut settings: toml::Table = std::fs::read_to_string(&self.config)?.parse()?;
         settings.insert("coordinators".into(), nodes.to_vec().into());
-        let config = self.config.with_file_name(format!("client-{}.toml", nodes.join("-")));
+        let config = self
+            .config
+            .with_file_name(format!("client-{}.toml", nodes.join("-")));
         std::fs::write(&config, settings.to_string())?;
-        Ok(Client { config, ..self.clone() })
+        Ok(Client {
+            config,
+            ..self.clone()
+        })
     }
 
     /// The binary with this client's config, for callers that need the process itself.
     pub fn build_command(&self, arguments: &[impl AsRef<OsStr>]) -> Command {
         let mut command = Command::new(&self.binary);
-        command.args(arguments).env("INSITU_CONFIG", &self.config).stdin(Stdio::null());
-        command.envs(self.stall_timeout.map(|timeout| ("INSITU_STALL_TIMEOUT", timeout)));
+        command
+            .args(arguments)
+            .env("INSITU_CONFIG", &self.config)
+            .stdin(Stdio::null());
+        command.envs(
+            self.stall_timeout
+                .map(|timeout| ("INSITU_STALL_TIMEOUT", timeout)),
+        );
         command
     }
 
     /// Runs any command to its end. An exit code other than 0 is no error, but a signal or a hang is.
     pub fn run(&self, arguments: &[impl AsRef<OsStr>]) -> Result<Output> {
         let start = Instant::now();
-        let child = self.build_command(arguments).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+        let child = self
+            .build_command(arguments)
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn();
         let child = child.with_context(|| format!("cannot run {}", self.binary.display()))?;
         let pid = Pid::from_child(&child);
         let (exit_sender, exit_receiver) = mpsc::channel::<()>();
@@ -77,7 +100,12 @@ impl Client {
         let exit_code = output.status.code();
         let exit_code =
             exit_code.with_context(|| format!("{} after {elapsed:?}: {stderr}", output.status))?;
-        Ok(Output { exit_code, stdout: output.stdout, stderr, elapsed })
+        Ok(Output {
+            exit_code,
+            stdout: output.stdout,
+            stderr,
+            elapsed,
+        })
     }
 
     /// Runs a query command with `--output ndjson`.
@@ -88,7 +116,8 @@ impl Client {
     }
 
     pub fn run_query(&self, query: &Query) -> Result<Answer> {
-        self.run_ndjson(&query.to_arguments()).with_context(|| query.to_string())
+        self.run_ndjson(&query.to_arguments())
+            .with_context(|| query.to_string())
     }
 
     pub fn wait_until_indexed(&self) -> Result<()> {

@@ -22,7 +22,10 @@ pub fn wait_until(
 ) -> Result<()> {
     let deadline = Instant::now() + timeout;
     while !is_done()? {
-        ensure!(Instant::now() < deadline, "timed out after {timeout:?} waiting until {description}");
+        ensure!(
+            Instant::now() < deadline,
+            "timed out after {timeout:?} waiting until {description}"
+        );
         std::thread::sleep(POLL_INTERVAL);
     }
     Ok(())
@@ -42,7 +45,10 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     /// Starts one agent per subdirectory of `logs_directory` and returns when all accept queries.
-    pub fn start(binary: impl AsRef<Path>, logs_directory: impl AsRef<Path>) -> Result<LocalCluster> {
+    pub fn start(
+        binary: impl AsRef<Path>,
+        logs_directory: impl AsRef<Path>,
+    ) -> Result<LocalCluster> {
         LocalCluster::start_with(binary, logs_directory, None, &[])
     }
 
@@ -53,7 +59,9 @@ impl LocalCluster {
         state_directory: Option<&Path>,
         arguments: &[&str],
     ) -> Result<LocalCluster> {
-        let scratch_directory = tempfile::Builder::new().prefix("insitu-cluster-").tempdir()?;
+        let scratch_directory = tempfile::Builder::new()
+            .prefix("insitu-cluster-")
+            .tempdir()?;
         let state_directory =
             state_directory.map_or_else(|| scratch_directory.path().join("state"), Into::into);
         let client = Client::new(binary.as_ref(), state_directory.join("client.toml"));
@@ -78,9 +86,13 @@ impl LocalCluster {
             .with_context(|| format!("insitu local printed:\n{}", cluster.read_output()))?;
         for entry in fs::read_dir(cluster.state_directory.join("nodes"))? {
             let entry = entry?;
-            let pid = fs::read_to_string(entry.path().join("pid"))?.trim().parse()?;
+            let pid = fs::read_to_string(entry.path().join("pid"))?
+                .trim()
+                .parse()?;
             let pid = Pid::from_raw(pid).context("a pid file holds 0")?;
-            cluster.agents.insert(entry.file_name().to_string_lossy().into_owned(), pid);
+            cluster
+                .agents
+                .insert(entry.file_name().to_string_lossy().into_owned(), pid);
         }
         Ok(cluster)
     }
@@ -90,7 +102,10 @@ impl LocalCluster {
             if let Some(status) = self.supervisor.try_wait()? {
                 bail!("insitu local ended with {status}");
             }
-            Ok(self.read_output().lines().any(|line| line.starts_with("ready")))
+            Ok(self
+                .read_output()
+                .lines()
+                .any(|line| line.starts_with("ready")))
         })
     }
 
@@ -105,7 +120,10 @@ impl LocalCluster {
     }
 
     pub fn get_pid(&self, node: &str) -> Result<Pid> {
-        self.agents.get(node).copied().with_context(|| format!("node {node} has no running agent"))
+        self.agents
+            .get(node)
+            .copied()
+            .with_context(|| format!("node {node} has no running agent"))
     }
 
     /// What `insitu local` and the restarted agents wrote to stdout and stderr.
@@ -117,7 +135,9 @@ impl LocalCluster {
     pub fn pause_agent(&self, node: &str) -> Result<()> {
         let pid = self.get_pid(node)?;
         kill_process(pid, Signal::STOP)?;
-        wait_until("the agent is stopped", STOP_TIMEOUT, || Ok(read_process_state(pid) == Some('T')))
+        wait_until("the agent is stopped", STOP_TIMEOUT, || {
+            Ok(read_process_state(pid) == Some('T'))
+        })
     }
 
     pub fn resume_agent(&self, node: &str) -> Result<()> {
@@ -129,15 +149,24 @@ impl LocalCluster {
         let pid = self.get_pid(node)?;
         kill_process(pid, Signal::KILL)?;
         self.agents.remove(node);
-        if let Some(index) = self.restarted_agents.iter().position(|child| Pid::from_child(child) == pid) {
+        if let Some(index) = self
+            .restarted_agents
+            .iter()
+            .position(|child| Pid::from_child(child) == pid)
+        {
             self.restarted_agents.swap_remove(index).wait()?;
         }
-        wait_until("the agent has exited", STOP_TIMEOUT, || Ok(!is_running(pid)))
+        wait_until("the agent has exited", STOP_TIMEOUT, || {
+            Ok(!is_running(pid))
+        })
     }
 
     /// Starts a killed agent again, without waiting until it accepts queries.
     pub fn restart_agent(&mut self, node: &str) -> Result<()> {
-        ensure!(!self.agents.contains_key(node), "the agent of node {node} is still running");
+        ensure!(
+            !self.agents.contains_key(node),
+            "the agent of node {node} is still running"
+        );
         let mut command = self.client.build_command(&["agent", "--config"]);
         command.arg(self.get_node_directory(node).join("agent.toml"));
         let child = spawn_logged(&mut command, self.scratch_directory.path())?;
@@ -149,7 +178,11 @@ impl LocalCluster {
     /// Returns once a query covers every node.
     pub fn wait_until_complete(&self) -> Result<()> {
         wait_until("a query covers every node", START_TIMEOUT, || {
-            Ok(self.client.run(&["search", "*", "--since=1s", "--limit=0"])?.exit_code == 0)
+            Ok(self
+                .client
+                .run(&["search", "*", "--since=1s", "--limit=0"])?
+                .exit_code
+                == 0)
         })
     }
 }
@@ -169,7 +202,11 @@ impl Drop for LocalCluster {
                 Ok(self.supervisor.try_wait()?.is_some())
             });
         }
-        for child in self.restarted_agents.iter_mut().chain([&mut self.supervisor]) {
+        for child in self
+            .restarted_agents
+            .iter_mut()
+            .chain([&mut self.supervisor])
+        {
             let _ = child.kill();
             let _ = child.wait();
         }
@@ -177,9 +214,16 @@ impl Drop for LocalCluster {
 }
 
 fn spawn_logged(command: &mut Command, directory: &Path) -> Result<Child> {
-    let output = File::options().create(true).append(true).open(directory.join("output"))?;
-    command.stdout(Stdio::from(output.try_clone()?)).stderr(output);
-    command.spawn().with_context(|| format!("cannot run {command:?}"))
+    let output = File::options()
+        .create(true)
+        .append(true)
+        .open(directory.join("output"))?;
+    command
+        .stdout(Stdio::from(output.try_clone()?))
+        .stderr(output);
+    command
+        .spawn()
+        .with_context(|| format!("cannot run {command:?}"))
 }
 
 fn is_running(pid: Pid) -> bool {

@@ -94,12 +94,20 @@ fn main() -> Result<()> {
             Ok(())
         }
         Command::Write { schedule, options } => run_writer(&schedule, &options),
-        Command::Load { schedule, options, config, insitu } => {
-            run_load(&schedule, &Client::new(insitu, config), &options)
-        }
-        Command::Check { records, journals, clock_tolerance } => {
+        Command::Load {
+            schedule,
+            options,
+            config,
+            insitu,
+        } => run_load(&schedule, &Client::new(insitu, config), &options),
+        Command::Check {
+            records,
+            journals,
+            clock_tolerance,
+        } => {
             let (schedule, records) = read_records(&records)?;
-            let report = Evidence::load(schedule, &journals, clock_tolerance)?.check_records(records)?;
+            let report =
+                Evidence::load(schedule, &journals, clock_tolerance)?.check_records(records)?;
             println!("{report}");
             ensure!(report.violations.is_empty(), "the cluster broke a promise");
             Ok(())
@@ -117,15 +125,24 @@ fn run_reference(arguments: ReferenceArguments) -> Result<()> {
         ..Query::new(arguments.operation, arguments.since..arguments.until)
     };
     let expected = Reference::open(&arguments.logs)?.evaluate(&query)?;
-    let Some(config) = arguments.compare else { return print_expected(&expected) };
+    let Some(config) = arguments.compare else {
+        return print_expected(&expected);
+    };
     expected.check(&Client::new(arguments.insitu, config).run_query(&query)?)?;
-    println!("the cluster's answer equals the reference: {}", json!(expected.count));
+    println!(
+        "the cluster's answer equals the reference: {}",
+        json!(expected.count)
+    );
     Ok(())
 }
 
 fn print_expected(expected: &Expected) -> Result<()> {
     let mut output = BufWriter::new(std::io::stdout().lock());
-    for line in expected.lines.iter().take(expected.query.limit.unwrap_or(usize::MAX)) {
+    for line in expected
+        .lines
+        .iter()
+        .take(expected.query.limit.unwrap_or(usize::MAX))
+    {
         writeln!(output, "{}", json!(line.line))?;
     }
     for trace in &expected.traces {
@@ -139,7 +156,11 @@ fn print_expected(expected: &Expected) -> Result<()> {
         writeln!(output, "{record}")?;
     }
     for ((group, time), row) in &expected.rows {
-        writeln!(output, "{}", json!({ "group": group, "time": time.map(format_time), "count": row.count }))?;
+        writeln!(
+            output,
+            "{}",
+            json!({ "group": group, "time": time.map(format_time), "count": row.count })
+        )?;
     }
     writeln!(output, "{}", json!({ "count": expected.count }))?;
     Ok(output.flush()?)

@@ -24,7 +24,10 @@ pub enum Operation {
 impl Operation {
     /// Whether the result has rows only.
     pub fn is_aggregate(&self) -> bool {
-        matches!(self, Operation::Stats { .. } | Operation::Fields { .. } | Operation::Values { .. })
+        matches!(
+            self,
+            Operation::Stats { .. } | Operation::Fields { .. } | Operation::Values { .. }
+        )
     }
 }
 
@@ -72,15 +75,30 @@ impl Query {
     }
 
     pub fn search(filter: &str, window: Range<Micros>) -> Query {
-        Query::new(Operation::Search { filter: filter.into() }, window)
+        Query::new(
+            Operation::Search {
+                filter: filter.into(),
+            },
+            window,
+        )
     }
 
     pub fn traces(pattern: &str, window: Range<Micros>) -> Query {
-        Query::new(Operation::Traces { pattern: pattern.into() }, window)
+        Query::new(
+            Operation::Traces {
+                pattern: pattern.into(),
+            },
+            window,
+        )
     }
 
     pub fn trace(trace_id: &str, window: Range<Micros>) -> Query {
-        Query::new(Operation::Trace { trace_id: trace_id.into() }, window)
+        Query::new(
+            Operation::Trace {
+                trace_id: trace_id.into(),
+            },
+            window,
+        )
     }
 
     pub fn with_limit(self, limit: Option<usize>) -> Query {
@@ -88,11 +106,15 @@ impl Query {
     }
 
     pub fn with_clock_skew(self, clock_skew: Micros) -> Query {
-        Query { clock_skew: Some(clock_skew), ..self }
+        Query {
+            clock_skew: Some(clock_skew),
+            ..self
+        }
     }
 
     pub fn with_arguments(mut self, arguments: &[&str]) -> Query {
-        self.extra_arguments.extend(arguments.iter().map(ToString::to_string));
+        self.extra_arguments
+            .extend(arguments.iter().map(ToString::to_string));
         self
     }
 
@@ -123,13 +145,28 @@ impl Query {
             format!("--margin={}", format_duration(self.margin)),
         ]);
         if !self.operation.is_aggregate() {
-            arguments.push(format!("--limit={}", self.limit.map_or("all".into(), |limit| limit.to_string())));
+            arguments.push(format!(
+                "--limit={}",
+                self.limit.map_or("all".into(), |limit| limit.to_string())
+            ));
         }
         arguments.extend(self.grouping.by.iter().map(|field| format!("--by={field}")));
-        arguments.extend(self.grouping.step.map(|step| format!("--step={}", format_duration(step))));
-        arguments.extend(self.grouping.value.iter().map(|field| format!("--value={field}")));
+        arguments.extend(
+            self.grouping
+                .step
+                .map(|step| format!("--step={}", format_duration(step))),
+        );
+        arguments.extend(
+            self.grouping
+                .value
+                .iter()
+                .map(|field| format!("--value={field}")),
+        );
         arguments.extend(self.grouping.top.map(|top| format!("--top={top}")));
-        arguments.extend(self.clock_skew.map(|skew| format!("--clock-skew={}", format_duration(skew))));
+        arguments.extend(
+            self.clock_skew
+                .map(|skew| format!("--clock-skew={}", format_duration(skew))),
+        );
         arguments.extend(self.extra_arguments.iter().cloned());
         arguments
     }
@@ -138,12 +175,21 @@ impl Query {
 /// A command line that repeats the query.
 impl fmt::Display for Query {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let quote =
-            |argument: String| if argument.starts_with("--") { argument } else { format!("'{argument}'") };
+        let quote = |argument: String| {
+            if argument.starts_with("--") {
+                argument
+            } else {
+                format!("'{argument}'")
+            }
+        };
         write!(
             formatter,
             "insitu {}",
-            self.to_arguments().into_iter().map(quote).collect::<Vec<_>>().join(" ")
+            self.to_arguments()
+                .into_iter()
+                .map(quote)
+                .collect::<Vec<_>>()
+                .join(" ")
         )
     }
 }

@@ -30,9 +30,16 @@ pub struct RotatingLog {
 impl RotatingLog {
     /// Creates the file, or continues it after removing what a crash left half written.
     pub fn open(path: PathBuf, scheme: Scheme) -> Result<RotatingLog> {
-        let log = RotatingLog { file: open_for_append(&path)?, path, scheme };
+        let log = RotatingLog {
+            file: open_for_append(&path)?,
+            path,
+            scheme,
+        };
         let content = fs::read(&log.path)?;
-        let length = content.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
+        let length = content
+            .iter()
+            .rposition(|&byte| byte == b'\n')
+            .map_or(0, |index| index + 1);
         if length < content.len() {
             log.file.set_len(length as u64)?;
         }
@@ -50,7 +57,12 @@ impl RotatingLog {
 
     /// Allocates space for `length` more bytes, so that a full disk cannot cut the next append short.
     pub fn reserve(&self, length: usize) -> io::Result<()> {
-        Ok(fallocate(&self.file, FallocateFlags::KEEP_SIZE, self.file.metadata()?.len(), length as u64 + 1)?)
+        Ok(fallocate(
+            &self.file,
+            FallocateFlags::KEEP_SIZE,
+            self.file.metadata()?.len(),
+            length as u64 + 1,
+        )?)
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -71,7 +83,9 @@ impl RotatingLog {
             Scheme::Numbered | Scheme::CopyTruncate => self.vacate_first_number()?,
         };
         if self.scheme == Scheme::CopyTruncate {
-            write_copy(&self.path, &rotated, |source, mut copy| io::copy(source, &mut copy).map(|_| copy))?;
+            write_copy(&self.path, &rotated, |source, mut copy| {
+                io::copy(source, &mut copy).map(|_| copy)
+            })?;
             self.file.set_len(0)?;
         } else {
             fs::rename(&self.path, &rotated)?;
@@ -79,18 +93,26 @@ impl RotatingLog {
                 .or_else(|error| fs::rename(&rotated, &self.path).and(Err(error)))?;
         }
         self.file.sync_all()?;
-        compress(&if self.scheme == Scheme::Dated { rotated } else { self.get_sibling(".2") })
+        compress(&if self.scheme == Scheme::Dated {
+            rotated
+        } else {
+            self.get_sibling(".2")
+        })
     }
 
     /// Renames each numbered file to the next number, and returns the path with number 1.
     fn vacate_first_number(&self) -> io::Result<PathBuf> {
-        let get_paths =
-            |number: u32| ["", ".gz"].map(|extension| self.get_sibling(&format!(".{number}{extension}")));
-        let last_number =
-            (1..).take_while(|&number| get_paths(number).iter().any(|path| path.exists())).last();
+        let get_paths = |number: u32| {
+            ["", ".gz"].map(|extension| self.get_sibling(&format!(".{number}{extension}")))
+        };
+        let last_number = (1..)
+            .take_while(|&number| get_paths(number).iter().any(|path| path.exists()))
+            .last();
         for number in (1..=last_number.unwrap_or(0)).rev() {
-            for (old, new) in
-                get_paths(number).iter().zip(get_paths(number + 1)).filter(|(old, _)| old.exists())
+            for (old, new) in get_paths(number)
+                .iter()
+                .zip(get_paths(number + 1))
+                .filter(|(old, _)| old.exists())
             {
                 fs::rename(old, new)?;
             }

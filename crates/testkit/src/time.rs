@@ -20,7 +20,9 @@ pub fn sleep_until(time: Micros) {
 }
 
 pub fn parse_time(text: &str) -> Result<Micros> {
-    let time: Timestamp = text.parse().with_context(|| format!("{text:?} is not an RFC 3339 time"))?;
+    let time: Timestamp = text
+        .parse()
+        .with_context(|| format!("{text:?} is not an RFC 3339 time"))?;
     Ok(time.as_microsecond())
 }
 
@@ -33,7 +35,9 @@ pub fn parse_duration(text: &str) -> Result<Micros> {
     if let Some(days) = text.strip_suffix('d') {
         return Ok(parse_duration(&format!("{days}h"))? * 24);
     }
-    let duration: SignedDuration = text.parse().with_context(|| format!("{text:?} is not a duration"))?;
+    let duration: SignedDuration = text
+        .parse()
+        .with_context(|| format!("{text:?} is not a duration"))?;
     Ok(duration.as_micros().try_into()?)
 }
 
@@ -55,16 +59,24 @@ pub(crate) mod rfc3339 {
     }
 
     pub mod optional {
-        use super::{Deserialize, Deserializer, Error, Micros, Serializer, format_time, parse_time};
+        use super::{
+            Deserialize, Deserializer, Error, Micros, Serializer, format_time, parse_time,
+        };
         use serde::Serialize;
 
-        pub fn serialize<S: Serializer>(time: &Option<Micros>, serializer: S) -> Result<S::Ok, S::Error> {
+        pub fn serialize<S: Serializer>(
+            time: &Option<Micros>,
+            serializer: S,
+        ) -> Result<S::Ok, S::Error> {
             time.map(format_time).serialize(serializer)
         }
 
-        pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Micros>, D::Error> {
+        pub fn deserialize<'de, D: Deserializer<'de>>(
+            deserializer: D,
+        ) -> Result<Option<Micros>, D::Error> {
             let text = Option::<String>::deserialize(deserializer)?;
-            text.map(|text| parse_time(&text).map_err(D::Error::custom)).transpose()
+            text.map(|text| parse_time(&text).map_err(D::Error::custom))
+                .transpose()
         }
     }
 }

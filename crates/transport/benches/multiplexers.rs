@@ -3,7 +3,10 @@
 //! Both ends run on one thread, so each figure is the CPU time of both together.
 
 #[path = "../tests/transport/fixture.rs"]
-#[expect(dead_code, reason = "the benchmark needs only part of the tests' fixture")]
+#[expect(
+    dead_code,
+    reason = "the benchmark needs only part of the tests' fixture"
+)]
 mod fixture;
 
 use bytes::Bytes;
@@ -32,7 +35,9 @@ static MESSAGE: [u8; MESSAGE_BYTES] = [2; MESSAGE_BYTES];
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 fn get_cpu_time() -> Duration {
-    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)
+        .try_into()
+        .unwrap()
 }
 
 /// A request holds the length of its reply.
@@ -50,22 +55,36 @@ fn list_reply_messages(request: &[u8]) -> impl Iterator<Item = Bytes> + use<> {
 async fn measure_exchanges(name: &str, mut exchange: impl AsyncFnMut(Bytes) -> usize) {
     let start = get_cpu_time();
     for _ in 0..EXCHANGE_COUNT {
-        assert_eq!(exchange(build_request(SMALL_REPLY_BYTES)).await, SMALL_REPLY_BYTES);
+        assert_eq!(
+            exchange(build_request(SMALL_REPLY_BYTES)).await,
+            SMALL_REPLY_BYTES
+        );
     }
     let exchange_micros = (get_cpu_time() - start).as_secs_f64() * 1e6 / EXCHANGE_COUNT as f64;
     let start = get_cpu_time();
-    assert_eq!(exchange(build_request(BULK_REPLY_BYTES)).await, BULK_REPLY_BYTES);
-    let gigabytes_per_second = BULK_REPLY_BYTES as f64 / 1e9 / (get_cpu_time() - start).as_secs_f64();
-    println!("{name:7} {exchange_micros:5.1} µs per exchange, {gigabytes_per_second:.2} GB/s in bulk");
+    assert_eq!(
+        exchange(build_request(BULK_REPLY_BYTES)).await,
+        BULK_REPLY_BYTES
+    );
+    let gigabytes_per_second =
+        BULK_REPLY_BYTES as f64 / 1e9 / (get_cpu_time() - start).as_secs_f64();
+    println!(
+        "{name:7} {exchange_micros:5.1} µs per exchange, {gigabytes_per_second:.2} GB/s in bulk"
+    );
 }
 
 async fn measure_insitu() {
     let server = Server::start();
-    let (peer, address, mut incoming) = (server.create_peer(), server.address.clone(), server.incoming);
+    let (peer, address, mut incoming) = (
+        server.create_peer(),
+        server.address.clone(),
+        server.incoming,
+    );
     tokio::spawn(async move {
         while let Some(incoming) = incoming.recv().await {
             let mut channel = incoming.channel;
-            for message in list_reply_messages(&channel.receiver.receive().await.unwrap().unwrap()) {
+            for message in list_reply_messages(&channel.receiver.receive().await.unwrap().unwrap())
+            {
                 channel.sender.send(message).await.unwrap();
             }
         }
@@ -80,8 +99,10 @@ async fn measure_insitu() {
         reply_bytes
     };
     let counters = peer.get_counters();
-    let count_bytes =
-        || counters.sent_bytes.load(Ordering::Relaxed) + counters.received_bytes.load(Ordering::Relaxed);
+    let count_bytes = || {
+        counters.sent_bytes.load(Ordering::Relaxed)
+            + counters.received_bytes.load(Ordering::Relaxed)
+    };
     let start = get_cpu_time();
     exchange(build_request(SMALL_REPLY_BYTES)).await;
     let (first_duration, first_bytes) = (get_cpu_time() - start, count_bytes());
@@ -94,23 +115,37 @@ async fn measure_insitu() {
 }
 
 /// Buffered on both sides of TLS, which is the fastest setup for h2 and yamux.
-#[expect(deprecated, reason = "the default provider is the one that the transport uses")]
+#[expect(
+    deprecated,
+    reason = "the default provider is the one that the transport uses"
+)]
 async fn connect_tls() -> [BufWriter<TlsStream<BufReader<TcpStream>>>; 2] {
     let credential = Server::start().trust.get_credential();
     let mut roots = rustls::RootCertStore::empty();
-    roots.add(CertificateDer::from(credential.authority_certificate.clone())).unwrap();
-    let client = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    roots
+        .add(CertificateDer::from(
+            credential.authority_certificate.clone(),
+        ))
+        .unwrap();
+    let client = rustls::ClientConfig::builder()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
     let key = PrivateKeyDer::Pkcs8(credential.private_key.clone().into());
     let server = rustls::ServerConfig::builder().with_no_client_auth();
-    let server = server.with_single_cert(vec![credential.certificate.clone().into()], key).unwrap();
+    let server = server
+        .with_single_cert(vec![credential.certificate.clone().into()], key)
+        .unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let near = TcpStream::connect(listener.local_addr().unwrap())
+        .await
+        .unwrap();
     let [near, far] = [near, listener.accept().await.unwrap().0].map(|stream| {
         stream.set_nodelay(true).unwrap();
         BufReader::with_capacity(64 << 10, stream)
     });
     let (near, far) = tokio::join!(
-        tokio_rustls::TlsConnector::from(Arc::new(client)).connect(NODE_DNS_NAME.try_into().unwrap(), near),
+        tokio_rustls::TlsConnector::from(Arc::new(client))
+            .connect(NODE_DNS_NAME.try_into().unwrap(), near),
         tokio_rustls::TlsAcceptor::from(Arc::new(server)).accept(far),
     );
     [near.unwrap().into(), far.unwrap().into()].map(BufWriter::new)
@@ -123,20 +158,27 @@ async fn measure_h2() {
         while let Some(Ok((request, mut respond))) = connection.accept().await {
             tokio::spawn(async move {
                 let request = request.into_body().data().await.unwrap().unwrap();
-                let mut stream = respond.send_response(http::Response::new(()), false).unwrap();
-                list_reply_messages(&request).for_each(|message| stream.send_data(message, false).unwrap());
+                let mut stream = respond
+                    .send_response(http::Response::new(()), false)
+                    .unwrap();
+                list_reply_messages(&request)
+                    .for_each(|message| stream.send_data(message, false).unwrap());
                 stream.send_data(Bytes::new(), true).unwrap();
             });
         }
     });
     let mut builder = h2::client::Builder::new();
-    builder.initial_window_size(4 << 20).initial_connection_window_size(1 << 30).max_frame_size(64 << 10);
+    builder
+        .initial_window_size(4 << 20)
+        .initial_connection_window_size(1 << 30)
+        .max_frame_size(64 << 10);
     let (mut client, connection) = builder.handshake(near).await.unwrap();
     tokio::spawn(connection);
     let exchange = async |request| {
         poll_fn(|context| client.poll_ready(context)).await.unwrap();
-        let (response, mut stream) =
-            client.send_request(http::Request::post("https://a/").body(()).unwrap(), false).unwrap();
+        let (response, mut stream) = client
+            .send_request(http::Request::post("https://a/").body(()).unwrap(), false)
+            .unwrap();
         stream.send_data(request, true).unwrap();
         let (mut body, mut reply_bytes) = (response.await.unwrap().into_body(), 0);
         while let Some(Ok(data)) = body.data().await {
@@ -154,7 +196,8 @@ async fn measure_yamux() {
     config.set_split_send_size(64 << 10);
     let mut server = yamux::Connection::new(far.compat(), config.clone(), yamux::Mode::Server);
     tokio::spawn(async move {
-        while let Some(Ok(mut stream)) = poll_fn(|context| server.poll_next_inbound(context)).await {
+        while let Some(Ok(mut stream)) = poll_fn(|context| server.poll_next_inbound(context)).await
+        {
             tokio::spawn(async move {
                 let mut request = [0; REQUEST.len()];
                 stream.read_exact(&mut request).await.unwrap();
@@ -165,13 +208,20 @@ async fn measure_yamux() {
             });
         }
     });
-    let client =
-        Arc::new(parking_lot::Mutex::new(yamux::Connection::new(near.compat(), config, yamux::Mode::Client)));
+    let client = Arc::new(parking_lot::Mutex::new(yamux::Connection::new(
+        near.compat(),
+        config,
+        yamux::Mode::Client,
+    )));
     let driver = client.clone();
-    tokio::spawn(poll_fn(move |context| driver.lock().poll_next_inbound(context)));
+    tokio::spawn(poll_fn(move |context| {
+        driver.lock().poll_next_inbound(context)
+    }));
     let mut buffer = vec![0; MESSAGE_BYTES];
     let exchange = async |request: Bytes| {
-        let mut stream = poll_fn(|context| client.lock().poll_new_outbound(context)).await.unwrap();
+        let mut stream = poll_fn(|context| client.lock().poll_new_outbound(context))
+            .await
+            .unwrap();
         stream.write_all(&request).await.unwrap();
         stream.close().await.unwrap();
         let mut reply_bytes = 0;

@@ -23,7 +23,11 @@ pub(crate) trait ChannelAcceptor {
     fn get_max_message_bytes(&self) -> usize;
 
     /// An error closes the connection.
-    async fn accept_channel(&self, connection: &Connection, id: ChannelId) -> Result<(), TransportError>;
+    async fn accept_channel(
+        &self,
+        connection: &Connection,
+        id: ChannelId,
+    ) -> Result<(), TransportError>;
 }
 
 /// The acceptor of the side that connected, whose peer is always a node.
@@ -35,7 +39,9 @@ impl ChannelAcceptor for NoChannels {
     }
 
     async fn accept_channel(&self, _: &Connection, id: ChannelId) -> Result<(), TransportError> {
-        Err(TransportError::Protocol(format!("the accepting side opened channel {id}")))
+        Err(TransportError::Protocol(format!(
+            "the accepting side opened channel {id}"
+        )))
     }
 }
 
@@ -47,7 +53,10 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub(crate) fn new(socket: &Socket) -> Connection {
-        Connection { is_loopback: socket.is_loopback(), multiplexer: Arc::default() }
+        Connection {
+            is_loopback: socket.is_loopback(),
+            multiplexer: Arc::default(),
+        }
     }
 
     pub(crate) fn open_channel(&self) -> Result<Channel, TransportError> {
@@ -69,7 +78,9 @@ impl Connection {
             multiplexer.get_channel_count()
         };
         if channel_count > 4 * MAX_CHANNELS {
-            return Err(TransportError::Protocol(format!("more than {MAX_CHANNELS} channels are open")));
+            return Err(TransportError::Protocol(format!(
+                "more than {MAX_CHANNELS} channels are open"
+            )));
         }
         let channel = self.create_halves(id);
         Ok((channel_count <= MAX_CHANNELS).then_some(channel))
@@ -77,8 +88,15 @@ impl Connection {
 
     fn create_halves(&self, id: ChannelId) -> Channel {
         Channel {
-            sender: Box::new(ChannelSender { connection: self.clone(), id }),
-            receiver: Box::new(ChannelReceiver { connection: self.clone(), id, partial_message: Vec::new() }),
+            sender: Box::new(ChannelSender {
+                connection: self.clone(),
+                id,
+            }),
+            receiver: Box::new(ChannelReceiver {
+                connection: self.clone(),
+                id,
+                partial_message: Vec::new(),
+            }),
         }
     }
 
@@ -111,20 +129,29 @@ impl Connection {
             match Frame::read(reader).await? {
                 (id, Frame::Open) => acceptor.accept_channel(self, id).await?,
                 (id, Frame::Data(fragment)) => {
-                    self.multiplexer.lock().handle_data(id, fragment, acceptor.get_max_message_bytes())?;
+                    self.multiplexer.lock().handle_data(
+                        id,
+                        fragment,
+                        acceptor.get_max_message_bytes(),
+                    )?;
                 }
-                (id, Frame::Credit(byte_count)) => self.multiplexer.lock().handle_credit(id, byte_count),
+                (id, Frame::Credit(byte_count)) => {
+                    self.multiplexer.lock().handle_credit(id, byte_count)
+                }
                 (id, Frame::Finish) => self.multiplexer.lock().handle_finish(id),
                 (id, Frame::Stop) => self.multiplexer.lock().handle_stop(id),
                 (_, Frame::Refuse(reason)) => {
-                    return Err(TransportError::Unauthorized(String::from_utf8_lossy(&reason).into_owned()));
+                    return Err(TransportError::Unauthorized(
+                        String::from_utf8_lossy(&reason).into_owned(),
+                    ));
                 }
             }
         }
     }
 
     async fn write_frames(&self, writer: &mut (impl AsyncWrite + Unpin)) -> std::io::Result<()> {
-        while let Some(batch) = poll_fn(|context| self.multiplexer.lock().poll_batch(context)).await {
+        while let Some(batch) = poll_fn(|context| self.multiplexer.lock().poll_batch(context)).await
+        {
             writer.write_all(&batch).await?;
             writer.flush().await?;
         }
@@ -159,10 +186,17 @@ impl Sender for ChannelSender {
     async fn send(&mut self, mut message: Bytes) -> Result<(), TransportError> {
         if message.len() > MAX_MESSAGE_BYTES {
             let length = message.len();
-            let cause = format!("a message of {length} bytes exceeds the limit of {MAX_MESSAGE_BYTES}");
+            let cause =
+                format!("a message of {length} bytes exceeds the limit of {MAX_MESSAGE_BYTES}");
             return Err(TransportError::Protocol(cause));
         }
-        poll_fn(|context| self.connection.multiplexer.lock().poll_send(context, self.id, &mut message)).await
+        poll_fn(|context| {
+            self.connection
+                .multiplexer
+                .lock()
+                .poll_send(context, self.id, &mut message)
+        })
+        .await
     }
 }
 
@@ -182,8 +216,13 @@ struct ChannelReceiver {
 #[async_trait]
 impl Receiver for ChannelReceiver {
     async fn receive(&mut self) -> Result<Option<Bytes>, TransportError> {
-        while let Some(fragment) =
-            poll_fn(|context| self.connection.multiplexer.lock().poll_receive(context, self.id)).await?
+        while let Some(fragment) = poll_fn(|context| {
+            self.connection
+                .multiplexer
+                .lock()
+                .poll_receive(context, self.id)
+        })
+        .await?
         {
             if fragment.is_last && self.partial_message.is_empty() {
                 return Ok(Some(fragment.payload));
@@ -194,7 +233,9 @@ impl Receiver for ChannelReceiver {
             }
         }
         if !self.partial_message.is_empty() {
-            return Err(TransportError::Protocol("the channel ended inside a message".into()));
+            return Err(TransportError::Protocol(
+                "the channel ended inside a message".into(),
+            ));
         }
         Ok(None)
     }

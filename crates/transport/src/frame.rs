@@ -43,9 +43,11 @@ impl Frame {
     pub(crate) fn encode(&self, channel: ChannelId, output: &mut Vec<u8>) {
         let (kind, number, payload): (u8, usize, &[u8]) = match self {
             Frame::Open => (OPEN, 0, &[]),
-            Frame::Data(Fragment { payload, is_last }) => {
-                (if *is_last { LAST_DATA } else { DATA }, payload.len(), payload)
-            }
+            Frame::Data(Fragment { payload, is_last }) => (
+                if *is_last { LAST_DATA } else { DATA },
+                payload.len(),
+                payload,
+            ),
             Frame::Credit(byte_count) => (CREDIT, *byte_count, &[]),
             Frame::Finish => (FINISH, 0, &[]),
             Frame::Stop => (STOP, 0, &[]),
@@ -61,19 +63,29 @@ impl Frame {
         input: &mut (impl AsyncRead + Unpin),
     ) -> Result<(ChannelId, Frame), TransportError> {
         let header = input.read_u64().await?;
-        let (channel, kind, number) =
-            ((header >> 32) as u32, (header >> 24) as u8, header as usize & 0xff_ffff);
+        let (channel, kind, number) = (
+            (header >> 32) as u32,
+            (header >> 24) as u8,
+            header as usize & 0xff_ffff,
+        );
         let frame = match kind {
             OPEN => Frame::Open,
             DATA | LAST_DATA => {
                 let payload = read_payload(input, number, MAX_PAYLOAD_BYTES).await?;
-                Frame::Data(Fragment { payload, is_last: kind == LAST_DATA })
+                Frame::Data(Fragment {
+                    payload,
+                    is_last: kind == LAST_DATA,
+                })
             }
             CREDIT => Frame::Credit(number),
             FINISH => Frame::Finish,
             STOP => Frame::Stop,
             REFUSE => Frame::Refuse(read_payload(input, number, MAX_PAYLOAD_BYTES).await?),
-            _ => return Err(TransportError::Protocol(format!("unknown frame kind {kind}"))),
+            _ => {
+                return Err(TransportError::Protocol(format!(
+                    "unknown frame kind {kind}"
+                )));
+            }
         };
         Ok((channel, frame))
     }

@@ -36,7 +36,9 @@ pub(crate) async fn receive_inventory(
         trust.import_inventory(&read_payload(&mut stream, length, MAX_INVENTORY_BYTES).await?)?;
         let serial = trust.get_inventory().serial;
         let store_result = tokio::task::spawn_blocking(move || trust.store_inventory()).await;
-        store_result.map_err(std::io::Error::other)?.map_err(std::io::Error::other)?;
+        store_result
+            .map_err(std::io::Error::other)?
+            .map_err(std::io::Error::other)?;
         stream.write_u64(serial).await?;
         Ok::<(), TransportError>(stream.shutdown().await?)
     };

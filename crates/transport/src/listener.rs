@@ -4,7 +4,9 @@ use crate::connection::{ChannelAcceptor, Connection, send_refusal};
 use crate::frame::ChannelId;
 use crate::inventory::receive_inventory;
 use crate::tls::{Endpoint, Protocol, Session};
-use crate::{Incoming, MAX_MESSAGE_BYTES, MAX_USER_MESSAGE_BYTES, Peer, TlsNetwork, TransportError};
+use crate::{
+    Incoming, MAX_MESSAGE_BYTES, MAX_USER_MESSAGE_BYTES, Peer, TlsNetwork, TransportError,
+};
 use insitu_trust::{Identity, Role, TrustStore, get_current_time};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -37,7 +39,11 @@ impl Listener {
         socket2::SockRef::from(&socket).listen(BACKLOG)?;
         let socket = TcpListener::from_std(socket)?;
         let (incoming, receiver) = mpsc::channel(INCOMING_QUEUE_LENGTH);
-        let listener = Arc::new(Listener { endpoint: network.endpoint.clone(), trust, incoming });
+        let listener = Arc::new(Listener {
+            endpoint: network.endpoint.clone(),
+            trust,
+            incoming,
+        });
         tokio::spawn(async move {
             tokio::select! {
                 () = listener.accept_connections(socket) => {}
@@ -71,7 +77,11 @@ impl Listener {
 
     async fn serve_connection(&self, stream: TcpStream, address: SocketAddr) {
         // Boxed, so that the task does not keep the handshake's memory for the connection's life.
-        let Session { mut stream, peer, protocol } = match Box::pin(self.endpoint.accept(stream)).await {
+        let Session {
+            mut stream,
+            peer,
+            protocol,
+        } = match Box::pin(self.endpoint.accept(stream)).await {
             Ok(session) => session,
             Err(error) => return self.log_end(address, None, &error),
         };
@@ -82,7 +92,13 @@ impl Listener {
             return;
         }
         let error = Connection::new(stream.get_ref().0)
-            .run(&mut stream, PeerAcceptor { listener: self, peer: &peer })
+            .run(
+                &mut stream,
+                PeerAcceptor {
+                    listener: self,
+                    peer: &peer,
+                },
+            )
             .await;
         self.log_end(address, Some(&peer), &error);
         if let TransportError::Unauthorized(reason) = error {
@@ -113,14 +129,26 @@ impl ChannelAcceptor for PeerAcceptor<'_> {
         }
     }
 
-    async fn accept_channel(&self, connection: &Connection, id: ChannelId) -> Result<(), TransportError> {
-        self.listener.trust.authorize_peer(self.peer, get_current_time())?;
-        let Some(channel) = connection.accept_channel(id)? else { return Ok(()) };
+    async fn accept_channel(
+        &self,
+        connection: &Connection,
+        id: ChannelId,
+    ) -> Result<(), TransportError> {
+        self.listener
+            .trust
+            .authorize_peer(self.peer, get_current_time())?;
+        let Some(channel) = connection.accept_channel(id)? else {
+            return Ok(());
+        };
         let peer = match self.peer.role {
             Role::Node => Peer::Node(self.peer.name.clone()),
             Role::User => Peer::User(self.peer.name.clone()),
         };
-        let result = self.listener.incoming.send(Incoming { peer, channel }).await;
+        let result = self
+            .listener
+            .incoming
+            .send(Incoming { peer, channel })
+            .await;
         result.map_err(|_| TransportError::Unreachable("the agent is stopping".into()))
     }
 }

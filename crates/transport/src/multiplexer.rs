@@ -80,7 +80,11 @@ impl Outbound {
         let payload = message.split_to(message.len().min(MAX_PAYLOAD_BYTES));
         let is_last = message.is_empty();
         self.credit -= get_cost(&payload) as i64;
-        self.unsent_bytes -= if is_last { get_cost(&payload) } else { payload.len() };
+        self.unsent_bytes -= if is_last {
+            get_cost(&payload)
+        } else {
+            payload.len()
+        };
         if is_last {
             self.messages.pop_front();
         }
@@ -115,12 +119,18 @@ impl Inbound {
         Some(Frame::Credit(credit))
     }
 
-    fn push_fragment(&mut self, fragment: Fragment, max_message_bytes: usize) -> Result<(), TransportError> {
+    fn push_fragment(
+        &mut self,
+        fragment: Fragment,
+        max_message_bytes: usize,
+    ) -> Result<(), TransportError> {
         if self.is_dropped {
             return Ok(());
         }
         if self.credit <= 0 || self.is_closed {
-            return Err(TransportError::Protocol("data beyond the channel's window or after its end".into()));
+            return Err(TransportError::Protocol(
+                "data beyond the channel's window or after its end".into(),
+            ));
         }
         let message_bytes = self.message_bytes + fragment.payload.len();
         if message_bytes > max_message_bytes {
@@ -143,8 +153,15 @@ impl ChannelState {
             false => (REPLY_WINDOW_BYTES, REQUEST_WINDOW_BYTES),
         };
         ChannelState {
-            outbound: Outbound { credit: outbound_bytes as i64, ..Outbound::default() },
-            inbound: Inbound { credit: window_bytes as i64, window_bytes, ..Inbound::default() },
+            outbound: Outbound {
+                credit: outbound_bytes as i64,
+                ..Outbound::default()
+            },
+            inbound: Inbound {
+                credit: window_bytes as i64,
+                window_bytes,
+                ..Inbound::default()
+            },
             needs_open_frame: is_opener,
             is_scheduled: false,
         }
@@ -154,7 +171,9 @@ impl ChannelState {
         if std::mem::take(&mut self.needs_open_frame) {
             return Some(Frame::Open);
         }
-        self.inbound.take_frame().or_else(|| self.outbound.take_frame())
+        self.inbound
+            .take_frame()
+            .or_else(|| self.outbound.take_frame())
     }
 }
 
@@ -192,14 +211,18 @@ impl Multiplexer {
 
     pub(crate) fn accept_channel(&mut self, id: ChannelId) -> Result<(), TransportError> {
         let Entry::Vacant(entry) = self.channels.entry(id) else {
-            return Err(TransportError::Protocol(format!("channel {id} is already open")));
+            return Err(TransportError::Protocol(format!(
+                "channel {id} is already open"
+            )));
         };
         entry.insert(ChannelState::new(false));
         Ok(())
     }
 
     fn get_channel(&mut self, id: ChannelId) -> &mut ChannelState {
-        self.channels.get_mut(&id).expect("a channel stays while it has a half or is scheduled")
+        self.channels
+            .get_mut(&id)
+            .expect("a channel stays while it has a half or is scheduled")
     }
 
     fn schedule_channel(&mut self, id: ChannelId) {
@@ -219,7 +242,9 @@ impl Multiplexer {
         self.check_health()?;
         let outbound = &mut self.get_channel(id).outbound;
         if outbound.is_closed {
-            return Poll::Ready(Err(TransportError::Unreachable("the peer closed the channel".into())));
+            return Poll::Ready(Err(TransportError::Unreachable(
+                "the peer closed the channel".into(),
+            )));
         }
         if outbound.unsent_bytes >= MAX_UNSENT_BYTES {
             outbound.waker = Some(context.waker().clone());
@@ -272,25 +297,31 @@ impl Multiplexer {
         fragment: Fragment,
         max_message_bytes: usize,
     ) -> Result<(), TransportError> {
-        self.channels
-            .get_mut(&id)
-            .map_or(Ok(()), |channel| channel.inbound.push_fragment(fragment, max_message_bytes))
+        self.channels.get_mut(&id).map_or(Ok(()), |channel| {
+            channel.inbound.push_fragment(fragment, max_message_bytes)
+        })
     }
 
     pub(crate) fn handle_credit(&mut self, id: ChannelId, byte_count: usize) {
-        let Some(ChannelState { outbound, .. }) = self.channels.get_mut(&id) else { return };
+        let Some(ChannelState { outbound, .. }) = self.channels.get_mut(&id) else {
+            return;
+        };
         outbound.credit = outbound.credit.saturating_add(byte_count as i64);
         self.schedule_channel(id);
     }
 
     pub(crate) fn handle_finish(&mut self, id: ChannelId) {
-        let Some(ChannelState { inbound, .. }) = self.channels.get_mut(&id) else { return };
+        let Some(ChannelState { inbound, .. }) = self.channels.get_mut(&id) else {
+            return;
+        };
         inbound.is_closed = true;
         wake(&mut inbound.waker);
     }
 
     pub(crate) fn handle_stop(&mut self, id: ChannelId) {
-        let Some(ChannelState { outbound, .. }) = self.channels.get_mut(&id) else { return };
+        let Some(ChannelState { outbound, .. }) = self.channels.get_mut(&id) else {
+            return;
+        };
         outbound.is_closed = true;
         outbound.messages.clear();
         wake(&mut outbound.waker);
@@ -307,7 +338,9 @@ impl Multiplexer {
             if let Some(frame) = channel.take_frame() {
                 frame.encode(id, &mut batch);
                 self.schedule.push_back(id);
-            } else if channel.inbound.is_dropped && channel.outbound.is_dropped && channel.outbound.is_closed
+            } else if channel.inbound.is_dropped
+                && channel.outbound.is_dropped
+                && channel.outbound.is_closed
             {
                 self.channels.remove(&id);
             } else {

@@ -49,9 +49,14 @@ impl PoolEntry {
     fn connect(endpoint: Arc<Endpoint>, node: String, address: String) -> PoolEntry {
         let (credential, entry_address) = ((endpoint.get_credential)(), address.clone());
         let attempt = async move {
-            let session = endpoint.connect(&node, &address, Protocol::Channels).await?;
+            let session = endpoint
+                .connect(&node, &address, Protocol::Channels)
+                .await?;
             let connection = Connection::new(session.stream.get_ref().0);
-            let link = Link { connection: connection.clone(), peer_expiry: session.peer.expiry };
+            let link = Link {
+                connection: connection.clone(),
+                peer_expiry: session.peer.expiry,
+            };
             tokio::spawn(async move {
                 let cause = connection.run(session.stream, NoChannels).await;
                 tracing::debug!(node, %cause, "an outgoing connection ended");
@@ -61,7 +66,12 @@ impl PoolEntry {
         // A task drives the attempt, so that it goes on when all who wait for it are cancelled.
         let attempt = attempt.boxed().shared();
         tokio::spawn(attempt.clone());
-        PoolEntry { address: entry_address, credential, attempt, last_use: Instant::now() }
+        PoolEntry {
+            address: entry_address,
+            credential,
+            attempt,
+            last_use: Instant::now(),
+        }
     }
 
     /// Whether the connection works or is still being made.
@@ -85,13 +95,18 @@ impl TlsNetwork {
 
     /// After a renewal of the credential in `trust`, new channels use new connections.
     pub fn for_node(trust: Arc<TrustStore>) -> Result<TlsNetwork, TransportError> {
-        Ok(TlsNetwork::new(Endpoint::new(move || trust.get_credential())?))
+        Ok(TlsNetwork::new(Endpoint::new(move || {
+            trust.get_credential()
+        })?))
     }
 
     fn new(endpoint: Endpoint) -> TlsNetwork {
         let pool = Arc::default();
         tokio::spawn(evict_idle_connections(Arc::downgrade(&pool)));
-        TlsNetwork { endpoint: Arc::new(endpoint), pool }
+        TlsNetwork {
+            endpoint: Arc::new(endpoint),
+            pool,
+        }
     }
 
     pub fn get_counters(&self) -> Arc<TrafficCounters> {
@@ -105,7 +120,10 @@ impl TlsNetwork {
         address: &str,
         signed: &SignedInventory,
     ) -> Result<u64, TransportError> {
-        let session = self.endpoint.connect(node, address, Protocol::Inventory).await?;
+        let session = self
+            .endpoint
+            .connect(node, address, Protocol::Inventory)
+            .await?;
         inventory::send_inventory(session.stream, signed).await
     }
 }
@@ -126,9 +144,16 @@ impl Network for TlsNetwork {
                     entry.attempt.clone()
                 }
                 _ => {
-                    let entry =
-                        PoolEntry::connect(self.endpoint.clone(), node.to_owned(), address.to_owned());
-                    pool.entry(node.to_owned()).insert_entry(entry).get().attempt.clone()
+                    let entry = PoolEntry::connect(
+                        self.endpoint.clone(),
+                        node.to_owned(),
+                        address.to_owned(),
+                    );
+                    pool.entry(node.to_owned())
+                        .insert_entry(entry)
+                        .get()
+                        .attempt
+                        .clone()
                 }
             }
         };
@@ -141,8 +166,11 @@ async fn evict_idle_connections(pool: Weak<Pool>) {
         tokio::time::sleep(EVICTION_INTERVAL).await;
         let Some(pool) = pool.upgrade() else { return };
         let mut pool = pool.lock();
-        let idle_timeout =
-            if pool.len() > MAX_IDLE_CONNECTIONS { SURPLUS_IDLE_TIMEOUT } else { IDLE_TIMEOUT };
+        let idle_timeout = if pool.len() > MAX_IDLE_CONNECTIONS {
+            SURPLUS_IDLE_TIMEOUT
+        } else {
+            IDLE_TIMEOUT
+        };
         pool.retain(|_, entry| entry.is_alive() && entry.last_use.elapsed() < idle_timeout);
     }
 }

@@ -13,8 +13,9 @@ use tokio::net::TcpStream;
 
 /// rustls reads 4 KiB at a time, which without a buffer costs a system call each.
 const READ_BUFFER_BYTES: usize = 64 << 10;
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(30))
+    .with_interval(Duration::from_secs(5));
 
 /// Totals of one process. Bytes include TLS, but not TCP and IP headers.
 #[derive(Debug, Default)]
@@ -43,17 +44,25 @@ impl Socket {
         #[cfg(target_os = "linux")]
         options.set_tcp_user_timeout(Some(peer_timeout))?;
         counters.open_connections.fetch_add(1, Ordering::Relaxed);
-        Ok(Socket { stream, read_buffer: BytesMut::new(), counters })
+        Ok(Socket {
+            stream,
+            read_buffer: BytesMut::new(),
+            counters,
+        })
     }
 
     pub(crate) fn is_loopback(&self) -> bool {
-        self.stream.peer_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback())
+        self.stream
+            .peer_addr()
+            .is_ok_and(|address| address.ip().to_canonical().is_loopback())
     }
 }
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        self.counters.open_connections.fetch_sub(1, Ordering::Relaxed);
+        self.counters
+            .open_connections
+            .fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -67,9 +76,15 @@ impl AsyncRead for Socket {
         if socket.read_buffer.is_empty() {
             ready!(socket.stream.poll_read_ready(context))?;
             let mut buffer = BytesMut::with_capacity(READ_BUFFER_BYTES);
-            let length =
-                ready!(tokio_util::io::poll_read_buf(Pin::new(&mut socket.stream), context, &mut buffer))?;
-            socket.counters.received_bytes.fetch_add(length as u64, Ordering::Relaxed);
+            let length = ready!(tokio_util::io::poll_read_buf(
+                Pin::new(&mut socket.stream),
+                context,
+                &mut buffer
+            ))?;
+            socket
+                .counters
+                .received_bytes
+                .fetch_add(length as u64, Ordering::Relaxed);
             socket.read_buffer = buffer;
         }
         let length = output.remaining().min(socket.read_buffer.len());
@@ -83,7 +98,11 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
@@ -93,7 +112,9 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let length = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
-        self.counters.sent_bytes.fetch_add(length as u64, Ordering::Relaxed);
+        self.counters
+            .sent_bytes
+            .fetch_add(length as u64, Ordering::Relaxed);
         Poll::Ready(Ok(length))
     }
 

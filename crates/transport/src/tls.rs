@@ -51,11 +51,20 @@ impl Session {
     fn new(stream: TlsStream<Socket>) -> Result<Session, TransportError> {
         let (_, state) = stream.get_ref();
         let certificate = state.peer_certificates().and_then(<[_]>::first);
-        let certificate = certificate.ok_or_else(|| TransportError::Unauthorized("no certificate".into()))?;
+        let certificate =
+            certificate.ok_or_else(|| TransportError::Unauthorized("no certificate".into()))?;
         let peer = Identity::from_certificate(certificate)?;
-        let is_agreed = |protocol: &Protocol| state.alpn_protocol() == Some(&protocol.get_alpn_name());
-        let protocol = Protocol::ALL.into_iter().find(is_agreed).ok_or(TransportError::Version)?;
-        Ok(Session { stream, peer, protocol })
+        let is_agreed =
+            |protocol: &Protocol| state.alpn_protocol() == Some(&protocol.get_alpn_name());
+        let protocol = Protocol::ALL
+            .into_iter()
+            .find(is_agreed)
+            .ok_or(TransportError::Version)?;
+        Ok(Session {
+            stream,
+            peer,
+            protocol,
+        })
     }
 }
 
@@ -79,12 +88,16 @@ impl Configs {
             reason = "aws-lc-rs takes 50 ms to start in each process; see journal/transport.md"
         )]
         let mut provider = rustls::crypto::ring::default_provider();
-        provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+        provider
+            .cipher_suites
+            .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
         // The provider's first choice is P-384, which makes a handshake several times slower.
         provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
         let provider = Arc::new(provider);
         let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from(credential.authority_certificate.clone()))?;
+        roots.add(CertificateDer::from(
+            credential.authority_certificate.clone(),
+        ))?;
         let roots = Arc::new(roots);
         let chain = vec![CertificateDer::from(credential.certificate.clone())];
         let key = PrivateKeyDer::Pkcs8(credential.private_key.clone().into());
@@ -99,12 +112,18 @@ impl Configs {
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build();
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier.map_err(|error| rustls::Error::General(error.to_string()))?)
+            .with_client_cert_verifier(
+                verifier.map_err(|error| rustls::Error::General(error.to_string()))?,
+            )
             .with_single_cert(chain, key)?;
         server.alpn_protocols = Protocol::ALL.map(Protocol::get_alpn_name).to_vec();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        Ok(Arc::new(Configs { credential, client: Arc::new(client), server: Arc::new(server) }))
+        Ok(Arc::new(Configs {
+            credential,
+            client: Arc::new(client),
+            server: Arc::new(server),
+        }))
     }
 }
 
@@ -113,7 +132,11 @@ impl Endpoint {
         get_credential: impl Fn() -> Arc<Credential> + Send + Sync + 'static,
     ) -> Result<Endpoint, TransportError> {
         let configs = Mutex::new(Configs::new(get_credential())?);
-        Ok(Endpoint { get_credential: Box::new(get_credential), counters: Arc::default(), configs })
+        Ok(Endpoint {
+            get_credential: Box::new(get_credential),
+            counters: Arc::default(),
+            configs,
+        })
     }
 
     /// The configs for the current credential, built again after a renewal.
@@ -133,15 +156,25 @@ impl Endpoint {
         address: &str,
         protocol: Protocol,
     ) -> Result<Session, TransportError> {
-        let stream = run_with_timeout("TCP connect", CONNECT_TIMEOUT, TcpStream::connect(address)).await?;
+        let stream =
+            run_with_timeout("TCP connect", CONNECT_TIMEOUT, TcpStream::connect(address)).await?;
         let socket = Socket::new(stream, OUTGOING_PEER_TIMEOUT, self.counters.clone())?;
-        let server_name = ServerName::try_from(NODE_DNS_NAME).expect("NODE_DNS_NAME is a valid DNS name");
+        let server_name =
+            ServerName::try_from(NODE_DNS_NAME).expect("NODE_DNS_NAME is a valid DNS name");
         let connector = TlsConnector::from(self.get_configs()?.client.clone());
-        let handshake = connector.with_alpn(vec![protocol.get_alpn_name()]).connect(server_name, socket);
-        let session =
-            Session::new(run_with_timeout("TLS handshake", HANDSHAKE_TIMEOUT, handshake).await?.into())?;
+        let handshake = connector
+            .with_alpn(vec![protocol.get_alpn_name()])
+            .connect(server_name, socket);
+        let session = Session::new(
+            run_with_timeout("TLS handshake", HANDSHAKE_TIMEOUT, handshake)
+                .await?
+                .into(),
+        )?;
         if session.peer.name != node {
-            return Err(TransportError::Unreachable(format!("{address} is {}, not {node:?}", session.peer)));
+            return Err(TransportError::Unreachable(format!(
+                "{address} is {}, not {node:?}",
+                session.peer
+            )));
         }
         Ok(session)
     }
@@ -149,7 +182,11 @@ impl Endpoint {
     pub(crate) async fn accept(&self, stream: TcpStream) -> Result<Session, TransportError> {
         let socket = Socket::new(stream, INCOMING_PEER_TIMEOUT, self.counters.clone())?;
         let handshake = TlsAcceptor::from(self.get_configs()?.server.clone()).accept(socket);
-        Session::new(run_with_timeout("TLS handshake", HANDSHAKE_TIMEOUT, handshake).await?.into())
+        Session::new(
+            run_with_timeout("TLS handshake", HANDSHAKE_TIMEOUT, handshake)
+                .await?
+                .into(),
+        )
     }
 }
 
@@ -161,7 +198,9 @@ pub(crate) async fn run_with_timeout<T, E: Into<TransportError>>(
 ) -> Result<T, TransportError> {
     match timeout(limit, future).await {
         Ok(result) => result.map_err(Into::into),
-        Err(_) => Err(TransportError::Unreachable(format!("{operation} timed out after {limit:?}"))),
+        Err(_) => Err(TransportError::Unreachable(format!(
+            "{operation} timed out after {limit:?}"
+        ))),
     }
 }
 

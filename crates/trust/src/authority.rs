@@ -7,8 +7,8 @@ use crate::signature::{Purpose, parse_private_key, sign_value};
 use crate::{Credential, Inventory, NODE_DNS_NAME, Revocations, Role, SignedInventory, TrustError};
 use pem::Pem;
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose, PKCS_ED25519,
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519,
 };
 use ring::signature::Ed25519KeyPair;
 use std::path::Path;
@@ -39,14 +39,24 @@ impl Authority {
     pub fn load(path: &Path) -> Result<Authority, TrustError> {
         parse_file(path, |text| {
             let mut blocks = PemBlocks::parse(text)?;
-            Authority::new(&blocks.take_block(PRIVATE_KEY_TAG)?, blocks.take_block(CERTIFICATE_TAG)?)
+            Authority::new(
+                &blocks.take_block(PRIVATE_KEY_TAG)?,
+                blocks.take_block(CERTIFICATE_TAG)?,
+            )
         })
     }
 
     fn new(private_key: &[u8], certificate: Vec<u8>) -> Result<Authority, TrustError> {
         let signing_key = parse_private_key(private_key)?;
-        let issuer = Issuer::new(build_authority_parameters(), KeyPair::try_from(private_key)?);
-        Ok(Authority { issuer, signing_key, certificate })
+        let issuer = Issuer::new(
+            build_authority_parameters(),
+            KeyPair::try_from(private_key)?,
+        );
+        Ok(Authority {
+            issuer,
+            signing_key,
+            certificate,
+        })
     }
 
     pub fn to_pem(&self) -> String {
@@ -56,7 +66,11 @@ impl Authority {
         ])
     }
 
-    pub fn sign_inventory(&self, inventory: Inventory, revocations: Revocations) -> SignedInventory {
+    pub fn sign_inventory(
+        &self,
+        inventory: Inventory,
+        revocations: Revocations,
+    ) -> SignedInventory {
         SignedInventory::sign(inventory, revocations, &self.signing_key)
     }
 
@@ -64,7 +78,12 @@ impl Authority {
     pub fn issue_node_credential(&self, name: &str, expiry: i64) -> Result<Credential, TrustError> {
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
         let certificate = self.issue_certificate(Role::Node, name, expiry, &key)?;
-        Credential::new(key.serialize_der(), certificate, self.certificate.clone(), None)
+        Credential::new(
+            key.serialize_der(),
+            certificate,
+            self.certificate.clone(),
+            None,
+        )
     }
 
     /// Issues a credential with a new key that can make connections and sign requests. `inventory_serial` is
@@ -77,10 +96,23 @@ impl Authority {
     ) -> Result<Credential, TrustError> {
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
         let certificate = self.issue_certificate(Role::User, name, expiry, &key)?;
-        let public_key = key.public_key_raw().try_into().expect("an Ed25519 public key has 32 bytes");
-        let grant = Grant { user: name, public_key, expiry, inventory_serial };
+        let public_key = key
+            .public_key_raw()
+            .try_into()
+            .expect("an Ed25519 public key has 32 bytes");
+        let grant = Grant {
+            user: name,
+            public_key,
+            expiry,
+            inventory_serial,
+        };
         let grant = sign_value(Purpose::Grant, &grant, &self.signing_key);
-        Credential::new(key.serialize_der(), certificate, self.certificate.clone(), Some(grant))
+        Credential::new(
+            key.serialize_der(),
+            certificate,
+            self.certificate.clone(),
+            Some(grant),
+        )
     }
 
     /// The certificate keeps the default start in 1975, so that a host whose clock is behind accepts it.
@@ -95,12 +127,21 @@ impl Authority {
         let mut parameters =
             CertificateParams::new(Vec::from_iter(is_node.then(|| NODE_DNS_NAME.to_owned())))?;
         parameters.distinguished_name = DistinguishedName::new();
-        parameters.distinguished_name.push(DnType::OrganizationalUnitName, role.as_str());
+        parameters
+            .distinguished_name
+            .push(DnType::OrganizationalUnitName, role.as_str());
         parameters.distinguished_name.push(DnType::CommonName, name);
-        parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
-        parameters.extended_key_usages.extend(is_node.then_some(ExtendedKeyUsagePurpose::ServerAuth));
-        let expiry_seconds = (expiry / 1_000_000).clamp(0, MAX_EXPIRY_SECONDS).unsigned_abs();
-        parameters.not_after = rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(expiry_seconds);
+        parameters
+            .extended_key_usages
+            .push(ExtendedKeyUsagePurpose::ClientAuth);
+        parameters
+            .extended_key_usages
+            .extend(is_node.then_some(ExtendedKeyUsagePurpose::ServerAuth));
+        let expiry_seconds = (expiry / 1_000_000)
+            .clamp(0, MAX_EXPIRY_SECONDS)
+            .unsigned_abs();
+        parameters.not_after =
+            rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(expiry_seconds);
         Ok(parameters.signed_by(key, &self.issuer)?.der().to_vec())
     }
 }
@@ -108,8 +149,13 @@ impl Authority {
 fn build_authority_parameters() -> CertificateParams {
     let mut parameters = CertificateParams::default();
     parameters.distinguished_name = DistinguishedName::new();
-    parameters.distinguished_name.push(DnType::CommonName, "insitu cluster authority");
+    parameters
+        .distinguished_name
+        .push(DnType::CommonName, "insitu cluster authority");
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::DigitalSignature];
+    parameters.key_usages = vec![
+        KeyUsagePurpose::KeyCertSign,
+        KeyUsagePurpose::DigitalSignature,
+    ];
     parameters
 }

@@ -45,14 +45,26 @@ impl Identity {
     pub fn from_certificate(der: &[u8]) -> Result<Identity, TrustError> {
         let certificate = parse_certificate(der)?;
         let subject = certificate.subject();
-        let unit = subject.iter_organizational_unit().find_map(|unit| unit.as_str().ok());
-        let role = [Role::Node, Role::User].into_iter().find(|role| Some(role.as_str()) == unit);
-        let name = subject.iter_common_name().find_map(|name| name.as_str().ok());
+        let unit = subject
+            .iter_organizational_unit()
+            .find_map(|unit| unit.as_str().ok());
+        let role = [Role::Node, Role::User]
+            .into_iter()
+            .find(|role| Some(role.as_str()) == unit);
+        let name = subject
+            .iter_common_name()
+            .find_map(|name| name.as_str().ok());
         let (Some(role), Some(name)) = (role, name) else {
-            return Err(TrustError(format!("the certificate of {subject} is neither a node's nor a user's")));
+            return Err(TrustError(format!(
+                "the certificate of {subject} is neither a node's nor a user's"
+            )));
         };
         let expiry = certificate.validity().not_after.timestamp() * 1_000_000;
-        Ok(Identity { role, name: name.to_owned(), expiry })
+        Ok(Identity {
+            role,
+            name: name.to_owned(),
+            expiry,
+        })
     }
 
     pub fn check_expiry(&self, now: i64) -> Result<(), TrustError> {
@@ -93,10 +105,20 @@ impl Credential {
     ) -> Result<Credential, TrustError> {
         let identity = Identity::from_certificate(&certificate)?;
         let authority_key = PublicKey::try_from(
-            parse_certificate(&authority_certificate)?.public_key().subject_public_key.as_ref(),
+            parse_certificate(&authority_certificate)?
+                .public_key()
+                .subject_public_key
+                .as_ref(),
         )
         .map_err(|_| TrustError("the authority's key is not an Ed25519 key".into()))?;
-        Ok(Credential { identity, private_key, certificate, authority_certificate, authority_key, grant })
+        Ok(Credential {
+            identity,
+            private_key,
+            certificate,
+            authority_certificate,
+            authority_key,
+            grant,
+        })
     }
 
     /// Reads the credential at `path`, which must have `expected_role`.
@@ -111,7 +133,9 @@ impl Credential {
             )?;
             if credential.identity.role != expected_role {
                 let (role, identity) = (expected_role.as_str(), &credential.identity);
-                return Err(TrustError(format!("expected a {role}'s credential, found that of {identity}")));
+                return Err(TrustError(format!(
+                    "expected a {role}'s credential, found that of {identity}"
+                )));
             }
             Ok(credential)
         })
@@ -135,20 +159,26 @@ fn parse_certificate(der: &[u8]) -> Result<X509Certificate<'_>, TrustError> {
 }
 
 pub(crate) fn encode_pem(blocks: &[Pem]) -> String {
-    pem::encode_many_config(blocks, pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF))
+    pem::encode_many_config(
+        blocks,
+        pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF),
+    )
 }
 
 pub(crate) struct PemBlocks(Vec<Pem>);
 
 impl PemBlocks {
     pub(crate) fn parse(text: &[u8]) -> Result<PemBlocks, TrustError> {
-        pem::parse_many(text).map(PemBlocks).map_err(|error| TrustError::with_cause("invalid PEM", error))
+        pem::parse_many(text)
+            .map(PemBlocks)
+            .map_err(|error| TrustError::with_cause("invalid PEM", error))
     }
 
     /// Removes the first block with `tag` and returns its content.
     pub(crate) fn take_block(&mut self, tag: &str) -> Result<Vec<u8>, TrustError> {
         let index = self.0.iter().position(|block| block.tag() == tag);
-        let index = index.ok_or_else(|| TrustError(format!("a PEM block \"BEGIN {tag}\" is missing")))?;
+        let index =
+            index.ok_or_else(|| TrustError(format!("a PEM block \"BEGIN {tag}\" is missing")))?;
         Ok(self.0.remove(index).into_contents())
     }
 }

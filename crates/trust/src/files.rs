@@ -22,10 +22,15 @@ pub fn write_atomically(
     is_durable: bool,
 ) -> Result<(), TrustError> {
     let write = || -> std::io::Result<()> {
-        let directory = path.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."));
+        let directory = path
+            .parent()
+            .filter(|parent| *parent != "")
+            .unwrap_or(Path::new("."));
         std::fs::create_dir_all(directory)?;
         let permissions = Permissions::from_mode(visibility as u32);
-        let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+        let mut file = tempfile::Builder::new()
+            .permissions(permissions)
+            .tempfile_in(directory)?;
         file.write_all(content)?;
         if is_durable {
             file.as_file().sync_all()?;
@@ -36,7 +41,8 @@ pub fn write_atomically(
         }
         Ok(())
     };
-    write().map_err(|error| TrustError::with_cause(format!("cannot write {}", path.display()), error))
+    write()
+        .map_err(|error| TrustError::with_cause(format!("cannot write {}", path.display()), error))
 }
 
 /// Reads `path` and parses its content. Both kinds of error name the path.
@@ -44,7 +50,8 @@ pub(crate) fn parse_file<T>(
     path: &Path,
     parse: impl FnOnce(&[u8]) -> Result<T, TrustError>,
 ) -> Result<T, TrustError> {
-    let content = std::fs::read(path)
-        .map_err(|error| TrustError::with_cause(format!("cannot read {}", path.display()), error))?;
+    let content = std::fs::read(path).map_err(|error| {
+        TrustError::with_cause(format!("cannot read {}", path.display()), error)
+    })?;
     parse(&content).map_err(|error| TrustError::with_cause(path.display(), error))
 }

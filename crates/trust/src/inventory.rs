@@ -59,14 +59,22 @@ impl SignedInventory {
         key: &Ed25519KeyPair,
     ) -> SignedInventory {
         let bytes = sign_value(Purpose::Inventory, &(&inventory, &revocations), key);
-        SignedInventory { inventory: Arc::new(inventory), revocations, bytes }
+        SignedInventory {
+            inventory: Arc::new(inventory),
+            revocations,
+            bytes,
+        }
     }
 
     /// Accepts `bytes` if the authority that issued `credential` signed them.
     pub fn parse(bytes: &[u8], credential: &Credential) -> Result<SignedInventory, TrustError> {
         verify_signature(Purpose::Inventory, bytes, &credential.authority_key)?;
         let (inventory, revocations) = decode_value(Purpose::Inventory, bytes)?;
-        Ok(SignedInventory { inventory, revocations, bytes: bytes.to_vec() })
+        Ok(SignedInventory {
+            inventory,
+            revocations,
+            bytes: bytes.to_vec(),
+        })
     }
 
     pub fn load(path: &Path, credential: &Credential) -> Result<SignedInventory, TrustError> {

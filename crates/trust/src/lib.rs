@@ -35,7 +35,11 @@ pub trait Verifier: Send + Sync {
     fn import_inventory(&self, signed_inventory: &[u8]) -> Result<(), TrustError>;
 
     /// Checks the user's credential, its revocation, the signature and the expiry.
-    fn verify_request(&self, signed_request: &[u8], now: i64) -> Result<VerifiedRequest, TrustError>;
+    fn verify_request(
+        &self,
+        signed_request: &[u8],
+        now: i64,
+    ) -> Result<VerifiedRequest, TrustError>;
 
     fn get_certificate_expiry(&self) -> i64;
 }
@@ -70,5 +74,6 @@ pub fn get_current_time() -> i64 {
 
 /// Formats `time` as RFC 3339 in whole seconds, for messages.
 pub fn format_time(time: i64) -> String {
-    jiff::Timestamp::from_microsecond(time).map_or_else(|_| time.to_string(), |time| format!("{time:.0}"))
+    jiff::Timestamp::from_microsecond(time)
+        .map_or_else(|_| time.to_string(), |time| format!("{time:.0}"))
 }

@@ -1,6 +1,8 @@
 //! Signed, expiring requests. Every agent checks them, so a node cannot start a query in a user's name.
 
-use crate::signature::{PublicKey, Purpose, decode_value, parse_private_key, sign_value, verify_signature};
+use crate::signature::{
+    PublicKey, Purpose, decode_value, parse_private_key, sign_value, verify_signature,
+};
 use crate::{Credential, Revocations, Signer, TrustError, VerifiedRequest, format_time};
 use ring::signature::Ed25519KeyPair;
 use serde::{Deserialize, Serialize};
@@ -35,7 +37,10 @@ impl UserSigner {
                 credential.identity
             ))
         })?;
-        Ok(UserSigner { key: parse_private_key(&credential.private_key)?, signed_grant })
+        Ok(UserSigner {
+            key: parse_private_key(&credential.private_key)?,
+            signed_grant,
+        })
     }
 }
 
@@ -43,7 +48,11 @@ impl Signer for UserSigner {
     fn sign_request(&self, payload: &[u8], expiry: i64) -> Vec<u8> {
         sign_value(
             Purpose::Request,
-            &Request { signed_grant: &self.signed_grant, expiry, payload },
+            &Request {
+                signed_grant: &self.signed_grant,
+                expiry,
+                payload,
+            },
             &self.key,
         )
     }
@@ -62,8 +71,13 @@ pub(crate) fn verify_request(
     verify_signature(Purpose::Request, signed_request, &grant.public_key)?;
 
     let user = grant.user;
-    if revocations.get(user).is_some_and(|&revocation_serial| grant.inventory_serial < revocation_serial) {
-        return Err(TrustError(format!("the credential of user {user:?} is revoked")));
+    if revocations
+        .get(user)
+        .is_some_and(|&revocation_serial| grant.inventory_serial < revocation_serial)
+    {
+        return Err(TrustError(format!(
+            "the credential of user {user:?} is revoked"
+        )));
     }
     if now > grant.expiry {
         return Err(TrustError(format!(
@@ -77,7 +91,11 @@ pub(crate) fn verify_request(
             "the request of user {user:?} expired at {expiry}, and the agent's clock reads {now}"
         )));
     }
-    Ok(VerifiedRequest { user: user.to_owned(), expiry: request.expiry, payload: request.payload.to_vec() })
+    Ok(VerifiedRequest {
+        user: user.to_owned(),
+        expiry: request.expiry,
+        payload: request.payload.to_vec(),
+    })
 }
 
 #[cfg(test)]
@@ -85,7 +103,10 @@ mod tests {
     use super::*;
     use crate::Authority;
 
-    fn verify(signed_request: &[u8], credential: &Credential) -> Result<VerifiedRequest, TrustError> {
+    fn verify(
+        signed_request: &[u8],
+        credential: &Credential,
+    ) -> Result<VerifiedRequest, TrustError> {
         verify_request(signed_request, &Revocations::new(), 0, |grant| {
             verify_signature(Purpose::Grant, grant, &credential.authority_key)
         })
@@ -95,12 +116,17 @@ mod tests {
     fn node_key_cannot_sign_with_a_grant_that_it_has_seen() {
         let authority = Authority::generate().unwrap();
         let node = authority.issue_node_credential("a", i64::MAX).unwrap();
-        let user = authority.issue_user_credential("alice", i64::MAX, 1).unwrap();
+        let user = authority
+            .issue_user_credential("alice", i64::MAX, 1)
+            .unwrap();
         let signer = UserSigner {
             key: parse_private_key(&node.private_key).unwrap(),
             signed_grant: user.grant.unwrap(),
         };
         let error = verify(&signer.sign_request(b"query", 10), &node).unwrap_err();
-        assert!(error.0.contains("invalid request: the signature is wrong"), "{error}");
+        assert!(
+            error.0.contains("invalid request: the signature is wrong"),
+            "{error}"
+        );
     }
 }

@@ -36,7 +36,11 @@ impl Purpose {
     }
 }
 
-pub(crate) fn sign_value(purpose: Purpose, value: &impl Serialize, key: &Ed25519KeyPair) -> Vec<u8> {
+pub(crate) fn sign_value(
+    purpose: Purpose,
+    value: &impl Serialize,
+    key: &Ed25519KeyPair,
+) -> Vec<u8> {
     let mut signed = vec![FORMAT_VERSION];
     postcard::to_extend(value, &mut signed).expect("writing to a Vec cannot fail");
     let signature = key.sign(&purpose.build_message(&signed));
@@ -44,13 +48,23 @@ pub(crate) fn sign_value(purpose: Purpose, value: &impl Serialize, key: &Ed25519
     signed
 }
 
-pub(crate) fn verify_signature(purpose: Purpose, signed: &[u8], key: &PublicKey) -> Result<(), TrustError> {
+pub(crate) fn verify_signature(
+    purpose: Purpose,
+    signed: &[u8],
+    key: &PublicKey,
+) -> Result<(), TrustError> {
     let (body, signature) = split_signature(purpose, signed)?;
-    let (message, signature) = (purpose.build_message(body), Signature::from_bytes(signature));
+    let (message, signature) = (
+        purpose.build_message(body),
+        Signature::from_bytes(signature),
+    );
     // Every agent verifies every query before it starts, and ring takes twice as long.
-    VerifyingKey::from_bytes(key).and_then(|key| key.verify(&message, &signature)).map_err(|_| {
-        purpose.build_error("the signature is wrong: it was altered, or is from another cluster")
-    })
+    VerifyingKey::from_bytes(key)
+        .and_then(|key| key.verify(&message, &signature))
+        .map_err(|_| {
+            purpose
+                .build_error("the signature is wrong: it was altered, or is from another cluster")
+        })
 }
 
 /// Decodes the value without checking its signature.
@@ -66,8 +80,13 @@ pub(crate) fn decode_value<'a, T: Deserialize<'a>>(
     }
 }
 
-fn split_signature(purpose: Purpose, signed: &[u8]) -> Result<(&[u8], &[u8; SIGNATURE_BYTES]), TrustError> {
-    signed.split_last_chunk().ok_or_else(|| purpose.build_error("it is shorter than a signature"))
+fn split_signature(
+    purpose: Purpose,
+    signed: &[u8],
+) -> Result<(&[u8], &[u8; SIGNATURE_BYTES]), TrustError> {
+    signed
+        .split_last_chunk()
+        .ok_or_else(|| purpose.build_error("it is shorter than a signature"))
 }
 
 pub(crate) fn parse_private_key(pkcs8: &[u8]) -> Result<Ed25519KeyPair, TrustError> {

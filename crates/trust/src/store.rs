@@ -41,8 +41,15 @@ struct Membership {
 
 impl Membership {
     fn new(signed: SignedInventory) -> Arc<Membership> {
-        let retired = signed.inventory.nodes.iter().filter(|node| node.retired.is_some());
-        Arc::new(Membership { retired_nodes: retired.map(|node| node.name.clone()).collect(), signed })
+        let retired = signed
+            .inventory
+            .nodes
+            .iter()
+            .filter(|node| node.retired.is_some());
+        Arc::new(Membership {
+            retired_nodes: retired.map(|node| node.name.clone()).collect(),
+            signed,
+        })
     }
 }
 
@@ -75,8 +82,9 @@ impl TrustStore {
     pub fn authorize_peer(&self, peer: &Identity, now: i64) -> Result<(), TrustError> {
         peer.check_expiry(now)?;
         let (credential, membership) = (self.get_credential(), self.membership.read());
-        let is_retired =
-            |end: &&Identity| end.role == Role::Node && membership.retired_nodes.contains(&end.name);
+        let is_retired = |end: &&Identity| {
+            end.role == Role::Node && membership.retired_nodes.contains(&end.name)
+        };
         match [peer, &credential.identity].into_iter().find(is_retired) {
             Some(node) => Err(TrustError(format!("{node} is retired"))),
             None => Ok(()),
@@ -85,7 +93,10 @@ impl TrustStore {
 
     /// Reads the credential file, and returns whether it was renewed. On an error the old credential stays.
     pub fn reload_credential(&self) -> Result<bool, TrustError> {
-        let (old, new) = (self.get_credential(), Credential::load(&self.paths.credential, Role::Node)?);
+        let (old, new) = (
+            self.get_credential(),
+            Credential::load(&self.paths.credential, Role::Node)?,
+        );
         if new.identity.name != old.identity.name || new.authority_key != old.authority_key {
             let path = self.paths.credential.display();
             return Err(TrustError(format!(
@@ -102,7 +113,8 @@ impl TrustStore {
     /// Adopts the installed inventory if its file was replaced with a newer one.
     pub fn reload_inventory(&self) -> Result<(), TrustError> {
         let metadata = self.paths.installed_inventory.metadata().ok();
-        let version = metadata.map(|metadata| (metadata.ino(), metadata.ctime(), metadata.ctime_nsec()));
+        let version =
+            metadata.map(|metadata| (metadata.ino(), metadata.ctime(), metadata.ctime_nsec()));
         if std::mem::replace(&mut *self.installed_version.lock(), version) != version {
             self.adopt_inventory(SignedInventory::load(
                 &self.paths.installed_inventory,
@@ -132,7 +144,10 @@ impl TrustStore {
     fn adopt_inventory(&self, signed: SignedInventory) {
         let mut membership = self.membership.write();
         if signed.inventory.serial > membership.signed.inventory.serial {
-            tracing::info!(serial = signed.inventory.serial, "adopted a newer inventory");
+            tracing::info!(
+                serial = signed.inventory.serial,
+                "adopted a newer inventory"
+            );
             *membership = Membership::new(signed);
         }
     }
@@ -141,7 +156,11 @@ impl TrustStore {
         if self.verified_grants.lock().contains(signed_grant) {
             return Ok(());
         }
-        verify_signature(Purpose::Grant, signed_grant, &self.get_credential().authority_key)?;
+        verify_signature(
+            Purpose::Grant,
+            signed_grant,
+            &self.get_credential().authority_key,
+        )?;
         let mut verified_grants = self.verified_grants.lock();
         if verified_grants.len() == MAX_CACHED_GRANTS {
             verified_grants.clear();
@@ -161,15 +180,25 @@ impl Verifier for TrustStore {
     }
 
     fn import_inventory(&self, signed_inventory: &[u8]) -> Result<(), TrustError> {
-        self.adopt_inventory(SignedInventory::parse(signed_inventory, &self.get_credential())?);
+        self.adopt_inventory(SignedInventory::parse(
+            signed_inventory,
+            &self.get_credential(),
+        )?);
         Ok(())
     }
 
-    fn verify_request(&self, signed_request: &[u8], now: i64) -> Result<VerifiedRequest, TrustError> {
+    fn verify_request(
+        &self,
+        signed_request: &[u8],
+        now: i64,
+    ) -> Result<VerifiedRequest, TrustError> {
         let membership = self.membership.read().clone();
-        request::verify_request(signed_request, &membership.signed.revocations, now, |grant| {
-            self.verify_grant(grant)
-        })
+        request::verify_request(
+            signed_request,
+            &membership.signed.revocations,
+            now,
+            |grant| self.verify_grant(grant),
+        )
     }
 
     fn get_certificate_expiry(&self) -> i64 {

@@ -14,8 +14,15 @@ struct Fixture {
 }
 
 fn build_inventory(serial: u64) -> Inventory {
-    let nodes = ["a", "b"].map(|name| Node { name: name.into(), ..Node::default() });
-    Inventory { serial, fingerprint_seed: 7, nodes: nodes.into() }
+    let nodes = ["a", "b"].map(|name| Node {
+        name: name.into(),
+        ..Node::default()
+    });
+    Inventory {
+        serial,
+        fingerprint_seed: 7,
+        nodes: nodes.into(),
+    }
 }
 
 fn write_file(path: &std::path::Path, content: impl AsRef<[u8]>) {
@@ -30,17 +37,34 @@ impl Fixture {
             installed_inventory: directory.path().join("installed"),
             adopted_inventory: directory.path().join("adopted"),
         };
-        write_file(&paths.credential, authority.issue_node_credential("a", NOW + HOUR).unwrap().to_pem());
+        write_file(
+            &paths.credential,
+            authority
+                .issue_node_credential("a", NOW + HOUR)
+                .unwrap()
+                .to_pem(),
+        );
         write_file(
             &paths.installed_inventory,
-            authority.sign_inventory(build_inventory(1), Revocations::new()).as_bytes(),
+            authority
+                .sign_inventory(build_inventory(1), Revocations::new())
+                .as_bytes(),
         );
-        Fixture { store: TrustStore::open(paths.clone()).unwrap(), authority, paths, _directory: directory }
+        Fixture {
+            store: TrustStore::open(paths.clone()).unwrap(),
+            authority,
+            paths,
+            _directory: directory,
+        }
     }
 
     fn import(&self, inventory: Inventory, revocations: Revocations) {
         self.store
-            .import_inventory(self.authority.sign_inventory(inventory, revocations).as_bytes())
+            .import_inventory(
+                self.authority
+                    .sign_inventory(inventory, revocations)
+                    .as_bytes(),
+            )
             .unwrap();
     }
 
@@ -52,8 +76,12 @@ impl Fixture {
 }
 
 fn sign_request(authority: &Authority, inventory_serial: u64, expiry: i64) -> Vec<u8> {
-    let credential = authority.issue_user_credential("alice", NOW + HOUR, inventory_serial).unwrap();
-    UserSigner::new(&credential).unwrap().sign_request(b"query", expiry)
+    let credential = authority
+        .issue_user_credential("alice", NOW + HOUR, inventory_serial)
+        .unwrap();
+    UserSigner::new(&credential)
+        .unwrap()
+        .sign_request(b"query", expiry)
 }
 
 #[test]
@@ -61,8 +89,15 @@ fn signed_request_is_small_and_names_its_user() {
     let fixture = Fixture::new();
     let request = sign_request(&fixture.authority, 1, NOW);
     let verified = fixture.store.verify_request(&request, NOW).unwrap();
-    assert_eq!((verified.user.as_str(), &verified.payload[..]), ("alice", &b"query"[..]));
-    assert!(request.len() - verified.payload.len() < 200, "{} bytes", request.len());
+    assert_eq!(
+        (verified.user.as_str(), &verified.payload[..]),
+        ("alice", &b"query"[..])
+    );
+    assert!(
+        request.len() - verified.payload.len() < 200,
+        "{} bytes",
+        request.len()
+    );
 }
 
 #[test]
@@ -87,8 +122,16 @@ fn expired_and_foreign_requests_are_refused() {
         "request of user \"alice\" expired",
     );
     let endless_request = sign_request(&fixture.authority, 1, i64::MAX);
-    fixture.assert_refused(&endless_request, NOW + 2 * HOUR, "credential of user \"alice\" expired");
-    fixture.assert_refused(&sign_request(&Authority::generate().unwrap(), 1, NOW), NOW, "invalid user grant");
+    fixture.assert_refused(
+        &endless_request,
+        NOW + 2 * HOUR,
+        "credential of user \"alice\" expired",
+    );
+    fixture.assert_refused(
+        &sign_request(&Authority::generate().unwrap(), 1, NOW),
+        NOW,
+        "invalid user grant",
+    );
 }
 
 #[test]
@@ -98,7 +141,10 @@ fn revocation_applies_to_cached_grants_but_not_to_later_credentials() {
     fixture.store.verify_request(&request, NOW).unwrap();
     fixture.import(build_inventory(2), Revocations::from([("alice".into(), 2)]));
     fixture.assert_refused(&request, NOW, "revoked");
-    fixture.store.verify_request(&sign_request(&fixture.authority, 2, NOW), NOW).unwrap();
+    fixture
+        .store
+        .verify_request(&sign_request(&fixture.authority, 2, NOW), NOW)
+        .unwrap();
 }
 
 #[test]
@@ -106,15 +152,30 @@ fn highest_valid_serial_wins_and_survives_a_restart() {
     let fixture = Fixture::new();
     fixture.import(build_inventory(3), Revocations::new());
     fixture.import(build_inventory(2), Revocations::new());
-    let foreign = Authority::generate().unwrap().sign_inventory(build_inventory(9), Revocations::new());
+    let foreign = Authority::generate()
+        .unwrap()
+        .sign_inventory(build_inventory(9), Revocations::new());
     assert!(fixture.store.import_inventory(foreign.as_bytes()).is_err());
     fixture.store.store_inventory().unwrap();
-    assert_eq!(*TrustStore::open(fixture.paths.clone()).unwrap().get_inventory(), build_inventory(3));
+    assert_eq!(
+        *TrustStore::open(fixture.paths.clone())
+            .unwrap()
+            .get_inventory(),
+        build_inventory(3)
+    );
 
     write_file(&fixture.paths.adopted_inventory, "damaged");
-    assert_eq!(TrustStore::open(fixture.paths.clone()).unwrap().get_inventory().serial, 1);
+    assert_eq!(
+        TrustStore::open(fixture.paths.clone())
+            .unwrap()
+            .get_inventory()
+            .serial,
+        1
+    );
 
-    let installed = fixture.authority.sign_inventory(build_inventory(4), Revocations::new());
+    let installed = fixture
+        .authority
+        .sign_inventory(build_inventory(4), Revocations::new());
     write_file(&fixture.paths.installed_inventory, installed.as_bytes());
     fixture.store.reload_inventory().unwrap();
     assert_eq!(fixture.store.get_inventory().serial, 4);
@@ -127,7 +188,17 @@ fn retired_and_expired_peers_are_refused_and_unlisted_ones_accepted() {
     inventory.nodes[1].retired = Some(NOW);
     fixture.import(inventory, Revocations::new());
     let is_accepted = |role, name: &str, expiry| {
-        fixture.store.authorize_peer(&Identity { role, name: name.into(), expiry }, NOW).is_ok()
+        fixture
+            .store
+            .authorize_peer(
+                &Identity {
+                    role,
+                    name: name.into(),
+                    expiry,
+                },
+                NOW,
+            )
+            .is_ok()
     };
     assert!(!is_accepted(Role::Node, "b", NOW));
     assert!(is_accepted(Role::User, "b", NOW));
@@ -141,9 +212,21 @@ fn reload_takes_a_renewed_credential_and_keeps_the_old_one_otherwise() {
     assert!(!fixture.store.reload_credential().unwrap());
     let unusable_files = [
         "truncated".to_owned(),
-        fixture.authority.issue_node_credential("b", NOW).unwrap().to_pem(),
-        fixture.authority.issue_user_credential("a", NOW, 1).unwrap().to_pem(),
-        Authority::generate().unwrap().issue_node_credential("a", NOW).unwrap().to_pem(),
+        fixture
+            .authority
+            .issue_node_credential("b", NOW)
+            .unwrap()
+            .to_pem(),
+        fixture
+            .authority
+            .issue_user_credential("a", NOW, 1)
+            .unwrap()
+            .to_pem(),
+        Authority::generate()
+            .unwrap()
+            .issue_node_credential("a", NOW)
+            .unwrap()
+            .to_pem(),
     ];
     for content in unusable_files {
         write_file(&fixture.paths.credential, content);
@@ -152,7 +235,11 @@ fn reload_takes_a_renewed_credential_and_keeps_the_old_one_otherwise() {
     }
     write_file(
         &fixture.paths.credential,
-        fixture.authority.issue_node_credential("a", NOW + 9 * HOUR).unwrap().to_pem(),
+        fixture
+            .authority
+            .issue_node_credential("a", NOW + 9 * HOUR)
+            .unwrap()
+            .to_pem(),
     );
     assert!(fixture.store.reload_credential().unwrap());
     assert_eq!(fixture.store.get_certificate_expiry(), NOW + 9 * HOUR);

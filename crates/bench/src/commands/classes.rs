@@ -35,8 +35,11 @@ fn list_classes(dataset: &Dataset) -> Vec<(&'static str, Query)> {
     let search = |filter: &str| Query::search(filter, window());
     let traces = |pattern: &str| Query::traces(pattern, window());
     let (trace_id, order) = dataset.choose_keys();
-    let grouping =
-        Grouping { by: vec!["route".into()], value: Some("duration_ms".into()), ..Grouping::default() };
+    let grouping = Grouping {
+        by: vec!["route".into()],
+        value: Some("duration_ms".into()),
+        ..Grouping::default()
+    };
     vec![
         ("everything", search("*")),
         ("word", search("timeout")),
@@ -50,18 +53,42 @@ fn list_classes(dataset: &Dataset) -> Vec<(&'static str, Query)> {
         ("field", search("service:payment level:error")),
         ("rare-field", search("tenant:t-777")),
         ("range", search("duration_ms>6000")),
-        ("negation", search("service:checkout status:* not status:200")),
+        (
+            "negation",
+            search("service:checkout status:* not status:200"),
+        ),
         ("export", search("level:error").with_limit(None)),
-        ("stats", Query { grouping, ..Query::new(Operation::Stats { filter: "*".into() }, window()) }),
+        (
+            "stats",
+            Query {
+                grouping,
+                ..Query::new(Operation::Stats { filter: "*".into() }, window())
+            },
+        ),
         ("trace", Query::trace(&trace_id, window())),
         ("step", traces("{service:payment retrying}")),
         ("broad-step", traces("{service:gateway status:200}")),
         ("times", traces("{service:payment retrying} times 3")),
-        ("then", traces("{service:inventory status:200} then {service:checkout level:error}")),
-        ("within", traces("{service:inventory status:200} then {service:gateway status:200} within 50ms")),
-        ("and", traces("{service:payment level:error} and {service:checkout tenant:t-2}")),
-        ("and-not", traces("{service:payment level:error} and not {service:payment retrying}")),
-        ("or", traces("{service:payment level:error} or {service:checkout level:error}")),
+        (
+            "then",
+            traces("{service:inventory status:200} then {service:checkout level:error}"),
+        ),
+        (
+            "within",
+            traces("{service:inventory status:200} then {service:gateway status:200} within 50ms"),
+        ),
+        (
+            "and",
+            traces("{service:payment level:error} and {service:checkout tenant:t-2}"),
+        ),
+        (
+            "and-not",
+            traces("{service:payment level:error} and not {service:payment retrying}"),
+        ),
+        (
+            "or",
+            traces("{service:payment level:error} or {service:checkout level:error}"),
+        ),
         ("flagship", traces(FLAGSHIP_PATTERN)),
     ]
 }
@@ -75,12 +102,19 @@ struct Measurement {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let layout = if arguments.gzip { Layout::compressed() } else { Layout::default() };
+    let layout = if arguments.gzip {
+        Layout::compressed()
+    } else {
+        Layout::default()
+    };
     let mut small_options = arguments.testbed.dataset.clone();
     small_options.history = Some(small_options.choose_history()? / SIZE_RATIO);
     let large_dataset = arguments.testbed.dataset.prepare_dataset(&layout)?;
-    let small_dataset =
-        small_options.logs.is_none().then(|| small_options.prepare_dataset(&layout)).transpose()?;
+    let small_dataset = small_options
+        .logs
+        .is_none()
+        .then(|| small_options.prepare_dataset(&layout))
+        .transpose()?;
     // The generator and the reference evaluator keep every core, since their thread pool exists already.
     rayon::current_num_threads();
     system::restrict_cores(arguments.testbed.cores)?;
@@ -100,7 +134,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             "| {name} | {} | {} | {} | {:.0} | {} | {:.0} |",
             measurement.count,
             measurement.latencies,
-            small_medians.next().map_or("-".to_owned(), |median| format!("{median:.1}")),
+            small_medians
+                .next()
+                .map_or("-".to_owned(), |median| format!("{median:.1}")),
             to_milliseconds(measurement.cpu_time),
             format_bytes(measurement.log_bytes_read as f64),
             to_milliseconds(measurement.cli_time)
@@ -115,10 +151,15 @@ fn measure_classes(
 ) -> Result<()> {
     let testbed = arguments.testbed.start_testbed(dataset)?;
     let index_description = testbed.describe_index(dataset)?;
-    let reference = (!arguments.no_reference).then(|| Reference::open(&dataset.log_directory)).transpose()?;
+    let reference = (!arguments.no_reference)
+        .then(|| Reference::open(&dataset.log_directory))
+        .transpose()?;
     for (name, query) in list_classes(dataset) {
         if arguments.only.is_empty() || arguments.only.iter().any(|selected| selected == name) {
-            report(name, measure_class(&testbed, reference.as_ref(), &query, arguments.repeats)?);
+            report(
+                name,
+                measure_class(&testbed, reference.as_ref(), &query, arguments.repeats)?,
+            );
         }
     }
     println!(
@@ -138,8 +179,9 @@ fn measure_class(
     let expected = Observation::from_answer(&answer, Duration::ZERO);
     let cpu_time_before = testbed.get_cpu_time()?;
     let repeat = |interface| testbed.repeat_query(query, interface, &expected);
-    let observations =
-        (0..repeat_count).map(|_| repeat(Interface::OpenConnection)).collect::<Result<Vec<_>>>()?;
+    let observations = (0..repeat_count)
+        .map(|_| repeat(Interface::OpenConnection))
+        .collect::<Result<Vec<_>>>()?;
     let cpu_time = (testbed.get_cpu_time()? - cpu_time_before) / repeat_count;
     let cli_time = repeat(Interface::CommandLine)?.elapsed;
     if let Some(reference) = reference {

@@ -40,27 +40,56 @@ pub struct Arguments {
 pub fn run(mut arguments: Arguments) -> Result<()> {
     arguments.testbed.dataset.logs = None;
     let fleet = Fleet::new(arguments.testbed.dataset.fleet.clone())?;
-    let stream = fleet.streams.iter().find(|stream| stream.service == arguments.service);
-    let node = stream.with_context(|| format!("the fleet has no service {:?}", arguments.service))?.node;
+    let stream = fleet
+        .streams
+        .iter()
+        .find(|stream| stream.service == arguments.service);
+    let node = stream
+        .with_context(|| format!("the fleet has no service {:?}", arguments.service))?
+        .node;
     let nodes = Some(node..node + 1);
-    let compressed = arguments
-        .testbed
-        .dataset
-        .prepare_dataset(&Layout { nodes: nodes.clone(), ..Layout::compressed() })?;
+    let compressed = arguments.testbed.dataset.prepare_dataset(&Layout {
+        nodes: nodes.clone(),
+        ..Layout::compressed()
+    })?;
     // Without rotation, no compression competes with the agent.
-    let rotation = Rotation { interval_seconds: u32::MAX, ..Rotation::default() };
-    let plain =
-        arguments.testbed.dataset.prepare_dataset(&Layout { until: get_current_time(), rotation, nodes })?;
+    let rotation = Rotation {
+        interval_seconds: u32::MAX,
+        ..Rotation::default()
+    };
+    let plain = arguments.testbed.dataset.prepare_dataset(&Layout {
+        until: get_current_time(),
+        rotation,
+        nodes,
+    })?;
     system::restrict_cores(arguments.testbed.cores)?;
 
-    println!("gzip: {}", arguments.testbed.start_testbed(&compressed)?.describe_index(&compressed)?);
+    println!(
+        "gzip: {}",
+        arguments
+            .testbed
+            .start_testbed(&compressed)?
+            .describe_index(&compressed)?
+    );
     let mut testbed = arguments.testbed.start_testbed(&plain)?;
     println!("plain: {}", testbed.describe_index(&plain)?);
-    let writer =
-        LogWriter { fleet: &fleet, directory: &plain.log_directory, nodes: node..node + 1, rotation };
-    report_live_indexing(&testbed, &writer, Duration::from_micros(arguments.live_duration as u64))?;
+    let writer = LogWriter {
+        fleet: &fleet,
+        directory: &plain.log_directory,
+        nodes: node..node + 1,
+        rotation,
+    };
+    report_live_indexing(
+        &testbed,
+        &writer,
+        Duration::from_micros(arguments.live_duration as u64),
+    )?;
     let name = &fleet.nodes[node].name;
-    report_overload(&mut testbed, name, &plain.log_directory.join(name).join("probe.log"))
+    report_overload(
+        &mut testbed,
+        name,
+        &plain.log_directory.join(name).join("probe.log"),
+    )
 }
 
 fn report_live_indexing(testbed: &Testbed, writer: &LogWriter, duration: Duration) -> Result<()> {
@@ -91,14 +120,18 @@ fn report_live_indexing(testbed: &Testbed, writer: &LogWriter, duration: Duratio
 /// Alternates between an overloaded agent and none, and times a log writer on the same cores.
 fn report_overload(testbed: &mut Testbed, node: &str, probe_path: &Path) -> Result<()> {
     let mut probe = File::options().create(true).append(true).open(probe_path)?;
-    let (mut loaded_times, mut unloaded_times, mut restart_times) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut loaded_times, mut unloaded_times, mut restart_times) =
+        (Vec::new(), Vec::new(), Vec::new());
     let mut status_counts = BTreeMap::new();
     let mut peak_memory = 0;
     let queries = prepare_overload_queries(testbed)?;
     for _ in 0..OVERLOAD_ROUND_COUNT {
         std::thread::scope(|scope| -> Result<()> {
             let writing = scope.spawn(|| time_writes(&mut probe));
-            for status in testbed.runtime.block_on(overload_agent(testbed, &queries))? {
+            for status in testbed
+                .runtime
+                .block_on(overload_agent(testbed, &queries))?
+            {
                 *status_counts.entry(status).or_insert(0) += 1;
             }
             loaded_times.extend(writing.join().expect("the writer does not panic")?);
@@ -122,8 +155,14 @@ fn report_overload(testbed: &mut Testbed, node: &str, probe_path: &Path) -> Resu
             times.get_max()
         );
     }
-    println!("p99 ratio {:.2}", loaded.get_percentile(99) / unloaded.get_percentile(99));
-    println!("restart to first answer: {} ms", Sample::from_iter(restart_times));
+    println!(
+        "p99 ratio {:.2}",
+        loaded.get_percentile(99) / unloaded.get_percentile(99)
+    );
+    println!(
+        "restart to first answer: {} ms",
+        Sample::from_iter(restart_times)
+    );
     Ok(())
 }
 
@@ -137,24 +176,37 @@ fn prepare_overload_queries(testbed: &Testbed) -> Result<Vec<(Query, Observation
     ];
     queries
         .iter()
-        .map(|query| Ok((query.clone(), testbed.run_query(query, Interface::OpenConnection)?)))
+        .map(|query| {
+            Ok((
+                query.clone(),
+                testbed.run_query(query, Interface::OpenConnection)?,
+            ))
+        })
         .collect()
 }
 
 /// Each client repeats one of `queries` for one round. Returns the answers' statuses.
-async fn overload_agent(testbed: &Testbed<'_>, queries: &[(Query, Observation)]) -> Result<Vec<Status>> {
+async fn overload_agent(
+    testbed: &Testbed<'_>,
+    queries: &[(Query, Observation)],
+) -> Result<Vec<Status>> {
     let deadline = Instant::now() + OVERLOAD_ROUND_DURATION;
     let mut clients = JoinSet::new();
     for (query, expected) in queries.iter().cycle().take(OVERLOAD_CLIENT_COUNT) {
-        let (connection, query, expected) = (testbed.connection.clone(), query.clone(), expected.clone());
+        let (connection, query, expected) =
+            (testbed.connection.clone(), query.clone(), expected.clone());
         clients.spawn(async move {
             let mut statuses = Vec::new();
-            while let Ok(result) =
-                tokio::time::timeout_at(deadline.into(), connection.run_query(&query, Instant::now())).await
+            while let Ok(result) = tokio::time::timeout_at(
+                deadline.into(),
+                connection.run_query(&query, Instant::now()),
+            )
+            .await
             {
                 let observation = result?;
                 ensure!(
-                    observation.status != Status::Complete || observation.has_same_results(&expected),
+                    observation.status != Status::Complete
+                        || observation.has_same_results(&expected),
                     "{query} gave other results under overload"
                 );
                 statuses.push(observation.status);
@@ -163,7 +215,12 @@ async fn overload_agent(testbed: &Testbed<'_>, queries: &[(Query, Observation)])
             Ok(statuses)
         });
     }
-    Ok(clients.join_all().await.into_iter().collect::<Result<Vec<_>>>()?.concat())
+    Ok(clients
+        .join_all()
+        .await
+        .into_iter()
+        .collect::<Result<Vec<_>>>()?
+        .concat())
 }
 
 /// Appends one line per `write` call for one round, and returns each call's time in microseconds.
@@ -171,8 +228,11 @@ fn time_writes(file: &mut File) -> Result<Vec<f64>> {
     let start = Instant::now();
     let mut times = Vec::new();
     while start.elapsed() < OVERLOAD_ROUND_DURATION {
-        let line =
-            format!("time={:.6} level=info msg=\"probe {:0215}\"\n", jiff::Timestamp::now(), times.len());
+        let line = format!(
+            "time={:.6} level=info msg=\"probe {:0215}\"\n",
+            jiff::Timestamp::now(),
+            times.len()
+        );
         let write_start = Instant::now();
         file.write_all(line.as_bytes())?;
         times.push(write_start.elapsed().as_secs_f64() * 1e6);

@@ -62,6 +62,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 .then(|| format!("{}us", node.clock_offset)),
         }
     });
-    print!("{}", toml::to_string(&InventoryFile { node: tables.collect() })?);
+    print!(
+        "{}",
+        toml::to_string(&InventoryFile {
+            node: tables.collect()
+        })?
+    );
     Ok(())
 }

@@ -22,7 +22,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let dataset = arguments.testbed.dataset.prepare_dataset(&Layout::default())?;
+    let dataset = arguments
+        .testbed
+        .dataset
+        .prepare_dataset(&Layout::default())?;
     let core_count = system::restrict_cores(arguments.testbed.cores)?;
     let testbed = arguments.testbed.start_testbed(&dataset)?;
     // Each window ends 1 ms earlier than the last one, so no two queries are equal.
@@ -30,9 +33,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let queries: Vec<ModelQuery> = (0..=i64::from(arguments.queries))
         .map(|index| ModelQuery::flagship(history.start..history.end - index * MILLISECOND))
         .collect();
-    println!("{}\n{} nodes on {core_count} cores", queries[0].query, dataset.model.fleet.nodes.len());
+    println!(
+        "{}\n{} nodes on {core_count} cores",
+        queries[0].query,
+        dataset.model.fleet.nodes.len()
+    );
 
-    let latencies = collect_latencies(&measure_queries(&testbed, &queries, Interface::CommandLine)?);
+    let latencies = collect_latencies(&measure_queries(
+        &testbed,
+        &queries,
+        Interface::CommandLine,
+    )?);
     println!("CLI wall time: {}", latencies.format_latencies());
     if !arguments.cli_only {
         report_open_connection(&testbed, &queries)?;
@@ -46,10 +57,15 @@ fn measure_queries(
     queries: &[ModelQuery],
     interface: Interface,
 ) -> Result<Vec<Observation>> {
-    let mut observations =
-        queries.iter().map(|query| testbed.run_query(&query.query, interface)).collect::<Result<Vec<_>>>()?;
+    let mut observations = queries
+        .iter()
+        .map(|query| testbed.run_query(&query.query, interface))
+        .collect::<Result<Vec<_>>>()?;
     for (query, observation) in queries.iter().zip(&observations) {
-        testbed.model.check(query, observation).with_context(|| query.query.to_string())?;
+        testbed
+            .model
+            .check(query, observation)
+            .with_context(|| query.query.to_string())?;
     }
     Ok(observations.split_off(1))
 }
@@ -58,8 +74,15 @@ fn report_open_connection(testbed: &Testbed, queries: &[ModelQuery]) -> Result<(
     let cpu_time_before = testbed.get_cpu_time()?;
     let observations = measure_queries(testbed, queries, Interface::OpenConnection)?;
     let cpu_time = (testbed.get_cpu_time()? - cpu_time_before) / queries.len() as u32;
-    println!("{} matches; all {} answers are right", observations[0].count, 2 * queries.len());
-    println!("{}", format_traffic(&observations.iter().collect::<Vec<_>>()));
+    println!(
+        "{} matches; all {} answers are right",
+        observations[0].count,
+        2 * queries.len()
+    );
+    println!(
+        "{}",
+        format_traffic(&observations.iter().collect::<Vec<_>>())
+    );
     match compare_with_kernel(testbed, queries) {
         Ok(comparison) => println!("{comparison}"),
         Err(error) => eprintln!("warning: no comparison with the kernel's byte counts: {error:#}"),
@@ -70,7 +93,10 @@ fn report_open_connection(testbed: &Testbed, queries: &[ModelQuery]) -> Result<(
         format_bytes(testbed.get_peak_memory()? as f64),
         format_bytes(testbed.get_index_size()? as f64)
     );
-    println!("open connection: {}", collect_latencies(&observations).format_latencies());
+    println!(
+        "open connection: {}",
+        collect_latencies(&observations).format_latencies()
+    );
     Ok(())
 }
 
@@ -79,7 +105,9 @@ fn compare_with_kernel(testbed: &Testbed, queries: &[ModelQuery]) -> Result<Stri
     let received_before = system::count_received_bytes(&pids)?;
     let mut reported_bytes = 0;
     for query in queries {
-        reported_bytes += testbed.run_query(&query.query, Interface::OpenConnection)?.network_bytes;
+        reported_bytes += testbed
+            .run_query(&query.query, Interface::OpenConnection)?
+            .network_bytes;
     }
     let kernel_bytes = system::count_received_bytes(&pids)?.saturating_sub(received_before);
     Ok(format!(

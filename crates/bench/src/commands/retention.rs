@@ -40,9 +40,16 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     ensure!(options.fleet.node_count == 8, "--nodes does not apply");
     options.history.get_or_insert(7 * DAY);
     options.fleet.gigabytes_per_day /= MERGED_NODES.len() as f64;
-    let rotation = Rotation { gzip_level: arguments.gzip_level, ..Rotation::default() };
+    let rotation = Rotation {
+        gzip_level: arguments.gzip_level,
+        ..Rotation::default()
+    };
     let nodes = Some(MERGED_NODES[0]..MERGED_NODES[1] + 1);
-    let dataset = options.prepare_dataset(&Layout { rotation, nodes, ..Layout::default() })?;
+    let dataset = options.prepare_dataset(&Layout {
+        rotation,
+        nodes,
+        ..Layout::default()
+    })?;
     ensure!(
         rustix::fs::statfs(&dataset.log_directory)?.f_type != TMPFS_TYPE,
         "the logs are in memory: pass --scratch on a disk"
@@ -51,25 +58,45 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     system::restrict_cores(arguments.testbed.cores)?;
     let mut testbed = arguments.testbed.start_testbed(&dataset)?;
     let size_on_disk = system::sum_file_sizes(&dataset.log_directory)?;
-    println!("{} on disk; {}", format_bytes(size_on_disk as f64), testbed.describe_index(&dataset)?);
+    println!(
+        "{} on disk; {}",
+        format_bytes(size_on_disk as f64),
+        testbed.describe_index(&dataset)?
+    );
 
     let model = &dataset.model;
     let is_on_node = |request: &_| {
-        model.fleet.list_events(request).any(|event| model.fleet.get_stream(&event).node == MERGED_NODES[0])
+        model
+            .fleet
+            .list_events(request)
+            .any(|event| model.fleet.get_stream(&event).node == MERGED_NODES[0])
     };
     let middle = model.history.start.midpoint(model.history.end);
-    let request = (0..100).map(|selector| model.find_checkout(middle, selector)).find(is_on_node);
+    let request = (0..100)
+        .map(|selector| model.find_checkout(middle, selector))
+        .find(is_on_node);
     let queries = [
         ("flagship", ModelQuery::flagship(model.history.clone())),
         (
             "trace by ID",
-            ModelQuery::trace(model, request.context("the node has no trace")?, model.history.clone()),
+            ModelQuery::trace(
+                model,
+                request.context("the node has no trace")?,
+                model.history.clone(),
+            ),
         ),
     ];
     for (name, mut query) in queries {
         // On one node the engine assumes one clock.
         query.query.clock_skew = Some(0);
-        measure_cold_query(&mut testbed, &dataset, node, name, &query, arguments.repeats)?;
+        measure_cold_query(
+            &mut testbed,
+            &dataset,
+            node,
+            name,
+            &query,
+            arguments.repeats,
+        )?;
     }
     Ok(())
 }
@@ -94,7 +121,10 @@ fn make_cold(testbed: &mut Testbed, node: &str, log_directory: &Path) -> Result<
     directories.into_iter().try_for_each(system::evict_files)?;
     let restart_time = testbed.restart_agent(node)?;
     testbed.cluster.client.wait_until_indexed()?;
-    testbed.run_query(&insitu_testkit::Query::search("*", 0..1), Interface::OpenConnection)?;
+    testbed.run_query(
+        &insitu_testkit::Query::search("*", 0..1),
+        Interface::OpenConnection,
+    )?;
     directories.into_iter().try_for_each(system::evict_files)?;
     Ok(restart_time)
 }
@@ -116,8 +146,8 @@ fn measure_cold_query(
         observations.push(testbed.run_query(&query.query, Interface::OpenConnection)?);
         let [calls, bytes] = system::count_reads(pid)?;
         // A file system without one block device has no such count.
-        let requests =
-            requests_before.and_then(|before| Ok(system::count_disk_reads(&dataset.log_directory)? - before));
+        let requests = requests_before
+            .and_then(|before| Ok(system::count_disk_reads(&dataset.log_directory)? - before));
         eprintln!(
             "  cold restart {restart_time:.2?}; {} read calls, {} disk requests, {} from the disk, peak memory {}",
             calls - calls_before,
@@ -128,7 +158,9 @@ fn measure_cold_query(
     }
     let warm = testbed.repeat_query(&query.query, Interface::OpenConnection, &observations[0])?;
     for observation in &observations {
-        dataset.model.check_merged(query, observation, &MERGED_NODES)?;
+        dataset
+            .model
+            .check_merged(query, observation, &MERGED_NODES)?;
     }
     println!(
         "{name} ({}): cold {} ms, warm {:.1?}",

@@ -12,7 +12,11 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let pids: Vec<Pid> = arguments.pids.into_iter().filter_map(Pid::from_raw).collect();
+    let pids: Vec<Pid> = arguments
+        .pids
+        .into_iter()
+        .filter_map(Pid::from_raw)
+        .collect();
     println!("{}", count_received_bytes(&pids)?);
     Ok(())
 }

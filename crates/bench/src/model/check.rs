@@ -20,12 +20,24 @@ impl Model {
             "coverage has {} of {node_count} nodes",
             observation.node_count
         );
-        let statuses: HashMap<&str, NodeStatus> =
-            observation.uncovered_nodes.iter().map(|node| (node.name.as_str(), node.status)).collect();
+        let statuses: HashMap<&str, NodeStatus> = observation
+            .uncovered_nodes
+            .iter()
+            .map(|node| (node.name.as_str(), node.status))
+            .collect();
         let get_status = |node: &insitu_generator::Node| statuses.get(node.name.as_str()).copied();
-        let is_complete: Vec<bool> = self.fleet.nodes.iter().map(|node| get_status(node).is_none()).collect();
-        let has_answered: Vec<bool> =
-            self.fleet.nodes.iter().map(|node| get_status(node) != Some(NodeStatus::Missing)).collect();
+        let is_complete: Vec<bool> = self
+            .fleet
+            .nodes
+            .iter()
+            .map(|node| get_status(node).is_none())
+            .collect();
+        let has_answered: Vec<bool> = self
+            .fleet
+            .nodes
+            .iter()
+            .map(|node| get_status(node) != Some(NodeStatus::Missing))
+            .collect();
         ensure!(
             (observation.status == Status::Complete) == statuses.is_empty(),
             "the status is {:?} with {} uncovered nodes",
@@ -33,8 +45,16 @@ impl Model {
             statuses.len()
         );
         let checker = Checker {
-            lower: Evaluator { model: self, query, is_searched: &is_complete },
-            upper: Evaluator { model: self, query, is_searched: &has_answered },
+            lower: Evaluator {
+                model: self,
+                query,
+                is_searched: &is_complete,
+            },
+            upper: Evaluator {
+                model: self,
+                query,
+                is_searched: &has_answered,
+            },
             is_exact: is_complete == has_answered,
             serving_node: None,
         };
@@ -42,11 +62,27 @@ impl Model {
     }
 
     /// Checks the complete answer of one agent that serves the logs of `nodes` under the first one's name.
-    pub fn check_merged(&self, query: &ModelQuery, observation: &Observation, nodes: &[usize]) -> Result<()> {
-        let is_searched: Vec<bool> = (0..self.fleet.nodes.len()).map(|node| nodes.contains(&node)).collect();
-        let evaluator = Evaluator { model: self, query, is_searched: &is_searched };
-        Checker { lower: evaluator, upper: evaluator, is_exact: true, serving_node: Some(nodes[0]) }
-            .check(observation)
+    pub fn check_merged(
+        &self,
+        query: &ModelQuery,
+        observation: &Observation,
+        nodes: &[usize],
+    ) -> Result<()> {
+        let is_searched: Vec<bool> = (0..self.fleet.nodes.len())
+            .map(|node| nodes.contains(&node))
+            .collect();
+        let evaluator = Evaluator {
+            model: self,
+            query,
+            is_searched: &is_searched,
+        };
+        Checker {
+            lower: evaluator,
+            upper: evaluator,
+            is_exact: true,
+            serving_node: Some(nodes[0]),
+        }
+        .check(observation)
     }
 }
 
@@ -70,7 +106,11 @@ impl Checker<'_> {
         } else {
             limit.saturating_mul(PARTIAL_SEARCH_FACTOR)
         })?;
-        let min_count = if self.is_exact { matches.count } else { self.lower.find_matches(0)?.count };
+        let min_count = if self.is_exact {
+            matches.count
+        } else {
+            self.lower.find_matches(0)?.count
+        };
         ensure!(
             (min_count..=matches.count).contains(&observation.count),
             "the count is {}, expected {min_count} to {}",
@@ -89,11 +129,17 @@ impl Checker<'_> {
         self.identify_results(&matches, &observation.lines, |found| {
             Some(self.digest_event(&mut renderer, &found.event?))
         })?;
-        let trace_ids: Vec<String> = observation.traces.iter().map(|trace| trace.trace_id.clone()).collect();
-        let requests =
-            self.identify_results(&matches, &trace_ids, |found| Some(model.format_trace_id(&found.request)))?;
+        let trace_ids: Vec<String> = observation
+            .traces
+            .iter()
+            .map(|trace| trace.trace_id.clone())
+            .collect();
+        let requests = self.identify_results(&matches, &trace_ids, |found| {
+            Some(model.format_trace_id(&found.request))
+        })?;
         for (trace, request) in observation.traces.iter().zip(requests) {
-            self.check_timeline(trace, &request).with_context(|| format!("trace {}", trace.trace_id))?;
+            self.check_timeline(trace, &request)
+                .with_context(|| format!("trace {}", trace.trace_id))?;
         }
         Ok(())
     }
@@ -103,7 +149,10 @@ impl Checker<'_> {
         let mut text = Vec::new();
         renderer.append_event(event, &mut text);
         text.pop();
-        digest_line(&fleet.nodes[self.serving_node.unwrap_or(fleet.get_stream(event).node)].name, &text)
+        digest_line(
+            &fleet.nodes[self.serving_node.unwrap_or(fleet.get_stream(event).node)].name,
+            &text,
+        )
     }
 
     /// Checks that `keys` name distinct matches, newest first, and returns the matches' requests.
@@ -116,8 +165,11 @@ impl Checker<'_> {
         if keys.is_empty() {
             return Ok(Vec::new());
         }
-        let mut unused: HashMap<Key, &Match> =
-            matches.newest.iter().filter_map(|found| Some((get_key(found)?, found))).collect();
+        let mut unused: HashMap<Key, &Match> = matches
+            .newest
+            .iter()
+            .filter_map(|found| Some((get_key(found)?, found)))
+            .collect();
         let identify = |(index, key): (usize, &Key)| {
             let found = unused.remove(key).with_context(|| {
                 format!("result {index} ({key:?}) is repeated or not among the newest matches")
@@ -162,7 +214,10 @@ impl Checker<'_> {
             let mut text = Vec::new();
             renderer.append_event(absent, &mut text);
             let node = &fleet.nodes[fleet.get_stream(absent).node].name;
-            bail!("the timeline lacks this event of {node}: {}", String::from_utf8_lossy(&text).trim_end());
+            bail!(
+                "the timeline lacks this event of {node}: {}",
+                String::from_utf8_lossy(&text).trim_end()
+            );
         }
         // Otherwise a parent's first event may follow its child's in one file.
         if events.len() == fleet.get_flow(request).lines.len()
@@ -180,8 +235,9 @@ impl Checker<'_> {
         for (index, event) in events.iter().enumerate() {
             let span = flow.lines[event.line as usize].span;
             has_started[span] = true;
-            let parent =
-                flow.spans[span].parent.filter(|_| fleet.get_stream(event).format.has_parent_span_ids());
+            let parent = flow.spans[span]
+                .parent
+                .filter(|_| fleet.get_stream(event).format.has_parent_span_ids());
             ensure!(
                 parent.is_none_or(|parent| has_started[parent]),
                 "event {index} precedes the first event of its parent span"

@@ -33,7 +33,9 @@ impl Matches {
         self.newest.extend(other.newest);
         if self.newest.len() > limit {
             self.newest.sort_by_key(|found| Reverse(found.time));
-            let oldest_time = limit.checked_sub(1).map_or(Micros::MAX, |last| self.newest[last].time);
+            let oldest_time = limit
+                .checked_sub(1)
+                .map_or(Micros::MAX, |last| self.newest[last].time);
             self.newest.retain(|found| found.time >= oldest_time);
         }
         self
@@ -62,9 +64,18 @@ impl Evaluator<'_> {
             (Subject::Traces(_), operation) => unreachable!("{operation:?} has no steps"),
             (Subject::Trace(request), _) => {
                 let exists = !self.list_timeline(request).is_empty();
-                let newest: Vec<Match> =
-                    exists.then_some(Match { time: 0, request: *request, event: None }).into_iter().collect();
-                Matches { count: newest.len() as u64, newest }
+                let newest: Vec<Match> = exists
+                    .then_some(Match {
+                        time: 0,
+                        request: *request,
+                        event: None,
+                    })
+                    .into_iter()
+                    .collect();
+                Matches {
+                    count: newest.len() as u64,
+                    newest,
+                }
             }
         };
         matches.newest.sort_by_key(|found| Reverse(found.time));
@@ -74,7 +85,11 @@ impl Evaluator<'_> {
     /// The events of `request` that its timeline holds once they are written.
     pub fn list_timeline(&self, request: &Request) -> Vec<Event> {
         let window = self.query.query.get_outer_window();
-        self.model.fleet.list_events(request).filter(|event| self.is_visible(event, &window)).collect()
+        self.model
+            .fleet
+            .list_events(request)
+            .filter(|event| self.is_visible(event, &window))
+            .collect()
     }
 
     fn is_visible(&self, event: &Event, window: &Range<Micros>) -> bool {
@@ -86,7 +101,9 @@ impl Evaluator<'_> {
     fn list_candidates(&self, steps: &[Step], flow: usize) -> Vec<Candidate> {
         let lines = 0..self.model.fleet.flows[flow].lines.len();
         let pairs = lines.flat_map(|line| (0..steps.len()).map(move |step| (line, step)));
-        pairs.filter(|&(line, step)| steps[step].may_match_line(&self.model.fleet, flow, line)).collect()
+        pairs
+            .filter(|&(line, step)| steps[step].may_match_line(&self.model.fleet, flow, line))
+            .collect()
     }
 
     fn find_event(
@@ -96,9 +113,12 @@ impl Evaluator<'_> {
         line: usize,
         window: &Range<Micros>,
     ) -> Option<Event> {
-        let event = step.matches_request(request).then(|| self.model.fleet.get_event(request, line))?;
-        (self.is_visible(&event, window) && step.matches_service(self.model.fleet.get_stream(&event).service))
-            .then_some(event)
+        let event = step
+            .matches_request(request)
+            .then(|| self.model.fleet.get_event(request, line))?;
+        (self.is_visible(&event, window)
+            && step.matches_service(self.model.fleet.get_stream(&event).service))
+        .then_some(event)
     }
 
     /// Calls `visit` for each request of `flows` that can have an event in the query's window.
@@ -115,11 +135,16 @@ impl Evaluator<'_> {
             for request in self.model.fleet.list_requests(flow, second) {
                 visit(&request, candidates, &mut newest);
             }
-            Matches { count: newest.len() as u64, newest }
+            Matches {
+                count: newest.len() as u64,
+                newest,
+            }
         };
         let scan_flow = |(flow, candidates): (usize, Vec<Candidate>)| {
             let seconds = self.model.fleet.list_start_seconds(flow, window.clone());
-            seconds.into_par_iter().map(move |second| scan_second(flow, &candidates, second))
+            seconds
+                .into_par_iter()
+                .map(move |second| scan_second(flow, &candidates, second))
         };
         flows
             .into_par_iter()
@@ -129,13 +154,15 @@ impl Evaluator<'_> {
 
     fn find_lines(&self, step: &Step, limit: usize) -> Matches {
         let fleet = &self.model.fleet;
-        let flows =
-            (0..fleet.flows.len()).map(|flow| (flow, self.list_candidates(std::slice::from_ref(step), flow)));
-        let flows = flows.filter(|(_, candidates)| !candidates.is_empty()).collect();
+        let flows = (0..fleet.flows.len())
+            .map(|flow| (flow, self.list_candidates(std::slice::from_ref(step), flow)));
+        let flows = flows
+            .filter(|(_, candidates)| !candidates.is_empty())
+            .collect();
         self.scan_requests(flows, limit, |request, candidates, matches| {
-            let events = candidates
-                .iter()
-                .filter_map(|&(line, _)| self.find_event(step, request, line, &self.query.query.window));
+            let events = candidates.iter().filter_map(|&(line, _)| {
+                self.find_event(step, request, line, &self.query.query.window)
+            });
             matches.extend(events.map(|event| Match {
                 time: fleet.get_logged_time(&event),
                 request: *request,
@@ -154,7 +181,10 @@ impl Evaluator<'_> {
             .filter(|&flow| fleet.flows[flow].has_trace_per_request())
             .map(|flow| (flow, self.list_candidates(steps, flow)))
             .filter(|(_, candidates)| {
-                pattern.root.evaluate(&assume_best_case(pattern, candidates), assumptions).is_some()
+                pattern
+                    .root
+                    .evaluate(&assume_best_case(pattern, candidates), assumptions)
+                    .is_some()
             })
             .collect();
         let (step_window, outer_window) = (query.get_step_window(), query.get_outer_window());
@@ -162,18 +192,31 @@ impl Evaluator<'_> {
             let mut occurrences: Vec<Occurrence> = Vec::new();
             for line_candidates in candidates.chunk_by(|left, right| left.0 == right.0) {
                 let found = line_candidates.iter().filter_map(|&(line, step)| {
-                    let window = if pattern.steps[step].is_negated { &outer_window } else { &step_window };
-                    Some(self.create_occurrence(&self.find_event(&steps[step], request, line, window)?, step))
+                    let window = if pattern.steps[step].is_negated {
+                        &outer_window
+                    } else {
+                        &step_window
+                    };
+                    Some(self.create_occurrence(
+                        &self.find_event(&steps[step], request, line, window)?,
+                        step,
+                    ))
                 });
-                occurrences.extend(
-                    found.reduce(|left, right| Occurrence { steps: left.steps | right.steps, ..left }),
-                );
+                occurrences.extend(found.reduce(|left, right| Occurrence {
+                    steps: left.steps | right.steps,
+                    ..left
+                }));
             }
-            if let Some(time) =
-                pattern.get_match_time(&occurrences).filter(|time| query.window.contains(time))
+            if let Some(time) = pattern
+                .get_match_time(&occurrences)
+                .filter(|time| query.window.contains(time))
                 && pattern.root.evaluate(&occurrences, assumptions).is_some()
             {
-                matches.push(Match { time, request: *request, event: None });
+                matches.push(Match {
+                    time,
+                    request: *request,
+                    event: None,
+                });
             }
         })
     }

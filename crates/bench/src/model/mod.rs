@@ -36,11 +36,17 @@ enum Subject {
 
 impl Model {
     pub fn from_manifest(manifest: Manifest) -> anyhow::Result<Model> {
-        Ok(Model { fleet: Fleet::new(manifest.config)?, history: manifest.since..manifest.until })
+        Ok(Model {
+            fleet: Fleet::new(manifest.config)?,
+            history: manifest.since..manifest.until,
+        })
     }
 
     pub fn format_trace_id(&self, request: &Request) -> String {
-        format!("{:032x}", self.fleet.get_trace_id(request).unwrap_or_default())
+        format!(
+            "{:032x}",
+            self.fleet.get_trace_id(request).unwrap_or_default()
+        )
     }
 
     /// A successful checkout that starts in the first second from `time` on that has one. `selector` picks
@@ -55,26 +61,40 @@ impl Model {
 
 impl ModelQuery {
     fn new(query: Query, subject: Subject) -> ModelQuery {
-        ModelQuery { query, subject, written_until: Micros::MAX }
+        ModelQuery {
+            query,
+            subject,
+            written_until: Micros::MAX,
+        }
     }
 
     pub fn search(step: Step, window: Range<Micros>) -> ModelQuery {
-        ModelQuery::new(Query::search(&step.to_string(), window), Subject::Lines(step))
+        ModelQuery::new(
+            Query::search(&step.to_string(), window),
+            Subject::Lines(step),
+        )
     }
 
     /// `pattern` has one `{}` for each of `steps`. The hot trace must not match it.
     pub fn traces(pattern: &str, steps: Vec<Step>, window: Range<Micros>) -> ModelQuery {
-        let text = steps
-            .iter()
-            .fold(pattern.to_owned(), |text, step| text.replacen("{}", &format!("{{{step}}}"), 1));
+        let text = steps.iter().fold(pattern.to_owned(), |text, step| {
+            text.replacen("{}", &format!("{{{step}}}"), 1)
+        });
         ModelQuery::new(Query::traces(&text, window), Subject::Traces(steps))
     }
 
     pub fn trace(model: &Model, request: Request, window: Range<Micros>) -> ModelQuery {
-        ModelQuery::new(Query::trace(&model.format_trace_id(&request), window), Subject::Trace(request))
+        ModelQuery::new(
+            Query::trace(&model.format_trace_id(&request), window),
+            Subject::Trace(request),
+        )
     }
 
     pub fn flagship(window: Range<Micros>) -> ModelQuery {
-        ModelQuery::traces("({} times 2 within 2s) then {}", vec![Step::RETRY, Step::FAILURE], window)
+        ModelQuery::traces(
+            "({} times 2 within 2s) then {}",
+            vec![Step::RETRY, Step::FAILURE],
+            window,
+        )
     }
 }

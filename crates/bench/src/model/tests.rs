@@ -30,23 +30,35 @@ impl Fixture {
             history: 1_700_000_000 * SECOND..1_700_000_200 * SECOND,
         };
         let directory = TempDir::new().unwrap();
-        LogWriter::new(&model.fleet, directory.path()).write_history(model.history.clone()).unwrap();
+        LogWriter::new(&model.fleet, directory.path())
+            .write_history(model.history.clone())
+            .unwrap();
         Fixture { model, directory }
     }
 
     fn draw_query(&self, class: QueryClass, seed: u64) -> ModelQuery {
-        let source = QuerySource { model: &self.model, max_window: 150 * SECOND, write_lag: 0 };
+        let source = QuerySource {
+            model: &self.model,
+            max_window: 150 * SECOND,
+            write_lag: 0,
+        };
         source.draw_query(class, &mut StdRng::seed_from_u64(seed))
     }
 
     /// The reference's result, with each timeline in the order of true time.
     fn observe_reference(&self, query: &ModelQuery, missing_nodes: &[&str]) -> Observation {
-        let reference = Reference::open(self.directory.path()).unwrap().with_missing_nodes(missing_nodes);
+        let reference = Reference::open(self.directory.path())
+            .unwrap()
+            .with_missing_nodes(missing_nodes);
         let expected = reference.evaluate(&query.query).unwrap();
         let nodes = &self.model.fleet.nodes;
         let mut answer = Answer::default();
         answer.summary.count = expected.count;
-        answer.summary.status = if missing_nodes.is_empty() { Status::Complete } else { Status::Partial };
+        answer.summary.status = if missing_nodes.is_empty() {
+            Status::Complete
+        } else {
+            Status::Partial
+        };
         for node in nodes {
             let status = if missing_nodes.contains(&node.name.as_str()) {
                 NodeStatus::Missing
@@ -66,9 +78,18 @@ impl Fixture {
             .take(query.query.limit.unwrap())
             .collect();
         for trace in expected.traces {
-            let mut events: Vec<Line> = trace.events.into_iter().map(|expected| expected.line).collect();
+            let mut events: Vec<Line> = trace
+                .events
+                .into_iter()
+                .map(|expected| expected.line)
+                .collect();
             events.sort_by_key(|line| {
-                line.time - nodes.iter().find(|node| node.name == line.node).unwrap().clock_offset
+                line.time
+                    - nodes
+                        .iter()
+                        .find(|node| node.name == line.node)
+                        .unwrap()
+                        .clock_offset
             });
             answer.traces.push(Trace {
                 trace_id: events[0].trace_id.clone().unwrap(),
@@ -86,7 +107,8 @@ fn model_accepts_the_reference_answers() {
         let fixture = Fixture::new(node_count, vec![Variant::JsonOnly]);
         for &class in QueryClass::value_variants() {
             let mut match_count = 0;
-            for (seed, missing_nodes) in [(1, &[][..]), (2, &[]), (3, &["payment-1", "gateway-2"])] {
+            for (seed, missing_nodes) in [(1, &[][..]), (2, &[]), (3, &["payment-1", "gateway-2"])]
+            {
                 let query = fixture.draw_query(class, seed);
                 let observation = fixture.observe_reference(&query, missing_nodes);
                 fixture
@@ -95,7 +117,10 @@ fn model_accepts_the_reference_answers() {
                     .unwrap_or_else(|error| panic!("{error:#}: {}", query.query));
                 match_count += observation.count;
             }
-            assert!(match_count > 0, "{class:?} has no matches on {node_count} nodes");
+            assert!(
+                match_count > 0,
+                "{class:?} has no matches on {node_count} nodes"
+            );
         }
     }
 }
@@ -123,19 +148,49 @@ fn model_rejects_each_kind_of_wrong_answer() {
     let check = |corrupt: fn(&mut Observation), expected_message: &str| {
         let mut observation = right.clone();
         corrupt(&mut observation);
-        let message = format!("{:#}", fixture.model.check(&query, &observation).unwrap_err());
+        let message = format!(
+            "{:#}",
+            fixture.model.check(&query, &observation).unwrap_err()
+        );
         assert!(message.contains(expected_message), "{message}");
     };
     check(|observation| observation.count += 1, "the count is");
-    check(|observation| observation.node_count -= 1, "coverage has 7 of 8");
-    check(|observation| observation.status = Status::Partial, "the status is");
-    check(|observation| drop(observation.traces.pop()), "results, expected");
-    check(|observation| observation.traces.swap(0, 1), "result 0 has the time");
-    check(|observation| observation.traces[1] = observation.traces[0].clone(), "is repeated");
-    check(|observation| observation.traces[0].lines[3] ^= 1, "not in the logs");
-    check(|observation| observation.traces[0].lines.truncate(5), "lacks this event");
-    check(|observation| observation.traces[0].lines.swap(0, 1), "not in file order");
-    check(|observation| observation.traces[0].lines[..3].rotate_right(1), "parent span");
+    check(
+        |observation| observation.node_count -= 1,
+        "coverage has 7 of 8",
+    );
+    check(
+        |observation| observation.status = Status::Partial,
+        "the status is",
+    );
+    check(
+        |observation| drop(observation.traces.pop()),
+        "results, expected",
+    );
+    check(
+        |observation| observation.traces.swap(0, 1),
+        "result 0 has the time",
+    );
+    check(
+        |observation| observation.traces[1] = observation.traces[0].clone(),
+        "is repeated",
+    );
+    check(
+        |observation| observation.traces[0].lines[3] ^= 1,
+        "not in the logs",
+    );
+    check(
+        |observation| observation.traces[0].lines.truncate(5),
+        "lacks this event",
+    );
+    check(
+        |observation| observation.traces[0].lines.swap(0, 1),
+        "not in file order",
+    );
+    check(
+        |observation| observation.traces[0].lines[..3].rotate_right(1),
+        "parent span",
+    );
 
     let mut silent_gap = fixture.observe_reference(&query, &["payment-1"]);
     (silent_gap.status, silent_gap.uncovered_nodes) = (Status::Complete, Vec::new());
@@ -148,8 +203,12 @@ fn partial_node_may_contribute_any_of_its_events() {
     let query = fixture.draw_query(QueryClass::Flagship, 1);
     let mut without_node = fixture.observe_reference(&query, &["payment-1"]);
     let mut with_node = fixture.observe_reference(&query, &[]);
-    (with_node.status, with_node.uncovered_nodes) = (Status::Partial, without_node.uncovered_nodes.clone());
-    assert!(fixture.model.check(&query, &with_node).is_err(), "a missing node cannot contribute");
+    (with_node.status, with_node.uncovered_nodes) =
+        (Status::Partial, without_node.uncovered_nodes.clone());
+    assert!(
+        fixture.model.check(&query, &with_node).is_err(),
+        "a missing node cannot contribute"
+    );
 
     for observation in [&mut with_node, &mut without_node] {
         observation.uncovered_nodes[0].status = NodeStatus::Partial;

@@ -17,7 +17,11 @@ const MAX_GROUP_FIELDS: usize = 8;
 
 /// The filter that `words` spell, which is `*` if there are none.
 fn check_filter(words: &[String]) -> Result<String, ArgumentError> {
-    let text = if words.is_empty() { "*".to_owned() } else { words.join(" ") };
+    let text = if words.is_empty() {
+        "*".to_owned()
+    } else {
+        words.join(" ")
+    };
     match parse_filter(&text) {
         Ok(_) => Ok(text),
         Err(error) => Err(ArgumentError::Syntax { text, error }),
@@ -26,10 +30,16 @@ fn check_filter(words: &[String]) -> Result<String, ArgumentError> {
 
 fn build_group_by(fields: &[String]) -> Result<GroupBy, ArgumentError> {
     if fields.len() > MAX_GROUP_FIELDS || fields.iter().any(|field| field.trim().is_empty()) {
-        return Err(ArgumentError::Invalid(format!("--by takes 1 to {MAX_GROUP_FIELDS} field names")));
+        return Err(ArgumentError::Invalid(format!(
+            "--by takes 1 to {MAX_GROUP_FIELDS} field names"
+        )));
     }
     let fields: Vec<String> = fields.iter().map(|field| field.trim().to_owned()).collect();
-    Ok(if fields.is_empty() { GroupBy::Nothing } else { GroupBy::Fields(fields) })
+    Ok(if fields.is_empty() {
+        GroupBy::Nothing
+    } else {
+        GroupBy::Fields(fields)
+    })
 }
 
 /// An explicit `--limit` stands in for `--top`.
@@ -39,9 +49,14 @@ fn build_stats_query(
     common: &CommonArguments,
     now: &ZonedDateTime,
 ) -> Result<Query, ArgumentError> {
-    let limit = common.limit.map(|limit| limit.0.and_then(|count| u32::try_from(count).ok()));
+    let limit = common
+        .limit
+        .map(|limit| limit.0.and_then(|count| u32::try_from(count).ok()));
     aggregate.top = limit.unwrap_or(aggregate.top);
-    Ok(Query { request: common.build_request(Operation::Stats { filter, aggregate }, now)?, extension: None })
+    Ok(Query {
+        request: common.build_request(Operation::Stats { filter, aggregate }, now)?,
+        extension: None,
+    })
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -61,10 +76,15 @@ pub struct SearchArguments {
 
 impl BuildQuery for SearchArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
-        let operation =
-            Operation::Search { filter: check_filter(&self.query)?, context: self.context.unwrap_or(0) };
+        let operation = Operation::Search {
+            filter: check_filter(&self.query)?,
+            context: self.context.unwrap_or(0),
+        };
         let request = self.common.build_request(operation, now)?;
-        Ok(Query { request, extension: self.follow.then_some(Extension::Follow) })
+        Ok(Query {
+            request,
+            extension: self.follow.then_some(Extension::Follow),
+        })
     }
 }
 
@@ -90,10 +110,15 @@ impl BuildQuery for TracesArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
         let pattern = self.query.join(" ");
         if let Err(error) = parse_pattern(&pattern) {
-            return Err(ArgumentError::Syntax { text: pattern, error });
+            return Err(ArgumentError::Syntax {
+                text: pattern,
+                error,
+            });
         }
         if self.by.as_ref().is_some_and(|field| field.contains(',')) {
-            return Err(ArgumentError::Invalid("traces --by takes one field name".to_owned()));
+            return Err(ArgumentError::Invalid(
+                "traces --by takes one field name".to_owned(),
+            ));
         }
         let spec = AggregateSpec {
             by: build_group_by(self.by.as_slice())?,
@@ -102,11 +127,16 @@ impl BuildQuery for TracesArguments {
             top: self.top,
         };
         let aggregate = Some(spec).filter(|spec| *spec != AggregateSpec::default());
-        let mut request = self.common.build_request(Operation::Traces { pattern, aggregate }, now)?;
+        let mut request = self
+            .common
+            .build_request(Operation::Traces { pattern, aggregate }, now)?;
         if request.operation.get_aggregate().is_some() && self.common.limit.is_none() {
             request.options.limit = Some(0);
         }
-        Ok(Query { request, extension: None })
+        Ok(Query {
+            request,
+            extension: None,
+        })
     }
 }
 
@@ -126,11 +156,22 @@ impl BuildQuery for TraceArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
         let trace_id = self.query.trim().to_owned();
         if normalize_trace_id(trace_id.as_bytes()).is_none() {
-            return Err(ArgumentError::Invalid(format!("{trace_id:?} is not a trace ID")));
+            return Err(ArgumentError::Invalid(format!(
+                "{trace_id:?} is not a trace ID"
+            )));
         }
-        let filter = self.nearby.is_some().then(|| check_filter(self.nearby.as_slice())).transpose()?;
-        let request = self.common.build_request(Operation::Trace { trace_id }, now)?;
-        Ok(Query { request, extension: filter.map(|filter| Extension::Nearby { filter }) })
+        let filter = self
+            .nearby
+            .is_some()
+            .then(|| check_filter(self.nearby.as_slice()))
+            .transpose()?;
+        let request = self
+            .common
+            .build_request(Operation::Trace { trace_id }, now)?;
+        Ok(Query {
+            request,
+            extension: filter.map(|filter| Extension::Nearby { filter }),
+        })
     }
 }
 
@@ -158,7 +199,12 @@ pub struct StatsArguments {
 impl BuildQuery for StatsArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
         let by = build_group_by(&self.by)?;
-        let aggregate = AggregateSpec { by, step: self.step, value: self.value.clone(), top: self.top };
+        let aggregate = AggregateSpec {
+            by,
+            step: self.step,
+            value: self.value.clone(),
+            top: self.top,
+        };
         build_stats_query(check_filter(&self.query)?, aggregate, &self.common, now)
     }
 }
@@ -174,7 +220,10 @@ pub struct FieldsArguments {
 
 impl BuildQuery for FieldsArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
-        let aggregate = AggregateSpec { by: GroupBy::FieldName, ..AggregateSpec::default() };
+        let aggregate = AggregateSpec {
+            by: GroupBy::FieldName,
+            ..AggregateSpec::default()
+        };
         build_stats_query(check_filter(&self.query)?, aggregate, &self.common, now)
     }
 }
@@ -195,10 +244,18 @@ impl BuildQuery for ValuesArguments {
         let by = build_group_by(std::slice::from_ref(&self.field))?;
         let presence = format!("{}:*", insitu_query::syntax::quote_value(self.field.trim()));
         let filter = check_filter(&self.query)?;
-        let filter = if self.query.is_empty() { presence } else { format!("{presence} ({filter})") };
+        let filter = if self.query.is_empty() {
+            presence
+        } else {
+            format!("{presence} ({filter})")
+        };
         build_stats_query(
             filter,
-            AggregateSpec { by, top: Some(100), ..AggregateSpec::default() },
+            AggregateSpec {
+                by,
+                top: Some(100),
+                ..AggregateSpec::default()
+            },
             &self.common,
             now,
         )
@@ -223,15 +280,32 @@ pub struct ContextArguments {
 
 impl BuildQuery for ContextArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
-        let invalid_id = || ArgumentError::Invalid(format!("{:?} is not the id of a line", self.query));
+        let invalid_id =
+            || ArgumentError::Invalid(format!("{:?} is not the id of a line", self.query));
         let (node, id) = parse_line_id(&self.query).ok_or_else(invalid_id)?;
-        let invalid_time = |cause| ArgumentError::Time { flag: "time", text: self.time.clone(), cause };
+        let invalid_time = |cause| ArgumentError::Time {
+            flag: "time",
+            text: self.time.clone(),
+            cause,
+        };
         let time = parse_time(&self.time, now).map_err(invalid_time)?;
-        let operation =
-            Operation::Context { key: LineKey { time, node: node.into(), id }, count: self.context };
+        let operation = Operation::Context {
+            key: LineKey {
+                time,
+                node: node.into(),
+                id,
+            },
+            count: self.context,
+        };
         let mut request = self.common.build_request(operation, now)?;
-        request.window = Window { since: time, until: time + 1 };
-        Ok(Query { request, extension: None })
+        request.window = Window {
+            since: time,
+            until: time + 1,
+        };
+        Ok(Query {
+            request,
+            extension: None,
+        })
     }
 }
 
@@ -246,8 +320,13 @@ pub struct StatusArguments {
 
 impl BuildQuery for StatusArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
-        let extension = self.wait_indexed.then_some(Extension::WaitIndexed { timeout: self.common.timeout });
-        Ok(Query { request: self.common.build_request(Operation::Status, now)?, extension })
+        let extension = self.wait_indexed.then_some(Extension::WaitIndexed {
+            timeout: self.common.timeout,
+        });
+        Ok(Query {
+            request: self.common.build_request(Operation::Status, now)?,
+            extension,
+        })
     }
 }
 
@@ -259,7 +338,10 @@ pub struct QueriesArguments {
 
 impl BuildQuery for QueriesArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
-        Ok(Query { request: self.common.build_request(Operation::ListQueries, now)?, extension: None })
+        Ok(Query {
+            request: self.common.build_request(Operation::ListQueries, now)?,
+            extension: None,
+        })
     }
 }
 
@@ -274,7 +356,15 @@ pub struct CancelArguments {
 
 impl BuildQuery for CancelArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
-        let request = self.common.build_request(Operation::Cancel { query_id: self.query }, now)?;
-        Ok(Query { request, extension: None })
+        let request = self.common.build_request(
+            Operation::Cancel {
+                query_id: self.query,
+            },
+            now,
+        )?;
+        Ok(Query {
+            request,
+            extension: None,
+        })
     }
 }

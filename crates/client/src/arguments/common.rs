@@ -62,16 +62,26 @@ fn is_all(text: &str) -> bool {
 
 fn parse_limit(text: &str) -> Result<Limit, &'static str> {
     let count = (!is_all(text)).then(|| text.parse()).transpose();
-    count.map(Limit).map_err(|_| "expected a whole number or `all`")
+    count
+        .map(Limit)
+        .map_err(|_| "expected a whole number or `all`")
 }
 
 fn parse_margin(text: &str) -> Result<Micros, TimeError> {
-    if is_all(text) { Ok(Micros::MAX) } else { parse_duration(text) }
+    if is_all(text) {
+        Ok(Micros::MAX)
+    } else {
+        parse_duration(text)
+    }
 }
 
 pub(super) fn parse_positive_duration(text: &str) -> Result<Micros, String> {
     let duration = parse_duration(text).map_err(|error| error.to_string())?;
-    if duration > 0 { Ok(duration) } else { Err("expected a duration greater than 0".to_owned()) }
+    if duration > 0 {
+        Ok(duration)
+    } else {
+        Err("expected a duration greater than 0".to_owned())
+    }
 }
 
 fn parse_semi_join(text: &str) -> Result<SemiJoin, &'static str> {
@@ -83,8 +93,16 @@ fn parse_semi_join(text: &str) -> Result<SemiJoin, &'static str> {
     }
 }
 
-fn parse_bound(flag: &'static str, text: &str, now: &ZonedDateTime) -> Result<Micros, ArgumentError> {
-    parse_time(text, now).map_err(|cause| ArgumentError::Time { flag, text: text.to_owned(), cause })
+fn parse_bound(
+    flag: &'static str,
+    text: &str,
+    now: &ZonedDateTime,
+) -> Result<Micros, ArgumentError> {
+    parse_time(text, now).map_err(|cause| ArgumentError::Time {
+        flag,
+        text: text.to_owned(),
+        cause,
+    })
 }
 
 impl CommonArguments {
@@ -103,7 +121,9 @@ impl CommonArguments {
             timeout: self.timeout.unwrap_or(defaults.timeout),
             stall_timeout: self.stall_timeout,
             clock_skew: self.clock_skew,
-            max_timeline_events: self.max_timeline_events.unwrap_or(defaults.max_timeline_events),
+            max_timeline_events: self
+                .max_timeline_events
+                .unwrap_or(defaults.max_timeline_events),
             explain: self.explain,
             plan: PlanOverrides {
                 owner_count: self.plan_owner_count,
@@ -112,13 +132,23 @@ impl CommonArguments {
                 direct_shuffle: self.plan_direct_shuffle,
             },
         };
-        Ok(Request { operation, window, options })
+        Ok(Request {
+            operation,
+            window,
+            options,
+        })
     }
 
-    fn resolve_window(&self, defaults_to_all: bool, now: &ZonedDateTime) -> Result<Window, ArgumentError> {
+    fn resolve_window(
+        &self,
+        defaults_to_all: bool,
+        now: &ZonedDateTime,
+    ) -> Result<Window, ArgumentError> {
         let current_time = now.timestamp().as_microsecond();
-        let mut until =
-            self.until.as_ref().map_or(Ok(Micros::MAX), |text| parse_bound("until", text, now))?;
+        let mut until = self
+            .until
+            .as_ref()
+            .map_or(Ok(Micros::MAX), |text| parse_bound("until", text, now))?;
         let since = match &self.since {
             Some(text) if is_all(text) => Micros::MIN,
             Some(text) => parse_bound("since", text, now)?,
@@ -127,13 +157,20 @@ impl CommonArguments {
             None => current_time - HOUR,
         };
         // At 10:15, `--since 10:00 --until 10:30` does not mean yesterday's 10:30.
-        if let Some(text) = self.until.as_ref().filter(|text| until <= since && text.contains(':')) {
-            let later = to_timestamp(current_time + DAY / 2).to_zoned_datetime(now.time_zone().clone());
+        if let Some(text) = self
+            .until
+            .as_ref()
+            .filter(|text| until <= since && text.contains(':'))
+        {
+            let later =
+                to_timestamp(current_time + DAY / 2).to_zoned_datetime(now.time_zone().clone());
             until = parse_bound("until", text, &later)?;
         }
         if until <= since {
             let (since, until) = (to_timestamp(since), to_timestamp(until));
-            return Err(ArgumentError::Invalid(format!("--since ({since}) is not before --until ({until})")));
+            return Err(ArgumentError::Invalid(format!(
+                "--since ({since}) is not before --until ({until})"
+            )));
         }
         Ok(Window { since, until })
     }

@@ -24,13 +24,19 @@ pub struct ReturnedLines(HashMap<(String, u64), Offsets>);
 impl ReturnedLines {
     /// Returns whether the line is new.
     pub fn insert(&mut self, key: &LineKey) -> bool {
-        let offsets = self.0.entry((key.node.to_string(), key.id.generation)).or_default();
+        let offsets = self
+            .0
+            .entry((key.node.to_string(), key.id.generation))
+            .or_default();
         key.id.offset >= offsets.covered_end && offsets.recent.insert(key.id.offset)
     }
 
     pub fn begin_sweep(&mut self) {
         for offsets in self.0.values_mut() {
-            offsets.swept_end = offsets.recent.last().map_or(offsets.covered_end, |offset| offset + 1);
+            offsets.swept_end = offsets
+                .recent
+                .last()
+                .map_or(offsets.covered_end, |offset| offset + 1);
         }
     }
 
@@ -50,8 +56,14 @@ mod tests {
 
     #[test]
     fn a_sweep_covers_only_the_lines_before_those_returned_when_it_began() {
-        let create_key =
-            |offset| LineKey { time: 0, node: "a".into(), id: EventId { generation: 1, offset } };
+        let create_key = |offset| LineKey {
+            time: 0,
+            node: "a".into(),
+            id: EventId {
+                generation: 1,
+                offset,
+            },
+        };
         let mut lines = ReturnedLines::default();
         assert!(lines.insert(&create_key(10)));
         lines.begin_sweep();

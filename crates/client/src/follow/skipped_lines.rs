@@ -28,25 +28,38 @@ impl SkippedLines {
             let offset = initial_offsets.entry(get_file_key(line)).or_default();
             *offset = line.key.id.offset.max(*offset);
         }
-        SkippedLines { first_key, counts, initial_offsets }
+        SkippedLines {
+            first_key,
+            counts,
+            initial_offsets,
+        }
     }
 
     /// Removes the skipped lines from `lines`, which holds whole seconds, newest first. `is_complete` says that
     /// no node's lines are missing from it.
     pub fn remove_from(&mut self, lines: &mut Vec<Line>, is_complete: bool) {
         let mut older = lines.split_off(lines.partition_point(|line| line.key >= self.first_key));
-        let Some(counts) = &mut self.counts else { return };
+        let Some(counts) = &mut self.counts else {
+            return;
+        };
         let get_second = |line: &Line| floor_time(line.key.time, SECOND);
         for second in older.chunk_by_mut(|left, right| get_second(left) == get_second(right)) {
-            let (count, known_count) =
-                (second.len() as u64, counts.entry(get_second(&second[0])).or_default());
+            let (count, known_count) = (
+                second.len() as u64,
+                counts.entry(get_second(&second[0])).or_default(),
+            );
             let new_count = count.saturating_sub(*known_count);
             if is_complete || new_count > 0 {
                 *known_count = count;
             }
-            let may_be_new =
-                |line: &Line| self.initial_offsets.get(&get_file_key(line)) < Some(&line.key.id.offset);
-            lines.extend(select_last_lines(second, new_count).into_iter().filter(may_be_new));
+            let may_be_new = |line: &Line| {
+                self.initial_offsets.get(&get_file_key(line)) < Some(&line.key.id.offset)
+            };
+            lines.extend(
+                select_last_lines(second, new_count)
+                    .into_iter()
+                    .filter(may_be_new),
+            );
         }
     }
 }

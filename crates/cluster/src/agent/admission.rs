@@ -60,8 +60,13 @@ pub(crate) struct Reservation {
 
 impl Budgets {
     pub fn new(limits: &Limits, metrics: &Arc<Metrics>) -> Budgets {
-        let create_memory_budget =
-            |tenths| Budget::new(limits.query_memory_bytes / 10 * tenths, usize::MAX, Some(metrics.clone()));
+        let create_memory_budget = |tenths| {
+            Budget::new(
+                limits.query_memory_bytes / 10 * tenths,
+                usize::MAX,
+                Some(metrics.clone()),
+            )
+        };
         Budgets {
             scans: Budget::new(
                 limits.max_running_scans.max(1) as u64,
@@ -78,7 +83,12 @@ impl Budgets {
 
 impl Budget {
     fn new(capacity: u64, max_waiting_count: usize, metrics: Option<Arc<Metrics>>) -> Arc<Budget> {
-        Arc::new(Budget { capacity, max_waiting_count, metrics, state: Mutex::default() })
+        Arc::new(Budget {
+            capacity,
+            max_waiting_count,
+            metrics,
+            state: Mutex::default(),
+        })
     }
 
     pub fn try_reserve(self: &Arc<Self>, amount: u64) -> Option<Reservation> {
@@ -88,7 +98,11 @@ impl Budget {
     /// Fails if `amount` exceeds the capacity, or if `rank` is or becomes the highest in a full queue.
     ///
     /// A small amount need not queue behind a large one, so a trace lookup does not wait for a broad join.
-    pub async fn reserve(self: &Arc<Self>, rank: Rank, amount: u64) -> Result<Reservation, GapReason> {
+    pub async fn reserve(
+        self: &Arc<Self>,
+        rank: Rank,
+        amount: u64,
+    ) -> Result<Reservation, GapReason> {
         if amount > self.capacity {
             return Err(GapReason::Budget);
         }
@@ -110,19 +124,28 @@ impl Budget {
     }
 
     fn take(self: &Arc<Self>, state: &mut BudgetState, amount: u64) -> Option<Reservation> {
-        state.reserved = state.reserved.checked_add(amount).filter(|&total| total <= self.capacity)?;
-        self.metrics.iter().for_each(|metrics| _ = metrics.reserved_memory_bytes.fetch_add(amount, Relaxed));
-        Some(Reservation { amount, budget: self.clone() })
+        state.reserved = state
+            .reserved
+            .checked_add(amount)
+            .filter(|&total| total <= self.capacity)?;
+        self.metrics
+            .iter()
+            .for_each(|metrics| _ = metrics.reserved_memory_bytes.fetch_add(amount, Relaxed));
+        Some(Reservation {
+            amount,
+            budget: self.clone(),
+        })
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
         let budget = &self.budget;
-        budget
-            .metrics
-            .iter()
-            .for_each(|metrics| _ = metrics.reserved_memory_bytes.fetch_sub(self.amount, Relaxed));
+        budget.metrics.iter().for_each(|metrics| {
+            _ = metrics
+                .reserved_memory_bytes
+                .fetch_sub(self.amount, Relaxed)
+        });
         let mut state = budget.state.lock();
         state.reserved -= self.amount;
         state.waiting.retain(|_, (_, sender)| !sender.is_closed());
@@ -130,7 +153,12 @@ impl Drop for Reservation {
         while let Some((_, &(amount, _))) = state.waiting.first_key_value()
             && let Some(reservation) = budget.take(&mut state, amount)
         {
-            granted.extend(state.waiting.pop_first().map(|(_, (_, sender))| (sender, reservation)));
+            granted.extend(
+                state
+                    .waiting
+                    .pop_first()
+                    .map(|(_, (_, sender))| (sender, reservation)),
+            );
         }
         // A reservation that its waiter no longer takes is dropped in turn, which needs the lock.
         drop(state);
@@ -146,7 +174,11 @@ mod tests {
     use futures::FutureExt;
 
     fn get_rank(user_share: u32, started: Micros) -> Rank {
-        Rank { user_share, started, query_id: 0 }
+        Rank {
+            user_share,
+            started,
+            query_id: 0,
+        }
     }
 
     #[test]
@@ -159,7 +191,10 @@ mod tests {
             assert!(waiter.now_or_never().is_none());
         }
         let [heavy_user, later, earlier] = &mut waiters;
-        assert!(matches!(heavy_user.now_or_never(), Some(Err(GapReason::Overloaded))));
+        assert!(matches!(
+            heavy_user.now_or_never(),
+            Some(Err(GapReason::Overloaded))
+        ));
         drop(running);
         assert!(later.now_or_never().is_none());
         assert!(matches!(earlier.now_or_never(), Some(Ok(_))));
@@ -170,10 +205,16 @@ mod tests {
     fn amount_waits_until_it_fits_unless_it_never_can() {
         let budget = Budget::new(10, 8, None);
         let reservation = budget.try_reserve(6).unwrap();
-        assert!(matches!(budget.reserve(get_rank(0, 0), 11).now_or_never(), Some(Err(GapReason::Budget))));
+        assert!(matches!(
+            budget.reserve(get_rank(0, 0), 11).now_or_never(),
+            Some(Err(GapReason::Budget))
+        ));
         let mut waiter = budget.reserve(get_rank(0, 0), 10).boxed();
         assert!((&mut waiter).now_or_never().is_none());
-        assert!(matches!(budget.reserve(get_rank(0, 1), 4).now_or_never(), Some(Ok(_))));
+        assert!(matches!(
+            budget.reserve(get_rank(0, 1), 4).now_or_never(),
+            Some(Ok(_))
+        ));
         drop(reservation);
         assert!(matches!(waiter.now_or_never(), Some(Ok(_))));
     }

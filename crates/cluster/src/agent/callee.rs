@@ -6,7 +6,8 @@ use super::{Agent, find_node};
 use crate::fanout::{CallControl, Tree};
 use crate::owner::join_partition;
 use crate::protocol::{
-    Batch, Call, Hello, NodeIndex, Open, Reply, Start, Task, ToCallee, ToCaller, Wire, WireError, WireWriter,
+    Batch, Call, Hello, NodeIndex, Open, Reply, Start, Task, ToCallee, ToCaller, Wire, WireError,
+    WireWriter,
 };
 use crate::runtime::to_duration;
 use crate::timing::run_until;
@@ -32,18 +33,22 @@ pub(super) async fn serve_caller(agent: &Arc<Agent>, caller: &str, mut open: Ope
     }
     let attachment = match (agent.sessions.attach(open.query_id), open.start) {
         (Some(attachment), _) => Ok(attachment),
-        (None, Some(start)) => {
-            open_session(agent, open.query_id, start, &mut wire).await.map_err(|refusal| {
+        (None, Some(start)) => open_session(agent, open.query_id, start, &mut wire)
+            .await
+            .map_err(|refusal| {
                 agent.record_refusal(caller, &refusal.cause);
                 refusal.reason
-            })
-        }
+            }),
         // This agent has restarted since the first round, and the snapshot is gone.
         (None, None) => Err(GapReason::Unreachable),
     };
     match attachment {
         Ok(attachment) => serve_session(attachment, caller, open.call, wire).await,
-        Err(reason) => wire.writer.send(&ToCaller::Refusal(reason)).await.unwrap_or_default(),
+        Err(reason) => wire
+            .writer
+            .send(&ToCaller::Refusal(reason))
+            .await
+            .unwrap_or_default(),
     }
 }
 
@@ -53,10 +58,15 @@ async fn forward_link(
     open: Open,
     mut inbound: Wire,
 ) -> Result<(), GapReason> {
-    let mut outbound = agent.open_wire(&agent.verifier.get_inventory(), callee).await?;
+    let mut outbound = agent
+        .open_wire(&agent.verifier.get_inventory(), callee)
+        .await?;
     outbound.writer.send(&Hello::Open(Box::new(open))).await?;
-    run_until(inbound.reader.copy_to(&mut outbound.writer), outbound.reader.copy_to(&mut inbound.writer))
-        .await;
+    run_until(
+        inbound.reader.copy_to(&mut outbound.writer),
+        outbound.reader.copy_to(&mut inbound.writer),
+    )
+    .await;
     Ok(())
 }
 
@@ -68,21 +78,30 @@ async fn open_session(
 ) -> Result<Attachment, Refusal> {
     if start.parameters.inventory_serial > agent.verifier.get_inventory().serial
         && wire.writer.send(&ToCaller::NeedInventory).await.is_ok()
-        && let Ok(Ok(ToCallee::Inventory(signed))) = timeout(INVENTORY_TIMEOUT, wire.reader.receive()).await
+        && let Ok(Ok(ToCallee::Inventory(signed))) =
+            timeout(INVENTORY_TIMEOUT, wire.reader.receive()).await
     {
         agent.import_inventory(&signed);
     }
     let verified = VerifiedQuery::verify(agent, &start.signed_query)?;
     if verified.query.id != query_id {
-        return Err(Refusal::new(GapReason::Unauthorized, "the query ID differs from the signed one"));
+        return Err(Refusal::new(
+            GapReason::Unauthorized,
+            "the query ID differs from the signed one",
+        ));
     }
     Session::open(agent, verified, start, None)
 }
 
 async fn serve_session(attachment: Attachment, caller: &str, first_call: Call, wire: Wire) {
     let session = attachment.session.clone();
-    let mut callee =
-        Callee { session: &session, caller, wire, tree: Tree::new(&session, true), has_replied: false };
+    let mut callee = Callee {
+        session: &session,
+        caller,
+        wire,
+        tree: Tree::new(&session, true),
+        has_replied: false,
+    };
     run_until(callee.serve_calls(first_call), session.ended.cancelled()).await;
     let has_replied = callee.has_replied;
     drop((callee, attachment));
@@ -107,7 +126,9 @@ impl Callee<'_> {
             let result = self.run_call(&call).await?;
             let send = send_result(&mut self.wire.writer, result);
             // If the caller has gone, the end of the query may still be among its unread messages.
-            run_until(send, wait_for_idle_timeout(self.session, self.caller)).await?.ok();
+            run_until(send, wait_for_idle_timeout(self.session, self.caller))
+                .await?
+                .ok();
 
             self.has_replied = true;
             call = self.receive_call().await?;
@@ -117,7 +138,10 @@ impl Callee<'_> {
     async fn receive_call(&mut self) -> Option<Call> {
         loop {
             let idle_timeout = wait_for_idle_timeout(self.session, self.caller);
-            match run_until(self.wire.reader.receive(), idle_timeout).await?.ok()? {
+            match run_until(self.wire.reader.receive(), idle_timeout)
+                .await?
+                .ok()?
+            {
                 ToCallee::Call(call) => return Some(call),
                 ToCallee::End { stalled } => return end_session(self.session, stalled),
                 ToCallee::Poll(_) | ToCallee::Stop | ToCallee::Inventory(_) => {}
@@ -129,10 +153,16 @@ impl Callee<'_> {
         let (session, mut control) = (self.session, CallControl::default());
         let (batch_sender, mut early_batches) = unbounded_channel();
         // A relay must go on polling its links while its caller is slow to read.
-        let is_leaf_pull = matches!(call.task, Task::ReadPartition(_)) && call.targets == [session.own_node];
+        let is_leaf_pull =
+            matches!(call.task, Task::ReadPartition(_)) && call.targets == [session.own_node];
         control.early_batches = is_leaf_pull.then_some(batch_sender);
-        if !call.task.is_part_of(&session.get_request().operation, session.inventory.fingerprint_seed) {
-            session.agent.record_refusal(self.caller, "the task is no part of the signed request");
+        if !call.task.is_part_of(
+            &session.get_request().operation,
+            session.inventory.fingerprint_seed,
+        ) {
+            session
+                .agent
+                .record_refusal(self.caller, "the task is no part of the signed request");
             return Some(Err(GapReason::Unauthorized));
         }
         let work = async {
@@ -173,12 +203,19 @@ impl Callee<'_> {
     }
 }
 
-async fn send_result(writer: &mut WireWriter, result: Result<Reply, GapReason>) -> Result<(), WireError> {
+async fn send_result(
+    writer: &mut WireWriter,
+    result: Result<Reply, GapReason>,
+) -> Result<(), WireError> {
     let mut reply = match result {
         Ok(reply) => reply,
         Err(reason) => return writer.send(&ToCaller::Refusal(reason)).await,
     };
-    for batch in reply.output.batches.extract_if(.., |batch| batch.needs_own_frame()) {
+    for batch in reply
+        .output
+        .batches
+        .extract_if(.., |batch| batch.needs_own_frame())
+    {
         send_batch(writer, batch).await?;
     }
     for lines in reply.output.trace_lines.split_leading_parts() {
@@ -195,7 +232,10 @@ async fn send_batch(writer: &mut WireWriter, batch: Batch) -> Result<(), WireErr
 /// Always `None`.
 fn end_session<T>(session: &Session, stalled: Vec<NodeIndex>) -> Option<T> {
     for &node in &stalled {
-        session.agent.peers.add_suspect(node, session.timing.stall_timeout);
+        session
+            .agent
+            .peers
+            .add_suspect(node, session.timing.stall_timeout);
     }
     session.end(stalled);
     None
@@ -208,7 +248,8 @@ async fn wait_for_idle_timeout(session: &Session, caller: &str) {
     loop {
         sleep(to_duration(options.timeout) + IDLE_MARGIN).await;
         if options.limit.is_some()
-            || find_node(&session.inventory, caller).is_none_or(|node| session.agent.peers.is_suspect(node))
+            || find_node(&session.inventory, caller)
+                .is_none_or(|node| session.agent.peers.is_suspect(node))
         {
             return;
         }

@@ -42,11 +42,18 @@ struct Segment {
 impl ClockHistory {
     /// Records that the peer's clock showed `peer_time` between `sent` and `received` on this node's clock.
     pub fn add_sample(&mut self, peer: &str, sent: Micros, peer_time: Micros, received: Micros) {
-        let (low, high) = (sent.saturating_sub(peer_time), received.saturating_sub(peer_time));
+        let (low, high) = (
+            sent.saturating_sub(peer_time),
+            received.saturating_sub(peer_time),
+        );
         if low > high {
             return;
         }
-        let window = Window { since: sent, until: received }.widen(VALIDITY, VALIDITY);
+        let window = Window {
+            since: sent,
+            until: received,
+        }
+        .widen(VALIDITY, VALIDITY);
         let round_trip = received.saturating_sub(sent);
         let segments = self.0.entry(peer.into()).or_default();
         match segments.last_mut() {
@@ -57,14 +64,19 @@ impl ClockHistory {
             Some(last)
                 if last.window.overlaps(window)
                     && round_trip >= MIN_SLOW_ROUND_TRIP
-                    && low.saturating_sub(last.high).max(last.low.saturating_sub(high)) <= MAX_DRIFT =>
+                    && low
+                        .saturating_sub(last.high)
+                        .max(last.low.saturating_sub(high))
+                        <= MAX_DRIFT =>
             {
                 let low = low.max(last.low.saturating_sub(2 * MAX_DRIFT));
                 let high = high.min(last.high.saturating_add(2 * MAX_DRIFT));
                 segments.push(Segment { low, high, window })
             }
             // A jump of the clock must be recorded however imprecise the sample is.
-            Some(last) if last.window.overlaps(window) => segments.push(Segment { low, high, window }),
+            Some(last) if last.window.overlaps(window) => {
+                segments.push(Segment { low, high, window })
+            }
             _ if round_trip <= MAX_FIRST_ROUND_TRIP => segments.push(Segment { low, high, window }),
             _ => {}
         }
@@ -80,15 +92,31 @@ impl ClockHistory {
         let mut relevant = segments.filter(|segment| segment.window.overlaps(peer_offset.window));
         let (mut own, mut interruptions) = (*relevant.next()?, peer_offset.interruptions.clone());
         for segment in relevant {
-            let earlier = Window { since: segment.window.until, until: own.window.since };
-            let later = Window { since: own.window.until, until: segment.window.since };
-            interruptions.extend([earlier, later].into_iter().filter(|window| window.since < window.until));
+            let earlier = Window {
+                since: segment.window.until,
+                until: own.window.since,
+            };
+            let later = Window {
+                since: own.window.until,
+                until: segment.window.since,
+            };
+            interruptions.extend(
+                [earlier, later]
+                    .into_iter()
+                    .filter(|window| window.since < window.until),
+            );
             own = get_hull(&own, segment);
         }
         limit_interruptions(&mut interruptions);
         Some(ClockOffset {
-            low: peer_offset.low.saturating_add(own.low).saturating_sub(DRIFT_MARGIN),
-            high: peer_offset.high.saturating_add(own.high).saturating_add(DRIFT_MARGIN),
+            low: peer_offset
+                .low
+                .saturating_add(own.low)
+                .saturating_sub(DRIFT_MARGIN),
+            high: peer_offset
+                .high
+                .saturating_add(own.high)
+                .saturating_add(DRIFT_MARGIN),
             window: own.window.intersect(peer_offset.window),
             interruptions,
         })
@@ -97,26 +125,43 @@ impl ClockHistory {
     /// An absent or damaged file gives an empty history, which only makes fewer matches certain.
     pub fn load(directory: &Path) -> ClockHistory {
         let bytes = std::fs::read(directory.join(FILE_NAME)).unwrap_or_default();
-        let Some((checksum, content)) = bytes.split_first_chunk() else { return ClockHistory::default() };
+        let Some((checksum, content)) = bytes.split_first_chunk() else {
+            return ClockHistory::default();
+        };
         let is_intact = *checksum == crc32fast::hash(content).to_le_bytes();
-        decode(content).ok().filter(|_| is_intact).unwrap_or_default()
+        decode(content)
+            .ok()
+            .filter(|_| is_intact)
+            .unwrap_or_default()
     }
 
     pub fn save(&self, directory: &Path) -> Result<(), TrustError> {
         let content = encode(self);
         let bytes = [&crc32fast::hash(&content).to_le_bytes(), &content[..]].concat();
-        write_atomically(&directory.join(FILE_NAME), &bytes, Visibility::Public, false)
+        write_atomically(
+            &directory.join(FILE_NAME),
+            &bytes,
+            Visibility::Public,
+            false,
+        )
     }
 }
 
 fn get_hull(first: &Segment, second: &Segment) -> Segment {
     let window = first.window.unite(second.window);
-    Segment { low: first.low.min(second.low), high: first.high.max(second.high), window }
+    Segment {
+        low: first.low.min(second.low),
+        high: first.high.max(second.high),
+        window,
+    }
 }
 
 /// Merges the two adjacent segments that give the narrowest interval, or else drops the oldest segment.
 fn shrink_segments(segments: &mut Vec<Segment>) {
-    let pairs = segments.array_windows().enumerate().filter(|(_, [a, b])| a.window.overlaps(b.window));
+    let pairs = segments
+        .array_windows()
+        .enumerate()
+        .filter(|(_, [a, b])| a.window.overlaps(b.window));
     let hulls = pairs.map(|(index, [first, second])| (index, get_hull(first, second)));
     let narrowest = hulls.min_by_key(|(_, hull)| hull.high.saturating_sub(hull.low));
     if let Some((index, hull)) = narrowest {
@@ -129,9 +174,14 @@ fn shrink_segments(segments: &mut Vec<Segment>) {
 fn limit_interruptions(interruptions: &mut Vec<Window>) {
     interruptions.sort_by_key(|window| window.since);
     while interruptions.len() > MAX_INTERRUPTIONS {
-        let get_distance =
-            |&index: &usize| interruptions[index].since.saturating_sub(interruptions[index - 1].until);
-        let index = (1..interruptions.len()).min_by_key(get_distance).unwrap_or(1);
+        let get_distance = |&index: &usize| {
+            interruptions[index]
+                .since
+                .saturating_sub(interruptions[index - 1].until)
+        };
+        let index = (1..interruptions.len())
+            .min_by_key(get_distance)
+            .unwrap_or(1);
         let removed = interruptions.remove(index);
         interruptions[index - 1] = interruptions[index - 1].unite(removed);
     }
@@ -144,21 +194,39 @@ mod tests {
     fn build_history(samples: impl Iterator<Item = (Micros, Micros)>) -> ClockHistory {
         let mut history = ClockHistory::default();
         for (second, offset) in samples {
-            history.add_sample("a", second * SECOND - 100, second * SECOND - offset, second * SECOND + 100);
+            history.add_sample(
+                "a",
+                second * SECOND - 100,
+                second * SECOND - offset,
+                second * SECOND + 100,
+            );
         }
         history
     }
 
     fn get_offset(history: &ClockHistory, since: Micros, until: Micros) -> Option<ClockOffset> {
-        let window = Window { since: since * SECOND, until: until * SECOND };
-        history.compose("a", &ClockOffset { low: 0, high: 0, window, interruptions: Vec::new() })
+        let window = Window {
+            since: since * SECOND,
+            until: until * SECOND,
+        };
+        history.compose(
+            "a",
+            &ClockOffset {
+                low: 0,
+                high: 0,
+                window,
+                interruptions: Vec::new(),
+            },
+        )
     }
 
     #[test]
     fn clock_step_widens_only_the_windows_around_it() {
-        let history = build_history((0..100).map(|index| (index * 15, if index < 50 { 0 } else { 400_000 })));
-        let get_bounds =
-            |since, until| get_offset(&history, since, until).map(|offset| (offset.low, offset.high));
+        let history =
+            build_history((0..100).map(|index| (index * 15, if index < 50 { 0 } else { 400_000 })));
+        let get_bounds = |since, until| {
+            get_offset(&history, since, until).map(|offset| (offset.low, offset.high))
+        };
         assert_eq!(get_bounds(100, 600), Some((-300, 300)));
         assert_eq!(get_bounds(600, 900), Some((-300, 400_300)));
         assert_eq!(get_bounds(900, 1400), Some((399_700, 400_300)));
@@ -189,7 +257,10 @@ mod tests {
         assert_eq!(get_offset(&history, 0, 1), None);
         history.add_sample("a", 2 * SECOND, 2 * SECOND, 2 * SECOND);
         history.add_sample("a", 50 * SECOND, 50 * SECOND, 51 * SECOND);
-        assert_eq!(get_offset(&history, 60, 70).map(|offset| offset.high), Some(DRIFT_MARGIN));
+        assert_eq!(
+            get_offset(&history, 60, 70).map(|offset| offset.high),
+            Some(DRIFT_MARGIN)
+        );
     }
 
     #[test]
@@ -197,7 +268,10 @@ mod tests {
         for (offset, expected_low) in [(-1_000, -10_300), (-SECOND, -21 * SECOND - DRIFT_MARGIN)] {
             let mut history = build_history([(0, 0)].into_iter());
             history.add_sample("a", 15 * SECOND, 35 * SECOND - offset, 35 * SECOND);
-            assert_eq!(get_offset(&history, 0, 60).map(|offset| offset.low), Some(expected_low));
+            assert_eq!(
+                get_offset(&history, 0, 60).map(|offset| offset.low),
+                Some(expected_low)
+            );
         }
     }
 
@@ -213,13 +287,19 @@ mod tests {
 
     #[test]
     fn saved_history_loads_unless_damaged() {
-        let (history, directory) = (build_history([(0, 5)].into_iter()), tempfile::tempdir().unwrap());
+        let (history, directory) = (
+            build_history([(0, 5)].into_iter()),
+            tempfile::tempdir().unwrap(),
+        );
         history.save(directory.path()).unwrap();
         assert_eq!(ClockHistory::load(directory.path()), history);
         let path = directory.path().join(FILE_NAME);
         let mut bytes = std::fs::read(&path).unwrap();
         bytes[8] ^= 1;
         std::fs::write(&path, bytes).unwrap();
-        assert_eq!(ClockHistory::load(directory.path()), ClockHistory::default());
+        assert_eq!(
+            ClockHistory::load(directory.path()),
+            ClockHistory::default()
+        );
     }
 }

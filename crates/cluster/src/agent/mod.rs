@@ -58,7 +58,9 @@ pub async fn run_agent(
     network: Arc<dyn Network>,
     incoming: mpsc::Receiver<Incoming>,
 ) {
-    let runtime = Arc::new(SystemRuntime { clock_offset: config.simulated_clock_offset });
+    let runtime = Arc::new(SystemRuntime {
+        clock_offset: config.simulated_clock_offset,
+    });
     run_agent_on(runtime, config, store, verifier, network, incoming).await;
 }
 
@@ -78,7 +80,11 @@ pub async fn run_agent_on(
         budgets: Budgets::new(limits, metrics),
         store_calls: Arc::default(),
         clock_history: Mutex::new(
-            config.state_directory.as_deref().map(ClockHistory::load).unwrap_or_default(),
+            config
+                .state_directory
+                .as_deref()
+                .map(ClockHistory::load)
+                .unwrap_or_default(),
         ),
         shutdown: CancellationToken::new(),
         config,
@@ -93,8 +99,14 @@ pub async fn run_agent_on(
             agent.spawn(serve_channel(agent.clone(), incoming));
         }
     };
-    run_with(accept_channels, join(pings::ping_peers(&agent), pings::save_history_periodically(&agent)))
-        .await;
+    run_with(
+        accept_channels,
+        join(
+            pings::ping_peers(&agent),
+            pings::save_history_periodically(&agent),
+        ),
+    )
+    .await;
     pings::save_history(&agent).await;
 }
 
@@ -103,10 +115,25 @@ async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) 
     if let Peer::User(_) = peer {
         wire.reader.max_message_bytes = MAX_USER_MESSAGE_BYTES;
     }
-    let Ok(hello) = tokio::time::timeout(HELLO_TIMEOUT, wire.reader.receive()).await else { return };
+    let Ok(hello) = tokio::time::timeout(HELLO_TIMEOUT, wire.reader.receive()).await else {
+        return;
+    };
     match (&peer, hello) {
-        (Peer::User(user), Ok(Hello::Query { signed_query, silent_coordinators })) => {
-            Box::pin(serve_client(&agent, user, signed_query, silent_coordinators, wire)).await;
+        (
+            Peer::User(user),
+            Ok(Hello::Query {
+                signed_query,
+                silent_coordinators,
+            }),
+        ) => {
+            Box::pin(serve_client(
+                &agent,
+                user,
+                signed_query,
+                silent_coordinators,
+                wire,
+            ))
+            .await;
         }
         (Peer::Node(name), Ok(Hello::Open(open))) => {
             Box::pin(callee::serve_caller(&agent, name, *open, wire)).await;
@@ -115,7 +142,10 @@ async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) 
         (_, Err(WireError::Closed | WireError::Transport(TransportError::Unreachable(_)))) => {}
         (Peer::Node(name), hello) => {
             let (reason, cause) = match hello {
-                Ok(_) => (GapReason::Unauthorized, "a node's credential cannot start a query".into()),
+                Ok(_) => (
+                    GapReason::Unauthorized,
+                    "a node's credential cannot start a query".into(),
+                ),
                 Err(error) => (GapReason::Version, error.to_string()),
             };
             agent.record_refusal(name, &cause);
@@ -133,7 +163,11 @@ async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) 
 }
 
 pub(crate) fn find_node(inventory: &Inventory, name: &str) -> Option<NodeIndex> {
-    inventory.nodes.iter().position(|node| node.name == name).map(|index| index as NodeIndex)
+    inventory
+        .nodes
+        .iter()
+        .position(|node| node.name == name)
+        .map(|index| index as NodeIndex)
 }
 
 impl Agent {
@@ -145,13 +179,28 @@ impl Agent {
         }));
     }
 
-    pub async fn open_wire(&self, inventory: &Inventory, node: NodeIndex) -> Result<Wire, GapReason> {
-        let node = inventory.nodes.get(node as usize).ok_or(GapReason::Unreachable)?;
-        Ok(Wire::new(self.network.open(&node.name, &node.address).await.map_err(WireError::from)?))
+    pub async fn open_wire(
+        &self,
+        inventory: &Inventory,
+        node: NodeIndex,
+    ) -> Result<Wire, GapReason> {
+        let node = inventory
+            .nodes
+            .get(node as usize)
+            .ok_or(GapReason::Unreachable)?;
+        Ok(Wire::new(
+            self.network
+                .open(&node.name, &node.address)
+                .await
+                .map_err(WireError::from)?,
+        ))
     }
 
     pub fn record_refusal(&self, peer: &str, cause: &str) {
-        self.config.metrics.refused_query_count.fetch_add(1, Relaxed);
+        self.config
+            .metrics
+            .refused_query_count
+            .fetch_add(1, Relaxed);
         tracing::warn!(target: "audit", peer, reason = cause, "refused");
     }
 
@@ -168,10 +217,16 @@ impl Agent {
 
     fn list_peers(&self) -> Vec<NodeIndex> {
         let inventory = self.verifier.get_inventory();
-        let Some(own_node) = find_node(&inventory, &self.config.node) else { return Vec::new() };
+        let Some(own_node) = find_node(&inventory, &self.config.node) else {
+            return Vec::new();
+        };
         let grid = Grid::new(inventory.nodes.len() as u32);
-        let active_nodes = (0..).zip(&inventory.nodes).filter(|(_, node)| node.retired.is_none());
+        let active_nodes = (0..)
+            .zip(&inventory.nodes)
+            .filter(|(_, node)| node.retired.is_none());
         let indexes = active_nodes.map(|(index, _)| index);
-        indexes.filter(|&index| index != own_node && grid.are_peers(own_node, index)).collect()
+        indexes
+            .filter(|&index| index != own_node && grid.are_peers(own_node, index))
+            .collect()
     }
 }

@@ -32,7 +32,11 @@ struct PeerState {
 
 impl Peers {
     pub fn new(metrics: Arc<Metrics>) -> Peers {
-        Peers { states: Mutex::default(), remote_stalls: Mutex::default(), metrics }
+        Peers {
+            states: Mutex::default(),
+            remote_stalls: Mutex::default(),
+            metrics,
+        }
     }
 
     /// Returns the peers that are new, each with the handle that identifies and wakes its ping task.
@@ -40,12 +44,21 @@ impl Peers {
         let mut states = self.states.lock();
         states.retain(|node, _| peers.contains(node));
         self.update_metrics(&states);
-        let added: Vec<_> = peers.into_iter().filter(|node| !states.contains_key(node)).collect();
-        added.into_iter().map(|node| (node, states.entry(node).or_default().wakeup.clone())).collect()
+        let added: Vec<_> = peers
+            .into_iter()
+            .filter(|node| !states.contains_key(node))
+            .collect();
+        added
+            .into_iter()
+            .map(|node| (node, states.entry(node).or_default().wakeup.clone()))
+            .collect()
     }
 
     pub fn is_current(&self, node: NodeIndex, wakeup: &Arc<Notify>) -> bool {
-        self.states.lock().get(&node).is_some_and(|state| Arc::ptr_eq(&state.wakeup, wakeup))
+        self.states
+            .lock()
+            .get(&node)
+            .is_some_and(|state| Arc::ptr_eq(&state.wakeup, wakeup))
     }
 
     /// Only a ping can clear a suspect, so a node that is not a peer just gets no role for a while.
@@ -59,7 +72,9 @@ impl Peers {
     /// Records that `node` has been silent for at least `silence`, if it is a peer.
     pub fn add_silence(&self, node: NodeIndex, silence: Duration) {
         let mut states = self.states.lock();
-        let Some(state) = states.get_mut(&node) else { return };
+        let Some(state) = states.get_mut(&node) else {
+            return;
+        };
         let previous_silence = state.silence;
         state.silence = previous_silence.max(silence);
         if previous_silence.is_zero() {
@@ -70,13 +85,19 @@ impl Peers {
 
     pub fn clear_suspect(&self, node: NodeIndex) {
         let mut states = self.states.lock();
-        if states.get_mut(&node).is_some_and(|state| !std::mem::take(&mut state.silence).is_zero()) {
+        if states
+            .get_mut(&node)
+            .is_some_and(|state| !std::mem::take(&mut state.silence).is_zero())
+        {
             self.update_metrics(&states);
         }
     }
 
     pub fn request_all_pings(&self) {
-        self.states.lock().values().for_each(|state| state.wakeup.notify_one());
+        self.states
+            .lock()
+            .values()
+            .for_each(|state| state.wakeup.notify_one());
     }
 
     /// Call when `node` has been heard from.
@@ -89,7 +110,10 @@ impl Peers {
 
     /// How long `node` is known to have been silent. Zero unless it is a suspect.
     pub fn get_silence(&self, node: NodeIndex) -> Duration {
-        self.states.lock().get(&node).map_or(Duration::ZERO, |state| state.silence)
+        self.states
+            .lock()
+            .get(&node)
+            .map_or(Duration::ZERO, |state| state.silence)
     }
 
     pub fn is_suspect(&self, node: NodeIndex) -> bool {
@@ -98,11 +122,20 @@ impl Peers {
 
     pub fn is_fit_for_role(&self, node: NodeIndex) -> bool {
         !self.is_suspect(node)
-            && self.remote_stalls.lock().get(&node).is_none_or(|time| time.elapsed() > REMOTE_STALL_DURATION)
+            && self
+                .remote_stalls
+                .lock()
+                .get(&node)
+                .is_none_or(|time| time.elapsed() > REMOTE_STALL_DURATION)
     }
 
     fn update_metrics(&self, states: &BTreeMap<NodeIndex, PeerState>) {
-        let suspect_count = states.values().filter(|state| !state.silence.is_zero()).count();
-        self.metrics.suspect_count.store(suspect_count as u64, Relaxed);
+        let suspect_count = states
+            .values()
+            .filter(|state| !state.silence.is_zero())
+            .count();
+        self.metrics
+            .suspect_count
+            .store(suspect_count as u64, Relaxed);
     }
 }

@@ -49,10 +49,15 @@ pub(super) async fn save_history_periodically(agent: &Agent) {
 }
 
 pub(super) async fn save_history(agent: &Agent) {
-    let Some(directory) = agent.config.state_directory.clone() else { return };
+    let Some(directory) = agent.config.state_directory.clone() else {
+        return;
+    };
     let history = agent.clock_history.lock().clone();
     if let Ok(Err(error)) =
-        run_blocking(&*agent.runtime, JobKind::Store(Arc::default()), move || history.save(&directory)).await
+        run_blocking(&*agent.runtime, JobKind::Store(Arc::default()), move || {
+            history.save(&directory)
+        })
+        .await
     {
         tracing::warn!(%error, "cannot save the history of clock offsets");
     }
@@ -78,7 +83,11 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
             period = FIRST_PING_PERIOD;
         }
         let jitter = period.mul_f64((agent.runtime.get_random() % 256) as f64 / 1024.0);
-        let delay = if agent.peers.is_suspect(peer) { FIRST_PING_PERIOD } else { period - jitter };
+        let delay = if agent.peers.is_suspect(peer) {
+            FIRST_PING_PERIOD
+        } else {
+            period - jitter
+        };
         run_until(sleep(delay), wakeup.notified()).await;
         period = (period * 3).min(PING_PERIOD);
     }
@@ -94,7 +103,11 @@ async fn suspect_after_timeout(agent: &Agent, peer: NodeIndex) {
     }
 }
 
-async fn exchange_ping(agent: &Agent, peer: NodeIndex, wire: &mut Option<Wire>) -> Result<(), GapReason> {
+async fn exchange_ping(
+    agent: &Agent,
+    peer: NodeIndex,
+    wire: &mut Option<Wire>,
+) -> Result<(), GapReason> {
     let inventory = agent.verifier.get_inventory();
     let wire = match wire {
         Some(wire) => wire,
@@ -105,7 +118,11 @@ async fn exchange_ping(agent: &Agent, peer: NodeIndex, wire: &mut Option<Wire>) 
         }
     };
     let sent = agent.runtime.get_time();
-    wire.writer.send(&Ping { inventory_serial: inventory.serial }).await?;
+    wire.writer
+        .send(&Ping {
+            inventory_serial: inventory.serial,
+        })
+        .await?;
     let pong: Pong = wire.reader.receive().await?;
     agent.clock_history.lock().add_sample(
         &inventory.nodes[peer as usize].name,
@@ -121,8 +138,9 @@ async fn exchange_ping(agent: &Agent, peer: NodeIndex, wire: &mut Option<Wire>) 
 
 pub(super) async fn answer_pings(agent: &Agent, peer: &str, mut wire: Wire) {
     // A peer that has restarted, or that has a newer inventory, is pinged back at once.
-    let request_ping =
-        || find_node(&agent.verifier.get_inventory(), peer).map(|node| agent.peers.request_ping(node));
+    let request_ping = || {
+        find_node(&agent.verifier.get_inventory(), peer).map(|node| agent.peers.request_ping(node))
+    };
     request_ping();
     while let Ok(ping) = wire.reader.receive::<Ping>().await {
         let inventory = agent.verifier.get_inventory();
@@ -131,7 +149,15 @@ pub(super) async fn answer_pings(agent: &Agent, peer: &str, mut wire: Wire) {
             request_ping();
         }
         let signed_inventory = is_outdated.then(|| agent.verifier.export_inventory().into());
-        if wire.writer.send(&Pong { time: agent.runtime.get_time(), signed_inventory }).await.is_err() {
+        if wire
+            .writer
+            .send(&Pong {
+                time: agent.runtime.get_time(),
+                signed_inventory,
+            })
+            .await
+            .is_err()
+        {
             return;
         }
     }

@@ -49,7 +49,10 @@ pub(crate) struct Refusal {
 
 impl Refusal {
     pub fn new(reason: GapReason, cause: impl ToString) -> Refusal {
-        Refusal { reason, cause: cause.to_string() }
+        Refusal {
+            reason,
+            cause: cause.to_string(),
+        }
     }
 }
 
@@ -62,20 +65,32 @@ pub(crate) struct VerifiedQuery {
 
 impl VerifiedQuery {
     pub fn verify(agent: &Agent, signed_query: &[u8]) -> Result<VerifiedQuery, Refusal> {
-        let verified = agent.verifier.verify_request(signed_query, agent.runtime.get_time());
+        let verified = agent
+            .verifier
+            .verify_request(signed_query, agent.runtime.get_time());
         let verified = verified.map_err(|error| Refusal::new(GapReason::Unauthorized, error))?;
         let query: Query =
             decode(&verified.payload).map_err(|error| Refusal::new(GapReason::Version, error))?;
         let statement = Statement::parse(&query.request.operation)
             .map_err(|error| Refusal::new(GapReason::Version, error))?;
-        Ok(VerifiedQuery { user: verified.user, query, expiry: verified.expiry, statement })
+        Ok(VerifiedQuery {
+            user: verified.user,
+            query,
+            expiry: verified.expiry,
+            statement,
+        })
     }
 }
 
 impl Session {
     pub fn open(
         agent: &Arc<Agent>,
-        VerifiedQuery { user, query, expiry, statement }: VerifiedQuery,
+        VerifiedQuery {
+            user,
+            query,
+            expiry,
+            statement,
+        }: VerifiedQuery,
         start: Start,
         interrupt: Option<CancellationToken>,
     ) -> Result<Attachment, Refusal> {
@@ -85,9 +100,14 @@ impl Session {
                 && parameters.node_count as usize <= inventory.nodes.len()
                 && parameters.inventory_serial <= inventory.serial
         };
-        let own_node = find_node(&inventory, &agent.config.node).filter(is_usable).ok_or_else(|| {
-            Refusal::new(GapReason::Version, "this node lacks the query's inventory, or is not in it")
-        })?;
+        let own_node = find_node(&inventory, &agent.config.node)
+            .filter(is_usable)
+            .ok_or_else(|| {
+                Refusal::new(
+                    GapReason::Version,
+                    "this node lacks the query's inventory, or is not in it",
+                )
+            })?;
         let session = Arc::new(Session {
             agent: agent.clone(),
             leaf: Arc::new(Leaf::new(
@@ -111,8 +131,9 @@ impl Session {
             interrupt,
         });
         let attachment = agent.sessions.insert(&session);
-        let attachment = attachment
-            .map_err(|reason| Refusal::new(reason, "too many queries, or this one has already ended"))?;
+        let attachment = attachment.map_err(|reason| {
+            Refusal::new(reason, "too many queries, or this one has already ended")
+        })?;
         if Arc::ptr_eq(&attachment.session, &session) {
             // It wakes the log's thread, which can wait until the first call is under way.
             agent.spawn(async move { session.write_audit_event() });
@@ -145,22 +166,34 @@ impl Session {
 
     pub fn get_rank(&self) -> Rank {
         let parameters = self.start.parameters;
-        Rank { user_share: parameters.user_share, started: parameters.started, query_id: self.query.id }
+        Rank {
+            user_share: parameters.user_share,
+            started: parameters.started,
+            query_id: self.query.id,
+        }
     }
 
     pub async fn reserve_memory(&self, byte_count: u64) -> Result<Reservation, GapReason> {
-        self.agent.budgets.working_memory.reserve(self.get_rank(), byte_count).await
+        self.agent
+            .budgets
+            .working_memory
+            .reserve(self.get_rank(), byte_count)
+            .await
     }
 
     pub fn record_poll(&self, poll: &Poll) {
-        let heard = poll.silence.and_then(|silence| Instant::now().checked_sub(to_duration(silence)));
+        let heard = poll
+            .silence
+            .and_then(|silence| Instant::now().checked_sub(to_duration(silence)));
         let mut last_heard = self.last_heard.lock();
         *last_heard = heard.max(*last_heard);
     }
 
     /// Whether a caller has confirmed that this node's network worked a moment ago.
     pub fn is_heard(&self) -> bool {
-        self.last_heard.lock().is_some_and(|time| time.elapsed() <= MAX_HEDGE_DELAY)
+        self.last_heard
+            .lock()
+            .is_some_and(|time| time.elapsed() <= MAX_HEDGE_DELAY)
     }
 
     /// Stops this node's work. Each link of the session passes the end on when it is dropped.
@@ -180,8 +213,9 @@ impl Drop for Session {
         self.agent.sessions.remove(self.query.id, false);
         // Closing the snapshot's files can block like any other access to the disk.
         let leaf = self.leaf.clone();
-        self.agent
-            .runtime
-            .spawn_blocking(JobKind::Store(leaf.work.clone()), Box::new(move || leaf.close_snapshot()));
+        self.agent.runtime.spawn_blocking(
+            JobKind::Store(leaf.work.clone()),
+            Box::new(move || leaf.close_snapshot()),
+        );
     }
 }

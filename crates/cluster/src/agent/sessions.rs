@@ -73,18 +73,28 @@ impl Sessions {
         user_share
     }
 
-    async fn wait_for_admission(&self, user: &str, is_stalled: impl Fn(NodeIndex) -> bool) -> Option<u32> {
+    async fn wait_for_admission(
+        &self,
+        user: &str,
+        is_stalled: impl Fn(NodeIndex) -> bool,
+    ) -> Option<u32> {
         let queued_count = self.limits.max_queued_queries - self.queue_slots.available_permits();
-        if let Some(user_share) =
-            self.try_admit(user, &is_stalled).filter(|&share| queued_count == 0 || share == 0)
+        if let Some(user_share) = self
+            .try_admit(user, &is_stalled)
+            .filter(|&share| queued_count == 0 || share == 0)
         {
             return Some(user_share);
         }
         // A long queue absorbs a burst. Under lasting overload it would only delay every answer and refusal, and
         // cost heartbeats, so it is kept just long enough that no capacity stays unused.
         let queue_timeout = Duration::from_millis(self.limits.queue_timeout_ms);
-        let is_overloaded = self.last_refusal.lock().is_some_and(|time| time.elapsed() < queue_timeout);
-        if is_overloaded && queued_count >= self.limits.max_queries.div_ceil(OVERLOADED_QUEUE_DIVISOR) {
+        let is_overloaded = self
+            .last_refusal
+            .lock()
+            .is_some_and(|time| time.elapsed() < queue_timeout);
+        if is_overloaded
+            && queued_count >= self.limits.max_queries.div_ceil(OVERLOADED_QUEUE_DIVISOR)
+        {
             return None;
         }
         let _slot = self.queue_slots.try_acquire().ok()?;
@@ -121,10 +131,17 @@ impl Sessions {
     /// Attaches to `session`, or to an earlier session of the same query if there is one.
     pub fn insert(&self, session: &Arc<Session>) -> Result<Attachment, GapReason> {
         let mut table = self.table.lock();
-        if let Some(attachment) = table.entries.get_mut(&session.query.id).and_then(Entry::attach) {
+        if let Some(attachment) = table
+            .entries
+            .get_mut(&session.query.id)
+            .and_then(Entry::attach)
+        {
             return Ok(attachment);
         }
-        if table.used_queries.contains(&session.user, (session.expiry, session.query.id)) {
+        if table
+            .used_queries
+            .contains(&session.user, (session.expiry, session.query.id))
+        {
             return Err(GapReason::Failed);
         }
         if table.entries.len() >= self.limits.max_queries.saturating_mul(SESSION_LIMIT_FACTOR) {
@@ -138,22 +155,39 @@ impl Sessions {
         };
         table.entries.insert(session.query.id, entry);
         self.metrics.query_count.fetch_add(1, Relaxed);
-        self.metrics.active_query_count.store(table.entries.len() as u64, Relaxed);
-        Ok(Attachment { session: session.clone() })
+        self.metrics
+            .active_query_count
+            .store(table.entries.len() as u64, Relaxed);
+        Ok(Attachment {
+            session: session.clone(),
+        })
     }
 
     /// Refuses any later session of the same query, whether a relay resumes after a pause or a node replays it.
     pub fn mark_used(&self, session: &Session) {
-        let (key, now) = ((session.expiry, session.query.id), session.agent.runtime.get_time());
-        self.table.lock().used_queries.insert(&session.user, key, now);
+        let (key, now) = (
+            (session.expiry, session.query.id),
+            session.agent.runtime.get_time(),
+        );
+        self.table
+            .lock()
+            .used_queries
+            .insert(&session.user, key, now);
     }
 
     /// Call when a session of `query_id` ends or is dropped.
     pub fn remove(&self, query_id: u64, is_ended: bool) {
         let mut table = self.table.lock();
-        if is_ended || table.entries.get(&query_id).is_some_and(|entry| entry.session.strong_count() == 0) {
+        if is_ended
+            || table
+                .entries
+                .get(&query_id)
+                .is_some_and(|entry| entry.session.strong_count() == 0)
+        {
             table.entries.remove(&query_id);
-            self.metrics.active_query_count.store(table.entries.len() as u64, Relaxed);
+            self.metrics
+                .active_query_count
+                .store(table.entries.len() as u64, Relaxed);
         }
         if is_ended {
             self.load_decreased.notify_one();
@@ -161,7 +195,12 @@ impl Sessions {
     }
 
     pub fn list_sessions(&self) -> Vec<Arc<Session>> {
-        self.table.lock().entries.values().filter_map(|entry| entry.session.upgrade()).collect()
+        self.table
+            .lock()
+            .entries
+            .values()
+            .filter_map(|entry| entry.session.upgrade())
+            .collect()
     }
 }
 
@@ -176,7 +215,12 @@ impl Entry {
 impl Drop for Attachment {
     fn drop(&mut self) {
         let sessions = &self.session.agent.sessions;
-        if let Some(entry) = sessions.table.lock().entries.get_mut(&self.session.query.id) {
+        if let Some(entry) = sessions
+            .table
+            .lock()
+            .entries
+            .get_mut(&self.session.query.id)
+        {
             entry.attachment_count = entry.attachment_count.saturating_sub(1);
             if entry.attachment_count == 0 {
                 sessions.load_decreased.notify_one();

@@ -33,7 +33,11 @@ impl UsedQueries {
     /// Also removes the queries that have expired by `now`, which the signature check refuses.
     pub fn insert(&mut self, user: &str, key: QueryKey, now: Micros) {
         self.0.retain(|_, queries| {
-            while queries.keys.first().is_some_and(|&(expiry, _)| expiry < now) {
+            while queries
+                .keys
+                .first()
+                .is_some_and(|&(expiry, _)| expiry < now)
+            {
                 queries.keys.pop_first();
             }
             !queries.keys.is_empty()

@@ -63,7 +63,11 @@ pub(super) struct Failover {
 }
 
 impl Failover {
-    pub fn new(client: Arc<ClientState>, request: Request, interrupt: CancellationToken) -> Failover {
+    pub fn new(
+        client: Arc<ClientState>,
+        request: Request,
+        interrupt: CancellationToken,
+    ) -> Failover {
         // Neighbours in the inventory tend to fail together, so all but the first are tried in random order.
         let mut candidates: VecDeque<usize> = (0..client.coordinators.len()).collect();
         let preferred_index = client.preferred_coordinator.load(Relaxed);
@@ -88,11 +92,16 @@ impl Failover {
     }
 
     pub async fn run(mut self, output: &BatchSender) -> Result<(), ClientError> {
-        Statement::parse(&self.request.operation).map_err(|error| ClientError(error.to_string()))?;
+        Statement::parse(&self.request.operation)
+            .map_err(|error| ClientError(error.to_string()))?;
         let mut ticker = Ticker::new(MAX_HEDGE_DELAY / TICKS_PER_HEDGE_DELAY);
         loop {
             self.hedge_silent_attempts()?;
-            let next_message = select_all(self.attempts.iter_mut().map(|attempt| attempt.messages.next()));
+            let next_message = select_all(
+                self.attempts
+                    .iter_mut()
+                    .map(|attempt| attempt.messages.next()),
+            );
             let (message, index) = tokio::select! {
                 biased;
                 (message, index, _) = next_message => (message, index),
@@ -125,12 +134,25 @@ impl Failover {
 
     /// Starts another attempt if all running ones are silent.
     fn hedge_silent_attempts(&mut self) -> Result<(), ClientError> {
-        let silence = self.attempts.iter().map(|attempt| attempt.silence).min().unwrap_or(Duration::MAX);
-        let min_delay = if self.attempts.len() > 1 { MAX_HEDGE_DELAY / 2 } else { MAX_HEDGE_DELAY };
+        let silence = self
+            .attempts
+            .iter()
+            .map(|attempt| attempt.silence)
+            .min()
+            .unwrap_or(Duration::MAX);
+        let min_delay = if self.attempts.len() > 1 {
+            MAX_HEDGE_DELAY / 2
+        } else {
+            MAX_HEDGE_DELAY
+        };
         // A hedge repeats all work of an attempt, so one that has run for long is awaited longer. The longest
         // silence spaces the hedges out while no coordinator answers.
-        let max_attempt_silence =
-            self.attempts.iter().map(|attempt| attempt.silence).max().unwrap_or_default();
+        let max_attempt_silence = self
+            .attempts
+            .iter()
+            .map(|attempt| attempt.silence)
+            .max()
+            .unwrap_or_default();
         let get_hedge_delay = |attempt: &Attempt| {
             (attempt.active_time.max(max_attempt_silence) / HEDGE_DELAY_DIVISOR)
                 .clamp(min_delay, MAX_LATE_HEDGE_DELAY)
@@ -139,7 +161,11 @@ impl Failover {
         let max_silence = MAX_SILENCE.min(to_duration(options.timeout) + 2 * MAX_HEDGE_DELAY);
         let is_overdue = |attempt: &Attempt| {
             attempt.silence
-                >= if attempt.is_connected { get_hedge_delay(attempt) } else { CONNECT_HEDGE_DELAY }
+                >= if attempt.is_connected {
+                    get_hedge_delay(attempt)
+                } else {
+                    CONNECT_HEDGE_DELAY
+                }
         };
         if self.attempts.iter().all(is_overdue)
             && self.attempts.len() < MAX_CONCURRENT_ATTEMPTS
@@ -155,7 +181,10 @@ impl Failover {
             ));
         } else if silence >= max_silence.max(to_duration(options.stall_timeout.unwrap_or(0))) {
             let cause = match self.attempts.is_empty() {
-                true => self.last_error.take().unwrap_or_else(|| "the config names none".into()),
+                true => self
+                    .last_error
+                    .take()
+                    .unwrap_or_else(|| "the config names none".into()),
                 false => self.describe_error(0, "it does not answer"),
             };
             return Err(ClientError(format!("no coordinator is available: {cause}")));
@@ -170,11 +199,17 @@ impl Failover {
             let remaining = timeout.saturating_sub(to_micros(self.started.0.elapsed()));
             request.options.timeout = remaining.max(timeout.min(MIN_RETRY_TIMEOUT));
         }
-        let query =
-            Query { id: client.runtime.get_random(), request, resume: self.resume.clone().map(Box::new) };
+        let query = Query {
+            id: client.runtime.get_random(),
+            request,
+            resume: self.resume.clone().map(Box::new),
+        };
         let expiry = client.runtime.get_time() + REQUEST_LIFETIME;
         let get_silence = |attempt: &Attempt| {
-            (client.coordinators[attempt.coordinator_index].0.clone(), to_micros(attempt.silence))
+            (
+                client.coordinators[attempt.coordinator_index].0.clone(),
+                to_micros(attempt.silence),
+            )
         };
         Hello::Query {
             signed_query: client.signer.sign_request(&encode(&query), expiry).into(),
@@ -197,7 +232,8 @@ impl Failover {
         let error = self.describe_error(index, cause);
         self.attempts.remove(index);
         self.rejection_count += 1;
-        if self.rejection_count >= MAX_REJECTIONS || (self.candidates.is_empty() && self.attempts.is_empty())
+        if self.rejection_count >= MAX_REJECTIONS
+            || (self.candidates.is_empty() && self.attempts.is_empty())
         {
             return Err(ClientError(error));
         }
@@ -215,9 +251,15 @@ impl Failover {
 
     /// Only the first of several connections gets the query.
     fn accept_connection(&mut self, index: usize) {
-        (self.attempts[index].is_connected, self.attempts[index].silence) = (true, Duration::ZERO);
-        let unconnected = self.attempts.extract_if(.., |attempt| !attempt.is_connected);
-        self.candidates.extend(unconnected.map(|attempt| attempt.coordinator_index));
+        (
+            self.attempts[index].is_connected,
+            self.attempts[index].silence,
+        ) = (true, Duration::ZERO);
+        let unconnected = self
+            .attempts
+            .extract_if(.., |attempt| !attempt.is_connected);
+        self.candidates
+            .extend(unconnected.map(|attempt| attempt.coordinator_index));
     }
 
     /// Returns the records for the user.
@@ -225,19 +267,31 @@ impl Failover {
     /// The attempts after the one at `index` end, since it has a head start on them. Those before it may still
     /// recover, until it sends a record.
     fn accept_message(&mut self, index: usize, message: Option<ToClient>) -> Vec<Record> {
-        self.candidates.extend(self.attempts.drain(index + 1..).map(|attempt| attempt.coordinator_index));
+        self.candidates.extend(
+            self.attempts
+                .drain(index + 1..)
+                .map(|attempt| attempt.coordinator_index),
+        );
         let attempt = &mut self.attempts[index];
         attempt.active_time += std::mem::take(&mut attempt.silence);
-        self.client.preferred_coordinator.store(attempt.coordinator_index, Relaxed);
+        self.client
+            .preferred_coordinator
+            .store(attempt.coordinator_index, Relaxed);
         match message {
             Some(ToClient::Progress(progress)) => return vec![Record::Progress(progress)],
             Some(ToClient::Events(events)) => attempt.held_events.extend(events),
             Some(ToClient::Records(mut records)) => {
                 if let Some(Record::Trace(trace)) = records.first_mut() {
-                    trace.events.splice(..0, std::mem::take(&mut attempt.held_events));
+                    trace
+                        .events
+                        .splice(..0, std::mem::take(&mut attempt.held_events));
                 }
 
-                self.candidates.extend(self.attempts.drain(..index).map(|attempt| attempt.coordinator_index));
+                self.candidates.extend(
+                    self.attempts
+                        .drain(..index)
+                        .map(|attempt| attempt.coordinator_index),
+                );
                 return self.accept_records(records);
             }
             Some(ToClient::Lost(lost)) => attempt.lost = lost,
@@ -254,9 +308,10 @@ impl Failover {
         });
         let cursor = match records.last_mut() {
             Some(Record::Line(line)) => Cursor::Line(line.key.clone()),
-            Some(Record::Trace(trace)) => {
-                Cursor::Trace { match_time: trace.match_time, trace_id: trace.trace_id.clone() }
-            }
+            Some(Record::Trace(trace)) => Cursor::Trace {
+                match_time: trace.match_time,
+                trace_id: trace.trace_id.clone(),
+            },
             Some(Record::Summary(summary)) => {
                 if let Some(resume) = &self.resume {
                     amend_summary(summary, &self.request, resume, self.is_resumed);
@@ -269,20 +324,26 @@ impl Failover {
                 return records;
             }
         };
-        let result_count =
-            records.iter().filter(|record| !matches!(record, Record::Line(line) if line.is_context)).count();
+        let result_count = records
+            .iter()
+            .filter(|record| !matches!(record, Record::Line(line) if line.is_context))
+            .count();
         let previous = self.resume.take();
         let returned_count =
             previous.as_ref().map_or(0, |resume| resume.returned_count) + result_count as u64;
         // A batch of context lines may be newer than the batch before it.
-        let cursor = previous.map(|resume| resume.cursor).into_iter().fold(cursor, Ord::min);
+        let cursor = previous
+            .map(|resume| resume.cursor)
+            .into_iter()
+            .fold(cursor, Ord::min);
         self.resume = Some(Resume {
             cursor,
             returned_count,
             lost: self.attempts[0].lost.clone(),
             started: self.started.1,
         });
-        self.failed_coordinators.remove(&self.attempts[0].coordinator_index);
+        self.failed_coordinators
+            .remove(&self.attempts[0].coordinator_index);
         records
     }
 }

@@ -46,7 +46,12 @@ impl Client {
         signer: Arc<dyn Signer>,
         coordinators: Vec<(String, String)>,
     ) -> Client {
-        Client::with_runtime(Arc::new(SystemRuntime { clock_offset: 0 }), network, signer, coordinators)
+        Client::with_runtime(
+            Arc::new(SystemRuntime { clock_offset: 0 }),
+            network,
+            signer,
+            coordinators,
+        )
     }
 
     /// [`Client::new`] with another clock and randomness than the system's.
@@ -58,7 +63,13 @@ impl Client {
     ) -> Client {
         let preferred_coordinator =
             AtomicUsize::new(runtime.get_random() as usize % coordinators.len().max(1));
-        Client(Arc::new(ClientState { runtime, network, signer, coordinators, preferred_coordinator }))
+        Client(Arc::new(ClientState {
+            runtime,
+            network,
+            signer,
+            coordinators,
+            preferred_coordinator,
+        }))
     }
 
     /// Starts `request`. Dropping the response cancels the query on every node.
@@ -71,7 +82,11 @@ impl Client {
                 sender.send(Err(error)).await.ok();
             }
         }));
-        Response { batches, current_batch: Vec::new().into_iter(), interrupt }
+        Response {
+            batches,
+            current_batch: Vec::new().into_iter(),
+            interrupt,
+        }
     }
 }
 
@@ -82,7 +97,9 @@ impl Response {
             if let Some(record) = self.current_batch.next() {
                 return Ok(Some(record));
             }
-            let Some(batch) = self.batches.recv().await else { return Ok(None) };
+            let Some(batch) = self.batches.recv().await else {
+                return Ok(None);
+            };
             self.current_batch = batch?.into_iter();
         }
     }

@@ -6,7 +6,12 @@ use insitu_query::record::{Status, Summary};
 use insitu_query::request::{Operation, Request};
 
 /// `resume` describes the records before `summary`. With `is_resumed`, another coordinator may have sent them.
-pub(super) fn amend_summary(summary: &mut Summary, request: &Request, resume: &Resume, is_resumed: bool) {
+pub(super) fn amend_summary(
+    summary: &mut Summary,
+    request: &Request,
+    resume: &Resume,
+    is_resumed: bool,
+) {
     if summary.status == Status::Refused {
         return convert_refusal(summary, resume);
     }
@@ -15,7 +20,8 @@ pub(super) fn amend_summary(summary: &mut Summary, request: &Request, resume: &R
         if is_resumed && may_lack_matches(summary, request, resume) {
             summary.status = Status::Truncated;
             summary.reason = Some(
-                "the coordinator failed, and the matches may have changed before another took over".into(),
+                "the coordinator failed, and the matches may have changed before another took over"
+                    .into(),
             );
         }
     }
@@ -24,22 +30,29 @@ pub(super) fn amend_summary(summary: &mut Summary, request: &Request, resume: &R
 /// `refused` says that nothing ran, and `missing` that none of a node's data is in the result.
 fn convert_refusal(summary: &mut Summary, resume: &Resume) {
     let cause = summary.reason.take().unwrap_or_default();
-    summary.reason = Some(format!("the coordinator failed, and the next one refused to continue: {cause}"));
+    summary.reason = Some(format!(
+        "the coordinator failed, and the next one refused to continue: {cause}"
+    ));
     (summary.status, summary.retry_after_ms) = (Status::Truncated, None);
     summary.returned = resume.returned_count;
     for node in &mut summary.coverage.nodes {
         node.status = NodeStatus::Partial;
-        node.gaps.iter_mut().for_each(|gap| gap.round = Some(Round::Fetch));
+        node.gaps
+            .iter_mut()
+            .for_each(|gap| gap.round = Some(Round::Fetch));
     }
 }
 
 /// A trace that got a newer event between two coordinators' snapshots may have moved ahead of the cursor. The count
 /// shows that only if it is complete and all matches are due. Otherwise any window that can still get events is flagged.
 fn may_lack_matches(summary: &Summary, request: &Request, resume: &Resume) -> bool {
-    let is_window_open = request.window.until > resume.started.saturating_sub(request.options.settle);
+    let is_window_open =
+        request.window.until > resume.started.saturating_sub(request.options.settle);
     let is_limit_reached = Some(summary.returned) == request.options.limit;
     match summary.status {
-        Status::Complete => summary.returned < summary.count.total && (is_window_open || !is_limit_reached),
+        Status::Complete => {
+            summary.returned < summary.count.total && (is_window_open || !is_limit_reached)
+        }
         Status::Partial => is_window_open,
         Status::Truncated | Status::Refused => false,
     }
@@ -55,21 +68,46 @@ mod tests {
     use insitu_query::time::{HOUR, Window};
 
     fn amend(status: Status, total: u64, until: i64) -> Summary {
-        let operation = Operation::Traces { pattern: "{a}".into(), aggregate: None };
-        let options = Options { limit: Some(10), ..Options::default() };
-        let request = Request { operation, window: Window { since: 0, until }, options };
-        let cursor = Cursor::Trace { match_time: 0, trace_id: String::new() };
-        let resume = Resume { cursor, returned_count: 10, started: 2 * HOUR, lost: Vec::new() };
+        let operation = Operation::Traces {
+            pattern: "{a}".into(),
+            aggregate: None,
+        };
+        let options = Options {
+            limit: Some(10),
+            ..Options::default()
+        };
+        let request = Request {
+            operation,
+            window: Window { since: 0, until },
+            options,
+        };
+        let cursor = Cursor::Trace {
+            match_time: 0,
+            trace_id: String::new(),
+        };
+        let resume = Resume {
+            cursor,
+            returned_count: 10,
+            started: 2 * HOUR,
+            lost: Vec::new(),
+        };
         let mut summary = Summary {
             status,
             reason: None,
             retry_after_ms: None,
-            count: Count { total, ..Count::default() },
+            count: Count {
+                total,
+                ..Count::default()
+            },
             returned: 0,
             notices: Vec::new(),
             step_counts: Vec::new(),
             first_seen: None,
-            coverage: Coverage { window: request.window, timeline_window: None, nodes: Vec::new() },
+            coverage: Coverage {
+                window: request.window,
+                timeline_window: None,
+                nodes: Vec::new(),
+            },
             stats: Stats::default(),
             plan: None,
         };

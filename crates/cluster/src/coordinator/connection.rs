@@ -5,7 +5,8 @@ use crate::agent::session::{Refusal, Session, VerifiedQuery};
 use crate::agent::sessions::Attachment;
 use crate::agent::{Agent, find_node};
 use crate::protocol::{
-    FromClient, NodeIndex, Parameters, Start, ToClient, Wire, WireReader, WireWriter, split_leading_parts,
+    FromClient, NodeIndex, Parameters, Start, ToClient, Wire, WireReader, WireWriter,
+    split_leading_parts,
 };
 use crate::runtime::to_duration;
 use crate::statement::is_administrative;
@@ -33,7 +34,10 @@ pub(crate) async fn serve_client(
     user: &str,
     signed_query: Bytes,
     silent_coordinators: Vec<(String, Micros)>,
-    Wire { mut writer, mut reader }: Wire,
+    Wire {
+        mut writer,
+        mut reader,
+    }: Wire,
 ) {
     let (sender, receiver) = mpsc::channel(1);
     let (activity, interrupt) = (Activity::default(), CancellationToken::new());
@@ -41,47 +45,73 @@ pub(crate) async fn serve_client(
         Ok(verified) => verified,
         Err(Refusal { cause, .. }) => {
             agent.record_refusal(user, &cause);
-            return writer.send(&ToClient::Error(cause)).await.unwrap_or_default();
+            return writer
+                .send(&ToClient::Error(cause))
+                .await
+                .unwrap_or_default();
         }
     };
-    let (request, inventory) = (verified.query.request.clone(), agent.verifier.get_inventory());
-    let find_silent = |(name, silence): &(String, _)| Some((find_node(&inventory, name)?, *silence));
+    let (request, inventory) = (
+        verified.query.request.clone(),
+        agent.verifier.get_inventory(),
+    );
+    let find_silent =
+        |(name, silence): &(String, _)| Some((find_node(&inventory, name)?, *silence));
     let silences: Vec<_> = silent_coordinators.iter().filter_map(find_silent).collect();
     let started_session = OnceLock::new();
-    let run_query = async {
-        let (sender, started) = (sender, Instant::now());
-        let message = match start_session(agent, verified, signed_query, &silences, interrupt.clone()).await {
-            Ok(attachment) => {
-                let session = &attachment.session;
-                started_session.get_or_init(|| Arc::downgrade(session));
-                let mut coordinator = Coordinator::new(session, &sender, &activity, started, silences);
-                let summary = Box::new(coordinator.run().await);
-                sender.send(ToClient::Records(vec![Record::Summary(summary)])).await.ok();
-                // The summary leaves before the end of the query is sent to the other nodes.
-                sender.reserve().await.ok();
-                return;
-            }
-            Err(Refusal { reason, cause }) => {
-                agent.record_refusal(user, &cause);
-                match reason {
-                    GapReason::Overloaded => ToClient::Records(vec![build_refusal(agent, &request, cause)]),
-                    _ => ToClient::Error(cause),
-                }
-            }
+    let run_query =
+        async {
+            let (sender, started) = (sender, Instant::now());
+            let message =
+                match start_session(agent, verified, signed_query, &silences, interrupt.clone())
+                    .await
+                {
+                    Ok(attachment) => {
+                        let session = &attachment.session;
+                        started_session.get_or_init(|| Arc::downgrade(session));
+                        let mut coordinator =
+                            Coordinator::new(session, &sender, &activity, started, silences);
+                        let summary = Box::new(coordinator.run().await);
+                        sender
+                            .send(ToClient::Records(vec![Record::Summary(summary)]))
+                            .await
+                            .ok();
+                        // The summary leaves before the end of the query is sent to the other nodes.
+                        sender.reserve().await.ok();
+                        return;
+                    }
+                    Err(Refusal { reason, cause }) => {
+                        agent.record_refusal(user, &cause);
+                        match reason {
+                            GapReason::Overloaded => {
+                                ToClient::Records(vec![build_refusal(agent, &request, cause)])
+                            }
+                            _ => ToClient::Error(cause),
+                        }
+                    }
+                };
+            sender.send(message).await.ok();
         };
-        sender.send(message).await.ok();
-    };
     let write_timeout = to_duration(request.options.timeout).max(MIN_WRITE_TIMEOUT);
     let polled = Notify::new();
-    let write_result =
-        run_with(write_messages(&mut writer, receiver, &polled, &activity, write_timeout), run_query);
-    run_until(write_result, read_messages(&mut reader, &started_session, &polled, &interrupt)).await;
+    let write_result = run_with(
+        write_messages(&mut writer, receiver, &polled, &activity, write_timeout),
+        run_query,
+    );
+    run_until(
+        write_result,
+        read_messages(&mut reader, &started_session, &polled, &interrupt),
+    )
+    .await;
 }
 
 fn verify_query(agent: &Agent, user: &str, signed_query: &[u8]) -> Result<VerifiedQuery, Refusal> {
     let verified = VerifiedQuery::verify(agent, signed_query)?;
     if verified.user != user {
-        return Err(Refusal::new(GapReason::Unauthorized, "the request is signed by another user"));
+        return Err(Refusal::new(
+            GapReason::Unauthorized,
+            "the request is signed by another user",
+        ));
     }
     Ok(verified)
 }
@@ -97,12 +127,20 @@ async fn start_session(
     let is_stalled =
         |node| !agent.peers.is_fit_for_role(node) || silences.iter().any(|entry| entry.0 == node);
     // A resumed query was admitted by its first coordinator, and the user has a part of its result.
-    let user_share = match is_administrative(&request.operation) || verified.query.resume.is_some() {
+    let user_share = match is_administrative(&request.operation) || verified.query.resume.is_some()
+    {
         true => 0,
-        false => agent.sessions.admit(&verified.user, is_stalled).await.ok_or_else(|| {
-            let cause = format!("overloaded: the cluster is at its limit of {} queries", limits.max_queries);
-            Refusal::new(GapReason::Overloaded, cause)
-        })?,
+        false => agent
+            .sessions
+            .admit(&verified.user, is_stalled)
+            .await
+            .ok_or_else(|| {
+                let cause = format!(
+                    "overloaded: the cluster is at its limit of {} queries",
+                    limits.max_queries
+                );
+                Refusal::new(GapReason::Overloaded, cause)
+            })?,
     };
     let (inventory, started) = (agent.verifier.get_inventory(), agent.runtime.get_time());
     let default_stall_timeout = Micros::try_from(limits.stall_timeout_ms).unwrap_or(Micros::MAX);
@@ -123,18 +161,36 @@ async fn start_session(
         window,
         interruptions: Vec::new(),
     });
-    agent.config.metrics.coordinated_query_count.fetch_add(1, Relaxed);
-    Session::open(agent, verified, Start { signed_query, parameters, clock_offset }, Some(interrupt))
+    agent
+        .config
+        .metrics
+        .coordinated_query_count
+        .fetch_add(1, Relaxed);
+    Session::open(
+        agent,
+        verified,
+        Start {
+            signed_query,
+            parameters,
+            clock_offset,
+        },
+        Some(interrupt),
+    )
 }
 
 /// The range for which the query needs the nodes' clock offsets.
 fn get_offset_window(verified: &VerifiedQuery, now: Micros) -> Option<Window> {
-    let request @ Request { operation, options, .. } = &verified.query.request;
+    let request @ Request {
+        operation, options, ..
+    } = &verified.query.request;
     match operation {
-        Operation::Status => Some(Window { since: now, until: Micros::MAX }),
-        Operation::Traces { .. } if options.clock_skew.is_none() => {
-            Some(crate::leaf::get_searched_window(request, &verified.statement))
-        }
+        Operation::Status => Some(Window {
+            since: now,
+            until: Micros::MAX,
+        }),
+        Operation::Traces { .. } if options.clock_skew.is_none() => Some(
+            crate::leaf::get_searched_window(request, &verified.statement),
+        ),
         _ => None,
     }
 }
@@ -174,22 +230,35 @@ async fn write_messages(
             None if last_progress.elapsed() < PROGRESS_PERIOD => ToClient::Heartbeat,
             None => {
                 last_progress = Instant::now();
-                activity.get_progress().map_or(ToClient::Heartbeat, ToClient::Progress)
+                activity
+                    .get_progress()
+                    .map_or(ToClient::Heartbeat, ToClient::Progress)
             }
         };
         for part in split_message(message) {
-            timeout(write_timeout, writer.send(&part)).await.ok()?.ok()?;
+            timeout(write_timeout, writer.send(&part))
+                .await
+                .ok()?
+                .ok()?;
         }
     }
 }
 
 fn split_message(message: ToClient) -> Vec<ToClient> {
-    let ToClient::Records(mut records) = message else { return vec![message] };
+    let ToClient::Records(mut records) = message else {
+        return vec![message];
+    };
     if let [Record::Trace(trace)] = &mut records[..] {
         let parts = split_leading_parts(&mut trace.events);
-        return parts.into_iter().map(ToClient::Events).chain([ToClient::Records(records)]).collect();
+        return parts
+            .into_iter()
+            .map(ToClient::Events)
+            .chain([ToClient::Records(records)])
+            .collect();
     }
     let mut records = records.into_iter();
     let part_count = records.len().div_ceil(LINES_PER_MESSAGE);
-    (0..part_count).map(|_| ToClient::Records(records.by_ref().take(LINES_PER_MESSAGE).collect())).collect()
+    (0..part_count)
+        .map(|_| ToClient::Records(records.by_ref().take(LINES_PER_MESSAGE).collect()))
+        .collect()
 }

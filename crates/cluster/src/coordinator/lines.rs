@@ -46,17 +46,36 @@ impl Coordinator<'_> {
     pub(super) async fn search_lines(&mut self, context: u32) {
         self.findings.plan_description =
             "nodes count matches and send their newest keys; only those lines are read".into();
-        let cursor = if let Some(Cursor::Line(key)) = self.get_cursor() { Some(key.clone()) } else { None };
+        let cursor = if let Some(Cursor::Line(key)) = self.get_cursor() {
+            Some(key.clone())
+        } else {
+            None
+        };
         let remaining_count = self.get_remaining_count();
-        let limit = if remaining_count <= MAX_FIRST_KEYS { remaining_count } else { EXPORT_FIRST_KEYS };
-        let output =
-            self.gather_line_counts(Task::CountLines { limit: limit as u32, before: cursor.clone() }).await;
-        let mut merger = LineMerger { context, cursor, ..LineMerger::default() };
+        let limit = if remaining_count <= MAX_FIRST_KEYS {
+            remaining_count
+        } else {
+            EXPORT_FIRST_KEYS
+        };
+        let output = self
+            .gather_line_counts(Task::CountLines {
+                limit: limit as u32,
+                before: cursor.clone(),
+            })
+            .await;
+        let mut merger = LineMerger {
+            context,
+            cursor,
+            ..LineMerger::default()
+        };
         let mut is_running = self.emit_lines(&output.newest_keys, &mut merger).await;
         // Older lines also replace those that could not be read, as when their node was lost.
         if self.get_remaining_count() > 0 && output.newest_keys.len() as u64 == limit {
             let mut buffers = self.create_key_buffers(&output);
-            while is_running && !buffers.is_empty() && self.get_remaining_count() > 0 && self.check_deadline()
+            while is_running
+                && !buffers.is_empty()
+                && self.get_remaining_count() > 0
+                && self.check_deadline()
             {
                 self.refill_key_buffers(&mut buffers).await;
                 let keys = take_ordered_keys(&mut buffers, self.session.get_nodes());
@@ -64,7 +83,10 @@ impl Coordinator<'_> {
             }
         }
         self.emit(merger.take_lines(Vec::new(), None)).await;
-        if merger.cursor.is_some() && self.get_remaining_count() > 0 && self.findings.truncation.is_none() {
+        if merger.cursor.is_some()
+            && self.get_remaining_count() > 0
+            && self.findings.truncation.is_none()
+        {
             // This snapshot may count lines that were written after the first coordinator's.
             self.set_total(self.findings.returned_count);
         }
@@ -72,12 +94,26 @@ impl Coordinator<'_> {
 
     pub(super) async fn read_context(&mut self, key: &LineKey, context: u32) {
         let node = find_node(&self.session.inventory, &key.node);
-        for other in (0..self.session.start.parameters.node_count).filter(|&other| Some(other) != node) {
+        for other in
+            (0..self.session.start.parameters.node_count).filter(|&other| Some(other) != node)
+        {
             self.coverage.exclude(other);
         }
-        let cursor = if let Some(Cursor::Line(key)) = self.get_cursor() { Some(key.clone()) } else { None };
-        let mut merger = LineMerger { context, cursor, ..LineMerger::default() };
-        self.emit_lines(&Vec::from_iter(node.map(|node| CompactKey::new(node, key))), &mut merger).await;
+        let cursor = if let Some(Cursor::Line(key)) = self.get_cursor() {
+            Some(key.clone())
+        } else {
+            None
+        };
+        let mut merger = LineMerger {
+            context,
+            cursor,
+            ..LineMerger::default()
+        };
+        self.emit_lines(
+            &Vec::from_iter(node.map(|node| CompactKey::new(node, key))),
+            &mut merger,
+        )
+        .await;
         self.emit(merger.take_lines(Vec::new(), None)).await;
         self.set_total(self.findings.returned_count);
     }
@@ -89,13 +125,18 @@ impl Coordinator<'_> {
     pub(super) async fn gather_line_counts(&mut self, task: Task) -> Output {
         let session = self.session;
         let list_ruled_out = |uses_labels| {
-            let (filter, nodes) = (session.leaf.statement.get_filter(), (0..).zip(session.get_nodes()));
-            nodes
-                .filter(move |(_, node)| filter.is_some_and(|filter| is_ruled_out(filter, node, uses_labels)))
+            let (filter, nodes) = (
+                session.leaf.statement.get_filter(),
+                (0..).zip(session.get_nodes()),
+            );
+            nodes.filter(move |(_, node)| {
+                filter.is_some_and(|filter| is_ruled_out(filter, node, uses_labels))
+            })
         };
         list_ruled_out(false).for_each(|(node, _)| self.coverage.exclude(node));
         let output = self.gather_from_all(Round::Count, task).await;
-        let matching_nodes: BTreeSet<NodeIndex> = output.line_counts.iter().map(|entry| entry.0).collect();
+        let matching_nodes: BTreeSet<NodeIndex> =
+            output.line_counts.iter().map(|entry| entry.0).collect();
         for (node, _) in list_ruled_out(true) {
             if self.coverage.is_node_complete(node) && !matching_nodes.contains(&node) {
                 self.coverage.exclude(node);
@@ -107,30 +148,50 @@ impl Coordinator<'_> {
 
     fn create_key_buffers(&self, first: &Output) -> BTreeMap<NodeIndex, KeyBuffer> {
         let total = self.findings.count.total.max(1);
-        let buffered_count = (BUFFERED_KEYS / self.get_page_divisor() as u64).min(self.get_remaining_count());
+        let buffered_count =
+            (BUFFERED_KEYS / self.get_page_divisor() as u64).min(self.get_remaining_count());
         let create_buffer = |&(node, line_count): &(NodeIndex, u64)| {
             let share = (line_count as f64 / total as f64 * buffered_count as f64) as u64;
             let page_length = (share + MIN_KEYS_PER_NODE) as u32;
-            (node, KeyBuffer { keys: Vec::new(), last_key: first.newest_keys.last().copied(), page_length })
+            (
+                node,
+                KeyBuffer {
+                    keys: Vec::new(),
+                    last_key: first.newest_keys.last().copied(),
+                    page_length,
+                },
+            )
         };
         first.line_counts.iter().map(create_buffer).collect()
     }
 
     async fn refill_key_buffers(&mut self, buffers: &mut BTreeMap<NodeIndex, KeyBuffer>) {
         let mut pages = Vec::new();
-        for (&node, buffer) in
-            buffers.iter_mut().filter(|(_, buffer)| buffer.keys.len() <= buffer.page_length as usize / 2)
+        for (&node, buffer) in buffers
+            .iter_mut()
+            .filter(|(_, buffer)| buffer.keys.len() <= buffer.page_length as usize / 2)
         {
             if let Some(last_key) = buffer.last_key.take() {
                 let before = last_key.expand(self.session.get_nodes());
-                pages.push(KeyPage { node, before, limit: buffer.page_length });
+                pages.push(KeyPage {
+                    node,
+                    before,
+                    limit: buffer.page_length,
+                });
             }
         }
         let targets = pages.iter().map(|page| page.node).collect();
-        for page in self.gather(Round::Fetch, Task::FindLines(pages), targets).await.node_keys {
+        for page in self
+            .gather(Round::Fetch, Task::FindLines(pages), targets)
+            .await
+            .node_keys
+        {
             if let Some(buffer) = buffers.get_mut(&page.node) {
-                buffer.last_key =
-                    page.keys.last().copied().filter(|_| page.keys.len() >= buffer.page_length as usize);
+                buffer.last_key = page
+                    .keys
+                    .last()
+                    .copied()
+                    .filter(|_| page.keys.len() >= buffer.page_length as usize);
                 buffer.keys.extend(page.keys);
             }
         }
@@ -143,15 +204,32 @@ impl Coordinator<'_> {
         while !keys.is_empty() && self.get_remaining_count() > 0 {
             let divisor = self.get_page_divisor();
             let max_length = EVENTS_PER_READ.div_ceil((2 * context as usize + 1) * divisor);
-            let mut page = &keys[..keys.len().min(max_length).min(self.get_remaining_count() as usize)];
-            let targets = page.iter().map(|key| key.node).collect::<BTreeSet<_>>().into_iter().collect();
+            let mut page = &keys[..keys
+                .len()
+                .min(max_length)
+                .min(self.get_remaining_count() as usize)];
+            let targets = page
+                .iter()
+                .map(|key| key.node)
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .collect();
             let max_bytes_per_key = BYTES_PER_READ / (page.len() * divisor) as u64;
-            let task = Task::ReadLines { keys: page.to_vec(), context, max_bytes_per_key };
+            let task = Task::ReadLines {
+                keys: page.to_vec(),
+                context,
+                max_bytes_per_key,
+            };
             let output = self.gather(Round::Fetch, task, targets).await;
-            if let Some(first_unread) = page.iter().skip(1).position(|key| output.unread_keys.contains(key)) {
+            if let Some(first_unread) = page
+                .iter()
+                .skip(1)
+                .position(|key| output.unread_keys.contains(key))
+            {
                 page = &page[..=first_unread];
             }
-            self.emit(merger.take_lines(output.lines, page.last().map(|key| key.expand(nodes)))).await;
+            self.emit(merger.take_lines(output.lines, page.last().map(|key| key.expand(nodes))))
+                .await;
             keys = &keys[page.len()..];
             if !keys.is_empty() && self.get_remaining_count() > 0 && !self.check_deadline() {
                 return false;
@@ -162,11 +240,19 @@ impl Coordinator<'_> {
 }
 
 /// Removes the keys that no node can still have a newer one than, in descending order.
-fn take_ordered_keys(buffers: &mut BTreeMap<NodeIndex, KeyBuffer>, nodes: &[Node]) -> Vec<CompactKey> {
-    let min_key = buffers.values().filter_map(|buffer| Some(buffer.last_key?.get_sort_key(nodes))).max();
+fn take_ordered_keys(
+    buffers: &mut BTreeMap<NodeIndex, KeyBuffer>,
+    nodes: &[Node],
+) -> Vec<CompactKey> {
+    let min_key = buffers
+        .values()
+        .filter_map(|buffer| Some(buffer.last_key?.get_sort_key(nodes)))
+        .max();
     let mut keys = Vec::new();
     for buffer in buffers.values_mut() {
-        let ready_count = buffer.keys.partition_point(|key| Some(key.get_sort_key(nodes)) >= min_key);
+        let ready_count = buffer
+            .keys
+            .partition_point(|key| Some(key.get_sort_key(nodes)) >= min_key);
         keys.extend(buffer.keys.drain(..ready_count));
     }
     buffers.retain(|_, buffer| buffer.last_key.is_some() || !buffer.keys.is_empty());
@@ -177,9 +263,10 @@ fn take_ordered_keys(buffers: &mut BTreeMap<NodeIndex, KeyBuffer>, nodes: &[Node
 fn is_ruled_out(filter: &Filter, node: &Node, uses_labels: bool) -> bool {
     let mut decide = |Predicate { target, test }: &Predicate| match target {
         Target::Node => Some(test.matches(node.name.as_bytes())),
-        Target::Named(name) if uses_labels => {
-            node.labels.get(name).map(|value| test.matches(value.as_bytes()))
-        }
+        Target::Named(name) if uses_labels => node
+            .labels
+            .get(name)
+            .map(|value| test.matches(value.as_bytes())),
         _ => None,
     };
     filter.evaluate(&mut decide) == Some(false)
@@ -189,16 +276,24 @@ impl LineMerger {
     /// Adds `lines`, and returns those down to `min_key`. Older matches will be read again.
     fn take_lines(&mut self, mut lines: Vec<Line>, min_key: Option<LineKey>) -> Vec<Record> {
         lines.append(&mut self.deferred);
-        lines.sort_by(|left, right| right.key.cmp(&left.key).then(left.is_context.cmp(&right.is_context)));
+        lines.sort_by(|left, right| {
+            right
+                .key
+                .cmp(&left.key)
+                .then(left.is_context.cmp(&right.is_context))
+        });
         lines.dedup_by(|next, first| next.key == first.key);
-        self.deferred = lines.split_off(lines.partition_point(|line| Some(&line.key) >= min_key.as_ref()));
+        self.deferred =
+            lines.split_off(lines.partition_point(|line| Some(&line.key) >= min_key.as_ref()));
         self.deferred.retain(|line| line.is_context);
         lines.retain(|line| {
             self.cursor.as_ref().is_none_or(|cursor| line.key < *cursor) && !self.is_repeat(line)
         });
         for line in lines.iter().filter(|_| self.context > 0) {
-            let min_position =
-                self.min_positions.entry((line.key.node.to_string(), line.stream)).or_insert(u64::MAX);
+            let min_position = self
+                .min_positions
+                .entry((line.key.node.to_string(), line.stream))
+                .or_insert(u64::MAX);
             *min_position = line.position.min(*min_position);
         }
         self.last_key = min_key;
@@ -206,8 +301,13 @@ impl LineMerger {
     }
 
     fn is_repeat(&self, line: &Line) -> bool {
-        let get_min_position = || self.min_positions.get(&(line.key.node.to_string(), line.stream));
-        self.last_key.as_ref().is_some_and(|last_key| line.key >= *last_key)
+        let get_min_position = || {
+            self.min_positions
+                .get(&(line.key.node.to_string(), line.stream))
+        };
+        self.last_key
+            .as_ref()
+            .is_some_and(|last_key| line.key >= *last_key)
             && get_min_position().is_some_and(|&min_position| line.position >= min_position)
     }
 }

@@ -97,7 +97,10 @@ impl Activity {
         let guard = self.0.lock();
         let call = guard.as_ref()?;
         let pending = call.control.get_pending();
-        let nodes = pending.nodes.iter().filter_map(|&node| call.inventory.nodes.get(node as usize));
+        let nodes = pending
+            .nodes
+            .iter()
+            .filter_map(|&node| call.inventory.nodes.get(node as usize));
         Some(Progress {
             round: call.round,
             finished_node_count: call.target_count.saturating_sub(pending.node_count),
@@ -131,7 +134,10 @@ impl<'a> Coordinator<'a> {
             is_delayed: false,
             announced_lost_count: 0,
             findings: Findings {
-                count: Count { exact: true, ..Count::default() },
+                count: Count {
+                    exact: true,
+                    ..Count::default()
+                },
                 returned_count: resume.map_or(0, |resume| resume.returned_count),
                 ..Findings::default()
             },
@@ -147,7 +153,9 @@ impl<'a> Coordinator<'a> {
             Operation::Stats { aggregate, .. } => self.aggregate_lines(aggregate).await,
             Operation::Status => self.report_status().await,
             Operation::ListQueries => self.list_queries(Task::ListQueries).await,
-            &Operation::Cancel { query_id } => self.list_queries(Task::CancelQuery { query_id }).await,
+            &Operation::Cancel { query_id } => {
+                self.list_queries(Task::CancelQuery { query_id }).await
+            }
         }
         self.build_summary()
     }
@@ -157,33 +165,71 @@ impl<'a> Coordinator<'a> {
         targets.retain(|&node| self.coverage.is_live(node));
         let control = self.start_call(round, targets.len() as u32);
         let call = self.build_call(task, targets);
-        let (lost, started, stopper) =
-            (self.coverage.list_lost_nodes(), Instant::now(), self.supervise_call(&control));
-        let reply = run_call(self.session, self.tree.gather(&call, &control, &lost), stopper).await;
+        let (lost, started, stopper) = (
+            self.coverage.list_lost_nodes(),
+            Instant::now(),
+            self.supervise_call(&control),
+        );
+        let reply = run_call(
+            self.session,
+            self.tree.gather(&call, &control, &lost),
+            stopper,
+        )
+        .await;
         self.finish_call(round, started, reply)
     }
 
     async fn gather_from_all(&mut self, round: Round, task: Task) -> Output {
-        self.gather(round, task, (0..self.session.start.parameters.node_count).collect()).await
+        self.gather(
+            round,
+            task,
+            (0..self.session.start.parameters.node_count).collect(),
+        )
+        .await
     }
 
     fn build_call(&mut self, task: Task, targets: Vec<NodeIndex>) -> Call {
-        let silences = [std::mem::take(&mut self.silences), self.probe_control.take_silences()].concat();
+        let silences = [
+            std::mem::take(&mut self.silences),
+            self.probe_control.take_silences(),
+        ]
+        .concat();
         // An export is better slow than incomplete.
-        self.is_delayed = (self.is_delayed || !silences.is_empty()) && self.get_deadline().is_some();
-        Call { number: self.call_count, task, targets, silences, is_delayed: self.is_delayed }
+        self.is_delayed =
+            (self.is_delayed || !silences.is_empty()) && self.get_deadline().is_some();
+        Call {
+            number: self.call_count,
+            task,
+            targets,
+            silences,
+            is_delayed: self.is_delayed,
+        }
     }
 
     fn start_call(&self, round: Round, target_count: u32) -> Arc<CallControl> {
-        let (control, inventory) = (Arc::<CallControl>::default(), self.session.inventory.clone());
-        *self.activity.0.lock() =
-            Some(RunningCall { round, target_count, control: control.clone(), inventory });
+        let (control, inventory) = (
+            Arc::<CallControl>::default(),
+            self.session.inventory.clone(),
+        );
+        *self.activity.0.lock() = Some(RunningCall {
+            round,
+            target_count,
+            control: control.clone(),
+            inventory,
+        });
         control
     }
 
     fn finish_call(&mut self, round: Round, started: Instant, mut reply: Reply) -> Output {
-        for &(node, _) in reply.lost.iter().filter(|(_, reason)| *reason == GapReason::Stalled) {
-            self.session.agent.peers.add_suspect(node, self.session.timing.stall_timeout);
+        for &(node, _) in reply
+            .lost
+            .iter()
+            .filter(|(_, reason)| *reason == GapReason::Stalled)
+        {
+            self.session
+                .agent
+                .peers
+                .add_suspect(node, self.session.timing.stall_timeout);
             self.is_delayed |= started.elapsed() >= self.session.timing.stall_timeout / 2;
         }
         let output = std::mem::take(&mut reply.output);
@@ -195,20 +241,31 @@ impl<'a> Coordinator<'a> {
 
     /// An export has none, since each node's stall timeout bounds its time without progress.
     fn get_deadline(&self) -> Option<Instant> {
-        self.request.options.limit.map(|_| self.started + to_duration(self.request.options.timeout))
+        self.request
+            .options
+            .limit
+            .map(|_| self.started + to_duration(self.request.options.timeout))
     }
 
     /// Runs beside a call.
     fn supervise_call(&self, control: &Arc<CallControl>) -> impl Future + use<> {
-        futures::future::join(self.stop_when_due(control), self.probe_while_silent(control))
+        futures::future::join(
+            self.stop_when_due(control),
+            self.probe_while_silent(control),
+        )
     }
 
     fn stop_when_due(&self, control: &CallControl) -> impl Future<Output = ()> + use<> {
-        let (stop, interrupt) = (control.stop.clone(), self.session.interrupt.clone().unwrap_or_default());
+        let (stop, interrupt) = (
+            control.stop.clone(),
+            self.session.interrupt.clone().unwrap_or_default(),
+        );
         let (deadline, is_first_call) = (self.get_deadline(), self.call_count == 0);
         async move {
             match deadline {
-                Some(deadline) => drop(run_until(interrupt.cancelled(), sleep_until(deadline)).await),
+                Some(deadline) => {
+                    drop(run_until(interrupt.cancelled(), sleep_until(deadline)).await)
+                }
                 None => interrupt.cancelled().await,
             }
             if !is_first_call {
@@ -224,7 +281,9 @@ impl<'a> Coordinator<'a> {
     ) -> impl Future<Output = Result<Reservation, GapReason>> + use<'a> {
         let (session, stopper) = (self.session, self.stop_when_due(&CallControl::default()));
         async move {
-            run_until(session.reserve_memory(byte_count), stopper).await.unwrap_or(Err(GapReason::Deadline))
+            run_until(session.reserve_memory(byte_count), stopper)
+                .await
+                .unwrap_or(Err(GapReason::Deadline))
         }
     }
 
@@ -240,13 +299,18 @@ impl<'a> Coordinator<'a> {
     }
 
     fn is_interrupted(&self) -> bool {
-        self.session.interrupt.as_ref().is_some_and(|interrupt| interrupt.is_cancelled())
+        self.session
+            .interrupt
+            .as_ref()
+            .is_some_and(|interrupt| interrupt.is_cancelled())
     }
 
     /// Whether another page of results may be started. If not, the result is marked truncated.
     fn check_deadline(&mut self) -> bool {
-        let is_due =
-            self.is_interrupted() || self.get_deadline().is_some_and(|deadline| deadline <= Instant::now());
+        let is_due = self.is_interrupted()
+            || self
+                .get_deadline()
+                .is_some_and(|deadline| deadline <= Instant::now());
         if is_due {
             self.truncate(self.describe_cut(GapReason::Deadline));
         }
@@ -267,12 +331,20 @@ impl<'a> Coordinator<'a> {
     }
 
     fn get_cursor(&self) -> Option<&'a Cursor> {
-        self.session.query.resume.as_ref().map(|resume| &resume.cursor)
+        self.session
+            .query
+            .resume
+            .as_ref()
+            .map(|resume| &resume.cursor)
     }
 
     /// The number of results that the limit still allows.
     fn get_remaining_count(&self) -> u64 {
-        self.request.options.limit.unwrap_or(u64::MAX).saturating_sub(self.findings.returned_count)
+        self.request
+            .options
+            .limit
+            .unwrap_or(u64::MAX)
+            .saturating_sub(self.findings.returned_count)
     }
 
     /// Waits while the client is behind.
@@ -282,7 +354,8 @@ impl<'a> Coordinator<'a> {
             self.output.send(ToClient::Lost(lost)).await.ok();
         }
         let is_context = |record: &&Record| matches!(record, Record::Line(line) if line.is_context);
-        self.findings.returned_count += records.iter().filter(|record| !is_context(record)).count() as u64;
+        self.findings.returned_count +=
+            records.iter().filter(|record| !is_context(record)).count() as u64;
         if !records.is_empty() {
             self.output.send(ToClient::Records(records)).await.ok();
         }
@@ -295,14 +368,19 @@ impl<'a> Coordinator<'a> {
         let mut findings = std::mem::take(&mut self.findings);
         if let count @ 1.. = findings.unknown_trace_count {
             let notice = format!("the nodes of {count} matches were lost, so they have no events");
-            findings.notices.push(notice + " and an ID that starts with \"unknown-\"");
+            findings
+                .notices
+                .push(notice + " and an ID that starts with \"unknown-\"");
         }
         let status = match findings.truncation {
             Some(_) => Status::Truncated,
             None if self.coverage.is_complete() => Status::Complete,
             None => Status::Partial,
         };
-        let plan = Plan { description: findings.plan_description, rounds: self.usage.list_round_stats() };
+        let plan = Plan {
+            description: findings.plan_description,
+            rounds: self.usage.list_round_stats(),
+        };
         Summary {
             status,
             reason: findings.truncation,
@@ -324,8 +402,11 @@ impl<'a> Coordinator<'a> {
 
 impl Drop for Coordinator<'_> {
     fn drop(&mut self) {
-        let stalled =
-            self.coverage.list_losses().into_iter().filter(|loss| loss.reason == GapReason::Stalled);
+        let stalled = self
+            .coverage
+            .list_losses()
+            .into_iter()
+            .filter(|loss| loss.reason == GapReason::Stalled);
         self.session.end(stalled.map(|loss| loss.node).collect());
     }
 }
@@ -339,7 +420,12 @@ impl Drop for EndOnDrop<'_> {
 }
 
 fn is_flat(session: &Session) -> bool {
-    session.get_request().options.plan.flat_fan_out.unwrap_or(session.grid.is_fully_connected())
+    session
+        .get_request()
+        .options
+        .plan
+        .flat_fan_out
+        .unwrap_or(session.grid.is_fully_connected())
 }
 
 async fn run_call<T>(session: &Session, call: impl Future<Output = T>, stopper: impl Future) -> T {
@@ -361,7 +447,11 @@ fn build_refusal(agent: &Agent, request: &Request, reason: String) -> Record {
         notices: Vec::new(),
         step_counts: Vec::new(),
         first_seen: None,
-        coverage: coverage::build_refused_coverage(&inventory, request.window, agent.runtime.get_time()),
+        coverage: coverage::build_refused_coverage(
+            &inventory,
+            request.window,
+            agent.runtime.get_time(),
+        ),
         stats: Stats::default(),
         plan: None,
     }))

@@ -34,9 +34,13 @@ pub(super) struct Shuffle {
 
 /// The tuples that may be sent with one node's count reply.
 pub(super) fn get_max_inline_tuples(overrides: &PlanOverrides, node_count: usize) -> u64 {
-    let is_forced =
-        overrides.owner_count.is_some_and(|count| count > 1) || get_forced_filter(overrides).is_some();
-    if is_forced { 0 } else { MAX_COORDINATOR_TUPLES / node_count.max(1) as u64 }
+    let is_forced = overrides.owner_count.is_some_and(|count| count > 1)
+        || get_forced_filter(overrides).is_some();
+    if is_forced {
+        0
+    } else {
+        MAX_COORDINATOR_TUPLES / node_count.max(1) as u64
+    }
 }
 
 fn get_forced_filter(overrides: &PlanOverrides) -> Option<SemiJoin> {
@@ -63,7 +67,8 @@ pub(super) fn is_filter_worthwhile(
         None => {
             (source.is_inline || total_tuple_count > MIN_TUPLES_FOR_SOURCE_CALL)
                 && source.tuple_count <= MAX_SOURCE_TUPLES.min(total_tuple_count / 4)
-                && (other_tuple_count * ENCODED_TUPLE_BYTES) as f64 >= MIN_SAVING_FACTOR * filter_bytes
+                && (other_tuple_count * ENCODED_TUPLE_BYTES) as f64
+                    >= MIN_SAVING_FACTOR * filter_bytes
         }
     }
 }
@@ -81,7 +86,11 @@ pub(super) fn choose_filter_kind(
     const SAVED_NANOS_PER_PROBE: f64 = 9.0;
     const EXTRA_BYTES_PER_ID: f64 = 0.3;
     const EXTRA_BYTES_PER_PROBE: f64 = 0.006 * ENCODED_TUPLE_BYTES as f64;
-    let (ids, probes, targets) = (source.tuple_count as f64, total_tuple_count as f64, target_count as f64);
+    let (ids, probes, targets) = (
+        source.tuple_count as f64,
+        total_tuple_count as f64,
+        target_count as f64,
+    );
     let saved_nanos = ids * SAVED_NANOS_PER_ID + probes / targets * SAVED_NANOS_PER_PROBE;
     let extra_bytes = ids * targets * EXTRA_BYTES_PER_ID + probes * EXTRA_BYTES_PER_PROBE;
     let is_bloom_faster = saved_nanos > extra_bytes * NANOS_PER_BYTE;
@@ -113,8 +122,14 @@ pub(super) fn plan_shuffle(
     };
     let owner_count = owner_count.min(MAX_OWNERS);
     let sender_passes = tuple_counts.iter().max()?.div_ceil(MAX_SENDER_TUPLES);
-    let pass_count = total.div_ceil(owner_count * MAX_OWNER_TUPLES).max(sender_passes).max(1);
-    Some(Shuffle { owner_count: owner_count as u32, pass_count: pass_count as u32 })
+    let pass_count = total
+        .div_ceil(owner_count * MAX_OWNER_TUPLES)
+        .max(sender_passes)
+        .max(1);
+    Some(Shuffle {
+        owner_count: owner_count as u32,
+        pass_count: pass_count as u32,
+    })
 }
 
 #[cfg(test)]
@@ -141,7 +156,10 @@ mod tests {
         let choose = |tuple_count, total, target_count| {
             choose_filter_kind(
                 &PlanOverrides::default(),
-                &Source { tuple_count, is_inline: false },
+                &Source {
+                    tuple_count,
+                    is_inline: false,
+                },
                 total,
                 target_count,
             )
@@ -157,7 +175,10 @@ mod tests {
             is_filter_worthwhile(
                 &PlanOverrides::default(),
                 total,
-                &Source { tuple_count, is_inline: false },
+                &Source {
+                    tuple_count,
+                    is_inline: false,
+                },
                 other,
             )
         };

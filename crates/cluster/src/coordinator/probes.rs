@@ -13,10 +13,19 @@ use tokio::time::sleep;
 
 impl Coordinator<'_> {
     /// Probes all live nodes once per hedge delay, for as long as the call of `control` has a silent node.
-    pub(super) fn probe_while_silent(&self, control: &Arc<CallControl>) -> impl Future<Output = ()> + use<> {
-        let (session, control, probe_control) =
-            (self.session.clone(), control.clone(), self.probe_control.clone());
-        let (targets, lost) = (self.coverage.list_live_nodes(), self.coverage.list_lost_nodes());
+    pub(super) fn probe_while_silent(
+        &self,
+        control: &Arc<CallControl>,
+    ) -> impl Future<Output = ()> + use<> {
+        let (session, control, probe_control) = (
+            self.session.clone(),
+            control.clone(),
+            self.probe_control.clone(),
+        );
+        let (targets, lost) = (
+            self.coverage.list_live_nodes(),
+            self.coverage.list_lost_nodes(),
+        );
         let call = Call {
             number: self.call_count,
             task: Task::Probe,
@@ -28,7 +37,8 @@ impl Coordinator<'_> {
         async move {
             loop {
                 control.wait_for_silence().await;
-                let (call, lost, probe_control) = (call.clone(), lost.clone(), probe_control.clone());
+                let (call, lost, probe_control) =
+                    (call.clone(), lost.clone(), probe_control.clone());
                 let (mut tree, ended) = (Tree::new(&session, is_flat), session.ended.clone());
                 // A probe outlives the call, so that no silence goes uncounted between two calls.
                 session.agent.spawn(async move {

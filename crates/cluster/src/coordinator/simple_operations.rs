@@ -27,7 +27,13 @@ impl Coordinator<'_> {
             ));
         }
         let (spec, coverage) = (spec.clone(), self.coverage.build_coverage());
-        let build_rows = move || aggregate.into_rows(&spec, &coverage).into_iter().map(Record::Row).collect();
+        let build_rows = move || {
+            aggregate
+                .into_rows(&spec, &coverage)
+                .into_iter()
+                .map(Record::Row)
+                .collect()
+        };
         match run_blocking(&*self.session.agent.runtime, JobKind::Compute, build_rows).await {
             Ok(rows) => self.emit(rows).await,
             Err(reason) => self.truncate(self.describe_cut(reason)),
@@ -36,16 +42,28 @@ impl Coordinator<'_> {
 
     pub(super) async fn report_status(&mut self) {
         let output = self.gather_from_all(Round::Count, Task::GetStatus).await;
-        let losses = self.coverage.list_losses().into_iter().map(|loss| (loss.node, Err(loss.reason)));
-        let answers = output.health.into_iter().map(|(node, health)| (node, Ok(health)));
+        let losses = self
+            .coverage
+            .list_losses()
+            .into_iter()
+            .map(|loss| (loss.node, Err(loss.reason)));
+        let answers = output
+            .health
+            .into_iter()
+            .map(|(node, health)| (node, Ok(health)));
         let mut reports: BTreeMap<_, _> = losses.chain(answers).collect();
         let mut records = Vec::new();
         for (index, node) in (0..).zip(self.session.get_nodes()) {
-            let Some(health) = reports.remove(&index) else { continue };
+            let Some(health) = reports.remove(&index) else {
+                continue;
+            };
             if let Some(offset) = health.as_ref().ok().and_then(|health| health.clock_offset) {
                 self.check_clock_offset(index, offset);
             }
-            records.push(Record::Node(NodeReport { node: node.name.clone(), health }));
+            records.push(Record::Node(NodeReport {
+                node: node.name.clone(),
+                health,
+            }));
         }
         self.set_total(records.len() as u64);
         self.emit(records).await;
@@ -68,10 +86,16 @@ impl Coordinator<'_> {
         let mut queries = self.gather_from_all(Round::Count, task).await.queries;
         queries.sort_by_key(|query| std::cmp::Reverse((query.started, query.query_id)));
         self.set_total(queries.len() as u64);
-        self.emit(queries.into_iter().map(Record::Query).collect()).await;
+        self.emit(queries.into_iter().map(Record::Query).collect())
+            .await;
     }
 
     pub(super) fn set_total(&mut self, total: u64) {
-        self.findings.count = Count { total, certain: total, possible: 0, exact: true };
+        self.findings.count = Count {
+            total,
+            certain: total,
+            possible: 0,
+            exact: true,
+        };
     }
 }

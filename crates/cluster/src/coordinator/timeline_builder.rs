@@ -62,8 +62,19 @@ impl TimelineBuilder {
         is_covered: bool,
         sampled_match: Option<SampledMatch>,
     ) -> TimelineBuilder {
-        let node_indexes = session.get_nodes().iter().map(|node| node.name.clone()).zip(0..).collect();
-        TimelineBuilder { session: session.clone(), subject, is_covered, sampled_match, node_indexes }
+        let node_indexes = session
+            .get_nodes()
+            .iter()
+            .map(|node| node.name.clone())
+            .zip(0..)
+            .collect();
+        TimelineBuilder {
+            session: session.clone(),
+            subject,
+            is_covered,
+            sampled_match,
+            node_indexes,
+        }
     }
 
     /// In the order of the result.
@@ -85,8 +96,19 @@ impl TimelineBuilder {
             (Subject::Pattern(matcher), Some(pattern)) => (matcher, pattern),
             (Subject::Id(key), _) => {
                 return traces.extend(by_id.remove(key).map(|lines| {
-                    let match_time = lines.iter().map(|line| line.key.time).max().unwrap_or_default();
-                    self.build_trace(&Winner { match_time, ..*winner }, lines, None)
+                    let match_time = lines
+                        .iter()
+                        .map(|line| line.key.time)
+                        .max()
+                        .unwrap_or_default();
+                    self.build_trace(
+                        &Winner {
+                            match_time,
+                            ..*winner
+                        },
+                        lines,
+                        None,
+                    )
                 }));
             }
             _ => return,
@@ -97,7 +119,12 @@ impl TimelineBuilder {
         let has_collision = by_id.len() > 1;
         for mut lines in by_id.into_values() {
             let get_event = |line: &Line| {
-                get_trace_event(self.node_indexes.get(line.key.node.as_str()).map_or(0, |&index| index), line)
+                get_trace_event(
+                    self.node_indexes
+                        .get(line.key.node.as_str())
+                        .map_or(0, |&index| index),
+                    line,
+                )
             };
             let events: Vec<TraceEvent> = lines.iter().map(get_event).collect();
             let found = match &self.sampled_match {
@@ -105,47 +132,75 @@ impl TimelineBuilder {
                 Some((all_events, found)) => found.clone().map(|found| {
                     let indexes: BTreeMap<&TraceEvent, usize> = events.iter().zip(0..).collect();
                     let find_index = |&index: &usize| indexes.get(&all_events[index]).copied();
-                    Match { events: found.events.iter().filter_map(find_index).collect(), ..found }
+                    Match {
+                        events: found.events.iter().filter_map(find_index).collect(),
+                        ..found
+                    }
                 }),
             };
             let winner = match &found {
-                Some(found) if has_collision => {
-                    Winner { match_time: found.match_time, verdict: found.verdict, ..*winner }
-                }
+                Some(found) if has_collision => Winner {
+                    match_time: found.match_time,
+                    verdict: found.verdict,
+                    ..*winner
+                },
                 None if has_collision => continue,
                 _ => *winner,
             };
-            found.iter().flat_map(|found| &found.events).for_each(|&index| lines[index].is_matched = true);
+            found
+                .iter()
+                .flat_map(|found| &found.events)
+                .for_each(|&index| lines[index].is_matched = true);
             traces.push(self.build_trace(&winner, lines, found.and_then(|found| found.reason)));
         }
     }
 
     fn build_trace(&self, winner: &Winner, mut lines: Vec<Line>, reason: Option<String>) -> Trace {
         let trace_id = lines.first().and_then(|line| line.content.get_trace_id());
-        let trace_id = trace_id.map_or_else(|| format!("unknown-{:016x}", winner.fingerprint), Into::into);
+        let trace_id = trace_id.map_or_else(
+            || format!("unknown-{:016x}", winner.fingerprint),
+            Into::into,
+        );
         let max_events = self.session.get_request().options.max_timeline_events as usize;
         let is_truncated = self.sampled_match.is_some() || lines.len() > max_events;
         if lines.len() > max_events {
-            lines.sort_by(|left, right| (right.is_matched, &left.key).cmp(&(left.is_matched, &right.key)));
+            lines.sort_by(|left, right| {
+                (right.is_matched, &left.key).cmp(&(left.is_matched, &right.key))
+            });
             lines.truncate(max_events.max(lines.partition_point(|line| line.is_matched)));
         }
         let certainty = winner.verdict.get_certainty(self.is_covered);
         let reason = (certainty == Certainty::Possible).then(|| {
-            reason.unwrap_or_else(|| "the events that decide the match could not all be fetched".into())
+            reason.unwrap_or_else(|| {
+                "the events that decide the match could not all be fetched".into()
+            })
         });
         let (events, spans) = stitch_timeline(lines);
-        Trace { trace_id, certainty, reason, match_time: winner.match_time, is_truncated, spans, events }
+        Trace {
+            trace_id,
+            certainty,
+            reason,
+            match_time: winner.match_time,
+            is_truncated,
+            spans,
+            events,
+        }
     }
 }
 
 /// By normalized ID. The lines of a group get one spelling of it.
 fn group_by_trace_id(lines: Vec<Line>) -> BTreeMap<Vec<u8>, Vec<Line>> {
     let normalize = |line: &Line| {
-        line.content.get_trace_id().and_then(|id| normalize_trace_id(id.as_bytes())).unwrap_or_default()
+        line.content
+            .get_trace_id()
+            .and_then(|id| normalize_trace_id(id.as_bytes()))
+            .unwrap_or_default()
     };
     if let [first, others @ ..] = &lines[..]
         && let first_id = first.content.get_trace_id()
-        && others.iter().all(|line| line.content.get_trace_id() == first_id)
+        && others
+            .iter()
+            .all(|line| line.content.get_trace_id() == first_id)
     {
         return BTreeMap::from([(normalize(first), lines)]);
     }
@@ -157,8 +212,15 @@ fn group_by_trace_id(lines: Vec<Line>) -> BTreeMap<Vec<u8>, Vec<Line>> {
         let mut size = TraceSize::default();
         lines.iter().for_each(|line| size.add_line(line));
         let trace_id = Some(size.trace_id.as_str());
-        for line in lines.iter_mut().filter(|line| line.content.get_trace_id() != trace_id) {
-            line.content = ContentFields { trace_id, ..line.content.get_fields() }.into();
+        for line in lines
+            .iter_mut()
+            .filter(|line| line.content.get_trace_id() != trace_id)
+        {
+            line.content = ContentFields {
+                trace_id,
+                ..line.content.get_fields()
+            }
+            .into();
         }
     }
     groups

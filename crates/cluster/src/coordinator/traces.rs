@@ -31,11 +31,14 @@ struct JoinPage {
 impl JoinPage {
     fn add_partition(&mut self, result: JoinResult, limit: u64) {
         if result.winners.len() as u64 >= limit {
-            self.min_match_time =
-                self.min_match_time.max(result.winners.last().map(|winner| winner.match_time));
+            self.min_match_time = self
+                .min_match_time
+                .max(result.winners.last().map(|winner| winner.match_time));
         }
         self.result.merge(result, usize::MAX);
-        self.result.winners.retain(|winner| Some(winner.match_time) >= self.min_match_time);
+        self.result
+            .winners
+            .retain(|winner| Some(winner.match_time) >= self.min_match_time);
     }
 }
 
@@ -82,13 +85,21 @@ impl Coordinator<'_> {
             self.check_clock_offset(*node, 0.min(offset.high).max(offset.low));
         }
         JoinTask {
-            partition: Partition { index: 0, count: 1, count_per_pass: 1 },
+            partition: Partition {
+                index: 0,
+                count: 1,
+                count_per_pass: 1,
+            },
             senders: Vec::new(),
             lost: Vec::new(),
             expected_bytes: 0,
             since: selections.since,
             has_gaps: !self.coverage.is_complete(),
-            clock_skew: self.request.options.clock_skew.unwrap_or(self.session.agent.config.clock_skew),
+            clock_skew: self
+                .request
+                .options
+                .clock_skew
+                .unwrap_or(self.session.agent.config.clock_skew),
             clock_offsets,
             limit: 0,
             max_match_time: match self.get_cursor() {
@@ -99,16 +110,29 @@ impl Coordinator<'_> {
     }
 
     async fn join_tuples(&mut self, selections: &mut Selections, task: &JoinTask) -> JoinPage {
-        let mut page = JoinPage { result: JoinResult::default(), min_match_time: None };
-        selections.by_node.retain(|&node, tuples| tuples.is_inline || self.coverage.is_live(node));
+        let mut page = JoinPage {
+            result: JoinResult::default(),
+            min_match_time: None,
+        };
+        selections
+            .by_node
+            .retain(|&node, tuples| tuples.is_inline || self.coverage.is_live(node));
         if selections.by_node.is_empty() {
             return page;
         }
-        let tuple_counts: Vec<u64> = selections.by_node.values().map(|tuples| tuples.tuple_count).collect();
-        let shuffle =
-            plan_shuffle(&self.request.options.plan, &tuple_counts, self.coverage.list_live_nodes().len());
-        let partition_count =
-            shuffle.map_or(1, |shuffle| u64::from(shuffle.owner_count * shuffle.pass_count));
+        let tuple_counts: Vec<u64> = selections
+            .by_node
+            .values()
+            .map(|tuples| tuples.tuple_count)
+            .collect();
+        let shuffle = plan_shuffle(
+            &self.request.options.plan,
+            &tuple_counts,
+            self.coverage.list_live_nodes().len(),
+        );
+        let partition_count = shuffle.map_or(1, |shuffle| {
+            u64::from(shuffle.owner_count * shuffle.pass_count)
+        });
         let task = JoinTask {
             expected_bytes: selections.count_tuples() * ENCODED_TUPLE_BYTES / partition_count,
             limit: self
@@ -121,7 +145,12 @@ impl Coordinator<'_> {
                 vec![self.join_on_coordinator(selections, &task).await],
                 "; one owner, the coordinator".into(),
             ),
-            Some(shuffle @ Shuffle { owner_count, pass_count }) => (
+            Some(
+                shuffle @ Shuffle {
+                    owner_count,
+                    pass_count,
+                },
+            ) => (
                 self.join_on_owners(selections, &task, shuffle).await,
                 format!("; hash partitions on {owner_count} owners, passes: {pass_count}"),
             ),
@@ -138,7 +167,8 @@ impl Coordinator<'_> {
                     page.add_partition(result, task.limit);
                 }
                 Err(reason) => {
-                    self.coverage.add_gaps(&selections.list_nodes(|_| true), reason, Round::Join);
+                    self.coverage
+                        .add_gaps(&selections.list_nodes(|_| true), reason, Round::Join);
                     self.truncate(self.describe_cut(reason));
                 }
             }
@@ -151,10 +181,20 @@ impl Coordinator<'_> {
         selections: &mut Selections,
         task: &JoinTask,
     ) -> Result<JoinResult, GapReason> {
-        let _reservation = self.reserve_memory(get_join_memory(task.expected_bytes)).await?;
+        let _reservation = self
+            .reserve_memory(get_join_memory(task.expected_bytes))
+            .await?;
         let senders = selections.list_nodes(|tuples| !tuples.is_inline);
-        let mut batches =
-            self.gather(Round::Join, Task::ReadTuples { steps: StepMask::MAX }, senders).await.batches;
+        let mut batches = self
+            .gather(
+                Round::Join,
+                Task::ReadTuples {
+                    steps: StepMask::MAX,
+                },
+                senders,
+            )
+            .await
+            .batches;
         batches.extend(selections.batches.iter().cloned());
         let started = Instant::now();
         let result = join_locally(self.session, task.clone(), batches).await;
@@ -167,7 +207,10 @@ impl Coordinator<'_> {
         &mut self,
         selections: &Selections,
         task: &JoinTask,
-        Shuffle { owner_count, pass_count }: Shuffle,
+        Shuffle {
+            owner_count,
+            pass_count,
+        }: Shuffle,
     ) -> Vec<Result<JoinResult, GapReason>> {
         let mut results = Vec::new();
         for pass in 0..pass_count {
@@ -176,18 +219,40 @@ impl Coordinator<'_> {
                 break;
             }
             let senders = selections.list_nodes(|tuples| self.coverage.is_live(tuples.node));
-            let task = JoinTask { senders, lost: self.coverage.list_lost_nodes(), ..task.clone() };
+            let task = JoinTask {
+                senders,
+                lost: self.coverage.list_lost_nodes(),
+                ..task.clone()
+            };
             let pass_call = self.build_call(Task::Join(Box::new(task.clone())), Vec::new());
             let control = self.start_call(Round::Join, owner_count);
-            let (session, live_nodes, started) =
-                (self.session, self.coverage.list_live_nodes(), Instant::now());
+            let (session, live_nodes, started) = (
+                self.session,
+                self.coverage.list_live_nodes(),
+                Instant::now(),
+            );
             let call_pass_owner = |owner: u32| {
                 let (index, count) = (pass * owner_count + owner, pass_count * owner_count);
-                let partition = Partition { index, count, count_per_pass: owner_count };
-                call_owner(session, &pass_call, JoinTask { partition, ..task.clone() }, &live_nodes, &control)
+                let partition = Partition {
+                    index,
+                    count,
+                    count_per_pass: owner_count,
+                };
+                call_owner(
+                    session,
+                    &pass_call,
+                    JoinTask {
+                        partition,
+                        ..task.clone()
+                    },
+                    &live_nodes,
+                    &control,
+                )
             };
-            let replies =
-                (0..owner_count).map(call_pass_owner).collect::<FuturesUnordered<_>>().collect::<Vec<_>>();
+            let replies = (0..owner_count)
+                .map(call_pass_owner)
+                .collect::<FuturesUnordered<_>>()
+                .collect::<Vec<_>>();
             let mut merged = Reply::default();
             for reply in run_call(session, replies, self.supervise_call(&control)).await {
                 results.push(reply.and_then(|mut reply| {
@@ -211,16 +276,25 @@ async fn call_owner(
     live_nodes: &[NodeIndex],
     control: &CallControl,
 ) -> Result<Reply, GapReason> {
-    let Partition { index, count_per_pass, .. } = task.partition;
+    let Partition {
+        index,
+        count_per_pass,
+        ..
+    } = task.partition;
     let (owner_index, node_count) = (index % count_per_pass, live_nodes.len());
-    let first =
-        session.query.id as u32 as usize + owner_index as usize * node_count / count_per_pass as usize;
+    let first = session.query.id as u32 as usize
+        + owner_index as usize * node_count / count_per_pass as usize;
     let candidates = (first..first + node_count).map(|index| live_nodes[index % node_count]);
     let remote_candidates = candidates.take_while(|&node| node != session.own_node);
-    let unfit: Vec<_> =
-        pass_call.silences.iter().map(|entry| entry.0).chain(task.lost.iter().copied()).collect();
-    let links =
-        remote_candidates.filter_map(|node| Link::route(session, node, &unfit)).take(MAX_OWNER_ATTEMPTS);
+    let unfit: Vec<_> = pass_call
+        .silences
+        .iter()
+        .map(|entry| entry.0)
+        .chain(task.lost.iter().copied())
+        .collect();
+    let links = remote_candidates
+        .filter_map(|node| Link::route(session, node, &unfit))
+        .take(MAX_OWNER_ATTEMPTS);
     let targets = vec![owner_index];
     control.start_branch(&targets);
     let call = pass_call.replace_task(Task::Join(Box::new(task.clone())), targets);
@@ -228,7 +302,10 @@ async fn call_owner(
     let join_here = |call: Call| {
         let join = async move {
             let own_control = CallControl::with_stop(control.stop.clone());
-            Ok((join_partition(session, &call, task, &own_control).await?, Links::Leaves(Vec::new())))
+            Ok((
+                join_partition(session, &call, task, &own_control).await?,
+                Links::Leaves(Vec::new()),
+            ))
         };
         join.boxed()
     };

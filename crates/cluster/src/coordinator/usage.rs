@@ -21,13 +21,20 @@ struct Usage {
 
 impl QueryUsage {
     pub fn new(coordinator: NodeIndex) -> QueryUsage {
-        QueryUsage { coordinator, rounds: Vec::new() }
+        QueryUsage {
+            coordinator,
+            rounds: Vec::new(),
+        }
     }
 
     pub fn add_reply(&mut self, round: Round, elapsed: Duration, reply: &Reply) {
         self.add_elapsed(round, elapsed);
         let received_bytes = reply.received_bytes.iter().copied();
-        self.get_round(round).add_bytes(received_bytes, reply.log_bytes_read, reply.index_bytes_read);
+        self.get_round(round).add_bytes(
+            received_bytes,
+            reply.log_bytes_read,
+            reply.index_bytes_read,
+        );
     }
 
     /// Counts the coordinator's own work towards `round`.
@@ -36,24 +43,38 @@ impl QueryUsage {
     }
 
     fn get_round(&mut self, round: Round) -> &mut Usage {
-        let index = self.rounds.iter().position(|entry| entry.0 == round).unwrap_or_else(|| {
-            self.rounds.push((round, Usage::default()));
-            self.rounds.len() - 1
-        });
+        let index = self
+            .rounds
+            .iter()
+            .position(|entry| entry.0 == round)
+            .unwrap_or_else(|| {
+                self.rounds.push((round, Usage::default()));
+                self.rounds.len() - 1
+            });
         &mut self.rounds[index].1
     }
 
     pub fn list_round_stats(&self) -> Vec<RoundStats> {
         let rounds = self.rounds.iter();
         rounds
-            .map(|(round, usage)| RoundStats { round: *round, stats: usage.get_stats(self.coordinator) })
+            .map(|(round, usage)| RoundStats {
+                round: *round,
+                stats: usage.get_stats(self.coordinator),
+            })
             .collect()
     }
 
     pub fn get_total_stats(&self, elapsed: Duration) -> Stats {
-        let mut total = Usage { elapsed, ..Usage::default() };
+        let mut total = Usage {
+            elapsed,
+            ..Usage::default()
+        };
         for (_, usage) in &self.rounds {
-            total.add_bytes(usage.received_bytes.clone(), usage.log_bytes_read, usage.index_bytes_read);
+            total.add_bytes(
+                usage.received_bytes.clone(),
+                usage.log_bytes_read,
+                usage.index_bytes_read,
+            );
         }
         total.get_stats(self.coordinator)
     }

@@ -36,7 +36,10 @@ impl Candidate {
         if !self.has_failed && silence >= session.timing.hedge_delay && session.is_heard() {
             control.report_silence(self.node, silence);
             if !self.is_forwarded {
-                session.agent.peers.add_silence(self.node, session.timing.hedge_delay);
+                session
+                    .agent
+                    .peers
+                    .add_silence(self.node, session.timing.hedge_delay);
             }
         }
     }
@@ -65,11 +68,17 @@ pub(crate) async fn race_attempts<'a>(
                 .all(|candidate| candidate.has_failed || candidate.silence.get_duration() >= delay)
         };
         if run_locally.is_some() && are_all_silent(hedge_delay) {
-            session.agent.config.metrics.hedge_count.fetch_add(u64::from(!candidates.is_empty()), Relaxed);
+            session
+                .agent
+                .config
+                .metrics
+                .hedge_count
+                .fetch_add(u64::from(!candidates.is_empty()), Relaxed);
             let silent = candidates.iter().filter(|candidate| !candidate.has_failed);
-            call.silences.extend(
-                silent.map(|candidate| (candidate.node, to_micros(candidate.silence.get_duration()))),
-            );
+            call.silences
+                .extend(silent.map(|candidate| {
+                    (candidate.node, to_micros(candidate.silence.get_duration()))
+                }));
             call.is_delayed |= !call.silences.is_empty();
             let attempt = match links.next() {
                 Some(link) => {
@@ -87,8 +96,11 @@ pub(crate) async fn race_attempts<'a>(
                 }
                 None => run_locally.take().map(|run| (None, run(call.clone()))),
             };
-            attempts.extend(attempt.map(|(index, attempt)| attempt.map(move |result| (index, result))));
-        } else if let Some(reason) = local_result.filter(|_| are_all_silent(session.timing.stall_timeout)) {
+            attempts
+                .extend(attempt.map(|(index, attempt)| attempt.map(move |result| (index, result))));
+        } else if let Some(reason) =
+            local_result.filter(|_| are_all_silent(session.timing.stall_timeout))
+        {
             return Err(reason);
         }
         tokio::select! {
@@ -114,7 +126,10 @@ pub(crate) async fn race_attempts<'a>(
 /// After one silent node, another is rarely silent by chance. But a hedge repeats the work of `active_time`, which
 /// would slow a busy node down further.
 fn get_hedge_delay(timing: Timing, is_delayed: bool, active_time: Duration) -> Duration {
-    (active_time / 2).clamp(timing.hedge_delay / if is_delayed { 2 } else { 1 }, timing.stall_timeout)
+    (active_time / 2).clamp(
+        timing.hedge_delay / if is_delayed { 2 } else { 1 },
+        timing.stall_timeout,
+    )
 }
 
 fn call_link(
@@ -124,7 +139,10 @@ fn call_link(
     silence: Arc<Silence>,
     poll_period: Duration,
 ) -> Attempt<'_> {
-    Box::pin(
-        async move { Ok((link.call(call, control, &silence, poll_period).await?, Links::Delegate(link))) },
-    )
+    Box::pin(async move {
+        Ok((
+            link.call(call, control, &silence, poll_period).await?,
+            Links::Delegate(link),
+        ))
+    })
 }

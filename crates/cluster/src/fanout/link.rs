@@ -4,7 +4,8 @@ use super::CallControl;
 use super::stall::{get_earlier_wait, wait_for_stall};
 use crate::agent::session::Session;
 use crate::protocol::{
-    Batch, Call, Hello, NodeIndex, Open, Poll, Reply, Task, ToCallee, ToCaller, TraceLines, Wire, WireError,
+    Batch, Call, Hello, NodeIndex, Open, Poll, Reply, Task, ToCallee, ToCaller, TraceLines, Wire,
+    WireError,
 };
 use crate::runtime::{to_duration, to_micros};
 use crate::timing::{Silence, Ticker, run_until};
@@ -26,7 +27,12 @@ pub(crate) struct Link {
 
 impl Link {
     pub fn new(session: &Arc<Session>, node: NodeIndex) -> Link {
-        Link { session: session.clone(), node, forwarder: None, wire: None }
+        Link {
+            session: session.clone(),
+            node,
+            forwarder: None,
+            wire: None,
+        }
     }
 
     /// A link for a role that another node could take, over connections that already exist. `None` if the
@@ -39,18 +45,30 @@ impl Link {
         };
         let mut link = Link::new(session, Some(node).filter(is_usable)?);
         if !session.grid.are_peers(session.own_node, node) {
-            link.forwarder =
-                Some(session.grid.get_forwarders(session.own_node, node).into_iter().find(is_usable)?);
+            link.forwarder = Some(
+                session
+                    .grid
+                    .get_forwarders(session.own_node, node)
+                    .into_iter()
+                    .find(is_usable)?,
+            );
         }
         Some(link)
     }
 
     pub fn has_suspect_hop(&self) -> bool {
-        self.session.agent.peers.is_suspect(self.forwarder.unwrap_or(self.node))
+        self.session
+            .agent
+            .peers
+            .is_suspect(self.forwarder.unwrap_or(self.node))
     }
 
     /// Calls a node for its own logs, which no other node has, so it is awaited for as long as it is heard.
-    pub async fn call_leaf(&mut self, call: Call, control: &CallControl) -> Result<Reply, GapReason> {
+    pub async fn call_leaf(
+        &mut self,
+        call: Call,
+        control: &CallControl,
+    ) -> Result<Reply, GapReason> {
         let (session, node, silence) = (self.session.clone(), self.node, Silence::default());
         silence.add(get_earlier_wait(&call, node, session.timing));
         tokio::select! {
@@ -80,23 +98,29 @@ impl Link {
                 None => {}
                 Some(ToCaller::Heartbeat { pending, silences }) => {
                     control.update_branch(first_target, pending);
-                    silences
-                        .into_iter()
-                        .for_each(|(node, silence)| control.report_silence(node, to_duration(silence)));
+                    silences.into_iter().for_each(|(node, silence)| {
+                        control.report_silence(node, to_duration(silence))
+                    });
                 }
                 Some(ToCaller::NeedInventory) => {
                     let signed_inventory = session.agent.verifier.export_inventory().into();
-                    wire.writer.send(&ToCallee::Inventory(signed_inventory)).await?;
+                    wire.writer
+                        .send(&ToCallee::Inventory(signed_inventory))
+                        .await?;
                 }
-                Some(ToCaller::Batch(node)) => {
-                    batches.push(Batch { node, bytes: wire.reader.receive_frame().await? })
-                }
+                Some(ToCaller::Batch(node)) => batches.push(Batch {
+                    node,
+                    bytes: wire.reader.receive_frame().await?,
+                }),
                 Some(ToCaller::TraceLines(lines)) => trace_lines.merge(lines),
                 Some(ToCaller::Refusal(reason)) => return Err(reason),
                 Some(ToCaller::Reply(mut reply)) => {
                     reply.output.batches.append(&mut batches);
                     // A node may fail after it has sent some of its batches.
-                    reply.output.batches.retain(|batch| reply.lost.iter().all(|lost| lost.0 != batch.node));
+                    reply
+                        .output
+                        .batches
+                        .retain(|batch| reply.lost.iter().all(|lost| lost.0 != batch.node));
                     reply.output.trace_lines.merge(trace_lines);
                     self.move_byte_counts(&mut reply);
                     return Ok(*reply);
@@ -114,12 +138,22 @@ impl Link {
             }
             no_wire @ None => {
                 let first_hop = self.forwarder.unwrap_or(self.node);
-                let wire = no_wire.insert(session.agent.open_wire(&session.inventory, first_hop).await?);
+                let wire = no_wire.insert(
+                    session
+                        .agent
+                        .open_wire(&session.inventory, first_hop)
+                        .await?,
+                );
                 // A probe would give a node that has restarted since its reply a second snapshot.
                 let may_start = call.number == 0 && !matches!(call.task, Task::Probe);
                 let start = may_start.then(|| session.start.clone());
                 let forward_to = self.forwarder.map(|_| self.node);
-                let open = Open { query_id: session.query.id, forward_to, start, call };
+                let open = Open {
+                    query_id: session.query.id,
+                    forward_to,
+                    start,
+                    call,
+                };
                 wire.writer.send(&Hello::Open(Box::new(open))).await?;
                 Ok(wire)
             }
@@ -131,8 +165,12 @@ impl Link {
         let Some(wire) = &mut self.wire else { return };
         let sent = std::mem::take(&mut wire.writer.byte_count);
         let received = std::mem::take(&mut wire.reader.byte_count);
-        reply.received_bytes.extend([(self.node, sent), (self.session.own_node, received)]);
-        reply.received_bytes.extend(self.forwarder.map(|node| (node, sent + received)));
+        reply
+            .received_bytes
+            .extend([(self.node, sent), (self.session.own_node, received)]);
+        reply
+            .received_bytes
+            .extend(self.forwarder.map(|node| (node, sent + received)));
     }
 }
 
@@ -147,7 +185,13 @@ struct Poller<'a> {
 
 impl<'a> Poller<'a> {
     fn new(control: &'a CallControl, silence: &'a Silence, period: Duration) -> Poller<'a> {
-        Poller { control, silence, ticker: Ticker::new(period), last_message: None, is_stop_sent: false }
+        Poller {
+            control,
+            silence,
+            ticker: Ticker::new(period),
+            last_message: None,
+            is_stop_sent: false,
+        }
     }
 
     async fn receive_part(&mut self, wire: &mut Wire) -> Result<Option<ToCaller>, WireError> {
@@ -175,8 +219,12 @@ impl<'a> Poller<'a> {
 
 impl Drop for Link {
     fn drop(&mut self) {
-        if let (Some(mut wire), Some(stalled)) = (self.wire.take(), self.session.stalled_nodes.get()) {
-            let end = ToCallee::End { stalled: stalled.clone() };
+        if let (Some(mut wire), Some(stalled)) =
+            (self.wire.take(), self.session.stalled_nodes.get())
+        {
+            let end = ToCallee::End {
+                stalled: stalled.clone(),
+            };
             self.session.agent.spawn(async move {
                 run_until(wire.writer.send(&end), tokio::time::sleep(END_TIMEOUT)).await;
             });

@@ -42,36 +42,65 @@ pub(crate) struct CallControl {
 
 impl CallControl {
     pub fn with_stop(stop: CancellationToken) -> CallControl {
-        CallControl { stop, ..CallControl::default() }
+        CallControl {
+            stop,
+            ..CallControl::default()
+        }
     }
 
     /// Returns `batch` if it has to wait for the reply.
     pub fn send_early(&self, batch: Batch) -> Option<Batch> {
         match &self.early_batches {
-            Some(sender) if batch.needs_own_frame() => sender.send(batch).err().map(|error| error.0),
+            Some(sender) if batch.needs_own_frame() => {
+                sender.send(batch).err().map(|error| error.0)
+            }
             _ => Some(batch),
         }
     }
 
     pub fn get_pending(&self) -> Pending {
         let branches = self.pending.lock();
-        let nodes = branches.values().flat_map(|branch| &branch.nodes).take(MAX_NAMED_PENDING_NODES);
-        let node_count = branches.values().fold(0, |sum, branch| branch.node_count.saturating_add(sum));
-        Pending { node_count, nodes: nodes.copied().collect() }
+        let nodes = branches
+            .values()
+            .flat_map(|branch| &branch.nodes)
+            .take(MAX_NAMED_PENDING_NODES);
+        let node_count = branches
+            .values()
+            .fold(0, |sum, branch| branch.node_count.saturating_add(sum));
+        Pending {
+            node_count,
+            nodes: nodes.copied().collect(),
+        }
     }
 
     /// `targets` must not be empty.
     pub fn start_branch(&self, targets: &[NodeIndex]) {
-        let nodes = targets.iter().take(MAX_NAMED_PENDING_NODES).copied().collect();
-        self.pending.lock().insert(targets[0], Pending { node_count: targets.len() as u32, nodes });
+        let nodes = targets
+            .iter()
+            .take(MAX_NAMED_PENDING_NODES)
+            .copied()
+            .collect();
+        self.pending.lock().insert(
+            targets[0],
+            Pending {
+                node_count: targets.len() as u32,
+                nodes,
+            },
+        );
     }
 
     pub fn build_heartbeat(&self) -> ToCaller {
-        ToCaller::Heartbeat { pending: self.get_pending(), silences: self.take_silences() }
+        ToCaller::Heartbeat {
+            pending: self.get_pending(),
+            silences: self.take_silences(),
+        }
     }
 
     pub fn take_silences(&self) -> Vec<(NodeIndex, Micros)> {
-        std::mem::take(&mut *self.silences.lock()).into_iter().take(MAX_REPORTED_SILENCES).collect()
+        std::mem::take(&mut *self.silences.lock())
+            .into_iter()
+            .take(MAX_REPORTED_SILENCES)
+            .collect()
     }
 
     pub async fn wait_for_silence(&self) {
@@ -84,7 +113,10 @@ impl CallControl {
     }
 
     fn update_branch(&self, first_target: NodeIndex, pending: Pending) {
-        self.pending.lock().entry(first_target).and_modify(|branch| *branch = pending);
+        self.pending
+            .lock()
+            .entry(first_target)
+            .and_modify(|branch| *branch = pending);
     }
 
     pub fn finish_branch(&self, first_target: NodeIndex) {

@@ -9,7 +9,11 @@ use std::time::Duration;
 
 /// The part of the stall timeout of `node` that earlier callers have used up.
 pub(super) fn get_earlier_wait(call: &Call, node: NodeIndex, timing: Timing) -> Duration {
-    let waits = call.silences.iter().filter(|entry| entry.0 == node).map(|entry| to_duration(entry.1));
+    let waits = call
+        .silences
+        .iter()
+        .filter(|entry| entry.0 == node)
+        .map(|entry| to_duration(entry.1));
     let min_wait = match call.task {
         _ if call.is_delayed => timing.hedge_delay,
         // A probe is answered at once, so it stands for the first poll of another call.
@@ -17,7 +21,9 @@ pub(super) fn get_earlier_wait(call: &Call, node: NodeIndex, timing: Timing) -> 
         _ => Duration::ZERO,
     };
     // The earlier callers may have had a broken path, so the node keeps time for two polls.
-    waits.fold(min_wait, Duration::max).min(timing.stall_timeout * 3 / 5)
+    waits
+        .fold(min_wait, Duration::max)
+        .min(timing.stall_timeout * 3 / 5)
 }
 
 /// Returns once `node` has been silent for the stall timeout. The caller resets `silence` on each message.
@@ -32,8 +38,11 @@ pub(super) async fn wait_for_stall(
 ) {
     let (peers, timing) = (&session.agent.peers, session.timing);
     let mut suspect_silence = peers.get_silence(node);
-    let mut ticker =
-        Ticker::new(if suspect_silence.is_zero() { timing.tick_period } else { SUSPECT_TIMEOUT / 2 });
+    let mut ticker = Ticker::new(if suspect_silence.is_zero() {
+        timing.tick_period
+    } else {
+        SUSPECT_TIMEOUT / 2
+    });
     let mut own_wait = Duration::ZERO;
     loop {
         let elapsed = ticker.tick().await;

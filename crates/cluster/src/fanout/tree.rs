@@ -34,7 +34,12 @@ struct BranchResult {
 
 impl Tree {
     pub fn new(session: &Arc<Session>, is_flat: bool) -> Tree {
-        Tree { session: session.clone(), is_flat, leaves: BTreeMap::new(), relays: BTreeMap::new() }
+        Tree {
+            session: session.clone(),
+            is_flat,
+            leaves: BTreeMap::new(),
+            relays: BTreeMap::new(),
+        }
     }
 
     /// Has each target of `call` run its task. No node of `lost` becomes a relay.
@@ -52,9 +57,9 @@ impl Tree {
                 control.finish_branch(branch.first_target);
                 merged.merge(branch.reply, &call.task, session.get_nodes());
                 match branch.links {
-                    Links::Leaves(links) => {
-                        self.leaves.extend(links.into_iter().map(|link| (link.node, link)))
-                    }
+                    Links::Leaves(links) => self
+                        .leaves
+                        .extend(links.into_iter().map(|link| (link.node, link))),
                     Links::Delegate(link) => {
                         drop(self.relays.insert(session.grid.get_group(link.node), link))
                     }
@@ -90,8 +95,12 @@ impl Tree {
         let branches = FuturesUnordered::new();
         for (group, targets) in groups {
             control.start_branch(&targets);
-            let relay = self.relays.remove(&group).filter(|link| !link.has_suspect_hop());
-            branches.push(call_group(session, relay, call.restrict(targets), control, lost).boxed());
+            let relay = self
+                .relays
+                .remove(&group)
+                .filter(|link| !link.has_suspect_hop());
+            branches
+                .push(call_group(session, relay, call.restrict(targets), control, lost).boxed());
         }
         for node in leaves {
             control.start_branch(&[node]);
@@ -121,7 +130,11 @@ async fn call_leaf(
         result
     };
     let reply = result.unwrap_or_else(|reason| Reply::from_lost(&[node], reason));
-    BranchResult { first_target: node, reply, links: Links::Leaves(leaves) }
+    BranchResult {
+        first_target: node,
+        reply,
+        links: Links::Leaves(leaves),
+    }
 }
 
 async fn call_group(
@@ -133,11 +146,21 @@ async fn call_group(
 ) -> BranchResult {
     let targets = call.targets.clone();
     let current_node = current_relay.as_ref().map(|link| link.node);
-    let candidates = session.grid.list_relays(session.own_node, session.grid.get_group(targets[0]));
-    let unfit: Vec<_> =
-        call.silences.iter().map(|entry| entry.0).chain(current_node).chain(lost.iter().copied()).collect();
+    let candidates = session
+        .grid
+        .list_relays(session.own_node, session.grid.get_group(targets[0]));
+    let unfit: Vec<_> = call
+        .silences
+        .iter()
+        .map(|entry| entry.0)
+        .chain(current_node)
+        .chain(lost.iter().copied())
+        .collect();
     let other_relays = candidates.filter_map(|node| Link::route(session, node, &unfit));
-    let relays = current_relay.into_iter().chain(other_relays).take(MAX_RELAY_ATTEMPTS);
+    let relays = current_relay
+        .into_iter()
+        .chain(other_relays)
+        .take(MAX_RELAY_ATTEMPTS);
     let call_members = |call: Call| {
         let gather = async move {
             let mut tree = Tree::new(session, true);
@@ -148,6 +171,15 @@ async fn call_group(
     };
     let (reply, links) = race_attempts(session, call, control, relays, call_members)
         .await
-        .unwrap_or_else(|reason| (Reply::from_lost(&targets, reason), Links::Leaves(Vec::new())));
-    BranchResult { first_target: targets[0], reply, links }
+        .unwrap_or_else(|reason| {
+            (
+                Reply::from_lost(&targets, reason),
+                Links::Leaves(Vec::new()),
+            )
+        });
+    BranchResult {
+        first_target: targets[0],
+        reply,
+        links,
+    }
 }

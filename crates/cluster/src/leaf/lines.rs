@@ -10,14 +10,28 @@ use insitu_query::store::LineSearch;
 const FIRST_READ_EVENTS: usize = 32;
 
 impl Leaf {
-    pub(super) fn count_lines(&self, limit: u32, before: Option<&LineKey>) -> Result<Output, GapReason> {
+    pub(super) fn count_lines(
+        &self,
+        limit: u32,
+        before: Option<&LineKey>,
+    ) -> Result<Output, GapReason> {
         let (line_count, newest_keys) = self.find_keys(limit, before, true)?;
-        Ok(Output { line_counts: self.list_line_count(line_count), newest_keys, ..Output::default() })
+        Ok(Output {
+            line_counts: self.list_line_count(line_count),
+            newest_keys,
+            ..Output::default()
+        })
     }
 
     pub(super) fn find_lines(&self, page: &KeyPage) -> Result<Output, GapReason> {
         let (_, keys) = self.find_keys(page.limit, Some(&page.before), false)?;
-        Ok(Output { node_keys: vec![NodeKeys { node: self.node, keys }], ..Output::default() })
+        Ok(Output {
+            node_keys: vec![NodeKeys {
+                node: self.node,
+                keys,
+            }],
+            ..Output::default()
+        })
     }
 
     fn find_keys(
@@ -27,20 +41,44 @@ impl Leaf {
         needs_count: bool,
     ) -> Result<(u64, Vec<CompactKey>), GapReason> {
         let filter = self.statement.get_filter().ok_or(GapReason::Failed)?;
-        let search =
-            LineSearch { filter, window: self.request.window, limit: limit as usize, before, needs_count };
+        let search = LineSearch {
+            filter,
+            window: self.request.window,
+            limit: limit as usize,
+            before,
+            needs_count,
+        };
         let found = self.get_snapshot().find_lines(&search);
-        Ok((found.count, found.keys.iter().map(|key| CompactKey::new(self.node, key)).collect()))
+        Ok((
+            found.count,
+            found
+                .keys
+                .iter()
+                .map(|key| CompactKey::new(self.node, key))
+                .collect(),
+        ))
     }
 
-    pub(super) fn read_lines(&self, keys: &[CompactKey], context: u32, max_bytes_per_key: u64) -> Output {
+    pub(super) fn read_lines(
+        &self,
+        keys: &[CompactKey],
+        context: u32,
+        max_bytes_per_key: u64,
+    ) -> Output {
         let max_bytes = max_bytes_per_key.saturating_mul(keys.len() as u64);
-        let expand =
-            |key: &CompactKey| LineKey { time: key.time, node: self.name.as_str().into(), id: key.id };
+        let expand = |key: &CompactKey| LineKey {
+            time: key.time,
+            node: self.name.as_str().into(),
+            id: key.id,
+        };
         let (mut output, mut byte_count, mut read_count) = (Output::default(), 0, 0);
         let mut chunk_length = FIRST_READ_EVENTS.div_ceil(2 * context as usize + 1);
         while read_count < keys.len() && byte_count <= max_bytes {
-            let chunk: Vec<_> = keys[read_count..].iter().take(chunk_length).map(expand).collect();
+            let chunk: Vec<_> = keys[read_count..]
+                .iter()
+                .take(chunk_length)
+                .map(expand)
+                .collect();
             let lines = self.get_snapshot().read_lines(&chunk, context);
             read_count += chunk.len();
             byte_count += lines.iter().map(TraceSize::measure_line).sum::<u64>();

@@ -81,7 +81,14 @@ async fn run_scan(session: &Session, call: Call) -> Result<Reply, GapReason> {
         _ => {}
     }
     let _permit = if number == 0 {
-        Some(session.agent.budgets.scans.reserve(session.get_rank(), 1).await?)
+        Some(
+            session
+                .agent
+                .budgets
+                .scans
+                .reserve(session.get_rank(), 1)
+                .await?,
+        )
     } else {
         None
     };
@@ -96,11 +103,18 @@ async fn get_status(session: &Session) -> Result<Reply, GapReason> {
         version: env!("CARGO_PKG_VERSION").into(),
         inventory_serial: session.inventory.serial,
         certificate_expiry: agent.verifier.get_certificate_expiry(),
-        clock_offset: session.start.clock_offset.as_ref().map(|offset| offset.low.midpoint(offset.high)),
+        clock_offset: session
+            .start
+            .clock_offset
+            .as_ref()
+            .map(|offset| offset.low.midpoint(offset.high)),
         store: call_store(session, move || Ok(store.get_status())).await?,
     };
     Ok(Reply {
-        output: Output { health: vec![(session.own_node, health)], ..Output::default() },
+        output: Output {
+            health: vec![(session.own_node, health)],
+            ..Output::default()
+        },
         ..Reply::default()
     })
 }
@@ -109,8 +123,11 @@ async fn get_status(session: &Session) -> Result<Reply, GapReason> {
 fn list_queries(session: &Session, cancelled_id: Option<u64>) -> Reply {
     let mut reply = Reply::default();
     for other in session.agent.sessions.list_sessions() {
-        let Some(interrupt) = &other.interrupt else { continue };
-        if other.query.id == session.query.id || cancelled_id.is_some_and(|id| id != other.query.id) {
+        let Some(interrupt) = &other.interrupt else {
+            continue;
+        };
+        if other.query.id == session.query.id || cancelled_id.is_some_and(|id| id != other.query.id)
+        {
             continue;
         }
         if cancelled_id.is_some() {
@@ -135,7 +152,9 @@ pub(crate) fn get_timeline_window(request: &Request) -> Window {
 /// The range that decides which events or traces match.
 pub(crate) fn get_searched_window(request: &Request, statement: &Statement) -> Window {
     match statement.get_pattern() {
-        Some(pattern) if pattern.steps.iter().any(|step| step.is_negated) => get_timeline_window(request),
+        Some(pattern) if pattern.steps.iter().any(|step| step.is_negated) => {
+            get_timeline_window(request)
+        }
         Some(_) => request.window.widen(request.options.lookback, 0),
         None => request.window,
     }
@@ -170,44 +189,63 @@ impl Leaf {
 
     /// What the store returns after a cancellation is incomplete, and must not be sent.
     pub fn check_cancellation(&self) -> Result<(), GapReason> {
-        if self.work.is_cancelled.load(Relaxed) { Err(GapReason::Deadline) } else { Ok(()) }
+        if self.work.is_cancelled.load(Relaxed) {
+            Err(GapReason::Deadline)
+        } else {
+            Ok(())
+        }
     }
 
     fn get_snapshot(&self) -> Arc<dyn Snapshot> {
-        self.snapshot.lock().get_or_insert_with(|| self.store.open_snapshot(self.work.clone())).clone()
+        self.snapshot
+            .lock()
+            .get_or_insert_with(|| self.store.open_snapshot(self.work.clone()))
+            .clone()
     }
 
     /// A store call that still runs closes the snapshot itself, when it drops the last reference to this leaf.
     pub fn close_snapshot(&self) {
-        let snapshot = self.snapshot.try_lock().and_then(|mut snapshot| snapshot.take());
+        let snapshot = self
+            .snapshot
+            .try_lock()
+            .and_then(|mut snapshot| snapshot.take());
         drop(snapshot);
     }
 
     /// Empty unless the query has a pattern.
     fn get_step_scans(&self, window: Window) -> Vec<StepScan> {
         let pattern = self.statement.get_pattern();
-        pattern.map(|pattern| get_step_scans(pattern, window, &self.request.options)).unwrap_or_default()
+        pattern
+            .map(|pattern| get_step_scans(pattern, window, &self.request.options))
+            .unwrap_or_default()
     }
 
     fn run_store_task(&self, call: Call) -> Result<Reply, GapReason> {
         let mut window = get_searched_window(&self.request, &self.statement);
         let output = match call.task {
-            Task::SelectTuples { since, filter, max_inline_tuples } => {
-                self.select_tuples(since, filter, max_inline_tuples)?
-            }
+            Task::SelectTuples {
+                since,
+                filter,
+                max_inline_tuples,
+            } => self.select_tuples(since, filter, max_inline_tuples)?,
             Task::ReadTuples { steps } => self.read_tuples(steps)?,
             Task::FetchTraces { fingerprints, mode } => {
                 window = get_timeline_window(&self.request);
                 self.fetch_traces(
-                    &fingerprints.into_iter().map(u64::from_le_bytes).collect::<Vec<_>>(),
+                    &fingerprints
+                        .into_iter()
+                        .map(u64::from_le_bytes)
+                        .collect::<Vec<_>>(),
                     &mode,
                 )
             }
             Task::CountLines { limit, before } => self.count_lines(limit, before.as_ref())?,
             Task::FindLines(pages) => self.find_lines(pages.first().ok_or(GapReason::Failed)?)?,
-            Task::ReadLines { keys, context, max_bytes_per_key } => {
-                self.read_lines(&keys, context, max_bytes_per_key)
-            }
+            Task::ReadLines {
+                keys,
+                context,
+                max_bytes_per_key,
+            } => self.read_lines(&keys, context, max_bytes_per_key),
             Task::Aggregate => self.aggregate()?,
             _ => return Err(GapReason::Failed),
         };
@@ -215,14 +253,24 @@ impl Leaf {
     }
 
     fn aggregate(&self) -> Result<Output, GapReason> {
-        let (Statement::Filter(filter), Operation::Stats { aggregate: spec, .. }) =
-            (&self.statement, &self.request.operation)
+        let (
+            Statement::Filter(filter),
+            Operation::Stats {
+                aggregate: spec, ..
+            },
+        ) = (&self.statement, &self.request.operation)
         else {
             return Err(GapReason::Failed);
         };
-        let aggregate = self.get_snapshot().aggregate(filter, self.request.window, spec);
+        let aggregate = self
+            .get_snapshot()
+            .aggregate(filter, self.request.window, spec);
         let line_counts = self.list_line_count(aggregate.get_total());
-        Ok(Output { aggregate: Some(Box::new(aggregate)), line_counts, ..Output::default() })
+        Ok(Output {
+            aggregate: Some(Box::new(aggregate)),
+            line_counts,
+            ..Output::default()
+        })
     }
 
     fn list_line_count(&self, line_count: u64) -> Vec<(NodeIndex, u64)> {
@@ -230,23 +278,45 @@ impl Leaf {
     }
 
     /// Adds to `output` what the store could not cover in `window`, and what it has read.
-    fn build_reply(&self, output: Output, window: Window, is_first_round: bool) -> Result<Reply, GapReason> {
+    fn build_reply(
+        &self,
+        output: Output,
+        window: Window,
+        is_first_round: bool,
+    ) -> Result<Reply, GapReason> {
         self.check_cancellation()?;
         let mut report = self.get_snapshot().get_report(window);
         if is_first_round {
             self.first_report.get_or_init(|| report.clone());
         } else if let Some(first) = self.first_report.get() {
-            report.gaps.retain(|gap| gap.reason != GapReason::BeforeOldestLog && !first.gaps.contains(gap));
-            report.notices.retain(|notice| !first.notices.contains(notice));
+            report.gaps.retain(|gap| {
+                gap.reason != GapReason::BeforeOldestLog && !first.gaps.contains(gap)
+            });
+            report
+                .notices
+                .retain(|notice| !first.notices.contains(notice));
         }
         let needs_report = is_first_round || !report.gaps.is_empty() || !report.notices.is_empty();
         let mut reported = self.reported_bytes.lock();
-        let totals = (self.work.log_bytes_read.load(Relaxed), self.work.index_bytes_read.load(Relaxed));
+        let totals = (
+            self.work.log_bytes_read.load(Relaxed),
+            self.work.index_bytes_read.load(Relaxed),
+        );
         let previous = std::mem::replace(&mut *reported, totals);
         let (log_bytes_read, index_bytes_read) = (totals.0 - previous.0, totals.1 - previous.1);
-        self.metrics.log_bytes_read.fetch_add(log_bytes_read, Relaxed);
-        self.metrics.index_bytes_read.fetch_add(index_bytes_read, Relaxed);
+        self.metrics
+            .log_bytes_read
+            .fetch_add(log_bytes_read, Relaxed);
+        self.metrics
+            .index_bytes_read
+            .fetch_add(index_bytes_read, Relaxed);
         let reports = Vec::from_iter(needs_report.then_some((self.node, report)));
-        Ok(Reply { output, reports, log_bytes_read, index_bytes_read, ..Reply::default() })
+        Ok(Reply {
+            output,
+            reports,
+            log_bytes_read,
+            index_bytes_read,
+            ..Reply::default()
+        })
     }
 }

@@ -69,7 +69,13 @@ pub(super) async fn read_partition(
         match queue.receiver.recv().await.ok_or(GapReason::Failed)? {
             ScanEvent::Batch(batch) => batches.extend(control.send_early(batch)),
             ScanEvent::End(reply) => {
-                return Ok(Reply { output: Output { batches, ..Output::default() }, ..*reply? });
+                return Ok(Reply {
+                    output: Output {
+                        batches,
+                        ..Output::default()
+                    },
+                    ..*reply?
+                });
             }
         }
     }
@@ -81,23 +87,43 @@ async fn open_partition(
     call_number: u32,
     partition: Partition,
 ) -> Result<PartitionQueue, GapReason> {
-    let Partition { index, count, count_per_pass } = partition;
-    if index >= count || count as usize > MAX_PARTITIONS || count.checked_rem(count_per_pass) != Some(0) {
+    let Partition {
+        index,
+        count,
+        count_per_pass,
+    } = partition;
+    if index >= count
+        || count as usize > MAX_PARTITIONS
+        || count.checked_rem(count_per_pass) != Some(0)
+    {
         return Err(GapReason::Failed);
     }
     let tuple_count = session.leaf.get_selection()?.tuple_count;
     let mut pass = session.leaf.partitions.lock().await;
     if pass.call_number < call_number {
-        *pass = PendingPass { call_number, ..PendingPass::default() };
+        *pass = PendingPass {
+            call_number,
+            ..PendingPass::default()
+        };
         let byte_count = tuple_count * ENCODED_TUPLE_BYTES / u64::from(count / count_per_pass);
-        let reserve = session.agent.budgets.pass_memory.reserve(session.get_rank(), byte_count);
+        let reserve = session
+            .agent
+            .budgets
+            .pass_memory
+            .reserve(session.get_rank(), byte_count);
         if let Ok(Ok(reservation)) = timeout(PASS_MEMORY_TIMEOUT, reserve).await {
             let first_index = index - index % count_per_pass;
-            pass.partitions =
-                start_scan(session, partition, first_index..first_index + count_per_pass, Some(reservation));
+            pass.partitions = start_scan(
+                session,
+                partition,
+                first_index..first_index + count_per_pass,
+                Some(reservation),
+            );
         }
     }
-    let queue = (pass.call_number == call_number).then(|| pass.partitions.remove(&index)).flatten();
+    let queue = (pass.call_number == call_number)
+        .then(|| pass.partitions.remove(&index))
+        .flatten();
     queue
         .or_else(|| start_scan(session, partition, index..index + 1, None).remove(&index))
         .ok_or(GapReason::Failed)
@@ -115,7 +141,13 @@ fn start_scan(
     for index in indexes.clone() {
         let (sender, receiver) = unbounded_channel();
         senders.insert(index, sender);
-        queues.insert(index, PartitionQueue { receiver, _reservation: reservation.clone() });
+        queues.insert(
+            index,
+            PartitionQueue {
+                receiver,
+                _reservation: reservation.clone(),
+            },
+        );
     }
     let (leaf, batch_senders) = (session.leaf.clone(), senders.clone());
     let encode = move || {
@@ -125,19 +157,31 @@ fn start_scan(
             }
         };
         let burst = Mutex::new(Burst::default());
-        leaf.encode_tuples(&*leaf.get_selection()?, pulled.count, indexes, StepMask::MAX, |index, batch| {
-            let full_burst = burst.lock().add_batch(index, batch);
-            full_burst.into_iter().for_each(send);
-        });
+        leaf.encode_tuples(
+            &*leaf.get_selection()?,
+            pulled.count,
+            indexes,
+            StepMask::MAX,
+            |index, batch| {
+                let full_burst = burst.lock().add_batch(index, batch);
+                full_burst.into_iter().for_each(send);
+            },
+        );
         send(burst.into_inner());
-        leaf.build_reply(Output::default(), get_searched_window(&leaf.request, &leaf.statement), false)
+        leaf.build_reply(
+            Output::default(),
+            get_searched_window(&leaf.request, &leaf.statement),
+            false,
+        )
     };
     let scan_session = session.clone();
     session.agent.spawn(async move {
         let scan = async {
             let _permit = match is_whole_pass {
                 true => None,
-                false => Some(reserve_partition_scan(&scan_session, &senders[&pulled.index]).await?),
+                false => {
+                    Some(reserve_partition_scan(&scan_session, &senders[&pulled.index]).await?)
+                }
             };
             call_store(&scan_session, encode).await
         };
@@ -160,6 +204,12 @@ async fn reserve_partition_scan(
     session: &Session,
     sender: &UnboundedSender<ScanEvent>,
 ) -> Result<Reservation, GapReason> {
-    let reserve = session.agent.budgets.partition_scans.reserve(session.get_rank(), 1);
-    run_until(reserve, sender.closed()).await.unwrap_or(Err(GapReason::Deadline))
+    let reserve = session
+        .agent
+        .budgets
+        .partition_scans
+        .reserve(session.get_rank(), 1);
+    run_until(reserve, sender.closed())
+        .await
+        .unwrap_or(Err(GapReason::Deadline))
 }

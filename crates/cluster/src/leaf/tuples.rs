@@ -32,8 +32,12 @@ pub(super) struct Selection {
 
 impl Selection {
     fn apply_filter<'a>(&self, run: &'a TupleRun) -> Cow<'a, TupleRun> {
-        let Some((steps, ids)) = &self.filter else { return Cow::Borrowed(run) };
-        Cow::Owned(filter_run(run, |_, tuple| (tuple.steps & steps != 0) | ids.contains(tuple.fingerprint)))
+        let Some((steps, ids)) = &self.filter else {
+            return Cow::Borrowed(run);
+        };
+        Cow::Owned(filter_run(run, |_, tuple| {
+            (tuple.steps & steps != 0) | ids.contains(tuple.fingerprint)
+        }))
     }
 }
 
@@ -44,17 +48,38 @@ impl Leaf {
         filter: Option<SemiJoinFilter>,
         max_inline_tuples: u64,
     ) -> Result<Output, GapReason> {
-        let window = Window { since, until: self.request.window.until };
-        let decode =
-            |filter: SemiJoinFilter| Ok((filter.source_steps, IdFilter::decode(&filter.encoded_ids)?));
-        let filter =
-            filter.map(decode).transpose().map_err(|_: insitu_join::DecodeError| GapReason::Version)?;
+        let window = Window {
+            since,
+            until: self.request.window.until,
+        };
+        let decode = |filter: SemiJoinFilter| {
+            Ok((filter.source_steps, IdFilter::decode(&filter.encoded_ids)?))
+        };
+        let filter = filter
+            .map(decode)
+            .transpose()
+            .map_err(|_: insitu_join::DecodeError| GapReason::Version)?;
         let scans = self.get_step_scans(window);
-        let mut selection = Selection { window, scans, filter, tuple_count: 0, held_runs: None };
-        let (StepCounts { counts: step_counts, runs }, tuple_count) = self.count_tuples(&selection);
+        let mut selection = Selection {
+            window,
+            scans,
+            filter,
+            tuple_count: 0,
+            held_runs: None,
+        };
+        let (
+            StepCounts {
+                counts: step_counts,
+                runs,
+            },
+            tuple_count,
+        ) = self.count_tuples(&selection);
         selection.tuple_count = tuple_count;
         selection.held_runs = runs.and_then(|runs| {
-            let byte_count = runs.iter().map(|run| run.tuples.capacity() * size_of::<Tuple>()).sum::<usize>();
+            let byte_count = runs
+                .iter()
+                .map(|run| run.tuples.capacity() * size_of::<Tuple>())
+                .sum::<usize>();
             Some((runs, self.cache_memory.try_reserve(byte_count as u64)?))
         });
         let is_inline = tuple_count <= max_inline_tuples && selection.held_runs.is_some();
@@ -96,9 +121,18 @@ impl Leaf {
 
     /// Like [`Self::count_tuples`], but visits every tuple. It starts from the previous selection if it can.
     fn scan_tuples(&self, selection: &Selection) -> (StepCounts, u64) {
-        let totals =
-            Mutex::new((StepCounts { counts: vec![0; selection.scans.len()], runs: Some(Vec::new()) }, 0));
-        let previous = self.selection.lock().clone().filter(|previous| previous.window == selection.window);
+        let totals = Mutex::new((
+            StepCounts {
+                counts: vec![0; selection.scans.len()],
+                runs: Some(Vec::new()),
+            },
+            0,
+        ));
+        let previous = self
+            .selection
+            .lock()
+            .clone()
+            .filter(|previous| previous.window == selection.window);
         self.visit_runs(previous.as_deref().unwrap_or(selection), &|run| {
             let run = selection.apply_filter(run);
             let (StepCounts { counts, runs }, tuple_count) = &mut *totals.lock();
@@ -115,16 +149,27 @@ impl Leaf {
     fn visit_runs(&self, selection: &Selection, visit: &(dyn Fn(&TupleRun) + Sync)) {
         match &selection.held_runs {
             Some((runs, _)) => runs.iter().for_each(visit),
-            None => self.get_snapshot().read_tuples(&selection.scans, self.get_group_field(), &|run| {
-                visit(&selection.apply_filter(run));
-                ControlFlow::Continue(())
-            }),
+            None => {
+                self.get_snapshot()
+                    .read_tuples(&selection.scans, self.get_group_field(), &|run| {
+                        visit(&selection.apply_filter(run));
+                        ControlFlow::Continue(())
+                    })
+            }
         }
     }
 
     fn get_group_field(&self) -> Option<&str> {
-        let Operation::Traces { aggregate: Some(spec), .. } = &self.request.operation else { return None };
-        let GroupBy::Fields(fields) = &spec.by else { return None };
+        let Operation::Traces {
+            aggregate: Some(spec),
+            ..
+        } = &self.request.operation
+        else {
+            return None;
+        };
+        let GroupBy::Fields(fields) = &spec.by else {
+            return None;
+        };
         fields.first().map(String::as_str)
     }
 
@@ -133,13 +178,18 @@ impl Leaf {
     }
 
     pub(super) fn read_tuples(&self, steps: StepMask) -> Result<Output, GapReason> {
-        Ok(Output { batches: self.encode_steps(&*self.get_selection()?, steps), ..Output::default() })
+        Ok(Output {
+            batches: self.encode_steps(&*self.get_selection()?, steps),
+            ..Output::default()
+        })
     }
 
     /// The selected tuples that have one of `steps`, for a single owner.
     fn encode_steps(&self, selection: &Selection, steps: StepMask) -> Vec<Batch> {
         let batches = Mutex::new(Vec::new());
-        self.encode_tuples(selection, 1, 0..1, steps, |_, batch| batches.lock().push(batch));
+        self.encode_tuples(selection, 1, 0..1, steps, |_, batch| {
+            batches.lock().push(batch)
+        });
         batches.into_inner()
     }
 
@@ -152,10 +202,18 @@ impl Leaf {
         steps: StepMask,
         emit: impl Fn(u32, Batch) + Sync,
     ) {
-        let existence_steps =
-            self.statement.get_pattern().map_or(0, |pattern| get_existence_steps(&pattern.root));
+        let existence_steps = self
+            .statement
+            .get_pattern()
+            .map_or(0, |pattern| get_existence_steps(&pattern.root));
         let emit = |partition, bytes: Vec<u8>| {
-            emit(partition as u32, Batch { node: self.node, bytes: bytes.into() })
+            emit(
+                partition as u32,
+                Batch {
+                    node: self.node,
+                    bytes: bytes.into(),
+                },
+            )
         };
         let partitions = partitions.start as usize..partitions.end as usize;
         let writer = BatchWriter::new(partition_count as usize, partitions, existence_steps, &emit);

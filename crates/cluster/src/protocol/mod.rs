@@ -66,7 +66,10 @@ pub(crate) struct Loss {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Cursor {
     Line(LineKey),
-    Trace { match_time: Micros, trace_id: String },
+    Trace {
+        match_time: Micros,
+        trace_id: String,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -140,7 +143,12 @@ impl Call {
     }
 
     pub fn replace_task(&self, task: Task, targets: Vec<NodeIndex>) -> Call {
-        Call { task, targets, silences: self.silences.clone(), ..*self }
+        Call {
+            task,
+            targets,
+            silences: self.silences.clone(),
+            ..*self
+        }
     }
 }
 

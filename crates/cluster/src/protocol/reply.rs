@@ -105,7 +105,11 @@ impl TraceSize {
     }
 
     pub fn add_line(&mut self, line: &Line) {
-        self.add(line.content.get_trace_id().unwrap_or_default(), 1, Self::measure_line(line));
+        self.add(
+            line.content.get_trace_id().unwrap_or_default(),
+            1,
+            Self::measure_line(line),
+        );
     }
 
     /// Keeps W3C's spelling of the ID, or else the longest, and of those the least, whatever the order of
@@ -123,12 +127,16 @@ impl TraceSize {
 
 impl Reply {
     pub fn from_lost(nodes: &[NodeIndex], reason: GapReason) -> Reply {
-        Reply { lost: nodes.iter().map(|&node| (node, reason)).collect(), ..Reply::default() }
+        Reply {
+            lost: nodes.iter().map(|&node| (node, reason)).collect(),
+            ..Reply::default()
+        }
     }
 
     /// Adds the reply of other targets to the same `task`.
     pub fn merge(&mut self, mut other: Reply, task: &Task, nodes: &[Node]) {
-        self.output.merge(std::mem::take(&mut other.output), task, nodes);
+        self.output
+            .merge(std::mem::take(&mut other.output), task, nodes);
         self.merge_bookkeeping(other);
     }
 
@@ -176,12 +184,14 @@ impl Output {
         self.queries.extend(other.queries);
         match *task {
             Task::CountLines { limit, .. } => {
-                self.newest_keys.sort_by_key(|key| Reverse(key.get_sort_key(nodes)));
+                self.newest_keys
+                    .sort_by_key(|key| Reverse(key.get_sort_key(nodes)));
                 self.newest_keys.truncate(limit as usize);
             }
-            Task::FetchTraces { mode: FetchMode::Lines { max_bytes, .. }, .. } => {
-                self.limit_trace_lines(max_bytes)
-            }
+            Task::FetchTraces {
+                mode: FetchMode::Lines { max_bytes, .. },
+                ..
+            } => self.limit_trace_lines(max_bytes),
             _ => {}
         }
     }
@@ -191,7 +201,10 @@ impl Output {
         if self.trace_bytes > max_bytes || !self.trace_sizes.is_empty() {
             self.trace_bytes = 0;
             for (fingerprint, line) in std::mem::take(&mut self.trace_lines).into_lines() {
-                self.trace_sizes.entry(fingerprint).or_default().add_line(&line);
+                self.trace_sizes
+                    .entry(fingerprint)
+                    .or_default()
+                    .add_line(&line);
             }
         }
     }

@@ -58,17 +58,33 @@ impl Task {
     /// Only `operation` is signed by the user, so a caller must not get more with it than it asks for.
     pub fn is_part_of(&self, operation: &Operation, fingerprint_seed: u64) -> bool {
         match (operation, self) {
-            (Operation::Search { context: allowed, .. }, Task::ReadLines { context, .. }) => {
-                context == allowed
-            }
-            (Operation::Context { key: allowed, count }, Task::ReadLines { keys, context, .. }) => {
-                context == count && keys.iter().all(|key| (key.time, key.id) == (allowed.time, allowed.id))
+            (
+                Operation::Search {
+                    context: allowed, ..
+                },
+                Task::ReadLines { context, .. },
+            ) => context == allowed,
+            (
+                Operation::Context {
+                    key: allowed,
+                    count,
+                },
+                Task::ReadLines { keys, context, .. },
+            ) => {
+                context == count
+                    && keys
+                        .iter()
+                        .all(|key| (key.time, key.id) == (allowed.time, allowed.id))
             }
             (Operation::Trace { trace_id }, Task::FetchTraces { fingerprints, .. }) => {
                 let allowed = fingerprint_trace_id(fingerprint_seed, trace_id.as_bytes());
-                fingerprints.iter().all(|&fingerprint| Some(u64::from_le_bytes(fingerprint)) == allowed)
+                fingerprints
+                    .iter()
+                    .all(|&fingerprint| Some(u64::from_le_bytes(fingerprint)) == allowed)
             }
-            (Operation::Cancel { query_id: allowed }, Task::CancelQuery { query_id }) => query_id == allowed,
+            (Operation::Cancel { query_id: allowed }, Task::CancelQuery { query_id }) => {
+                query_id == allowed
+            }
             (Operation::Search { .. }, Task::CountLines { .. } | Task::FindLines(_))
             | (
                 Operation::Traces { .. },
@@ -90,16 +106,43 @@ impl Task {
     pub fn restrict(&self, targets: &[NodeIndex]) -> Task {
         let is_target = |node| targets.binary_search(&node).is_ok();
         match self {
-            Task::FindLines(pages) => {
-                Task::FindLines(pages.iter().filter(|page| is_target(page.node)).cloned().collect())
+            Task::FindLines(pages) => Task::FindLines(
+                pages
+                    .iter()
+                    .filter(|page| is_target(page.node))
+                    .cloned()
+                    .collect(),
+            ),
+            &Task::ReadLines {
+                ref keys,
+                context,
+                max_bytes_per_key,
+            } => {
+                let keys = keys
+                    .iter()
+                    .filter(|key| is_target(key.node))
+                    .copied()
+                    .collect();
+                Task::ReadLines {
+                    keys,
+                    context,
+                    max_bytes_per_key,
+                }
             }
-            &Task::ReadLines { ref keys, context, max_bytes_per_key } => {
-                let keys = keys.iter().filter(|key| is_target(key.node)).copied().collect();
-                Task::ReadLines { keys, context, max_bytes_per_key }
-            }
-            &Task::FetchTraces { ref fingerprints, mode: FetchMode::Lines { max_branch_bytes, .. } } => {
-                let mode = FetchMode::Lines { max_bytes: max_branch_bytes, max_branch_bytes };
-                Task::FetchTraces { fingerprints: fingerprints.clone(), mode }
+            &Task::FetchTraces {
+                ref fingerprints,
+                mode: FetchMode::Lines {
+                    max_branch_bytes, ..
+                },
+            } => {
+                let mode = FetchMode::Lines {
+                    max_bytes: max_branch_bytes,
+                    max_branch_bytes,
+                };
+                Task::FetchTraces {
+                    fingerprints: fingerprints.clone(),
+                    mode,
+                }
             }
             task => task.clone(),
         }
@@ -142,11 +185,17 @@ pub(crate) struct JoinTask {
 pub(crate) enum FetchMode {
     /// Every line. A reply that would exceed `max_bytes` holds each trace's size instead. The limit of the
     /// replies that it is merged from is `max_branch_bytes`.
-    Lines { max_bytes: u64, max_branch_bytes: u64 },
+    Lines {
+        max_bytes: u64,
+        max_branch_bytes: u64,
+    },
     /// Only what the evaluator needs of the events that match a step.
     StepEvents,
     /// The oldest `fraction` of each node's lines, and those at the (node, stream, position) of `required`.
-    Sample { fraction: f64, required: Vec<(NodeIndex, u32, u64)> },
+    Sample {
+        fraction: f64,
+        required: Vec<(NodeIndex, u32, u64)>,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -158,17 +207,29 @@ pub(crate) struct KeyPage {
 
 impl CompactKey {
     pub fn new(node: NodeIndex, key: &LineKey) -> CompactKey {
-        CompactKey { time: key.time, node, id: key.id }
+        CompactKey {
+            time: key.time,
+            node,
+            id: key.id,
+        }
     }
 
     /// Orders like [`LineKey`].
     pub fn get_sort_key<'a>(&self, nodes: &'a [insitu_trust::Node]) -> (Micros, &'a str, EventId) {
-        (self.time, nodes.get(self.node as usize).map_or("", |node| &node.name), self.id)
+        (
+            self.time,
+            nodes.get(self.node as usize).map_or("", |node| &node.name),
+            self.id,
+        )
     }
 
     pub fn expand(&self, nodes: &[insitu_trust::Node]) -> LineKey {
         let (time, node, id) = self.get_sort_key(nodes);
-        LineKey { time, node: node.into(), id }
+        LineKey {
+            time,
+            node: node.into(),
+            id,
+        }
     }
 }
 
@@ -179,16 +240,32 @@ mod tests {
     #[test]
     fn task_cannot_read_more_than_the_signed_operation() {
         let fetch = |trace_id: &str| {
-            let fingerprints = vec![fingerprint_trace_id(1, trace_id.as_bytes()).unwrap().to_le_bytes()];
-            Task::FetchTraces { fingerprints, mode: FetchMode::StepEvents }
+            let fingerprints = vec![
+                fingerprint_trace_id(1, trace_id.as_bytes())
+                    .unwrap()
+                    .to_le_bytes(),
+            ];
+            Task::FetchTraces {
+                fingerprints,
+                mode: FetchMode::StepEvents,
+            }
         };
-        let lookup = Operation::Trace { trace_id: "abc123".into() };
+        let lookup = Operation::Trace {
+            trace_id: "abc123".into(),
+        };
         assert!(fetch("abc123").is_part_of(&lookup, 1));
         assert!(!fetch("abc124").is_part_of(&lookup, 1));
         assert!(!fetch("abc123").is_part_of(&Operation::Status, 1));
 
-        let read = |context| Task::ReadLines { keys: Vec::new(), context, max_bytes_per_key: 1 };
-        let search = Operation::Search { filter: "*".into(), context: 2 };
+        let read = |context| Task::ReadLines {
+            keys: Vec::new(),
+            context,
+            max_bytes_per_key: 1,
+        };
+        let search = Operation::Search {
+            filter: "*".into(),
+            context: 2,
+        };
         assert!(read(2).is_part_of(&search, 1));
         assert!(!read(u32::MAX).is_part_of(&search, 1));
     }

@@ -39,7 +39,14 @@ impl TraceLines {
 
     /// Like [`split_leading_parts`].
     pub fn split_leading_parts(&mut self) -> Vec<TraceLines> {
-        if self.0.values().flatten().map(TraceSize::measure_line).sum::<u64>() <= PART_BYTES {
+        if self
+            .0
+            .values()
+            .flatten()
+            .map(TraceSize::measure_line)
+            .sum::<u64>()
+            <= PART_BYTES
+        {
             return Vec::new();
         }
         let lines = std::mem::take(self).into_lines();

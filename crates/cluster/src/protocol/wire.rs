@@ -59,18 +59,26 @@ struct PartialMessage {
 impl PartialMessage {
     fn from_header(header: &[u8], max_bytes: usize) -> Result<PartialMessage, WireError> {
         let (&flag, length) = header.split_first().ok_or(WireError::Malformed)?;
-        let length = length.try_into().map(u64::from_le_bytes).map_err(|_| WireError::Malformed)?;
+        let length = length
+            .try_into()
+            .map(u64::from_le_bytes)
+            .map_err(|_| WireError::Malformed)?;
         if length > max_bytes as u64 {
             return Err(WireError::TooLarge(max_bytes));
         }
         let full_length = length as usize;
-        Ok(PartialMessage { bytes: Vec::with_capacity(full_length), full_length, is_compressed: flag == 1 })
+        Ok(PartialMessage {
+            bytes: Vec::with_capacity(full_length),
+            full_length,
+            is_compressed: flag == 1,
+        })
     }
 
     fn append_chunk(&mut self, chunk: &[u8]) -> Result<(), WireError> {
         if self.is_compressed {
             self.bytes.extend(
-                zstd::bulk::decompress(chunk, COMPRESSED_CHUNK_BYTES).map_err(|_| WireError::Malformed)?,
+                zstd::bulk::decompress(chunk, COMPRESSED_CHUNK_BYTES)
+                    .map_err(|_| WireError::Malformed)?,
             );
         } else {
             self.bytes.extend_from_slice(chunk);
@@ -82,7 +90,10 @@ impl PartialMessage {
 impl Wire {
     pub fn new(channel: Channel) -> Wire {
         Wire {
-            writer: WireWriter { sender: channel.sender, byte_count: 0 },
+            writer: WireWriter {
+                sender: channel.sender,
+                byte_count: 0,
+            },
             reader: WireReader {
                 receiver: channel.receiver,
                 partial: None,
@@ -97,19 +108,29 @@ impl WireWriter {
     pub async fn send(&mut self, message: &(impl Serialize + Sync)) -> Result<(), WireError> {
         let mut bytes = encode(message);
         let is_compressed = bytes.len() >= MIN_COMPRESSED_BYTES && !self.sender.is_loopback();
-        let chunk_length = if is_compressed { COMPRESSED_CHUNK_BYTES } else { MAX_PAYLOAD_BYTES };
+        let chunk_length = if is_compressed {
+            COMPRESSED_CHUNK_BYTES
+        } else {
+            MAX_PAYLOAD_BYTES
+        };
         if is_compressed || bytes.len() > chunk_length {
             self.send_frame(
-                [&CHUNKED_TAG[..], &[u8::from(is_compressed)], &(bytes.len() as u64).to_le_bytes()]
-                    .concat()
-                    .into(),
+                [
+                    &CHUNKED_TAG[..],
+                    &[u8::from(is_compressed)],
+                    &(bytes.len() as u64).to_le_bytes(),
+                ]
+                .concat()
+                .into(),
             )
             .await?;
         }
         while !bytes.is_empty() {
             let mut chunk = bytes.split_to(bytes.len().min(chunk_length));
             if is_compressed {
-                chunk = zstd::bulk::compress(&chunk, COMPRESSION_LEVEL).expect("the level is valid").into();
+                chunk = zstd::bulk::compress(&chunk, COMPRESSION_LEVEL)
+                    .expect("the level is valid")
+                    .into();
             }
             self.send_frame(chunk).await?;
         }
@@ -183,7 +204,9 @@ impl From<WireError> for GapReason {
             WireError::Closed | WireError::Transport(TransportError::Unreachable(_)) => {
                 GapReason::Unreachable
             }
-            WireError::Malformed | WireError::Transport(TransportError::Version) => GapReason::Version,
+            WireError::Malformed | WireError::Transport(TransportError::Version) => {
+                GapReason::Version
+            }
             WireError::Transport(TransportError::Unauthorized(_)) => GapReason::Unauthorized,
             WireError::Transport(TransportError::Protocol(_)) => GapReason::Failed,
             WireError::TooLarge(_) => GapReason::Budget,
@@ -197,8 +220,9 @@ mod tests {
 
     #[test]
     fn announced_length_is_checked_before_any_allocation() {
-        let parse =
-            |length: u64| PartialMessage::from_header(&[&[1], &length.to_le_bytes()[..]].concat(), 100);
+        let parse = |length: u64| {
+            PartialMessage::from_header(&[&[1], &length.to_le_bytes()[..]].concat(), 100)
+        };
         assert!(parse(100).is_ok());
         assert!(matches!(parse(101), Err(WireError::TooLarge(100))));
         assert!(matches!(parse(u64::MAX), Err(WireError::TooLarge(100))));

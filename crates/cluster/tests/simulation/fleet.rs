@@ -3,7 +3,9 @@
 use crate::network::{CLIENT, Direction, Endpoint, Switch};
 use crate::runtime::{Process, START_TIME};
 use crate::store::{Event, FINGERPRINT_SEED, Logs, Store};
-use insitu_cluster::{AgentConfig, Client, ClientError, Limits, Metrics, Response, Runtime, run_agent_on};
+use insitu_cluster::{
+    AgentConfig, Client, ClientError, Limits, Metrics, Response, Runtime, run_agent_on,
+};
 use insitu_query::Micros;
 use insitu_query::coverage::{GapReason, NodeStatus};
 use insitu_query::record::{Line, Record, Summary, Trace};
@@ -23,7 +25,10 @@ use tokio::time::{Instant, sleep};
 pub const FLAGSHIP: &str = "({retry} times 2 within 2s) then {error}";
 pub const CLOCK_SKEW: Micros = 500 * MILLISECOND;
 /// The range of the generated logs.
-pub const WINDOW: Window = Window { since: START_TIME - 3_600 * SECOND, until: START_TIME - 60 * SECOND };
+pub const WINDOW: Window = Window {
+    since: START_TIME - 3_600 * SECOND,
+    until: START_TIME - 60 * SECOND,
+};
 /// A signed request has the user's name padded to the size of a real credential and signature.
 const SIGNATURE_BYTES: usize = 190;
 
@@ -83,20 +88,41 @@ pub fn generate_events(seed: u64, node_count: usize, trace_count: u32) -> Vec<Ve
             events[rng.random_range(0..node_count)].push(Event { time, trace, word });
         }
     }
-    events.iter_mut().for_each(|events| events.sort_by_key(|event| event.time));
+    events
+        .iter_mut()
+        .for_each(|events| events.sort_by_key(|event| event.time));
     events
 }
 
 pub fn build_request(operation: Operation, limit: Option<u64>) -> Request {
-    Request { operation, window: WINDOW, options: Options { limit, ..Options::default() } }
+    Request {
+        operation,
+        window: WINDOW,
+        options: Options {
+            limit,
+            ..Options::default()
+        },
+    }
 }
 
 pub fn build_traces_request(pattern: &str) -> Request {
-    build_request(Operation::Traces { pattern: pattern.into(), aggregate: None }, Some(20))
+    build_request(
+        Operation::Traces {
+            pattern: pattern.into(),
+            aggregate: None,
+        },
+        Some(20),
+    )
 }
 
 pub fn build_search_request(filter: &str, limit: Option<u64>) -> Request {
-    build_request(Operation::Search { filter: filter.into(), context: 0 }, limit)
+    build_request(
+        Operation::Search {
+            filter: filter.into(),
+            context: 0,
+        },
+        limit,
+    )
 }
 
 impl Fleet {
@@ -108,14 +134,27 @@ impl Fleet {
             ..Node::default()
         };
         let nodes = (0..events.len()).map(build_node).collect();
-        let inventory = Arc::new(Inventory { serial: 1, fingerprint_seed: FINGERPRINT_SEED, nodes });
+        let inventory = Arc::new(Inventory {
+            serial: 1,
+            fingerprint_seed: FINGERPRINT_SEED,
+            nodes,
+        });
         let build_simulated_node = |(node, events): (&Node, _)| SimulatedNode {
-            logs: Arc::new(Logs { node: node.name.clone(), events, ..Logs::default() }),
+            logs: Arc::new(Logs {
+                node: node.name.clone(),
+                events,
+                ..Logs::default()
+            }),
             trust: Arc::new(Trust(Mutex::new(inventory.clone()))),
             clock_offset: 0,
             process: Mutex::default(),
         };
-        let nodes = inventory.nodes.iter().zip(events).map(build_simulated_node).collect();
+        let nodes = inventory
+            .nodes
+            .iter()
+            .zip(events)
+            .map(build_simulated_node)
+            .collect();
         Fleet {
             switch: Switch::new(seed),
             nodes,
@@ -126,9 +165,13 @@ impl Fleet {
     }
 
     pub async fn start(seed: u64, node_count: usize, trace_count: u32) -> Fleet {
-        Fleet::new(seed, generate_events(seed, node_count, trace_count), Limits::default())
-            .start_agents()
-            .await
+        Fleet::new(
+            seed,
+            generate_events(seed, node_count, trace_count),
+            Limits::default(),
+        )
+        .start_agents()
+        .await
     }
 
     pub async fn start_agents(self) -> Fleet {
@@ -144,7 +187,8 @@ impl Fleet {
             self.get_process(index).discards_tasks.store(true, Relaxed);
         }
         sleep(Duration::from_millis(20)).await;
-        (0..self.nodes.len()).for_each(|index| self.get_process(index).discards_tasks.store(false, Relaxed));
+        (0..self.nodes.len())
+            .for_each(|index| self.get_process(index).discards_tasks.store(false, Relaxed));
         self
     }
 
@@ -176,7 +220,11 @@ impl Fleet {
     }
 
     fn create_endpoint(&self, address: usize, identity: Peer) -> Arc<Endpoint> {
-        Arc::new(Endpoint { switch: self.switch.clone(), address, identity })
+        Arc::new(Endpoint {
+            switch: self.switch.clone(),
+            address,
+            identity,
+        })
     }
 
     pub fn get_process(&self, index: usize) -> Arc<Process> {
@@ -218,7 +266,11 @@ impl Fleet {
     }
 
     /// A client that tries `coordinators` in a rotation that starts with the first.
-    pub fn create_client(&self, user: &str, coordinators: impl IntoIterator<Item = usize>) -> Client {
+    pub fn create_client(
+        &self,
+        user: &str,
+        coordinators: impl IntoIterator<Item = usize>,
+    ) -> Client {
         self.create_client_as(Peer::User(user.into()), user, coordinators)
     }
 
@@ -228,27 +280,46 @@ impl Fleet {
         signer: &str,
         coordinators: impl IntoIterator<Item = usize>,
     ) -> Client {
-        let mut coordinators: Vec<_> =
-            coordinators.into_iter().map(|it| (format!("node-{it}"), it.to_string())).collect();
+        let mut coordinators: Vec<_> = coordinators
+            .into_iter()
+            .map(|it| (format!("node-{it}"), it.to_string()))
+            .collect();
         let seed = self.rng.lock().random();
-        let first_index = Process::new(seed, self.epoch, 0).get_random() as usize % coordinators.len();
+        let first_index =
+            Process::new(seed, self.epoch, 0).get_random() as usize % coordinators.len();
         coordinators.rotate_right(first_index);
-        let (process, network) = (Process::new(seed, self.epoch, 0), self.create_endpoint(CLIENT, identity));
-        Client::with_runtime(process, network, Arc::new(User(signer.into())), coordinators)
+        let (process, network) = (
+            Process::new(seed, self.epoch, 0),
+            self.create_endpoint(CLIENT, identity),
+        );
+        Client::with_runtime(
+            process,
+            network,
+            Arc::new(User(signer.into())),
+            coordinators,
+        )
     }
 
     /// Runs `request` from a new client that may use every node, starting with `coordinator`.
     pub async fn run_query(&self, coordinator: usize, request: &Request) -> Answer {
-        let coordinators = (0..self.nodes.len()).map(|index| (coordinator + index) % self.nodes.len());
-        read_answer(self.create_client("alice", coordinators).run(request.clone())).await.unwrap()
+        let coordinators =
+            (0..self.nodes.len()).map(|index| (coordinator + index) % self.nodes.len());
+        read_answer(
+            self.create_client("alice", coordinators)
+                .run(request.clone()),
+        )
+        .await
+        .unwrap()
     }
 
     /// Checks that no agent holds a session, a snapshot or reserved memory.
     pub fn assert_idle(&self) {
         for (index, node) in self.nodes.iter().enumerate() {
             let metrics = self.get_metrics(index);
-            let usage =
-                (metrics.active_query_count.load(Relaxed), metrics.reserved_memory_bytes.load(Relaxed));
+            let usage = (
+                metrics.active_query_count.load(Relaxed),
+                metrics.reserved_memory_bytes.load(Relaxed),
+            );
             assert_eq!(usage, (0, 0), "sessions and memory of node {index}");
             assert_eq!(
                 Arc::strong_count(&node.logs),
@@ -268,9 +339,17 @@ async fn hold_until_replaced<T>(mut backlog: mpsc::Receiver<T>) {
 pub async fn read_answer(mut response: Response) -> Result<Answer, ClientError> {
     let (started, mut records) = (Instant::now(), Vec::new());
     loop {
-        match response.next_record().await?.expect("a result ends with a summary") {
+        match response
+            .next_record()
+            .await?
+            .expect("a result ends with a summary")
+        {
             Record::Summary(summary) => {
-                return Ok(Answer { records, summary: *summary, elapsed: started.elapsed() });
+                return Ok(Answer {
+                    records,
+                    summary: *summary,
+                    elapsed: started.elapsed(),
+                });
             }
             record => records.push(record),
         }
@@ -281,22 +360,36 @@ impl Answer {
     pub fn list_lines(&self) -> Vec<&Line> {
         self.records
             .iter()
-            .filter_map(|record| if let Record::Line(line) = record { Some(line) } else { None })
+            .filter_map(|record| {
+                if let Record::Line(line) = record {
+                    Some(line)
+                } else {
+                    None
+                }
+            })
             .collect()
     }
 
     pub fn list_traces(&self) -> Vec<&Trace> {
         self.records
             .iter()
-            .filter_map(|record| if let Record::Trace(trace) = record { Some(trace) } else { None })
+            .filter_map(|record| {
+                if let Record::Trace(trace) = record {
+                    Some(trace)
+                } else {
+                    None
+                }
+            })
             .collect()
     }
 
     /// The nodes that are missing or partial.
     pub fn list_losses(&self) -> Vec<(usize, GapReason)> {
         let nodes = self.summary.coverage.nodes.iter().enumerate();
-        let lost = nodes.filter(|(_, node)| matches!(node.status, NodeStatus::Missing | NodeStatus::Partial));
-        lost.map(|(index, node)| (index, node.reason.unwrap())).collect()
+        let lost = nodes
+            .filter(|(_, node)| matches!(node.status, NodeStatus::Missing | NodeStatus::Partial));
+        lost.map(|(index, node)| (index, node.reason.unwrap()))
+            .collect()
     }
 }
 
@@ -320,7 +413,11 @@ impl Verifier for Trust {
     fn verify_request(&self, signed_request: &[u8], _: i64) -> Result<VerifiedRequest, TrustError> {
         let (signature, payload) = signed_request.split_at(SIGNATURE_BYTES);
         let user = String::from_utf8_lossy(signature).trim_end().to_owned();
-        Ok(VerifiedRequest { user, expiry: Micros::MAX, payload: payload.to_vec() })
+        Ok(VerifiedRequest {
+            user,
+            expiry: Micros::MAX,
+            payload: payload.to_vec(),
+        })
     }
 
     fn get_certificate_expiry(&self) -> i64 {

@@ -15,31 +15,55 @@ use tokio::time::sleep;
 const LONG_SCAN: Duration = Duration::from_secs(50);
 
 async fn start_with_limits(node_count: usize, trace_count: u32, limits: Limits) -> Fleet {
-    Fleet::new(1, generate_events(1, node_count, trace_count), limits).start_agents().await
+    Fleet::new(1, generate_events(1, node_count, trace_count), limits)
+        .start_agents()
+        .await
 }
 
 #[test]
 fn overload_refuses_whole_queries_and_admits_a_new_user() {
     simulate(async {
-        let (fleet, request) = (&Fleet::start(1, 6, 50).await, &build_traces_request(FLAGSHIP));
+        let (fleet, request) = (
+            &Fleet::start(1, 6, 50).await,
+            &build_traces_request(FLAGSHIP),
+        );
         (0..6).for_each(|node| fleet.slow_down_scans(node, Duration::from_millis(200)));
         let answers = join_all((0..1_000).map(async |index: usize| {
             sleep(Duration::from_millis(5 * index as u64)).await;
-            let user = if index % 100 == 99 { format!("user-{index}") } else { "alice".into() };
-            read_answer(fleet.create_client(&user, [index % 6]).run(request.clone())).await.unwrap()
+            let user = if index % 100 == 99 {
+                format!("user-{index}")
+            } else {
+                "alice".into()
+            };
+            read_answer(fleet.create_client(&user, [index % 6]).run(request.clone()))
+                .await
+                .unwrap()
         }));
         let answers = answers.await;
-        let count = |status| answers.iter().filter(|answer| answer.summary.status == status).count();
+        let count = |status| {
+            answers
+                .iter()
+                .filter(|answer| answer.summary.status == status)
+                .count()
+        };
         assert_eq!(count(Status::Complete) + count(Status::Refused), 1_000);
         assert!(
             count(Status::Complete) >= 200 && count(Status::Refused) >= 500,
             "{} complete",
             count(Status::Complete)
         );
-        assert!(answers.iter().skip(99).step_by(100).all(|answer| answer.summary.status == Status::Complete));
         assert!(
-            answers.iter().all(|answer| (answer.summary.status == Status::Refused)
-                == answer.summary.retry_after_ms.is_some())
+            answers
+                .iter()
+                .skip(99)
+                .step_by(100)
+                .all(|answer| answer.summary.status == Status::Complete)
+        );
+        assert!(
+            answers
+                .iter()
+                .all(|answer| (answer.summary.status == Status::Refused)
+                    == answer.summary.retry_after_ms.is_some())
         );
     });
 }
@@ -47,7 +71,10 @@ fn overload_refuses_whole_queries_and_admits_a_new_user() {
 #[test]
 fn lasting_overload_refuses_at_once_and_keeps_answers_quick() {
     simulate(async {
-        let (fleet, request) = (&Fleet::start(1, 6, 50).await, &build_traces_request(FLAGSHIP));
+        let (fleet, request) = (
+            &Fleet::start(1, 6, 50).await,
+            &build_traces_request(FLAGSHIP),
+        );
         (0..6).for_each(|node| fleet.slow_down_scans(node, Duration::from_millis(100)));
         let client = &fleet.create_client("alice", [0]);
         let answers = join_all((0..1_500).map(async |index: u64| {
@@ -56,10 +83,24 @@ fn lasting_overload_refuses_at_once_and_keeps_answers_quick() {
         }));
         let answers = answers.await.split_off(1_000);
         for answer in &answers {
-            let max_elapsed_ms = if answer.summary.status == Status::Refused { 10 } else { 600 };
-            assert!(answer.elapsed <= Duration::from_millis(max_elapsed_ms), "{:?}", answer.elapsed);
+            let max_elapsed_ms = if answer.summary.status == Status::Refused {
+                10
+            } else {
+                600
+            };
+            assert!(
+                answer.elapsed <= Duration::from_millis(max_elapsed_ms),
+                "{:?}",
+                answer.elapsed
+            );
         }
-        assert!(answers.iter().filter(|answer| answer.summary.status == Status::Complete).count() >= 100);
+        assert!(
+            answers
+                .iter()
+                .filter(|answer| answer.summary.status == Status::Complete)
+                .count()
+                >= 100
+        );
     });
 }
 
@@ -75,14 +116,25 @@ fn queries_of_a_stalled_coordinator_do_not_block_admission() {
         for answer in join_all(responses.into_iter().map(read_answer)).await {
             assert_eq!(answer.unwrap().list_losses(), [(0, GapReason::Stalled)]);
         }
-        assert_eq!(fleet.run_query(2, &request).await.summary.status, Status::Partial);
+        assert_eq!(
+            fleet.run_query(2, &request).await.summary.status,
+            Status::Partial
+        );
     });
 }
 
 #[test]
 fn export_that_loses_its_coordinator_is_not_refused_under_overload() {
     simulate(async {
-        let fleet = start_with_limits(5, 12_000, Limits { max_queries: 2, ..Limits::default() }).await;
+        let fleet = start_with_limits(
+            5,
+            12_000,
+            Limits {
+                max_queries: 2,
+                ..Limits::default()
+            },
+        )
+        .await;
         let request = build_search_request("*", None);
         let mut export = fleet.create_client("alice", 0..5).run(request.clone());
         let first_record = export.next_record().await.unwrap();
@@ -91,8 +143,8 @@ fn export_that_loses_its_coordinator_is_not_refused_under_overload() {
         fleet.set_fault(0, Fault::Crash, true);
         sleep(Duration::from_secs(20)).await;
         fleet.slow_down_scans(4, LONG_SCAN);
-        let _others =
-            ["bob", "carol", "dave", "erin"].map(|user| fleet.create_client(user, [1]).run(request.clone()));
+        let _others = ["bob", "carol", "dave", "erin"]
+            .map(|user| fleet.create_client(user, [1]).run(request.clone()));
         sleep(Duration::from_secs(1)).await;
         assert_eq!(fleet.get_metrics(2).active_query_count.load(Relaxed), 4);
         fleet.slow_down_scans(4, Duration::ZERO);
@@ -106,15 +158,30 @@ fn export_that_loses_its_coordinator_is_not_refused_under_overload() {
 #[test]
 fn tuple_budget_moves_since_for_the_whole_fleet() {
     simulate(async {
-        let fleet = start_with_limits(4, 1_000, Limits { max_join_tuples: 1_500, ..Limits::default() }).await;
+        let fleet = start_with_limits(
+            4,
+            1_000,
+            Limits {
+                max_join_tuples: 1_500,
+                ..Limits::default()
+            },
+        )
+        .await;
         let mut request = build_traces_request(FLAGSHIP);
         (request.window.until, request.options.lookback) = (WINDOW.since + 70 * SECOND, 5 * SECOND);
         let answer = fleet.run_query(0, &request).await;
-        assert_eq!((answer.summary.status, answer.summary.count.exact), (Status::Truncated, false));
+        assert_eq!(
+            (answer.summary.status, answer.summary.count.exact),
+            (Status::Truncated, false)
+        );
         let range = answer.summary.coverage.nodes[0].ranges[0];
         for node in &answer.summary.coverage.nodes {
             assert_eq!(
-                (node.ranges[0], node.gaps[0].window.until, node.gaps[0].reason),
+                (
+                    node.ranges[0],
+                    node.gaps[0].window.until,
+                    node.gaps[0].reason
+                ),
                 (range, range.since, GapReason::Budget)
             );
         }
@@ -132,12 +199,22 @@ fn tuple_budget_moves_since_for_the_whole_fleet() {
 fn memory_budget_truncates_with_a_flag() {
     for owner_count in [1, 3] {
         simulate(async {
-            let fleet =
-                start_with_limits(4, 1_000, Limits { query_memory_bytes: 1_000, ..Limits::default() }).await;
+            let fleet = start_with_limits(
+                4,
+                1_000,
+                Limits {
+                    query_memory_bytes: 1_000,
+                    ..Limits::default()
+                },
+            )
+            .await;
             let mut request = build_traces_request(FLAGSHIP);
             request.options.plan.owner_count = Some(owner_count);
             let summary = fleet.run_query(0, &request).await.summary;
-            assert_eq!((summary.status, summary.count.exact), (Status::Truncated, false));
+            assert_eq!(
+                (summary.status, summary.count.exact),
+                (Status::Truncated, false)
+            );
             assert!(summary.reason.unwrap().contains("memory budget"));
         });
     }
@@ -146,8 +223,15 @@ fn memory_budget_truncates_with_a_flag() {
 #[test]
 fn concurrent_joins_wait_for_memory_instead_of_failing() {
     simulate(async {
-        let fleet =
-            &start_with_limits(4, 1_000, Limits { query_memory_bytes: 100_000, ..Limits::default() }).await;
+        let fleet = &start_with_limits(
+            4,
+            1_000,
+            Limits {
+                query_memory_bytes: 100_000,
+                ..Limits::default()
+            },
+        )
+        .await;
         let mut request = build_traces_request(FLAGSHIP);
         request.options.plan.owner_count = Some(4);
         for answer in join_all((0..12).map(|index| fleet.run_query(index % 4, &request))).await {
@@ -159,9 +243,10 @@ fn concurrent_joins_wait_for_memory_instead_of_failing() {
 
 #[test]
 fn deadline_and_interrupt_return_what_is_covered() {
-    for (mut request, is_interrupted) in
-        [(build_traces_request(FLAGSHIP), false), (build_search_request("ok", None), true)]
-    {
+    for (mut request, is_interrupted) in [
+        (build_traces_request(FLAGSHIP), false),
+        (build_search_request("ok", None), true),
+    ] {
         simulate(async {
             let fleet = Fleet::start(2, 70, 500).await;
             fleet.slow_down_scans(43, LONG_SCAN);
@@ -203,7 +288,10 @@ fn dropped_response_ends_the_query_on_every_node() {
 #[test]
 fn client_that_stops_reading_holds_nothing_and_can_continue() {
     simulate(async {
-        let (fleet, request) = (Fleet::start(4, 4, 12_000).await, build_search_request("*", None));
+        let (fleet, request) = (
+            Fleet::start(4, 4, 12_000).await,
+            build_search_request("*", None),
+        );
         let response = fleet.create_client("alice", [0]).run(request.clone());
         sleep(Duration::from_secs(62)).await;
         fleet.assert_idle();
@@ -218,13 +306,31 @@ fn listed_query_can_be_cancelled_from_another_agent() {
     simulate(async {
         let fleet = Fleet::start(5, 4, 50).await;
         fleet.slow_down_scans(2, LONG_SCAN);
-        let response = fleet.create_client("bob", [1]).run(build_search_request("error", Some(5)));
+        let response = fleet
+            .create_client("bob", [1])
+            .run(build_search_request("error", Some(5)));
         sleep(Duration::from_millis(100)).await;
-        let listed = fleet.run_query(3, &build_request(Operation::ListQueries, None)).await.records;
-        let [Record::Query(query)] = &listed[..] else { panic!("{listed:?} is not one query") };
-        assert_eq!((&*query.user, &*query.coordinator, &*query.text), ("bob", "node-1", "search error"));
-        let cancel = build_request(Operation::Cancel { query_id: query.query_id }, None);
+        let listed = fleet
+            .run_query(3, &build_request(Operation::ListQueries, None))
+            .await
+            .records;
+        let [Record::Query(query)] = &listed[..] else {
+            panic!("{listed:?} is not one query")
+        };
+        assert_eq!(
+            (&*query.user, &*query.coordinator, &*query.text),
+            ("bob", "node-1", "search error")
+        );
+        let cancel = build_request(
+            Operation::Cancel {
+                query_id: query.query_id,
+            },
+            None,
+        );
         assert_eq!(fleet.run_query(0, &cancel).await.summary.count.total, 1);
-        assert_eq!(read_answer(response).await.unwrap().summary.status, Status::Truncated);
+        assert_eq!(
+            read_answer(response).await.unwrap().summary.status,
+            Status::Truncated
+        );
     });
 }

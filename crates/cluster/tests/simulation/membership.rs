@@ -20,10 +20,13 @@ fn edit_inventory(fleet: &Fleet, node: usize, edit: impl FnOnce(&mut Inventory))
 #[test]
 fn query_brings_its_inventory_to_outdated_nodes() {
     simulate(async {
-        let fleet =
-            Fleet::new(1, generate_events(1, 70, 200), Limits::default()).start_agents_without_pings().await;
+        let fleet = Fleet::new(1, generate_events(1, 70, 200), Limits::default())
+            .start_agents_without_pings()
+            .await;
         for node in 0..69 {
-            edit_inventory(&fleet, node, |inventory| (inventory.serial, _) = (0, inventory.nodes.pop()));
+            edit_inventory(&fleet, node, |inventory| {
+                (inventory.serial, _) = (0, inventory.nodes.pop())
+            });
         }
         let request = build_traces_request(FLAGSHIP);
         let answer = fleet.run_query(69, &request).await;
@@ -39,7 +42,12 @@ fn newer_inventory_spreads_within_seconds_without_a_query() {
         sleep(Duration::from_secs(30)).await;
         edit_inventory(&fleet, 69, |inventory| inventory.serial = 2);
         sleep(Duration::from_secs(4)).await;
-        assert!(fleet.nodes.iter().all(|node| node.trust.get_inventory().serial == 2));
+        assert!(
+            fleet
+                .nodes
+                .iter()
+                .all(|node| node.trust.get_inventory().serial == 2)
+        );
     });
 }
 
@@ -53,7 +61,13 @@ fn retired_node_is_a_gap_only_in_its_lifetime() {
         let mut request = build_search_request("*", Some(0));
         let answer = fleet.run_query(0, &request).await;
         assert_eq!(answer.list_losses(), [(2, GapReason::Retired)]);
-        assert_eq!(answer.summary.coverage.nodes[2].gaps[0].window, Window { until: retired, ..WINDOW });
+        assert_eq!(
+            answer.summary.coverage.nodes[2].gaps[0].window,
+            Window {
+                until: retired,
+                ..WINDOW
+            }
+        );
         request.window.since = retired;
         let summary = fleet.run_query(0, &request).await.summary;
         assert_eq!(
@@ -68,7 +82,9 @@ fn retired_node_is_a_gap_only_in_its_lifetime() {
 fn client_moves_on_from_a_coordinator_that_rejects_the_query() {
     simulate(async {
         let fleet = Fleet::start(5, 3, 10).await;
-        edit_inventory(&fleet, 0, |inventory| inventory.nodes[0].name = "other".into());
+        edit_inventory(&fleet, 0, |inventory| {
+            inventory.nodes[0].name = "other".into()
+        });
         let answer = fleet.run_query(0, &build_search_request("*", None)).await;
         assert_eq!(answer.list_losses(), [(0, GapReason::Version)]);
     });
@@ -80,9 +96,16 @@ fn only_the_signing_user_can_start_a_query() {
         let fleet = Fleet::start(4, 2, 10).await;
         for identity in [Peer::Node("node-1".into()), Peer::User("bob".into())] {
             let client = fleet.create_client_as(identity, "alice", [0]);
-            assert!(read_answer(client.run(build_search_request("*", None))).await.is_err());
+            assert!(
+                read_answer(client.run(build_search_request("*", None)))
+                    .await
+                    .is_err()
+            );
         }
         let metrics = fleet.get_metrics(0);
-        assert!(metrics.refused_query_count.load(Relaxed) >= 2 && metrics.query_count.load(Relaxed) == 0);
+        assert!(
+            metrics.refused_query_count.load(Relaxed) >= 2
+                && metrics.query_count.load(Relaxed) == 0
+        );
     });
 }

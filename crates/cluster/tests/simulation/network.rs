@@ -75,7 +75,10 @@ impl Switch {
             cuts: BTreeSet::new(),
             rng: StdRng::seed_from_u64(seed),
         };
-        Arc::new(Switch { state: Mutex::new(state), healed: Notify::new() })
+        Arc::new(Switch {
+            state: Mutex::new(state),
+            healed: Notify::new(),
+        })
     }
 
     pub fn set_cut(&self, address: usize, direction: Direction, is_cut: bool) {
@@ -87,10 +90,20 @@ impl Switch {
         }
     }
 
-    fn create_pipe(self: &Arc<Self>, route: (usize, usize)) -> (Box<PipeSender>, Box<PipeReceiver>) {
-        let pipe =
-            Arc::new(Pipe { switch: self.clone(), route, state: Mutex::default(), changed: Notify::new() });
-        (Box::new(PipeSender(pipe.clone())), Box::new(PipeReceiver(pipe)))
+    fn create_pipe(
+        self: &Arc<Self>,
+        route: (usize, usize),
+    ) -> (Box<PipeSender>, Box<PipeReceiver>) {
+        let pipe = Arc::new(Pipe {
+            switch: self.clone(),
+            route,
+            state: Mutex::default(),
+            changed: Notify::new(),
+        });
+        (
+            Box::new(PipeSender(pipe.clone())),
+            Box::new(PipeReceiver(pipe)),
+        )
     }
 }
 
@@ -100,9 +113,23 @@ impl Network for Endpoint {
         let destination: usize = address.parse().unwrap();
         let (sender, remote_receiver) = self.switch.create_pipe((self.address, destination));
         let (remote_sender, receiver) = self.switch.create_pipe((destination, self.address));
-        let channel = Channel { sender: remote_sender, receiver: remote_receiver };
-        let listener = self.switch.state.lock().listeners.get(&destination).cloned();
-        match listener.map(|listener| listener.try_send(Incoming { peer: self.identity.clone(), channel })) {
+        let channel = Channel {
+            sender: remote_sender,
+            receiver: remote_receiver,
+        };
+        let listener = self
+            .switch
+            .state
+            .lock()
+            .listeners
+            .get(&destination)
+            .cloned();
+        match listener.map(|listener| {
+            listener.try_send(Incoming {
+                peer: self.identity.clone(),
+                channel,
+            })
+        }) {
             Some(Ok(())) => Ok(Channel { sender, receiver }),
             _ => Err(TransportError::Unreachable("connection refused".into())),
         }
@@ -123,7 +150,8 @@ impl Pipe {
         let length = message.as_ref().map_or(0, Bytes::len);
         if message.is_some() && self.route.0 != CLIENT && self.route.1 != CLIENT {
             switch.message_count += 1;
-            *switch.received_bytes.entry(self.route.1).or_default() += length as u64 + FRAME_OVERHEAD_BYTES;
+            *switch.received_bytes.entry(self.route.1).or_default() +=
+                length as u64 + FRAME_OVERHEAD_BYTES;
         }
         let mut state = self.state.lock();
         state.queued_bytes += length;
@@ -170,7 +198,10 @@ impl Receiver for PipeReceiver {
             }
         }
         let mut state = pipe.state.lock();
-        let message = state.queue.pop_front_if(|entry| entry.1.is_some()).and_then(|entry| entry.1);
+        let message = state
+            .queue
+            .pop_front_if(|entry| entry.1.is_some())
+            .and_then(|entry| entry.1);
         state.queued_bytes -= message.as_ref().map_or(0, Bytes::len);
         pipe.changed.notify_waiters();
         Ok(message)

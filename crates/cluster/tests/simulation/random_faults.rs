@@ -13,10 +13,21 @@ use rand::{RngExt, SeedableRng};
 use std::time::Duration;
 use tokio::time::sleep;
 
-const FAULTS: [Fault; 6] =
-    [Fault::Pause, Fault::Crash, Fault::PowerLoss, Fault::HungDisk, Fault::CutInbound, Fault::CutOutbound];
-const PATTERNS: [&str; 5] =
-    [FLAGSHIP, FLAGSHIP, "{retry} and not {error}", "{error} or {ok} times 2", "{error} and {absent}"];
+const FAULTS: [Fault; 6] = [
+    Fault::Pause,
+    Fault::Crash,
+    Fault::PowerLoss,
+    Fault::HungDisk,
+    Fault::CutInbound,
+    Fault::CutOutbound,
+];
+const PATTERNS: [&str; 5] = [
+    FLAGSHIP,
+    FLAGSHIP,
+    "{retry} and not {error}",
+    "{error} or {ok} times 2",
+    "{error} and {absent}",
+];
 
 fn choose<T: Copy>(rng: &mut StdRng, options: &[T]) -> T {
     *options.choose(rng).unwrap()
@@ -24,18 +35,32 @@ fn choose<T: Copy>(rng: &mut StdRng, options: &[T]) -> T {
 
 fn draw_request(rng: &mut StdRng) -> Request {
     let operation = match rng.random_range(0..8) {
-        0 => Operation::Trace { trace_id: format_trace_id(rng.random_range(0..100)) },
-        1 => Operation::Stats { filter: "retry".into(), aggregate: AggregateSpec::default() },
-        2 | 3 => {
-            Operation::Search { filter: choose(rng, &["*", "error", "ok node:node-1*"]).into(), context: 0 }
-        }
-        _ => Operation::Traces { pattern: choose(rng, &PATTERNS).into(), aggregate: None },
+        0 => Operation::Trace {
+            trace_id: format_trace_id(rng.random_range(0..100)),
+        },
+        1 => Operation::Stats {
+            filter: "retry".into(),
+            aggregate: AggregateSpec::default(),
+        },
+        2 | 3 => Operation::Search {
+            filter: choose(rng, &["*", "error", "ok node:node-1*"]).into(),
+            context: 0,
+        },
+        _ => Operation::Traces {
+            pattern: choose(rng, &PATTERNS).into(),
+            aggregate: None,
+        },
     };
-    let mut request =
-        build_request(operation, choose(rng, &[Some(0), Some(1), Some(30), Some(1_100), None, None]));
+    let mut request = build_request(
+        operation,
+        choose(rng, &[Some(0), Some(1), Some(30), Some(1_100), None, None]),
+    );
     request.options.plan = PlanOverrides {
         owner_count: choose(rng, &[None, Some(1), Some(2), Some(7)]),
-        semi_join: choose(rng, &[None, None, Some(SemiJoin::SortedSet), Some(SemiJoin::Bloom)]),
+        semi_join: choose(
+            rng,
+            &[None, None, Some(SemiJoin::SortedSet), Some(SemiJoin::Bloom)],
+        ),
         flat_fan_out: choose(rng, &[None, Some(false), Some(false)]),
         direct_shuffle: choose(rng, &[None, Some(false), Some(true)]),
     };
@@ -45,7 +70,11 @@ fn draw_request(rng: &mut StdRng) -> Request {
 /// Returns the summaries of the queries that ran during the faults.
 async fn run_seed(seed: u64) -> Vec<Summary> {
     let mut rng = StdRng::seed_from_u64(seed);
-    let node_count = if seed.is_multiple_of(16) { 70 } else { choose(&mut rng, &[4, 9, 14, 22]) };
+    let node_count = if seed.is_multiple_of(16) {
+        70
+    } else {
+        choose(&mut rng, &[4, 9, 14, 22])
+    };
     let fleet = &Fleet::start(seed, node_count, 300).await;
     let max_latency_ms = choose(&mut rng, &[2, 5, 25]);
     fleet.switch.state.lock().latency_ms = 1..max_latency_ms;
@@ -65,12 +94,19 @@ async fn run_seed(seed: u64) -> Vec<Summary> {
         }
     });
     let faults = join_all(faults);
-    let context = format!("{node_count} nodes, latency under {max_latency_ms} ms, faults {schedule:?}");
+    let context =
+        format!("{node_count} nodes, latency under {max_latency_ms} ms, faults {schedule:?}");
     let _guard = PrintOnPanic(&context);
     let queries = (0..5).map(|_| {
-        let (request, start_ms) = (draw_request(&mut rng), rng.random_range(0..time_span_ms / 2));
-        let coordinator =
-            if rng.random_bool(0.3) { faulty_nodes[0] } else { rng.random_range(0..node_count) };
+        let (request, start_ms) = (
+            draw_request(&mut rng),
+            rng.random_range(0..time_span_ms / 2),
+        );
+        let coordinator = if rng.random_bool(0.3) {
+            faulty_nodes[0]
+        } else {
+            rng.random_range(0..node_count)
+        };
         let faulty_nodes = &faulty_nodes;
         async move {
             sleep(Duration::from_millis(start_ms)).await;
@@ -83,7 +119,10 @@ async fn run_seed(seed: u64) -> Vec<Summary> {
             let _guard = PrintOnPanic(&context);
             check_answer(fleet, &request, &answer);
             assert!(
-                answer.list_losses().iter().all(|(node, _)| faulty_nodes.contains(node)),
+                answer
+                    .list_losses()
+                    .iter()
+                    .all(|(node, _)| faulty_nodes.contains(node)),
                 "a healthy node is lost"
             );
             assert!(answer.summary.status <= Status::Partial);
@@ -94,8 +133,14 @@ async fn run_seed(seed: u64) -> Vec<Summary> {
 
     sleep(Duration::from_millis(600)).await;
     let request = draw_request(&mut rng);
-    let answer = fleet.run_query(rng.random_range(0..node_count), &request).await;
-    assert_eq!(answer.list_losses(), [], "a node that has recovered is lost");
+    let answer = fleet
+        .run_query(rng.random_range(0..node_count), &request)
+        .await;
+    assert_eq!(
+        answer.list_losses(),
+        [],
+        "a node that has recovered is lost"
+    );
     check_answer(fleet, &request, &answer);
     sleep(Duration::from_secs(11)).await;
     fleet.assert_idle();
@@ -115,13 +160,17 @@ impl Drop for PrintOnPanic<'_> {
 #[test]
 fn faults_cost_time_but_never_a_right_answer() {
     let range = std::env::var("INSITU_SIMULATION_SEEDS").unwrap_or("0..400".into());
-    let (start, end) =
-        range.split_once("..").map(|(start, end)| (start.parse().unwrap(), end.parse().unwrap())).unwrap();
+    let (start, end) = range
+        .split_once("..")
+        .map(|(start, end)| (start.parse().unwrap(), end.parse().unwrap()))
+        .unwrap();
     let thread_count = std::thread::available_parallelism().unwrap().get().min(8);
     std::thread::scope(|scope| {
         for thread in 0..thread_count {
             scope.spawn(move || {
-                for seed in (start..end).filter(|seed| seed / 16 % thread_count as u64 == thread as u64) {
+                for seed in
+                    (start..end).filter(|seed| seed / 16 % thread_count as u64 == thread as u64)
+                {
                     let context = format!("seed {seed} failed");
                     let _guard = PrintOnPanic(&context);
                     simulate(run_seed(seed));

@@ -24,23 +24,35 @@ struct Traffic {
 
 /// Each entry of `steps` is a word, the traces that have one event with it, and the share of the nodes
 /// that log it.
-async fn start_fleet(node_count: usize, steps: &[(&'static str, Range<u32>, Range<usize>)]) -> Fleet {
+async fn start_fleet(
+    node_count: usize,
+    steps: &[(&'static str, Range<u32>, Range<usize>)],
+) -> Fleet {
     let (mut rng, mut events) = (StdRng::seed_from_u64(0), vec![Vec::new(); node_count]);
     for (step, (word, traces, services)) in (0..).zip(steps) {
-        let nodes = services.start * node_count / SERVICE_COUNT..services.end * node_count / SERVICE_COUNT;
+        let nodes =
+            services.start * node_count / SERVICE_COUNT..services.end * node_count / SERVICE_COUNT;
         for trace in traces.clone() {
             let time = WINDOW.since + i64::from(trace) * 1_000_003 % 3_500_000_000 + step * 700_000;
             events[rng.random_range(nodes.clone())].push(Event { time, trace, word });
         }
     }
-    events.iter_mut().for_each(|events| events.sort_by_key(|event| event.time));
-    Fleet::new(0, events, Limits::default()).start_agents_without_pings().await
+    events
+        .iter_mut()
+        .for_each(|events| events.sort_by_key(|event| event.time));
+    Fleet::new(0, events, Limits::default())
+        .start_agents_without_pings()
+        .await
 }
 
 async fn start_flagship_fleet(node_count: usize) -> Fleet {
     start_fleet(
         node_count,
-        &[("retry", 0..60_000, 0..2), ("retry", 0..40_000, 0..2), ("error", 33_000..53_000, 2..4)],
+        &[
+            ("retry", 0..60_000, 0..2),
+            ("retry", 0..40_000, 0..2),
+            ("error", 33_000..53_000, 2..4),
+        ],
     )
     .await
 }
@@ -48,7 +60,10 @@ async fn start_flagship_fleet(node_count: usize) -> Fleet {
 async fn measure_traffic(fleet: &Fleet, pattern: &str, plan: PlanOverrides) -> Traffic {
     let mut request = build_traces_request(pattern);
     (request.options.limit, request.options.plan) = (Some(100), plan);
-    let summary = fleet.run_query(fleet.nodes.len() / 2, &request).await.summary;
+    let summary = fleet
+        .run_query(fleet.nodes.len() / 2, &request)
+        .await
+        .summary;
     assert_eq!((summary.status, summary.returned), (Status::Complete, 100));
     sleep(Duration::from_millis(50)).await;
     let mut switch = fleet.switch.state.lock();
@@ -64,12 +79,29 @@ async fn measure_traffic(fleet: &Fleet, pattern: &str, plan: PlanOverrides) -> T
 #[test]
 fn flagship_on_a_thousand_nodes_stays_within_its_bytes_and_reports_them() {
     let traffic = simulate(async {
-        measure_traffic(&start_flagship_fleet(1_000).await, FLAGSHIP, PlanOverrides::default()).await
+        measure_traffic(
+            &start_flagship_fleet(1_000).await,
+            FLAGSHIP,
+            PlanOverrides::default(),
+        )
+        .await
     });
-    assert!(traffic.total_bytes <= 6_000_000 && traffic.message_count <= 6_000, "{traffic:?}");
+    assert!(
+        traffic.total_bytes <= 6_000_000 && traffic.message_count <= 6_000,
+        "{traffic:?}"
+    );
     // The end of the query is sent after the summary, so the summary cannot count it.
-    assert!(traffic.total_bytes.abs_diff(traffic.stats.network_bytes) <= 40 * 1_000, "{traffic:?}");
-    assert!(traffic.max_node_bytes.abs_diff(traffic.stats.max_node_bytes) <= 40, "{traffic:?}");
+    assert!(
+        traffic.total_bytes.abs_diff(traffic.stats.network_bytes) <= 40 * 1_000,
+        "{traffic:?}"
+    );
+    assert!(
+        traffic
+            .max_node_bytes
+            .abs_diff(traffic.stats.max_node_bytes)
+            <= 40,
+        "{traffic:?}"
+    );
 }
 
 #[test]
@@ -78,32 +110,83 @@ fn print_traffic() {
     let default = PlanOverrides::default;
     let plans = [
         ("default", default()),
-        ("flat fan-out", PlanOverrides { flat_fan_out: Some(true), ..default() }),
-        ("direct shuffle", PlanOverrides { direct_shuffle: Some(true), ..default() }),
-        ("sorted set", PlanOverrides { semi_join: Some(SemiJoin::SortedSet), ..default() }),
-        ("Bloom filter", PlanOverrides { semi_join: Some(SemiJoin::Bloom), ..default() }),
-        ("no filter", PlanOverrides { semi_join: Some(SemiJoin::Off), ..default() }),
+        (
+            "flat fan-out",
+            PlanOverrides {
+                flat_fan_out: Some(true),
+                ..default()
+            },
+        ),
+        (
+            "direct shuffle",
+            PlanOverrides {
+                direct_shuffle: Some(true),
+                ..default()
+            },
+        ),
+        (
+            "sorted set",
+            PlanOverrides {
+                semi_join: Some(SemiJoin::SortedSet),
+                ..default()
+            },
+        ),
+        (
+            "Bloom filter",
+            PlanOverrides {
+                semi_join: Some(SemiJoin::Bloom),
+                ..default()
+            },
+        ),
+        (
+            "no filter",
+            PlanOverrides {
+                semi_join: Some(SemiJoin::Off),
+                ..default()
+            },
+        ),
         (
             "no filter, one owner",
-            PlanOverrides { semi_join: Some(SemiJoin::Off), owner_count: Some(1), ..default() },
+            PlanOverrides {
+                semi_join: Some(SemiJoin::Off),
+                owner_count: Some(1),
+                ..default()
+            },
         ),
     ];
     let print_plans = async |fleet: &Fleet, pattern: &str, indexes: &[usize]| {
         for (name, plan) in indexes.iter().map(|&index| plans[index].clone()) {
-            let Traffic { message_count, total_bytes, max_node_bytes, .. } =
-                measure_traffic(fleet, pattern, plan).await;
-            let (node_count, total, max) =
-                (fleet.nodes.len(), total_bytes as f64 / 1e6, max_node_bytes as f64 / 1e6);
-            println!("| {node_count} | `{pattern}` | {name} | {message_count} | {total:.2} | {max:.2} |");
+            let Traffic {
+                message_count,
+                total_bytes,
+                max_node_bytes,
+                ..
+            } = measure_traffic(fleet, pattern, plan).await;
+            let (node_count, total, max) = (
+                fleet.nodes.len(),
+                total_bytes as f64 / 1e6,
+                max_node_bytes as f64 / 1e6,
+            );
+            println!(
+                "| {node_count} | `{pattern}` | {name} | {message_count} | {total:.2} | {max:.2} |"
+            );
         }
     };
     for node_count in [100, 1_000, 2_000, 10_000] {
         simulate(async {
-            print_plans(&start_flagship_fleet(node_count).await, FLAGSHIP, &[0, 1, 5]).await;
+            print_plans(
+                &start_flagship_fleet(node_count).await,
+                FLAGSHIP,
+                &[0, 1, 5],
+            )
+            .await;
         });
         simulate(async {
-            let steps =
-                [("a", 0..5_000_000, 0..70), ("b", 4_500_000..9_500_000, 0..70), ("rare", 0..2_000, 2..4)];
+            let steps = [
+                ("a", 0..5_000_000, 0..70),
+                ("b", 4_500_000..9_500_000, 0..70),
+                ("rare", 0..2_000, 2..4),
+            ];
             let fleet = start_fleet(node_count, &steps).await;
             print_plans(&fleet, "{a}", &[0]).await;
             print_plans(&fleet, "{a} then {rare}", &[0, 3, 4, 5, 6]).await;

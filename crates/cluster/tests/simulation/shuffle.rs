@@ -16,10 +16,20 @@ async fn start_fleet() -> Fleet {
     let list_events = |node| {
         let traces = node * TRACES_PER_NODE..(node + 1) * TRACES_PER_NODE;
         traces
-            .map(|trace| Event { time: WINDOW.since + SECOND + i64::from(trace), trace, word: "ok" })
+            .map(|trace| Event {
+                time: WINDOW.since + SECOND + i64::from(trace),
+                trace,
+                word: "ok",
+            })
             .collect()
     };
-    Fleet::new(1, (0..FLEET_SIZE).map(list_events).collect(), Limits::default()).start_agents().await
+    Fleet::new(
+        1,
+        (0..FLEET_SIZE).map(list_events).collect(),
+        Limits::default(),
+    )
+    .start_agents()
+    .await
 }
 
 #[test]
@@ -44,6 +54,9 @@ fn sender_that_fails_after_some_batches_contributes_none() {
         fleet.nodes[1].logs.panics_in_last_run.store(true, Relaxed);
         let answer = fleet.run_query(0, &build_traces_request("{ok}")).await;
         assert_eq!(answer.list_losses(), [(1, GapReason::Failed)]);
-        assert_eq!(answer.summary.count.total, u64::from((FLEET_SIZE - 1) * TRACES_PER_NODE));
+        assert_eq!(
+            answer.summary.count.total,
+            u64::from((FLEET_SIZE - 1) * TRACES_PER_NODE)
+        );
     });
 }

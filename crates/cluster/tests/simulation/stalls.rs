@@ -22,22 +22,40 @@ fn build_shuffle_request() -> Request {
 }
 
 async fn check_stalled_nodes(node_count: usize, stalled: &[usize], fault: Fault) {
-    let (fleet, request) = (Fleet::start(1, node_count, 500).await, build_shuffle_request());
+    let (fleet, request) = (
+        Fleet::start(1, node_count, 500).await,
+        build_shuffle_request(),
+    );
     let healthy_time = fleet.run_query(0, &request).await.elapsed;
-    stalled.iter().for_each(|&node| fleet.set_fault(node, fault, true));
-    let expected_losses: Vec<_> = stalled.iter().map(|&node| (node, GapReason::Stalled)).collect();
-    let other_coordinator = (node_count / 2..).find(|node| !stalled.contains(node)).unwrap();
+    stalled
+        .iter()
+        .for_each(|&node| fleet.set_fault(node, fault, true));
+    let expected_losses: Vec<_> = stalled
+        .iter()
+        .map(|&node| (node, GapReason::Stalled))
+        .collect();
+    let other_coordinator = (node_count / 2..)
+        .find(|node| !stalled.contains(node))
+        .unwrap();
     for (coordinator, max_cost) in [(0, MAX_STALL_COST), (other_coordinator, MAX_SUSPECT_COST)] {
         let answer = fleet.run_query(coordinator, &request).await;
         assert_eq!(answer.list_losses(), expected_losses);
         check_answer(&fleet, &request, &answer);
         let cost = answer.elapsed.saturating_sub(healthy_time);
-        assert!(cost <= max_cost, "{fault:?} of {stalled:?} cost {cost:?} on coordinator {coordinator}");
+        assert!(
+            cost <= max_cost,
+            "{fault:?} of {stalled:?} cost {cost:?} on coordinator {coordinator}"
+        );
         sleep(Duration::from_millis(20)).await;
     }
-    stalled.iter().for_each(|&node| fleet.set_fault(node, fault, false));
+    stalled
+        .iter()
+        .for_each(|&node| fleet.set_fault(node, fault, false));
     sleep(Duration::from_millis(20)).await;
-    assert_eq!(fleet.run_query(0, &request).await.summary.status, Status::Complete);
+    assert_eq!(
+        fleet.run_query(0, &request).await.summary.status,
+        Status::Complete
+    );
 }
 
 #[test]
@@ -61,7 +79,10 @@ fn probe_gives_a_restarted_node_no_second_snapshot() {
             fleet.set_fault(5, Fault::Crash, false);
         };
         let (answer, ()) = join(fleet.run_query(0, &request), restart).await;
-        assert_eq!(answer.list_losses(), [(3, GapReason::Stalled), (5, GapReason::Unreachable)]);
+        assert_eq!(
+            answer.list_losses(),
+            [(3, GapReason::Stalled), (5, GapReason::Unreachable)]
+        );
         check_answer(&fleet, &request, &answer);
     });
 }
@@ -69,7 +90,8 @@ fn probe_gives_a_restarted_node_no_second_snapshot() {
 #[test]
 fn ten_stalled_nodes_cost_one_wait() {
     for seed in 0..6 {
-        let mut stalled = rand::seq::index::sample(&mut StdRng::seed_from_u64(seed), 100, 10).into_vec();
+        let mut stalled =
+            rand::seq::index::sample(&mut StdRng::seed_from_u64(seed), 100, 10).into_vec();
         stalled.sort_unstable();
         simulate(check_stalled_nodes(100, &stalled, Fault::Pause));
     }
@@ -77,12 +99,15 @@ fn ten_stalled_nodes_cost_one_wait() {
 
 #[test]
 fn node_that_stalls_in_any_round_costs_one_wait() {
-    for (node, delay_ms) in (1..10).flat_map(|node| (0..40).step_by(4).map(move |delay_ms| (node, delay_ms)))
+    for (node, delay_ms) in
+        (1..10).flat_map(|node| (0..40).step_by(4).map(move |delay_ms| (node, delay_ms)))
     {
         simulate(async {
             let (fleet, mut request) = (Fleet::start(2, 10, 200).await, build_shuffle_request());
-            (request.options.plan.flat_fan_out, request.options.plan.direct_shuffle) =
-                (Some(false), Some(false));
+            (
+                request.options.plan.flat_fan_out,
+                request.options.plan.direct_shuffle,
+            ) = (Some(false), Some(false));
             let healthy_time = fleet.run_query(0, &request).await.elapsed;
             let pause = async {
                 sleep(Duration::from_millis(delay_ms)).await;
@@ -90,7 +115,12 @@ fn node_that_stalls_in_any_round_costs_one_wait() {
             };
             let (answer, ()) = join(fleet.run_query(0, &request), pause).await;
             check_answer(&fleet, &request, &answer);
-            assert!(answer.list_losses().iter().all(|loss| *loss == (node, GapReason::Stalled)));
+            assert!(
+                answer
+                    .list_losses()
+                    .iter()
+                    .all(|loss| *loss == (node, GapReason::Stalled))
+            );
             assert!(
                 answer.elapsed <= healthy_time + MAX_STALL_COST,
                 "node {node} at {delay_ms} ms: {:?}",
@@ -109,11 +139,18 @@ async fn measure_staggered_stalls(
     request: &Request,
 ) -> Duration {
     const FLEET_SIZE: usize = 100;
-    let (fleet, mut rng) = (&Fleet::start(seed, FLEET_SIZE, 500).await, StdRng::seed_from_u64(seed));
+    let (fleet, mut rng) = (
+        &Fleet::start(seed, FLEET_SIZE, 500).await,
+        StdRng::seed_from_u64(seed),
+    );
     (0..FLEET_SIZE).for_each(|node| fleet.slow_down_scans(node, Duration::from_millis(40)));
     let healthy_time = fleet.run_query(0, request).await.elapsed;
     let stalled = rand::seq::index::sample(&mut rng, FLEET_SIZE, stalled_count).into_vec();
-    let coordinator = if seed.is_multiple_of(4) { stalled[0] } else { rng.random_range(0..FLEET_SIZE) };
+    let coordinator = if seed.is_multiple_of(4) {
+        stalled[0]
+    } else {
+        rng.random_range(0..FLEET_SIZE)
+    };
     let first_delay = healthy_time.mul_f64(rng.random());
     let pauses = stalled.iter().map(|&node| {
         let delay = first_delay + Duration::from_millis(rng.random_range(0..=spread_ms));
@@ -125,7 +162,10 @@ async fn measure_staggered_stalls(
     let (answer, _) = join(fleet.run_query(coordinator, request), join_all(pauses)).await;
     check_answer(fleet, request, &answer);
     let losses = answer.list_losses();
-    assert!(losses.iter().all(|(node, _)| stalled.contains(node)), "seed {seed} lost {losses:?}");
+    assert!(
+        losses.iter().all(|(node, _)| stalled.contains(node)),
+        "seed {seed} lost {losses:?}"
+    );
     answer.elapsed.saturating_sub(healthy_time)
 }
 
@@ -137,7 +177,11 @@ fn build_semi_join_request() -> Request {
 
 #[test]
 fn nodes_that_stall_together_in_any_round_cost_one_wait() {
-    for (seed, request) in (0..24).zip([build_semi_join_request(), build_shuffle_request()].iter().cycle()) {
+    for (seed, request) in (0..24).zip(
+        [build_semi_join_request(), build_shuffle_request()]
+            .iter()
+            .cycle(),
+    ) {
         let cost = simulate(measure_staggered_stalls(seed / 2, 10, 0, request));
         assert!(cost <= MAX_STALL_COST, "seed {seed} cost {cost:?}");
     }
@@ -146,13 +190,25 @@ fn nodes_that_stall_together_in_any_round_cost_one_wait() {
 #[test]
 #[ignore = "prints the table of docs/protocol.md"]
 fn print_stall_costs() {
-    for (plan, request) in [("semi-join", build_semi_join_request()), ("8 owners", build_shuffle_request())] {
+    for (plan, request) in [
+        ("semi-join", build_semi_join_request()),
+        ("8 owners", build_shuffle_request()),
+    ] {
         for (stalled_count, spread_ms) in [(1, 0), (10, 0), (10, 200), (10, 600)] {
-            let measure = |seed| simulate(measure_staggered_stalls(seed, stalled_count, spread_ms, &request));
+            let measure = |seed| {
+                simulate(measure_staggered_stalls(
+                    seed,
+                    stalled_count,
+                    spread_ms,
+                    &request,
+                ))
+            };
             let mut costs: Vec<_> = (0..100).map(measure).collect();
             costs.sort_unstable();
             let [p50, p90, max] = [costs[49], costs[89], costs[99]];
-            println!("{plan}, {stalled_count} nodes within {spread_ms} ms: {p50:?} / {p90:?} / {max:?}");
+            println!(
+                "{plan}, {stalled_count} nodes within {spread_ms} ms: {p50:?} / {p90:?} / {max:?}"
+            );
         }
     }
 }
@@ -178,12 +234,20 @@ fn pause_of_the_whole_machine_loses_no_node() {
 #[test]
 fn slow_node_is_awaited_and_named_in_progress_records() {
     simulate(async {
-        let (fleet, request) = (Fleet::start(4, 70, 200).await, build_search_request("error", Some(0)));
+        let (fleet, request) = (
+            Fleet::start(4, 70, 200).await,
+            build_search_request("error", Some(0)),
+        );
         fleet.slow_down_scans(43, Duration::from_secs(5));
         let answer = fleet.run_query(0, &request).await;
         assert_eq!(answer.summary.status, Status::Complete);
-        let Record::Progress(progress) = &answer.records[0] else { panic!("no progress record") };
-        assert_eq!((progress.finished_node_count, &progress.waiting_for[..]), (69, &["node-43".into()][..]));
+        let Record::Progress(progress) = &answer.records[0] else {
+            panic!("no progress record")
+        };
+        assert_eq!(
+            (progress.finished_node_count, &progress.waiting_for[..]),
+            (69, &["node-43".into()][..])
+        );
     });
 }
 
@@ -192,8 +256,14 @@ fn panic_in_the_store_fails_only_that_node() {
     simulate(async {
         let (fleet, request) = (Fleet::start(5, 4, 50).await, build_traces_request(FLAGSHIP));
         fleet.nodes[0].logs.panics.store(true, Relaxed);
-        assert_eq!(fleet.run_query(0, &request).await.list_losses(), [(0, GapReason::Failed)]);
+        assert_eq!(
+            fleet.run_query(0, &request).await.list_losses(),
+            [(0, GapReason::Failed)]
+        );
         fleet.nodes[0].logs.panics.store(false, Relaxed);
-        assert_eq!(fleet.run_query(0, &request).await.summary.status, Status::Complete);
+        assert_eq!(
+            fleet.run_query(0, &request).await.summary.status,
+            Status::Complete
+        );
     });
 }

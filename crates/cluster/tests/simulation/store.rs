@@ -37,15 +37,21 @@ pub struct Logs {
 pub struct Store(pub Arc<Logs>);
 
 pub fn format_trace_id(trace: u32) -> String {
-    format!("{:032x}", u128::from(trace + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835))
+    format!(
+        "{:032x}",
+        u128::from(trace + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835)
+    )
 }
 
 /// Traces whose numbers differ by this have the same fingerprint.
 pub const COLLISION_DISTANCE: u32 = 1 << 31;
 
 fn get_fingerprint(event: &Event) -> u64 {
-    fingerprint_trace_id(FINGERPRINT_SEED, format_trace_id(event.trace % COLLISION_DISTANCE).as_bytes())
-        .unwrap()
+    fingerprint_trace_id(
+        FINGERPRINT_SEED,
+        format_trace_id(event.trace % COLLISION_DISTANCE).as_bytes(),
+    )
+    .unwrap()
 }
 
 impl Logs {
@@ -69,13 +75,20 @@ impl Logs {
     }
 
     pub fn get_key(&self, index: usize) -> LineKey {
-        let id = EventId { generation: 0x0123_4567_89ab_cdef, offset: index as u64 };
-        LineKey { time: self.events[index].time, node: self.node.as_str().into(), id }
+        let id = EventId {
+            generation: 0x0123_4567_89ab_cdef,
+            offset: index as u64,
+        };
+        LineKey {
+            time: self.events[index].time,
+            node: self.node.as_str().into(),
+            id,
+        }
     }
 
     pub fn list_keys(&self, filter: &Filter, window: Window) -> impl Iterator<Item = LineKey> {
-        let indexes =
-            (0..self.events.len()).filter(move |&index| self.matches(&self.events[index], filter, window));
+        let indexes = (0..self.events.len())
+            .filter(move |&index| self.matches(&self.events[index], filter, window));
         indexes.map(|index| self.get_key(index))
     }
 
@@ -90,7 +103,11 @@ impl Logs {
                 trace_id: Some(&format_trace_id(self.events[index].trace)),
                 service: "app",
                 path: "/var/log/app.log",
-                text: &[self.events[index].word.as_bytes(), &vec![b' '; self.padding.load(Relaxed)]].concat(),
+                text: &[
+                    self.events[index].word.as_bytes(),
+                    &vec![b' '; self.padding.load(Relaxed)],
+                ]
+                .concat(),
                 ..ContentFields::default()
             }
             .into(),
@@ -106,7 +123,9 @@ impl Logs {
 impl LogStore for Store {
     fn open_snapshot(&self, _: Arc<Work>) -> Arc<dyn Snapshot> {
         assert!(!self.0.panics.load(Relaxed), "planted panic in the store");
-        Arc::new(StoreSnapshot { logs: self.0.clone() })
+        Arc::new(StoreSnapshot {
+            logs: self.0.clone(),
+        })
     }
 
     fn get_status(&self) -> StoreStatus {
@@ -147,7 +166,10 @@ impl Snapshot for StoreSnapshot {
         emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
     ) {
         for (index, events) in self.logs.events.chunks(RUN_LENGTH).enumerate().rev() {
-            assert!(index > 0 || !self.logs.panics_in_last_run.load(Relaxed), "planted panic in a scan");
+            assert!(
+                index > 0 || !self.logs.panics_in_last_run.load(Relaxed),
+                "planted panic in a scan"
+            );
             let matching = events
                 .iter()
                 .map(|event| (event, self.logs.get_steps(event, steps)))
@@ -177,19 +199,34 @@ impl Snapshot for StoreSnapshot {
         steps: &[StepScan],
         emit: &(dyn Fn(Vec<(u64, Line)>) -> ControlFlow<()> + Sync),
     ) {
-        let events = self.logs.events.iter().enumerate().filter(|(_, event)| window.contains(event.time));
+        let events = self
+            .logs
+            .events
+            .iter()
+            .enumerate()
+            .filter(|(_, event)| window.contains(event.time));
         let found = events
             .map(|(index, event)| (get_fingerprint(event), index, event))
             .filter(|entry| fingerprints.contains(&entry.0));
         let lines = found.map(|(id, index, event)| {
-            (id, Line { steps: self.logs.get_steps(event, steps), ..self.logs.get_line(index) })
+            (
+                id,
+                Line {
+                    steps: self.logs.get_steps(event, steps),
+                    ..self.logs.get_line(index)
+                },
+            )
         });
         assert!(emit(lines.collect()).is_continue());
     }
 
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {
         let mut keys: Vec<_> = self.logs.list_keys(search.filter, search.window).collect();
-        let count = if search.needs_count { keys.len() as u64 } else { 0 };
+        let count = if search.needs_count {
+            keys.len() as u64
+        } else {
+            0
+        };
         keys.retain(|key| search.before.is_none_or(|before| key < before));
         keys.sort_by(|left, right| right.cmp(left));
         keys.truncate(search.limit);
@@ -200,18 +237,28 @@ impl Snapshot for StoreSnapshot {
         let read_around = |center: usize| {
             let indexes = center.saturating_sub(context as usize)
                 ..self.logs.events.len().min(center + context as usize + 1);
-            indexes.rev().map(move |index| Line { is_context: index != center, ..self.logs.get_line(index) })
+            indexes.rev().map(move |index| Line {
+                is_context: index != center,
+                ..self.logs.get_line(index)
+            })
         };
-        keys.iter().flat_map(|key| read_around(key.id.offset as usize)).collect()
+        keys.iter()
+            .flat_map(|key| read_around(key.id.offset as usize))
+            .collect()
     }
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {
         let mut aggregate = Aggregate::default();
-        self.logs.list_keys(filter, window).for_each(|key| aggregate.add(spec, key.time, &[], 1, None));
+        self.logs
+            .list_keys(filter, window)
+            .for_each(|key| aggregate.add(spec, key.time, &[], 1, None));
         aggregate
     }
 
     fn get_report(&self, _: Window) -> SnapshotReport {
-        SnapshotReport { snapshot_time: START_TIME, ..SnapshotReport::default() }
+        SnapshotReport {
+            snapshot_time: START_TIME,
+            ..SnapshotReport::default()
+        }
     }
 }

@@ -49,7 +49,9 @@ impl<'a> Canonical<'a> {
     /// Stores the canonical form of `value`, or returns `None` if it is not valid for its role.
     pub fn decode(&mut self, value: &'a [u8], meaning: Meaning, arena: &'a Bump) -> Option<()> {
         let value = match meaning.encoding {
-            Encoding::Decimal => parse_decimal(value).map_or(value, |number| arena.alloc(format_hex(number))),
+            Encoding::Decimal => {
+                parse_decimal(value).map_or(value, |number| arena.alloc(format_hex(number)))
+            }
             Encoding::LevelName => Some(value).filter(|value| parse_decimal(value).is_none())?,
             Encoding::LongId => Some(value).filter(|value| is_long_id(value))?,
             Encoding::Carrier => Some(value).filter(|value| value.len() >= MIN_CARRIER_BYTES)?,
@@ -84,8 +86,11 @@ impl<'a> Canonical<'a> {
         {
             timestamp.time_of_day += (nanoseconds / 1000) as Micros;
             let is_whole_millisecond = nanoseconds % 1_000_000 == 0;
-            timestamp.resolution =
-                if is_whole_millisecond { Resolution::Millisecond } else { Resolution::Microsecond };
+            timestamp.resolution = if is_whole_millisecond {
+                Resolution::Millisecond
+            } else {
+                Resolution::Microsecond
+            };
         }
         let [span_id, parent_span_id] = self.carried_span_ids;
         self.span_id = self.span_id.or_else(|| spell_id(span_id?, arena));
@@ -99,5 +104,7 @@ impl<'a> Canonical<'a> {
 fn is_long_id(value: &[u8]) -> bool {
     value.len() >= MIN_LONG_ID_BYTES
         && value.iter().any(u8::is_ascii_digit)
-        && value.iter().all(|&byte| byte.is_ascii_alphanumeric() || b"-_/".contains(&byte))
+        && value
+            .iter()
+            .all(|&byte| byte.is_ascii_alphanumeric() || b"-_/".contains(&byte))
 }

@@ -5,7 +5,9 @@
 //! key's extent and meaning. A wrong prediction costs time and never changes a result.
 
 use crate::Role;
-use crate::fields::names::{MAX_KNOWN_NAME_BYTES, Meaning, find_default_meaning, name_id, priority};
+use crate::fields::names::{
+    MAX_KNOWN_NAME_BYTES, Meaning, find_default_meaning, name_id, priority,
+};
 use foldhash::HashMap;
 use std::ops::Range;
 use wide::u8x32;
@@ -86,13 +88,21 @@ impl NameTable {
 
     #[inline]
     pub fn look_up<'a>(&mut self, name: &'a [u8]) -> Key<'a> {
-        let (meaning, id) = self.known.get(name).copied().unwrap_or_else(|| self.insert(name));
+        let (meaning, id) = self
+            .known
+            .get(name)
+            .copied()
+            .unwrap_or_else(|| self.insert(name));
         Key { name, meaning, id }
     }
 
     #[cold]
     fn insert(&mut self, name: &[u8]) -> (Meaning, NameId) {
-        let mut meaning = match self.configured.iter().find(|(configured, _)| configured == name) {
+        let mut meaning = match self
+            .configured
+            .iter()
+            .find(|(configured, _)| configured == name)
+        {
             Some(&(_, role)) => Meaning::new(role, priority::CONFIGURED),
             None => find_default_meaning(name),
         };
@@ -129,15 +139,21 @@ impl NameTable {
         let block = u8x32::from_array(*text[block_start..].first_chunk()?);
         let literal_start = BLOCK_BYTES.checked_sub(shift)?;
         let prediction = predictions.iter().find(|prediction| {
-            prediction.padded_literal[literal_start..].first_chunk().is_some_and(|&literal| {
-                let equal = u64::from(block.simd_eq(u8x32::from_array(literal)).to_bitmask());
-                equal >> shift & prediction.mask == prediction.mask
-            })
+            prediction.padded_literal[literal_start..]
+                .first_chunk()
+                .is_some_and(|&literal| {
+                    let equal = u64::from(block.simd_eq(u8x32::from_array(literal)).to_bitmask());
+                    equal >> shift & prediction.mask == prediction.mask
+                })
         })?;
         let name_start = index + usize::from(prediction.name_start);
         let name = text.get(name_start..name_start + usize::from(prediction.name_length))?;
         Some((
-            Key { name, meaning: prediction.meaning, id: prediction.id },
+            Key {
+                name,
+                meaning: prediction.meaning,
+                id: prediction.id,
+            },
             index + usize::from(prediction.length),
         ))
     }

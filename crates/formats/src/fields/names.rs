@@ -54,7 +54,12 @@ impl Meaning {
     pub const NONE: Meaning = Meaning::new(Role::Other, 0);
 
     pub const fn new(role: Role, priority: u8) -> Meaning {
-        Meaning { role, priority, encoding: Encoding::Plain, name_id: 0 }
+        Meaning {
+            role,
+            priority,
+            encoding: Encoding::Plain,
+            name_id: 0,
+        }
     }
 
     pub const fn with_name_id(self, name_id: u16) -> Meaning {
@@ -83,8 +88,9 @@ const WRAPPERS: [&str; 9] = [
 ];
 
 /// In the name of a timestamp, these say that it is not the time of the event, as in `expireTime`.
-const OTHER_TIME_WORDS: [&str; 10] =
-    ["expir", "deadline", "due", "next", "last", "prev", "valid", "sched", "birth", "boot"];
+const OTHER_TIME_WORDS: [&str; 10] = [
+    "expir", "deadline", "due", "next", "last", "prev", "valid", "sched", "birth", "boot",
+];
 
 /// The default meaning of `name`, ignoring letter case and separators.
 pub fn find_default_meaning(name: &[u8]) -> Meaning {
@@ -97,7 +103,8 @@ pub fn find_default_meaning(name: &[u8]) -> Meaning {
     }
     let fold = |name: &[u8]| -> String {
         let kept = name.iter().filter(|byte| !b"_-. ".contains(byte));
-        kept.map(|byte| char::from(byte.to_ascii_lowercase())).collect()
+        kept.map(|byte| char::from(byte.to_ascii_lowercase()))
+            .collect()
     };
     let folded = fold(name);
     if let Some(meaning) = match_id_name(&folded).or_else(|| match_other_name(&folded)) {
@@ -105,17 +112,29 @@ pub fn find_default_meaning(name: &[u8]) -> Meaning {
     }
     // IDs are often nested in a context object: `contextMap.traceId`, `req.headers.traceparent`.
     let dots = name.iter().enumerate().filter(|&(_, &byte)| byte == b'.');
-    if let Some(meaning) = dots.into_iter().find_map(|(index, _)| match_id_name(&fold(&name[index..]))) {
-        return Meaning { priority: meaning.priority.min(priority::NESTED), ..meaning };
+    if let Some(meaning) = dots
+        .into_iter()
+        .find_map(|(index, _)| match_id_name(&fold(&name[index..])))
+    {
+        return Meaning {
+            priority: meaning.priority.min(priority::NESTED),
+            ..meaning
+        };
     }
-    let unwrapped = WRAPPERS.iter().find_map(|wrapper| name.strip_prefix(wrapper.as_bytes()));
+    let unwrapped = WRAPPERS
+        .iter()
+        .find_map(|wrapper| name.strip_prefix(wrapper.as_bytes()));
     if let Some(meaning) = unwrapped
         .and_then(|name| match_other_name(&fold(name)))
         .filter(|meaning| meaning.priority >= priority::ALTERNATIVE)
     {
-        return Meaning { priority: priority::FALLBACK, ..meaning };
+        return Meaning {
+            priority: priority::FALLBACK,
+            ..meaning
+        };
     }
-    let is_time = folded.ends_with("timestamp") || folded.ends_with("time") || folded.starts_with("time");
+    let is_time =
+        folded.ends_with("timestamp") || folded.ends_with("time") || folded.starts_with("time");
     if is_time && !OTHER_TIME_WORDS.iter().any(|word| folded.contains(word)) {
         return Meaning::new(Role::Time, priority::LAST_RESORT);
     }
@@ -127,10 +146,14 @@ fn match_id_name(folded: &str) -> Option<Meaning> {
     let trace = |priority| Meaning::new(Role::TraceId, priority);
     Some(match folded {
         "traceid" | "@tr" | "oteltraceid" | "logginggoogleapiscom/trace" => trace(USUAL),
-        "xb3traceid" | "httpxb3traceid" | "xtraceid" | "xraytraceid" | "awsxraytraceid" => trace(ALTERNATIVE),
+        "xb3traceid" | "httpxb3traceid" | "xtraceid" | "xraytraceid" | "awsxraytraceid" => {
+            trace(ALTERNATIVE)
+        }
         "ddtraceid" | "xdatadogtraceid" => trace(ALTERNATIVE).with(Encoding::Decimal),
-        "traceparent" | "httptraceparent" | "b3" | "httpb3" | "xamzntraceid" | "httpxamzntraceid"
-        | "ubertraceid" | "xcloudtracecontext" => trace(CARRIER).with(Encoding::Carrier),
+        "traceparent" | "httptraceparent" | "b3" | "httpb3" | "xamzntraceid"
+        | "httpxamzntraceid" | "ubertraceid" | "xcloudtracecontext" => {
+            trace(CARRIER).with(Encoding::Carrier)
+        }
         "trace" => trace(CARRIER).with(Encoding::LongId),
         "requestid" | "xrequestid" | "httpxrequestid" | "httprequestid" | "correlationid"
         | "xcorrelationid" | "awsrequestid" => trace(FALLBACK),
@@ -140,7 +163,9 @@ fn match_id_name(folded: &str) -> Option<Meaning> {
         }
         "ddspanid" => Meaning::new(Role::SpanId, ALTERNATIVE).with(Encoding::Decimal),
         "span" => Meaning::new(Role::SpanId, CARRIER).with(Encoding::LongId),
-        "parentspanid" | "parentspan" | "@ps" | "xb3parentspanid" => Meaning::new(Role::ParentSpanId, USUAL),
+        "parentspanid" | "parentspan" | "@ps" | "xb3parentspanid" => {
+            Meaning::new(Role::ParentSpanId, USUAL)
+        }
         "parentid" => Meaning::new(Role::ParentSpanId, FALLBACK).with(Encoding::LongId),
         _ => return None,
     })
@@ -184,11 +209,17 @@ fn match_other_name(folded: &str) -> Option<Meaning> {
         "severitytext" => (Role::Level, HEADER),
         "level" | "loglevel" | "severity" | "levelname" | "@l" | "@level" => (Role::Level, USUAL),
         "lvl" | "sev" | "errorseverity" | "recordlevelname" => (Role::Level, ALTERNATIVE),
-        "s" | "l" | "priority" => return Some(Meaning::new(Role::Level, FALLBACK).with(Encoding::LevelName)),
-        "severitynumber" => return Some(Meaning::new(Role::Level, FALLBACK).with(Encoding::SeverityNumber)),
+        "s" | "l" | "priority" => {
+            return Some(Meaning::new(Role::Level, FALLBACK).with(Encoding::LevelName));
+        }
+        "severitynumber" => {
+            return Some(Meaning::new(Role::Level, FALLBACK).with(Encoding::SeverityNumber));
+        }
         "message" | "msg" | "@m" | "@message" => (Role::Message, USUAL),
-        "@mt" | "fieldsmessage" | "shortmessage" | "renderedmessage" | "formattedmessage" | "textpayload"
-        | "jsonpayloadmessage" | "recordmessage" | "logmessage" => (Role::Message, ALTERNATIVE),
+        "@mt" | "fieldsmessage" | "shortmessage" | "renderedmessage" | "formattedmessage"
+        | "textpayload" | "jsonpayloadmessage" | "recordmessage" | "logmessage" => {
+            (Role::Message, ALTERNATIVE)
+        }
         "event" | "messagetemplate" => (Role::Message, NESTED),
         "body" | "log" | "text" | "m" => (Role::Message, FALLBACK),
         "service" | "servicename" => (Role::Service, USUAL),
@@ -199,7 +230,9 @@ fn match_other_name(folded: &str) -> Option<Meaning> {
         | "svc"
         | "resourceattributesservicename"
         | "syslogidentifier" => (Role::Service, ALTERNATIVE),
-        "transactionid" => return Some(Meaning::new(Role::SpanId, LAST_RESORT).with(Encoding::LongId)),
+        "transactionid" => {
+            return Some(Meaning::new(Role::SpanId, LAST_RESORT).with(Encoding::LongId));
+        }
         _ => return None,
     };
     Some(Meaning::new(role, priority))

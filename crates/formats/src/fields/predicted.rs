@@ -26,7 +26,11 @@ pub fn add_pairs<'a>(
     is_derived: bool,
     find_bare_end: impl Fn(&[u8], usize) -> Option<usize>,
 ) -> Position {
-    while let Some((key, start)) = record.names.predict(syntax, position.previous, text, position.index) {
+    while let Some((key, start)) =
+        record
+            .names
+            .predict(syntax, position.previous, text, position.index)
+    {
         let (value, index) = if text.get(start) == Some(&b'"') {
             let end = find_any(text, start + 1, [b'"', b'\\']);
             if text.get(end) != Some(&b'"') {
@@ -34,14 +38,19 @@ pub fn add_pairs<'a>(
             }
             (&text[start + 1..end], end + 1)
         } else {
-            let Some(end) = find_bare_end(text, start) else { break };
+            let Some(end) = find_bare_end(text, start) else {
+                break;
+            };
             (&text[start..end], end)
         };
         if record.is_full() {
             break;
         }
         record.add(key.name, value, is_derived, key.meaning);
-        position = Position { index, previous: key.id };
+        position = Position {
+            index,
+            previous: key.id,
+        };
     }
     position
 }

@@ -11,8 +11,15 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 
 const ROLE_COUNT: usize = Role::Other as usize;
-const CANONICAL_ROLES: [Role; ROLE_COUNT] =
-    [Role::Time, Role::Level, Role::Message, Role::Service, Role::TraceId, Role::SpanId, Role::ParentSpanId];
+const CANONICAL_ROLES: [Role; ROLE_COUNT] = [
+    Role::Time,
+    Role::Level,
+    Role::Message,
+    Role::Service,
+    Role::TraceId,
+    Role::SpanId,
+    Role::ParentSpanId,
+];
 
 /// By role: the priority of the field that supplies it (0 if none does) and that field's index.
 #[derive(Clone, Copy, Default)]
@@ -82,7 +89,11 @@ impl<'a> Record<'a> {
     }
 
     pub fn save(&self) -> Checkpoint<'a> {
-        Checkpoint { field_count: self.fields.len(), canonical: self.canonical, suppliers: self.suppliers }
+        Checkpoint {
+            field_count: self.fields.len(),
+            canonical: self.canonical,
+            suppliers: self.suppliers,
+        }
     }
 
     pub fn restore(&mut self, checkpoint: Checkpoint<'a>) {
@@ -112,8 +123,10 @@ impl<'a> Record<'a> {
     #[inline(always)]
     pub fn add(&mut self, name: &'a [u8], value: &'a [u8], is_derived: bool, meaning: Meaning) {
         // In free text, a pair such as `expire_time=…` is what the line is about, and not its own time.
-        let is_mention = is_derived && meaning.role == Role::Time && meaning.priority < priority::ALTERNATIVE;
-        let is_chosen = meaning.role != Role::Other && !is_mention && self.choose_value(value, meaning);
+        let is_mention =
+            is_derived && meaning.role == Role::Time && meaning.priority < priority::ALTERNATIVE;
+        let is_chosen =
+            meaning.role != Role::Other && !is_mention && self.choose_value(value, meaning);
         if is_chosen || !self.is_full() {
             self.fields.push(Field {
                 name,
@@ -128,7 +141,13 @@ impl<'a> Record<'a> {
     /// Adds unnamed text, whatever the field count.
     pub fn add_column(&mut self, value: &'a [u8]) {
         if !value.is_empty() {
-            self.fields.push(Field { name: b"", name_id: 0, value, role: Role::Other, is_derived: false });
+            self.fields.push(Field {
+                name: b"",
+                name_id: 0,
+                value,
+                role: Role::Other,
+                is_derived: false,
+            });
         }
     }
 
@@ -138,14 +157,26 @@ impl<'a> Record<'a> {
         if self.claim_role(Role::Time, priority) {
             (role, self.canonical.timestamp) = (Role::Time, Some(timestamp));
         }
-        self.fields.push(Field { name: b"", name_id: 0, value, role, is_derived: false });
+        self.fields.push(Field {
+            name: b"",
+            name_id: 0,
+            value,
+            role,
+            is_derived: false,
+        });
     }
 
     /// Adds a level that is derived from a header column.
     pub fn add_level(&mut self, value: &'a [u8], level: Level, priority: u8) {
         if self.claim_role(Role::Level, priority) {
             self.canonical.level = Some(level);
-            self.fields.push(Field { name: b"", name_id: 0, value, role: Role::Level, is_derived: true });
+            self.fields.push(Field {
+                name: b"",
+                name_id: 0,
+                value,
+                role: Role::Level,
+                is_derived: true,
+            });
         }
     }
 
@@ -162,8 +193,11 @@ impl<'a> Record<'a> {
             ),
             Some(message) => {
                 let separator: &[u8] = if text[0] == b'\n' { b"" } else { b"\n" };
-                let message: &[u8] = self.arena.alloc_slice_copy(&[message, separator, text].concat());
-                let field = &mut self.fields[self.suppliers.field_indexes[Role::Message as usize] as usize];
+                let message: &[u8] = self
+                    .arena
+                    .alloc_slice_copy(&[message, separator, text].concat());
+                let field =
+                    &mut self.fields[self.suppliers.field_indexes[Role::Message as usize] as usize];
                 (field.value, field.is_derived) = (message, false);
                 self.canonical.message = Some(message);
             }
@@ -181,7 +215,11 @@ impl<'a> Record<'a> {
         if current_priority > 0 {
             let field_index = *index as usize;
             self.fields[field_index].role = Role::Other;
-            self.passed_over.push(Candidate { field_index, role, priority: current_priority });
+            self.passed_over.push(Candidate {
+                field_index,
+                role,
+                priority: current_priority,
+            });
         }
         *index = self.fields.len() as u32;
         self.suppliers.priorities[role as usize] = priority;
@@ -214,7 +252,11 @@ impl<'a> Record<'a> {
         let is_valid = self.canonical.decode(value, meaning, self.arena).is_some();
         if !is_valid && !self.is_full() {
             let Meaning { role, priority, .. } = meaning;
-            self.passed_over.push(Candidate { field_index: self.fields.len(), role, priority });
+            self.passed_over.push(Candidate {
+                field_index: self.fields.len(),
+                role,
+                priority,
+            });
         }
         is_valid && self.claim_role(meaning.role, meaning.priority)
     }

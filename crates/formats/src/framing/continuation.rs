@@ -37,14 +37,21 @@ pub fn is_obvious_boundary(head: &[u8], line: &[u8]) -> bool {
     }
     let is_text_boundary = match line {
         [b'a'..=b'z', ..] => {
-            return logfmt::find_first_key(line).is_some_and(|key| head.starts_with(&line[..=key.len()]));
+            return logfmt::find_first_key(line)
+                .is_some_and(|key| head.starts_with(&line[..=key.len()]));
         }
         [b'0'..=b'9' | b'A'..=b'Z' | b'[' | b'<', ..] => {
-            let has_date = |start: &[u8; 10]| start.iter().filter(|byte| byte.is_ascii_digit()).count() >= 3;
-            let follows_client = || line[0].is_ascii_digit() && head.first().is_some_and(u8::is_ascii_digit);
-            line.first_chunk().is_some_and(|start| Some(start) == head.first_chunk() && has_date(start))
+            let has_date =
+                |start: &[u8; 10]| start.iter().filter(|byte| byte.is_ascii_digit()).count() >= 3;
+            let follows_client =
+                || line[0].is_ascii_digit() && head.first().is_some_and(u8::is_ascii_digit);
+            line.first_chunk()
+                .is_some_and(|start| Some(start) == head.first_chunk() && has_date(start))
                 || follows_client()
-                    && line.get(find_any(line, 0, [b'[']) + 1..).and_then(Timestamp::parse_prefix).is_some()
+                    && line
+                        .get(find_any(line, 0, [b'[']) + 1..)
+                        .and_then(Timestamp::parse_prefix)
+                        .is_some()
         }
         _ => false,
     };
@@ -85,20 +92,34 @@ pub struct Classifier {
 
 impl Classifier {
     pub fn new(format: Arc<Format>) -> Classifier {
-        Classifier { names: NameTable::new(format.configured_names.clone()), format, arena: Bump::new() }
+        Classifier {
+            names: NameTable::new(format.configured_names.clone()),
+            format,
+            arena: Bump::new(),
+        }
     }
 
     fn start_trial(&mut self) -> Trial<'_> {
         self.arena.reset();
-        Trial { syntax: &self.format.syntax, names: &mut self.names, arena: &self.arena }
+        Trial {
+            syntax: &self.format.syntax,
+            names: &mut self.names,
+            arena: &self.arena,
+        }
     }
 
     /// Whether `line` continues the event that starts with `head`.
-    pub fn continues_lines(&mut self, state: &mut Option<MultilineState>, head: &Line, line: &Line) -> bool {
+    pub fn continues_lines(
+        &mut self,
+        state: &mut Option<MultilineState>,
+        head: &Line,
+        line: &Line,
+    ) -> bool {
         let mut trial = self.start_trial();
         let arena = trial.arena;
-        let state =
-            state.get_or_insert_with(|| trial.begin_event(decode_text(head.bytes, head.has_color, arena)));
+        let state = state.get_or_insert_with(|| {
+            trial.begin_event(decode_text(head.bytes, head.has_color, arena))
+        });
         trial.continues_event(state, decode_text(line.bytes, line.has_color, arena))
     }
 
@@ -126,13 +147,18 @@ impl Classifier {
     pub fn restarts_output(&mut self, head: Scalar, piece: Scalar) -> bool {
         let mut trial = self.start_trial();
         let mask_digit = |byte: &u8| if byte.is_ascii_digit() { b'0' } else { *byte };
-        let is_similar =
-            head.text.iter().take(6).map(mask_digit).eq(piece.text.iter().take(6).map(mask_digit));
+        let is_similar = head.text.iter().take(6).map(mask_digit).eq(piece
+            .text
+            .iter()
+            .take(6)
+            .map(mask_digit));
         let piece = decode_output(piece, trial.arena);
         let header = Header::parse(piece);
         let has_same_header = header.is_time_leading
             && header.level.is_some()
-            && Header::parse(decode_output(head, trial.arena)).level.is_some();
+            && Header::parse(decode_output(head, trial.arena))
+                .level
+                .is_some();
         has_same_header || (is_similar && trial.starts_event(piece, true))
     }
 }
@@ -159,17 +185,27 @@ impl Trial<'_> {
 
     fn begin_event(&mut self, head: &[u8]) -> MultilineState {
         let kind = match head.trim_ascii() {
-            _ if self.matches_pattern(head) => HeadKind::Timestamped { is_time_leading: true },
+            _ if self.matches_pattern(head) => HeadKind::Timestamped {
+                is_time_leading: true,
+            },
             b"{" => HeadKind::OpenObject,
             text if journal::is_entry_start(text) => HeadKind::JournalEntry,
             b"[" => HeadKind::Closed,
-            text if text.starts_with(b"{\"") || logfmt::find_first_key(text).is_some() => HeadKind::Other,
+            text if text.starts_with(b"{\"") || logfmt::find_first_key(text).is_some() => {
+                HeadKind::Other
+            }
             _ => match Header::parse(head) {
                 // A banner's date says nothing about the timestamps of the lines below it.
                 Header { time: Some(_), .. } if matches!(head[0], b'#' | b'=' | b'-' | b'*') => {
-                    HeadKind::Timestamped { is_time_leading: false }
+                    HeadKind::Timestamped {
+                        is_time_leading: false,
+                    }
                 }
-                Header { time: Some(_), is_time_leading, .. } => HeadKind::Timestamped { is_time_leading },
+                Header {
+                    time: Some(_),
+                    is_time_leading,
+                    ..
+                } => HeadKind::Timestamped { is_time_leading },
                 _ => HeadKind::Other,
             },
         };
@@ -177,20 +213,31 @@ impl Trial<'_> {
             head: head[..head.len().min(KEPT_HEAD_BYTES)].to_vec(),
             kind,
             is_in_trace: stack_trace::is_trace_start(head) || head.starts_with(b"panic: "),
-            message_line_budget: if stack_trace::is_java_exception(head) { MAX_MESSAGE_LINES } else { 0 },
+            message_line_budget: if stack_trace::is_java_exception(head) {
+                MAX_MESSAGE_LINES
+            } else {
+                0
+            },
             traceback: PrefixedTraceback::open(head, head),
         }
     }
 
     fn continues_event(&mut self, state: &mut MultilineState, line: &[u8]) -> bool {
-        if state.traceback.as_mut().is_some_and(|traceback| traceback.is_continued_by(line)) {
+        if state
+            .traceback
+            .as_mut()
+            .is_some_and(|traceback| traceback.is_continued_by(line))
+        {
             return true;
         }
         if let Some(traceback) = PrefixedTraceback::open(&state.head, line) {
             state.traceback = Some(traceback);
             return true;
         }
-        let (text, is_indented) = (line.trim_ascii(), measure_indent(line) > measure_indent(&state.head));
+        let (text, is_indented) = (
+            line.trim_ascii(),
+            measure_indent(line) > measure_indent(&state.head),
+        );
         let is_closing = matches!(text, b"}" | b"}," | b"};" | b"})" | b"]" | b"]," | b")");
         match state.kind {
             HeadKind::Closed => false,
@@ -233,7 +280,9 @@ impl Trial<'_> {
             let mut record = Record::new(self.arena, self.names);
             match json::add_object(&mut record, text, false) {
                 // More closing brackets make it the end of a larger value.
-                Some(length) if matches!(text[length..], [b'}' | b']', ..] | [b',', _, ..]) => return false,
+                Some(length) if matches!(text[length..], [b'}' | b']', ..] | [b',', _, ..]) => {
+                    return false;
+                }
                 Some(_) => {}
                 None => drop(logfmt::add_pairs(&mut record, text, false)),
             }

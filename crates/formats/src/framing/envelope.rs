@@ -26,7 +26,9 @@ impl<'a> Envelope<'a> {
     pub fn parse(line: &'a [u8]) -> Option<Envelope<'a>> {
         match line.first_chunk()? {
             b"{\"log\"" | b"{\"stre" | b"{\"attr" => parse_docker(line),
-            b"{\"time" if is_docker_key(line.get(find_any(line, 0, [b',']) + 1..)?) => parse_docker(line),
+            b"{\"time" if is_docker_key(line.get(find_any(line, 0, [b',']) + 1..)?) => {
+                parse_docker(line)
+            }
             [b'1' | b'2', _, _, _, b'-', _] => parse_cri(line),
             _ => None,
         }
@@ -47,7 +49,12 @@ impl<'a> Envelope<'a> {
             false,
             Meaning::new(Role::Time, priority::ENVELOPE).with_name_id(name_id::ENVELOPE_TIME),
         );
-        record.add(b"stream", self.stream, false, Meaning::NONE.with_name_id(name_id::ENVELOPE_STREAM));
+        record.add(
+            b"stream",
+            self.stream,
+            false,
+            Meaning::NONE.with_name_id(name_id::ENVELOPE_STREAM),
+        );
         if let Some(text) = self.extended_record {
             json::add_object_except(record, text, &[b"log", b"stream", b"time"]);
         }
@@ -74,7 +81,9 @@ fn parse_docker(line: &[u8]) -> Option<Envelope<'_>> {
 fn parse_daemon_layout(line: &[u8]) -> Option<Envelope<'_>> {
     let log = line.strip_prefix(b"{\"log\":\"")?;
     let (length, _) = find_closing_quote(log, 0)?;
-    let (stream, rest) = log[length..].strip_prefix(b"\",\"stream\":\"")?.split_at_checked(6)?;
+    let (stream, rest) = log[length..]
+        .strip_prefix(b"\",\"stream\":\"")?
+        .split_at_checked(6)?;
     let time = rest.strip_prefix(b"\",\"time\":\"")?.strip_suffix(b"\"}")?;
     (find_any(time, 0, [b'"']) == time.len()).then_some(())?;
     create_docker_envelope(&log[..length], stream, time, None)
@@ -93,7 +102,10 @@ fn parse_any_layout(line: &[u8]) -> Option<Envelope<'_>> {
                 return scanner.skip_value().map(drop);
             }
         };
-        member.replace(scanner.take_string()?).is_none().then_some(())
+        member
+            .replace(scanner.take_string()?)
+            .is_none()
+            .then_some(())
     })?;
     scanner.peek().is_none().then_some(())?;
     create_docker_envelope(log?.text, stream?.text, time?.text, extended_record)
@@ -106,28 +118,49 @@ fn create_docker_envelope<'a>(
     time: &'a [u8],
     extended_record: Option<&'a [u8]>,
 ) -> Option<Envelope<'a>> {
-    let count_backslashes = |text: &[u8]| text.iter().rev().take_while(|&&byte| byte == b'\\').count();
-    let complete = log.strip_suffix(b"\\n").filter(|text| count_backslashes(text).is_multiple_of(2));
+    let count_backslashes =
+        |text: &[u8]| text.iter().rev().take_while(|&&byte| byte == b'\\').count();
+    let complete = log
+        .strip_suffix(b"\\n")
+        .filter(|text| count_backslashes(text).is_multiple_of(2));
     let text = complete.unwrap_or(log);
-    let content = Scalar { text, has_escape: memchr::memchr(b'\\', text).is_some() };
+    let content = Scalar {
+        text,
+        has_escape: memchr::memchr(b'\\', text).is_some(),
+    };
     let (format, is_partial) = (EnvelopeFormat::Docker, complete.is_none());
-    is_stream(stream).then_some(Envelope { content, is_partial, format, stream, time, extended_record })
+    is_stream(stream).then_some(Envelope {
+        content,
+        is_partial,
+        format,
+        stream,
+        time,
+        extended_record,
+    })
 }
 
 /// `2024-01-02T03:04:05.678Z stdout F text`. Further tags may follow the first after a colon.
 #[inline(never)]
 fn parse_cri(line: &[u8]) -> Option<Envelope<'_>> {
     let (time, rest) = line.split_at(find_any(line, 0, [b' ']));
-    let (stream, rest) = rest.get(1..)?.split_at_checked(6).filter(|(stream, _)| is_stream(stream))?;
+    let (stream, rest) = rest
+        .get(1..)?
+        .split_at_checked(6)
+        .filter(|(stream, _)| is_stream(stream))?;
     let (tag, text) = match rest {
         [b' ', tag @ (b'F' | b'P')] => (tag, b"".as_slice()),
         [b' ', tag @ (b'F' | b'P'), b' ', text @ ..] => (tag, text),
-        [b' ', tag @ (b'F' | b'P'), b':', tags @ ..] => {
-            (tag, tags.get(find_any(tags, 0, [b' ']) + 1..).unwrap_or_default())
-        }
+        [b' ', tag @ (b'F' | b'P'), b':', tags @ ..] => (
+            tag,
+            tags.get(find_any(tags, 0, [b' ']) + 1..)
+                .unwrap_or_default(),
+        ),
         _ => return None,
     };
-    let content = Scalar { text, has_escape: false };
+    let content = Scalar {
+        text,
+        has_escape: false,
+    };
     Some(Envelope {
         content,
         is_partial: *tag == b'P',

@@ -48,7 +48,14 @@ pub struct Framer<'a> {
 
 impl<'a> Framer<'a> {
     pub fn new(bytes: &'a [u8], is_end: bool) -> Framer<'a> {
-        Framer { bytes, is_end, consumed: 0, lookahead: None, envelope: None, pieces: Vec::new() }
+        Framer {
+            bytes,
+            is_end,
+            consumed: 0,
+            lookahead: None,
+            envelope: None,
+            pieces: Vec::new(),
+        }
     }
 
     /// The next frame, or `None` if the remaining bytes hold no frame that is known to be whole.
@@ -57,7 +64,14 @@ impl<'a> Framer<'a> {
         let head = self.find_head()?;
         self.pieces.clear();
         let frame = match self.envelope {
-            Some(envelope) => self.collect_pieces(Piece { line: head, envelope, event_index: 0 }, classifier),
+            Some(envelope) => self.collect_pieces(
+                Piece {
+                    line: head,
+                    envelope,
+                    event_index: 0,
+                },
+                classifier,
+            ),
             None => {
                 let mut multiline = None;
                 self.extend_frame(head, |line, envelope| {
@@ -102,14 +116,19 @@ impl<'a> Framer<'a> {
         mut is_member: impl FnMut(&Line<'a>, &Option<Envelope<'a>>) -> bool,
     ) -> Option<Frame> {
         let range = head.start..head.get_next_start();
-        let mut frame = Frame { range, text_end: head.get_end(), has_color: head.has_color };
+        let mut frame = Frame {
+            range,
+            text_end: head.get_end(),
+            has_color: head.has_color,
+        };
         let mut position = frame.range.end;
         if head.ending != Ending::Newline {
             return Some(frame);
         }
         loop {
             let Some(line) = self.find_line(position) else {
-                return (self.is_end || self.bytes.len() - head.start > MAX_FRAME_BYTES).then_some(frame);
+                return (self.is_end || self.bytes.len() - head.start > MAX_FRAME_BYTES)
+                    .then_some(frame);
             };
             position = line.get_next_start();
             if line.ending == Ending::Cut || position - head.start > MAX_FRAME_BYTES {
@@ -134,26 +153,43 @@ impl<'a> Framer<'a> {
     fn collect_pieces(&mut self, head: Piece<'a>, classifier: &mut Classifier) -> Option<Frame> {
         let mut pieces = std::mem::take(&mut self.pieces);
         pieces.push(head);
-        let open_event = |first: Piece<'a>| Some(OpenEvent { first, last: first.envelope, multiline: None });
+        let open_event = |first: Piece<'a>| {
+            Some(OpenEvent {
+                first,
+                last: first.envelope,
+                multiline: None,
+            })
+        };
         let mut open_events = [None, None];
         open_events[head.envelope.get_stream_index()] = open_event(head);
         let mut event_count = 1;
         let frame = self.extend_frame(head.line, |&line, envelope| {
-            let Some(envelope) = *envelope else { return false };
+            let Some(envelope) = *envelope else {
+                return false;
+            };
             let stream_index = envelope.get_stream_index();
             if let Some(open) = &mut open_events[stream_index]
                 && open.is_continued_by(&envelope, classifier)
             {
                 open.last = envelope;
-                pieces.push(Piece { line, envelope, event_index: open.first.event_index });
+                pieces.push(Piece {
+                    line,
+                    envelope,
+                    event_index: open.first.event_index,
+                });
                 return true;
             }
-            let is_other_unfinished =
-                open_events[1 - stream_index].as_ref().is_some_and(|open| open.last.is_partial);
+            let is_other_unfinished = open_events[1 - stream_index]
+                .as_ref()
+                .is_some_and(|open| open.last.is_partial);
             if !is_other_unfinished || event_count > MAX_INTERLEAVED_EVENTS {
                 return false;
             }
-            let piece = Piece { line, envelope, event_index: event_count };
+            let piece = Piece {
+                line,
+                envelope,
+                event_index: event_count,
+            };
             event_count += 1;
             open_events[stream_index] = open_event(piece);
             pieces.push(piece);

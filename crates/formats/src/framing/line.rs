@@ -36,7 +36,9 @@ impl<'a> Line<'a> {
         let (mut has_color, mut index) = (false, 0);
         loop {
             index = find_at_most(window, index, ESCAPE);
-            let Some(&byte) = window.get(index) else { break };
+            let Some(&byte) = window.get(index) else {
+                break;
+            };
             let ending = match byte {
                 b'\n' => Ending::Newline,
                 0 if window[index..].starts_with(&HOLE) => Ending::Cut,
@@ -46,10 +48,20 @@ impl<'a> Line<'a> {
                     continue;
                 }
             };
-            return Some(Line { start, bytes: &window[..index], ending, has_color });
+            return Some(Line {
+                start,
+                bytes: &window[..index],
+                ending,
+                has_color,
+            });
         }
         if rest.len() > MAX_FRAME_BYTES {
-            return Some(Line { start, bytes: cut_between_words(window), ending: Ending::Cut, has_color });
+            return Some(Line {
+                start,
+                bytes: cut_between_words(window),
+                ending: Ending::Cut,
+                has_color,
+            });
         }
         (is_end && !rest.is_empty()).then_some(Line {
             start,
@@ -70,13 +82,20 @@ impl<'a> Line<'a> {
     }
 
     pub fn is_blank(&self) -> bool {
-        self.bytes.iter().all(|&byte| byte.is_ascii_whitespace() || byte == 0)
+        self.bytes
+            .iter()
+            .all(|&byte| byte.is_ascii_whitespace() || byte == 0)
     }
 }
 
 fn cut_between_words(window: &[u8]) -> &[u8] {
     let is_separator = |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric();
-    let word_length = window.iter().rev().take(CUT_SEARCH_BYTES).position(is_separator).unwrap_or(0);
+    let word_length = window
+        .iter()
+        .rev()
+        .take(CUT_SEARCH_BYTES)
+        .position(is_separator)
+        .unwrap_or(0);
     &window[..window.len() - word_length]
 }
 
@@ -92,12 +111,19 @@ pub fn trim_line(text: &[u8]) -> &[u8] {
 
 /// Turns each CRLF into LF.
 pub fn remove_carriage_returns<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
-    let kept = text.iter().enumerate().filter(|(index, _)| !text[*index..].starts_with(b"\r\n"));
+    let kept = text
+        .iter()
+        .enumerate()
+        .filter(|(index, _)| !text[*index..].starts_with(b"\r\n"));
     bumpalo::collections::Vec::from_iter_in(kept.map(|(_, &byte)| byte), arena).into_bump_slice()
 }
 
 /// The text of one or more lines, trimmed and without color codes.
 #[inline(always)]
 pub fn decode_text<'a>(bytes: &'a [u8], has_color: bool, arena: &'a Bump) -> &'a [u8] {
-    trim_line(if has_color { strip_color(bytes, arena) } else { bytes })
+    trim_line(if has_color {
+        strip_color(bytes, arena)
+    } else {
+        bytes
+    })
 }

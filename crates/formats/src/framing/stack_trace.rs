@@ -6,12 +6,16 @@ use crate::scan::{is_blank, skip_while};
 const TRACEBACK: &[u8] = b"Traceback (most recent call last):";
 
 fn starts_with_any(line: &[u8], prefixes: &[&str]) -> bool {
-    prefixes.iter().any(|prefix| line.starts_with(prefix.as_bytes()))
+    prefixes
+        .iter()
+        .any(|prefix| line.starts_with(prefix.as_bytes()))
 }
 
 /// The identifier or dotted name that `line` starts with, if a colon or the end of the line follows it.
 fn find_type_name(line: &[u8]) -> Option<&[u8]> {
-    let end = skip_while(line, 0, |byte| byte.is_ascii_alphanumeric() || b"._$".contains(&byte));
+    let end = skip_while(line, 0, |byte| {
+        byte.is_ascii_alphanumeric() || b"._$".contains(&byte)
+    });
     let is_name = line.first()?.is_ascii_alphabetic()
         && matches!(line[end..], [] | [b':', ..] | [b' ', b'(' | b'[', ..]);
     is_name.then(|| &line[..end])
@@ -26,7 +30,8 @@ fn is_exception(name: &[u8]) -> bool {
 /// Whether `line` names a Java exception. Its message, which may have several lines, precedes its frames.
 pub fn is_java_exception(line: &[u8]) -> bool {
     line.starts_with(b"Caused by: ")
-        || find_type_name(line).is_some_and(|name| name.contains(&b'.') && name.ends_with(b"Exception"))
+        || find_type_name(line)
+            .is_some_and(|name| name.contains(&b'.') && name.ends_with(b"Exception"))
 }
 
 pub fn is_frame(line: &[u8]) -> bool {
@@ -40,8 +45,15 @@ pub fn has_python_frame(text: &[u8]) -> bool {
 
 /// Whether `line` belongs to a stack trace even if no earlier line does.
 pub fn is_trace_start(line: &[u8]) -> bool {
-    starts_with_any(line, &["Caused by: ", "goroutine ", "stack backtrace:", "Stack trace:"])
-        || is_frame(line)
+    starts_with_any(
+        line,
+        &[
+            "Caused by: ",
+            "goroutine ",
+            "stack backtrace:",
+            "Stack trace:",
+        ],
+    ) || is_frame(line)
         || line.starts_with(TRACEBACK)
         || find_type_name(line).is_some_and(is_exception)
 }
@@ -52,10 +64,19 @@ pub fn is_trace_line(line: &[u8]) -> bool {
         let last_segment = name.rsplit(|&byte| byte == b'.').next().unwrap_or(name);
         let is_camel_case = last_segment.first().is_some_and(u8::is_ascii_uppercase)
             && last_segment.iter().any(u8::is_ascii_lowercase);
-        let suffixes = ["Exception", "Interrupt", "Exit", "Iteration", "Timeout", "NotFound"];
+        let suffixes = [
+            "Exception",
+            "Interrupt",
+            "Exit",
+            "Iteration",
+            "Timeout",
+            "NotFound",
+        ];
         is_camel_case
             && (last_segment.len() < name.len()
-                || suffixes.iter().any(|suffix| name.ends_with(suffix.as_bytes())))
+                || suffixes
+                    .iter()
+                    .any(|suffix| name.ends_with(suffix.as_bytes())))
     };
     let is_go_function = || {
         let name = line.split(|&byte| byte == b'(').next().unwrap_or(line);
@@ -64,7 +85,13 @@ pub fn is_trace_line(line: &[u8]) -> bool {
     line.first().is_none_or(|&byte| is_blank(byte))
         || starts_with_any(
             line,
-            &["During handling of ", "The above exception ", "created by ", "panic(", "--- End of "],
+            &[
+                "During handling of ",
+                "The above exception ",
+                "created by ",
+                "panic(",
+                "--- End of ",
+            ],
         )
         || find_type_name(line).is_some_and(is_class)
         || is_go_function()
@@ -73,7 +100,9 @@ pub fn is_trace_line(line: &[u8]) -> bool {
 /// A cheap test that is true whenever [`PrefixedTraceback::open`] may accept `head` or `line`.
 #[inline]
 pub fn may_open_traceback(head: &[u8], line: &[u8]) -> bool {
-    [head, line].iter().any(|text| matches!(text, [.., b')', b':'] | [.., b')', b':', b'\r']))
+    [head, line]
+        .iter()
+        .any(|text| matches!(text, [.., b')', b':'] | [.., b')', b':', b'\r']))
 }
 
 /// A Python traceback whose every line repeats the logger's prefix, as OpenStack and syslog write it.
@@ -97,7 +126,10 @@ impl PrefixedTraceback {
                 .enumerate()
                 .take_while(|(index, (column, _))| *index == 0 || !column.starts_with(b"[instance"))
                 .all(|(_, (column, head_column))| column == head_column);
-        is_same_record.then(|| PrefixedTraceback { prefix: prefix.to_vec(), has_exception: false })
+        is_same_record.then(|| PrefixedTraceback {
+            prefix: prefix.to_vec(),
+            has_exception: false,
+        })
     }
 
     pub fn is_continued_by(&mut self, line: &[u8]) -> bool {

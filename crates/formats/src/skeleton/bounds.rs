@@ -17,7 +17,12 @@ impl Bounds {
     pub fn new(least: &[u8], ranges: &[u8]) -> Bounds {
         let [least, ranges] =
             [least, ranges].map(|bytes| bytes.as_chunks().0.iter().chain(bytes.last_chunk()));
-        Bounds(least.zip(ranges).map(|(least, range)| [*least, *range]).collect())
+        Bounds(
+            least
+                .zip(ranges)
+                .map(|(least, range)| [*least, *range])
+                .collect(),
+        )
     }
 
     pub fn get_memory_size(&self) -> usize {
@@ -33,7 +38,9 @@ impl Bounds {
 
 #[multiversion(targets("x86_64+avx2"))]
 fn is_within_bounds(text: &[u8], bounds: &[[Chunk; 2]]) -> bool {
-    let (Some(last_chunk), [bounds @ .., last_bounds]) = (text.last_chunk(), bounds) else { return false };
+    let (Some(last_chunk), [bounds @ .., last_bounds]) = (text.last_chunk(), bounds) else {
+        return false;
+    };
     let mut excess = [0; CHUNK_BYTES];
     add_excess(&mut excess, last_chunk, last_bounds);
     for (chunk, bounds) in text.as_chunks().0.iter().zip(bounds) {
@@ -46,7 +53,9 @@ fn is_within_bounds(text: &[u8], bounds: &[[Chunk; 2]]) -> bool {
 #[inline(always)]
 fn add_excess(excess: &mut Chunk, chunk: &Chunk, [least, range]: &[Chunk; 2]) {
     for index in 0..CHUNK_BYTES {
-        excess[index] |= chunk[index].wrapping_sub(least[index]).saturating_sub(range[index]);
+        excess[index] |= chunk[index]
+            .wrapping_sub(least[index])
+            .saturating_sub(range[index]);
     }
 }
 
@@ -55,10 +64,16 @@ fn add_excess(excess: &mut Chunk, chunk: &Chunk, [least, range]: &[Chunk; 2]) {
 pub fn hash_text(text: &[u8]) -> u64 {
     let add_chunk = |sums: u16x16, &chunk: &Chunk| {
         let chunk = u8x32::from_array(chunk);
-        let distances = chunk.saturating_sub(u8x32::splat(b'f')) - u8x32::splat(b'0').saturating_sub(chunk);
+        let distances =
+            chunk.saturating_sub(u8x32::splat(b'f')) - u8x32::splat(b'0').saturating_sub(chunk);
         sums * u16x16::splat(0x9e35) + cast::<_, u16x16>(distances)
     };
-    let sums = text.as_chunks().0.iter().chain(text.last_chunk()).fold(u16x16::ZERO, add_chunk);
+    let sums = text
+        .as_chunks()
+        .0
+        .iter()
+        .chain(text.last_chunk())
+        .fold(u16x16::ZERO, add_chunk);
     let [first, second, third, fourth]: [u64; 4] = cast(sums);
     let low = first ^ third.rotate_left(23) ^ 0xff51_afd7_ed55_8ccd;
     let high = second ^ fourth.rotate_left(41) ^ text.len() as u64 ^ 0xc4ce_b9fe_1a85_ec53;

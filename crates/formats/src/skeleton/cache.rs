@@ -25,8 +25,14 @@ pub struct Effort {
 
 impl Effort {
     /// For queries, which have many readers at once, and some of only a few lines.
-    const LOW: Effort = Effort { warm_up_text_count: 256, capacity_bytes: 512 << 10 };
-    pub const HIGH: Effort = Effort { warm_up_text_count: 16, capacity_bytes: 3 << 20 };
+    const LOW: Effort = Effort {
+        warm_up_text_count: 256,
+        capacity_bytes: 512 << 10,
+    };
+    pub const HIGH: Effort = Effort {
+        warm_up_text_count: 16,
+        capacity_bytes: 3 << 20,
+    };
 }
 
 /// A record borrows the table while the admission counts its text.
@@ -62,10 +68,22 @@ impl SkeletonCache {
     pub fn new(format: &Format) -> SkeletonCache {
         // A regex or a configured name can look for certain digits.
         let is_enabled = !matches!(format.syntax, Syntax::Regex(_))
-            && format.configured_names.iter().all(|(name, _)| find_digit(name, 0) == name.len());
+            && format
+                .configured_names
+                .iter()
+                .all(|(name, _)| find_digit(name, 0) == name.len());
         let (effort, skeletons) = (Effort::LOW, HashTable::new());
-        let table = SkeletonTable { is_enabled, effort, skeletons, memory_size: 0, next_id: 0 };
-        SkeletonCache { table, admission: Admission::default() }
+        let table = SkeletonTable {
+            is_enabled,
+            effort,
+            skeletons,
+            memory_size: 0,
+            next_id: 0,
+        };
+        SkeletonCache {
+            table,
+            admission: Admission::default(),
+        }
     }
 }
 
@@ -74,7 +92,10 @@ impl SkeletonTable {
     #[inline(always)]
     pub fn create_key(&self, record: &Record<'_>, text: &[u8]) -> Option<Key> {
         (self.is_enabled && (CHUNK_BYTES..=MAX_TEXT_BYTES).contains(&text.len())).then_some(())?;
-        Some(Key { envelope_field_count: count_envelope_fields(record)?, hash: hash_text(text) })
+        Some(Key {
+            envelope_field_count: count_envelope_fields(record)?,
+            hash: hash_text(text),
+        })
     }
 
     /// If `text` has a skeleton, adds its fields to `record` and returns it.
@@ -95,7 +116,12 @@ impl SkeletonTable {
 
     /// The skeleton of `text`, which the parsers have added to `record`.
     #[inline(never)]
-    pub fn create_skeleton(&self, key: Key, record: &Record<'_>, text: &[u8]) -> Option<Box<Skeleton>> {
+    pub fn create_skeleton(
+        &self,
+        key: Key,
+        record: &Record<'_>,
+        text: &[u8],
+    ) -> Option<Box<Skeleton>> {
         Skeleton::create(self.next_id, record, key.envelope_field_count, text).map(Box::new)
     }
 
@@ -106,7 +132,8 @@ impl SkeletonTable {
         }
         self.memory_size += skeleton.get_memory_size();
         self.next_id += 1;
-        self.skeletons.insert_unique(key.hash, (key.hash, skeleton), |(hash, _)| *hash);
+        self.skeletons
+            .insert_unique(key.hash, (key.hash, skeleton), |(hash, _)| *hash);
     }
 
     fn is_full(&self) -> bool {
@@ -126,9 +153,18 @@ impl Admission {
             return false;
         }
         self.miss_counters.resize(MISS_COUNTER_COUNT, (0, 0));
-        let (counter, tag) =
-            (&mut self.miss_counters[key.hash as usize % MISS_COUNTER_COUNT], (key.hash >> 48) as u16);
-        *counter = (tag, if counter.0 == tag { counter.1.wrapping_add(1) } else { 1 });
+        let (counter, tag) = (
+            &mut self.miss_counters[key.hash as usize % MISS_COUNTER_COUNT],
+            (key.hash >> 48) as u16,
+        );
+        *counter = (
+            tag,
+            if counter.0 == tag {
+                counter.1.wrapping_add(1)
+            } else {
+                1
+            },
+        );
         let is_admitted = counter.1.is_power_of_two()
             && counter.1.ilog2() % 2 == 1
             && table.skeletons.iter_hash(key.hash).count() < MAX_CANDIDATE_COUNT;

@@ -44,10 +44,16 @@ impl Variation {
         ranges: &[Range<usize>],
     ) -> Option<Variation> {
         // A numeric escape can spell any name.
-        if memchr::memchr_iter(b'\\', text).any(|index| matches!(text.get(index + 1), Some(b'u' | b'x'))) {
+        if memchr::memchr_iter(b'\\', text)
+            .any(|index| matches!(text.get(index + 1), Some(b'u' | b'x')))
+        {
             return None;
         }
-        let mut variation = Variation { least: text.to_vec(), ranges: vec![0; text.len()], ids: Vec::new() };
+        let mut variation = Variation {
+            least: text.to_vec(),
+            ranges: vec![0; text.len()],
+            ids: Vec::new(),
+        };
         let mut end = 0;
         while let start = find_digit(text, end)
             && start < text.len()
@@ -80,11 +86,15 @@ impl Variation {
     pub fn fix_candidate(&mut self, text: &[u8], role: Role, range: Range<usize>) {
         let is_whole_value = |id: &Range<usize>| {
             id.end == range.end
-                && matches!(text.get(range.start..id.start), Some(b"" | b"req-" | ZERO_HIGH_HALF))
+                && matches!(
+                    text.get(range.start..id.start),
+                    Some(b"" | b"req-" | ZERO_HIGH_HALF)
+                )
         };
         match role {
             Role::Message | Role::Service | Role::Other => {}
-            Role::TraceId | Role::SpanId | Role::ParentSpanId if self.ids.iter().any(is_whole_value) => {}
+            Role::TraceId | Role::SpanId | Role::ParentSpanId
+                if self.ids.iter().any(is_whole_value) => {}
             _ => self.fix(text, range),
         }
     }
@@ -101,7 +111,8 @@ impl Variation {
 
     pub fn get_variability(&self, range: Range<usize>) -> Variability {
         let is_irregular = |id: &Range<usize>| {
-            let is_whole_word = range.start <= id.start && id.end <= range.end && id.len() != UUID_BYTES;
+            let is_whole_word =
+                range.start <= id.start && id.end <= range.end && id.len() != UUID_BYTES;
             id.start < range.end && range.start < id.end && !is_whole_word
         };
         match self.ranges[range.clone()].iter().any(|&range| range > 0) {
@@ -116,20 +127,28 @@ impl Variation {
     }
 
     pub fn list_id_chunks(&self) -> Box<[u16]> {
-        self.ids.iter().flat_map(list_chunk_starts).map(|start| start as u16).collect()
+        self.ids
+            .iter()
+            .flat_map(list_chunk_starts)
+            .map(|start| start as u16)
+            .collect()
     }
 }
 
 fn list_chunk_starts(id: &Range<usize>) -> impl Iterator<Item = usize> + use<> {
     let last_start = id.end - ID_CHUNK_BYTES;
-    id.clone().step_by(ID_CHUNK_BYTES).map(move |start| start.min(last_start))
+    id.clone()
+        .step_by(ID_CHUNK_BYTES)
+        .map(move |start| start.min(last_start))
 }
 
 /// The variable part of the lower-case hex ID or UUID whose first digit is at `digit`, if no parser could take it for a key, a
 /// logger's name or an escape when it starts with a letter.
 fn find_id(text: &[u8], digit: usize) -> Option<Range<usize>> {
-    let mut start =
-        text[..digit].iter().rposition(|byte| !byte.is_ascii_alphabetic()).map_or(0, |index| index + 1);
+    let mut start = text[..digit]
+        .iter()
+        .rposition(|byte| !byte.is_ascii_alphabetic())
+        .map_or(0, |index| index + 1);
     let end = skip_alphanumeric(text, digit, *b"-");
     let id = &text[start..end];
     let is_id = match id.as_chunks() {
@@ -137,27 +156,38 @@ fn find_id(text: &[u8], digit: usize) -> Option<Range<usize>> {
         _ => compact_uuid(id).is_some(),
     };
     let range = end - strip_zero_high_half(id).len()..end;
-    if !is_id || !list_chunk_starts(&range).all(|start| text[start..].first_chunk().is_some_and(is_mixed_hex))
+    if !is_id
+        || !list_chunk_starts(&range)
+            .all(|start| text[start..].first_chunk().is_some_and(is_mixed_hex))
     {
         return None;
     }
-    start -= if id.len() == UUID_BYTES && text[..start].ends_with(b"req-") { 4 } else { 0 };
+    start -= if id.len() == UUID_BYTES && text[..start].ends_with(b"req-") {
+        4
+    } else {
+        0
+    };
     let next_column = skip_while(text, end, |byte| b" \t|],;".contains(&byte));
-    let is_delimited =
-        matches!(text[..start], [] | [.., b' ' | b'\t' | b'"' | b'=' | b':' | b',' | b'[' | b'('])
-            && match text[end..] {
-                [] | [b'"' | b']' | b')' | b'}' | b',' | b'\n', ..] => true,
-                [b' ', ..] => text.get(next_column) != Some(&b'-'),
-                _ => false,
-            };
+    let is_delimited = matches!(
+        text[..start],
+        [] | [.., b' ' | b'\t' | b'"' | b'=' | b':' | b',' | b'[' | b'(']
+    ) && match text[end..] {
+        [] | [b'"' | b']' | b')' | b'}' | b',' | b'\n', ..] => true,
+        [b' ', ..] => text.get(next_column) != Some(&b'-'),
+        _ => false,
+    };
     is_delimited.then_some(range)
 }
 
 /// Whether a parser may look for certain values of the run of digits `digits`.
 fn is_syntax(text: &[u8], digits: Range<usize>, format: LineFormat) -> bool {
     let (before, after) = (&text[..digits.start], &text[digits.end..]);
-    let find_last =
-        |is_found: fn(&u8) -> bool| before.iter().rposition(is_found).map_or(0, |index| index + 1);
+    let find_last = |is_found: fn(&u8) -> bool| {
+        before
+            .iter()
+            .rposition(is_found)
+            .map_or(0, |index| index + 1)
+    };
     let is_one_digit_syntax = || {
         let word = &before[find_last(|byte| !byte.is_ascii_alphabetic())..];
         let label = &before[..find_last(|byte| !b"_-. ".contains(byte))];

@@ -27,13 +27,22 @@ pub fn join_name<'a>(prefix: &[u8], key: &'a [u8], arena: &'a Bump) -> &'a [u8] 
 pub fn add_object<'a>(record: &mut Record<'a>, text: &'a [u8], is_derived: bool) -> Option<usize> {
     let mut scanner = Scanner::new(text);
     scanner.expect(b'{')?;
-    let mut position = Position { index: scanner.index, previous: NameId::START };
+    let mut position = Position {
+        index: scanner.index,
+        previous: NameId::START,
+    };
     loop {
-        position =
-            predicted::add_pairs(record, KeySyntax::Json, text, position, is_derived, |text, start| {
+        position = predicted::add_pairs(
+            record,
+            KeySyntax::Json,
+            text,
+            position,
+            is_derived,
+            |text, start| {
                 matches!(text.get(start)?, b'0'..=b'9' | b'-' | b't' | b'f')
                     .then(|| find_literal_end(text, start))
-            });
+            },
+        );
         scanner.index = position.index;
         if scanner.expect(b'}').is_some() {
             break;
@@ -54,7 +63,10 @@ fn add_unpredicted_member<'a>(
     position: Position,
     is_derived: bool,
 ) -> Option<Position> {
-    let Position { index: start, previous } = position;
+    let Position {
+        index: start,
+        previous,
+    } = position;
     let mut scanner = Scanner { text, index: start };
     if previous != NameId::START {
         scanner.expect(b',')?;
@@ -73,12 +85,22 @@ fn add_unpredicted_member<'a>(
         ),
     };
     Flattener { record, is_derived }.add_value(&mut scanner, key, 0)?;
-    Some(Position { index: scanner.index, previous: key.id })
+    Some(Position {
+        index: scanner.index,
+        previous: key.id,
+    })
 }
 
 /// Adds the members of the object `text` whose keys are not in `skipped_keys`.
-pub fn add_object_except<'a>(record: &mut Record<'a>, text: &'a [u8], skipped_keys: &[&[u8]]) -> Option<()> {
-    let mut flattener = Flattener { record, is_derived: false };
+pub fn add_object_except<'a>(
+    record: &mut Record<'a>,
+    text: &'a [u8],
+    skipped_keys: &[&[u8]],
+) -> Option<()> {
+    let mut flattener = Flattener {
+        record,
+        is_derived: false,
+    };
     Scanner::new(text).take_object(|scanner, key| match skipped_keys.contains(&key.text) {
         true => scanner.skip_value().map(drop),
         false => flattener.add_member(scanner, b"", key, 0),
@@ -100,7 +122,10 @@ impl<'a> Flattener<'_, 'a> {
         depth: usize,
     ) -> Option<()> {
         let arena = self.record.arena;
-        let key = self.record.names.look_up(join_name(prefix, key.decode(arena), arena));
+        let key = self
+            .record
+            .names
+            .look_up(join_name(prefix, key.decode(arena), arena));
         self.add_value(scanner, key, depth)
     }
 
@@ -115,7 +140,10 @@ impl<'a> Flattener<'_, 'a> {
             }
             _ => match scanner.take_literal()? {
                 b"null" => return Some(()),
-                text => Scalar { text, has_escape: false },
+                text => Scalar {
+                    text,
+                    has_escape: false,
+                },
             },
         };
         self.record.add(
@@ -129,7 +157,12 @@ impl<'a> Flattener<'_, 'a> {
 
     /// Returns where the container ends. The elements of an array all get the array's name.
     #[inline(never)]
-    fn add_container(&mut self, mut scanner: Scanner<'a>, key: Key<'a>, depth: usize) -> Option<usize> {
+    fn add_container(
+        &mut self,
+        mut scanner: Scanner<'a>,
+        key: Key<'a>,
+        depth: usize,
+    ) -> Option<usize> {
         if depth >= MAX_JSON_DEPTH || key.name.len() > MAX_NAME_BYTES {
             let text = unescape(scanner.skip_value()?, self.record.arena);
             self.record.add(key.name, text, false, Meaning::NONE);

@@ -24,7 +24,11 @@ pub struct Scalar<'a> {
 impl<'a> Scalar<'a> {
     #[inline(always)]
     pub fn decode(self, arena: &'a Bump) -> &'a [u8] {
-        if self.has_escape { unescape(self.text, arena) } else { self.text }
+        if self.has_escape {
+            unescape(self.text, arena)
+        } else {
+            self.text
+        }
     }
 }
 
@@ -91,7 +95,10 @@ impl<'a> Scanner<'a> {
 
     /// Takes an object. `visit` gets each key and must take its value.
     #[inline(always)]
-    pub fn take_object(&mut self, mut visit: impl FnMut(&mut Self, Scalar<'a>) -> Option<()>) -> Option<()> {
+    pub fn take_object(
+        &mut self,
+        mut visit: impl FnMut(&mut Self, Scalar<'a>) -> Option<()>,
+    ) -> Option<()> {
         self.take_sequence(
             [b'{', b'}'],
             #[inline(always)]

@@ -24,9 +24,19 @@ pub fn find_first_key(line: &[u8]) -> Option<&[u8]> {
 /// before it have been added. `is_derived` says that `line` is part of another field's value.
 pub fn add_pairs<'a>(record: &mut Record<'a>, line: &'a [u8], is_derived: bool) -> Option<()> {
     find_first_key(line)?;
-    let mut position = Position { index: 0, previous: NameId::START };
+    let mut position = Position {
+        index: 0,
+        previous: NameId::START,
+    };
     loop {
-        position = predicted::add_pairs(record, KeySyntax::Logfmt, line, position, is_derived, find_bare_end);
+        position = predicted::add_pairs(
+            record,
+            KeySyntax::Logfmt,
+            line,
+            position,
+            is_derived,
+            find_bare_end,
+        );
         if line[position.index..].iter().all(|&byte| is_blank(byte)) {
             break;
         }
@@ -58,15 +68,40 @@ fn add_unpredicted_pair<'a>(
     if *rest.get(equals)? != b'=' || equals == key_start || (key_start == 0 && position.index > 0) {
         return None;
     }
-    let key = record.names.learn(KeySyntax::Logfmt, position.previous, &rest[..=equals], key_start..equals);
+    let key = record.names.learn(
+        KeySyntax::Logfmt,
+        position.previous,
+        &rest[..=equals],
+        key_start..equals,
+    );
     let start = position.index + equals + 1;
     let (value, index) = if line.get(start) == Some(&b'"') {
         let (quote, has_escape) = find_closing_quote(line, start + 1)?;
-        (Scalar { text: &line[start + 1..quote], has_escape }, quote + 1)
+        (
+            Scalar {
+                text: &line[start + 1..quote],
+                has_escape,
+            },
+            quote + 1,
+        )
     } else {
         let end = find_bare_end(line, start)?;
-        (Scalar { text: &line[start..end], has_escape: false }, end)
+        (
+            Scalar {
+                text: &line[start..end],
+                has_escape: false,
+            },
+            end,
+        )
     };
-    record.add(key.name, value.decode(record.arena), is_derived && !value.has_escape, key.meaning);
-    Some(Position { index, previous: key.id })
+    record.add(
+        key.name,
+        value.decode(record.arena),
+        is_derived && !value.has_escape,
+        key.meaning,
+    );
+    Some(Position {
+        index,
+        previous: key.id,
+    })
 }

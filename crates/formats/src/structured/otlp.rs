@@ -29,7 +29,11 @@ pub fn is_time_name(name: &[u8]) -> bool {
 #[inline]
 pub fn split_batch(text: &[u8]) -> Option<Vec<BatchRecord<'_>>> {
     let mut scanner = Scanner::new(text);
-    scanner.index = if text.starts_with(b"\xef\xbb\xbf") { 3 } else { 0 };
+    scanner.index = if text.starts_with(b"\xef\xbb\xbf") {
+        3
+    } else {
+        0
+    };
     let keys = text[scanner.index..].strip_prefix(b"{")?;
     if !keys.trim_ascii_start().starts_with(b"\"resourceLogs\"") {
         return None;
@@ -40,7 +44,10 @@ pub fn split_batch(text: &[u8]) -> Option<Vec<BatchRecord<'_>>> {
         let resource = take_level(scanner, b"resource", b"scopeLogs", |scanner| {
             let first_of_scope = records.len();
             let scope = take_level(scanner, b"scope", b"logRecords", |scanner| {
-                let length = scanner.skip_value().filter(|value| value.starts_with(b"{"))?.len();
+                let length = scanner
+                    .skip_value()
+                    .filter(|value| value.starts_with(b"{"))?
+                    .len();
                 records.push(BatchRecord {
                     range: scanner.index - length..scanner.index,
                     resource: b"",
@@ -48,13 +55,20 @@ pub fn split_batch(text: &[u8]) -> Option<Vec<BatchRecord<'_>>> {
                 });
                 Some(())
             })?;
-            records[first_of_scope..].iter_mut().for_each(|record| record.scope = scope);
+            records[first_of_scope..]
+                .iter_mut()
+                .for_each(|record| record.scope = scope);
             Some(())
         })?;
-        records[first_of_resource..].iter_mut().for_each(|record| record.resource = resource);
+        records[first_of_resource..]
+            .iter_mut()
+            .for_each(|record| record.resource = resource);
         Some(())
     })?;
-    let repeated_bytes: usize = records.iter().map(|record| record.resource.len() + record.scope.len()).sum();
+    let repeated_bytes: usize = records
+        .iter()
+        .map(|record| record.resource.len() + record.scope.len())
+        .sum();
     (scanner.peek().is_none() && !records.is_empty() && repeated_bytes <= MAX_REPEATED_BYTES)
         .then_some(records)
 }
@@ -106,20 +120,32 @@ fn add_value<'a>(
     depth: usize,
 ) -> Option<()> {
     let arena = record.arena;
-    let is_within_limits = depth < MAX_JSON_DEPTH && name.len() <= MAX_NAME_BYTES && !record.is_full();
+    let is_within_limits =
+        depth < MAX_JSON_DEPTH && name.len() <= MAX_NAME_BYTES && !record.is_full();
     match scanner.peek()? {
-        b'[' if is_within_limits => scanner.take_array(|scanner| add_value(record, scanner, name, depth + 1)),
+        b'[' if is_within_limits => {
+            scanner.take_array(|scanner| add_value(record, scanner, name, depth + 1))
+        }
         b'{' if is_within_limits => {
             let attribute_name =
                 find_attribute_key(*scanner).map(|key| join_name(name, key.decode(arena), arena));
             scanner.take_object(|scanner, key| match (key.text, attribute_name) {
                 (b"key", Some(_)) => scanner.skip_value().map(drop),
-                (b"value", Some(attribute_name)) => add_value(record, scanner, attribute_name, depth + 1),
-                (b"attributes" | b"resource" | b"values", _) => add_value(record, scanner, name, depth + 1),
+                (b"value", Some(attribute_name)) => {
+                    add_value(record, scanner, attribute_name, depth + 1)
+                }
+                (b"attributes" | b"resource" | b"values", _) => {
+                    add_value(record, scanner, name, depth + 1)
+                }
                 (text, _) if text.ends_with(b"Value") && !name.is_empty() => {
                     add_value(record, scanner, name, depth + 1)
                 }
-                _ => add_value(record, scanner, join_name(name, key.decode(arena), arena), depth + 1),
+                _ => add_value(
+                    record,
+                    scanner,
+                    join_name(name, key.decode(arena), arena),
+                    depth + 1,
+                ),
             })
         }
         first_byte => {
@@ -130,7 +156,12 @@ fn add_value<'a>(
             };
             match name {
                 _ if first_byte == b'n' => {}
-                b"body" => record.add(name, value, false, Meaning::new(Role::Message, priority::HEADER)),
+                b"body" => record.add(
+                    name,
+                    value,
+                    false,
+                    Meaning::new(Role::Message, priority::HEADER),
+                ),
                 _ => record.add_named(name, value, false),
             }
             Some(())

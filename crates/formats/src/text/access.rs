@@ -73,7 +73,11 @@ pub fn add_fields<'a>(record: &mut Record<'a>, line: &'a [u8], time_start: usize
         (method, Some(url), Some(protocol)) if protocol.starts_with(b"HTTP/") => {
             add_derived_field(record, "method", Some(method));
             add_derived_field(record, "url", Some(url));
-            add_derived_field(record, "request_path", Some(&url[..find_any(url, 0, [b'?'])]));
+            add_derived_field(
+                record,
+                "request_path",
+                Some(&url[..find_any(url, 0, [b'?'])]),
+            );
             add_derived_field(record, "protocol", Some(protocol));
         }
         // A malformed request or a TCP connection still has a status.
@@ -95,7 +99,11 @@ pub fn add_fields<'a>(record: &mut Record<'a>, line: &'a [u8], time_start: usize
 }
 
 /// nginx and Apache: `client - user [time] "request" status bytes "referrer" "agent"`.
-fn add_combined_fields<'a>(record: &mut Record<'a>, before_time: &'a [u8], tokens: &mut Tokens<'a>) {
+fn add_combined_fields<'a>(
+    record: &mut Record<'a>,
+    before_time: &'a [u8],
+    tokens: &mut Tokens<'a>,
+) {
     if let Some(columns) = before_time.strip_suffix(b" [") {
         let mut columns = columns.rsplit(|&byte| byte == b' ');
         add_derived_field(record, "user", columns.next());
@@ -106,24 +114,49 @@ fn add_combined_fields<'a>(record: &mut Record<'a>, before_time: &'a [u8], token
     add_derived_field(record, "user_agent", tokens.take_quoted());
     let is_id = |text: &[u8]| is_uuid(text) || (text.len() == 32 && is_hex_id(text));
     if let Some((id, _)) = tokens.clone().find(|(text, _)| is_id(text)) {
-        record.add(b"request_id", id, true, Meaning::new(Role::TraceId, priority::FALLBACK));
+        record.add(
+            b"request_id",
+            id,
+            true,
+            Meaning::new(Role::TraceId, priority::FALLBACK),
+        );
     }
 }
 
 /// `flags [details termination "failure"] received sent duration upstream_time "forwarded" "agent" "id"
 /// "authority" "upstream"`, where Istio adds the part in brackets.
 fn add_envoy_fields<'a>(record: &mut Record<'a>, tokens: &mut Tokens<'a>) {
-    add_derived_field(record, "response_flags", tokens.next().map(|(text, _)| text));
-    while tokens.take_if(|text, is_quoted| is_quoted || !is_number(text)).is_some() {}
-    for name in ["bytes_received", "bytes", "duration_ms", "upstream_duration_ms"] {
+    add_derived_field(
+        record,
+        "response_flags",
+        tokens.next().map(|(text, _)| text),
+    );
+    while tokens
+        .take_if(|text, is_quoted| is_quoted || !is_number(text))
+        .is_some()
+    {}
+    for name in [
+        "bytes_received",
+        "bytes",
+        "duration_ms",
+        "upstream_duration_ms",
+    ] {
         add_derived_field(record, name, tokens.take_number());
     }
-    for name in ["forwarded_for", "user_agent", "request_id", "authority", "upstream_host"] {
+    for name in [
+        "forwarded_for",
+        "user_agent",
+        "request_id",
+        "authority",
+        "upstream_host",
+    ] {
         // A quote in the user agent is not escaped, and shifts the later columns.
         add_derived_field(
             record,
             name,
-            tokens.take_quoted().filter(|value| name != "request_id" || value.len() >= 8),
+            tokens
+                .take_quoted()
+                .filter(|value| name != "request_id" || value.len() >= 8),
         );
     }
 }
@@ -134,7 +167,10 @@ fn add_haproxy_fields<'a>(record: &mut Record<'a>, before_request: &'a [u8]) -> 
         text.iter().filter(|&&byte| byte == b'/').count() == 4
             && text.iter().all(|byte| b"0123456789/-+".contains(byte))
     };
-    let mut tokens = Tokens { line: before_request, index: 0 };
+    let mut tokens = Tokens {
+        line: before_request,
+        index: 0,
+    };
     let mut previous = [b"".as_slice(); 4];
     let timers = loop {
         let (text, _) = tokens.next()?;
@@ -149,12 +185,23 @@ fn add_haproxy_fields<'a>(record: &mut Record<'a>, before_request: &'a [u8]) -> 
     add_derived_field(
         record,
         "client",
-        client.iter().rposition(|&byte| byte == b':').map(|colon| &client[..colon]),
+        client
+            .iter()
+            .rposition(|&byte| byte == b':')
+            .map(|colon| &client[..colon]),
     );
-    add_derived_field(record, "frontend", Some(frontend.strip_suffix(b"~").unwrap_or(frontend)));
+    add_derived_field(
+        record,
+        "frontend",
+        Some(frontend.strip_suffix(b"~").unwrap_or(frontend)),
+    );
     add_derived_field(record, "backend", backend_parts.next());
     add_derived_field(record, "server", backend_parts.next());
-    add_derived_field(record, "duration_ms", timers.rsplit(|&byte| byte == b'/').next());
+    add_derived_field(
+        record,
+        "duration_ms",
+        timers.rsplit(|&byte| byte == b'/').next(),
+    );
     add_derived_field(record, "status", tokens.take_number());
     add_derived_field(record, "bytes", tokens.take_number());
     Some(())

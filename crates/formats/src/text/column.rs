@@ -22,7 +22,9 @@ pub fn skip_separators(line: &[u8], index: usize) -> usize {
     // Between the quoted values of a CSV line, the quotes are separators too.
     let is_quoted_csv = matches!(line[index..], [b'"', b',' | b';', b'"', ..]);
     let start = if is_quoted_csv { index + 3 } else { index };
-    skip_while(line, start, |byte| matches!(byte, b' ' | b'\t' | b'|' | b']' | b',' | b';'))
+    skip_while(line, start, |byte| {
+        matches!(byte, b' ' | b'\t' | b'|' | b']' | b',' | b';')
+    })
 }
 
 impl<'a> Column<'a> {
@@ -44,7 +46,13 @@ impl<'a> Column<'a> {
         };
         let next = skip_while(line, end, |byte| byte == b' ');
         let is_delimited = matches!(line[next..], [b'\t' | b'|', ..] | [b'-' | b':', b' ', ..]);
-        Column { start, end, text, is_bracketed, is_delimited }
+        Column {
+            start,
+            end,
+            text,
+            is_bracketed,
+            is_delimited,
+        }
     }
 
     /// Whether a quoted string starts in the column, so that the next columns may be inside it.
@@ -54,8 +62,20 @@ impl<'a> Column<'a> {
 
     /// Where a date starts that punctuation joins to earlier text, as in `worker:2024-03-05`.
     pub fn find_joined_date(&self) -> Option<usize> {
-        let [.., b':' | b',' | b';' | b'[', b'2', b'0', _, _, b'-' | b'/', _, _, b'-' | b'/', _, _] =
-            self.text
+        let [
+            ..,
+            b':' | b',' | b';' | b'[',
+            b'2',
+            b'0',
+            _,
+            _,
+            b'-' | b'/',
+            _,
+            _,
+            b'-' | b'/',
+            _,
+            _,
+        ] = self.text
         else {
             return None;
         };
@@ -65,16 +85,24 @@ impl<'a> Column<'a> {
     /// Whether the column is a word of a sentence.
     #[inline]
     pub fn is_prose(&self) -> bool {
-        let word = self.text.strip_suffix(b":").or(self.text.strip_suffix(b",")).unwrap_or(self.text);
+        let word = self
+            .text
+            .strip_suffix(b":")
+            .or(self.text.strip_suffix(b","))
+            .unwrap_or(self.text);
         !self.is_bracketed
             && !self.is_delimited
             && !word.is_empty()
-            && word.iter().all(|&byte| byte.is_ascii_alphabetic() || !byte.is_ascii())
+            && word
+                .iter()
+                .all(|&byte| byte.is_ascii_alphabetic() || !byte.is_ascii())
     }
 
     /// Whether the column may be a logger's name or source location, such as `c.e.Pay` or `shop:run:7`.
     pub fn is_logger_name(&self) -> bool {
-        let [first, rest @ ..] = self.text else { return false };
+        let [first, rest @ ..] = self.text else {
+            return false;
+        };
         first.is_ascii_alphabetic()
             && skip_alphanumeric(rest, 0, *b".:$#_") == rest.len()
             && rest.iter().any(|byte| !byte.is_ascii_lowercase())
@@ -85,32 +113,55 @@ impl<'a> Column<'a> {
     #[inline]
     pub fn find_level(&self, is_first: bool) -> Option<LevelColumn<'a>> {
         let (name, rest) = self.text.split_at(skip_alphanumeric(self.text, 0, []));
-        let Some(level) = Level::parse(name) else { return self.find_level_suffix() };
+        let Some(level) = Level::parse(name) else {
+            return self.find_level_suffix();
+        };
         let is_uppercase = !name.iter().any(u8::is_ascii_lowercase);
         let is_marked = match rest {
             [] if self.is_bracketed => is_uppercase || !is_common_word(name),
-            [] if self.is_delimited => (is_uppercase || is_first) && !name.eq_ignore_ascii_case(b"http"),
-            [] | [b']'] => is_uppercase && !matches!(name, b"LOG" | b"HTTP" | b"NOTE" | b"FAIL" | b"ALERT"),
+            [] if self.is_delimited => {
+                (is_uppercase || is_first) && !name.eq_ignore_ascii_case(b"http")
+            }
+            [] | [b']'] => {
+                is_uppercase && !matches!(name, b"LOG" | b"HTTP" | b"NOTE" | b"FAIL" | b"ALERT")
+            }
             [b':'] if !is_common_word(name) => is_uppercase || is_first,
             [b':'] => name == b"LOG" || (is_first && matches!(name, b"fail" | b"CONFIG")),
-            [b':' | b'/' | b'[' | b']' | b' ' | b',' | b';' | b'"' | b'+', ..] => {
-                is_uppercase && !is_common_word(name)
-            }
+            [
+                b':' | b'/' | b'[' | b']' | b' ' | b',' | b';' | b'"' | b'+',
+                ..,
+            ] => is_uppercase && !is_common_word(name),
             _ => false,
         };
         let is_first_word = is_first
             && rest.is_empty()
             && is_any_of(
                 name,
-                &["trace", "debug", "info", "warn", "warning", "err", "error", "crit", "fatal"],
+                &[
+                    "trace", "debug", "info", "warn", "warning", "err", "error", "crit", "fatal",
+                ],
             );
-        let is_whole_column = self.is_bracketed || rest.len() <= 2 || rest.ends_with(b"]") && rest[0] != b'[';
-        let end = if is_whole_column { self.end } else { self.start + name.len() };
-        (is_marked || is_first_word).then_some(LevelColumn { level, name, end, is_marked })
+        let is_whole_column =
+            self.is_bracketed || rest.len() <= 2 || rest.ends_with(b"]") && rest[0] != b'[';
+        let end = if is_whole_column {
+            self.end
+        } else {
+            self.start + name.len()
+        };
+        (is_marked || is_first_word).then_some(LevelColumn {
+            level,
+            name,
+            end,
+            is_marked,
+        })
     }
 
     fn find_level_suffix(&self) -> Option<LevelColumn<'a>> {
-        let text = if self.is_bracketed { self.text } else { self.text.strip_suffix(b":")? };
+        let text = if self.is_bracketed {
+            self.text
+        } else {
+            self.text.strip_suffix(b":")?
+        };
         let start = text.iter().rposition(|byte| !byte.is_ascii_alphabetic())? + 1;
         let name = &text[start..];
         let is_marked = match text[start - 1] {
@@ -121,7 +172,12 @@ impl<'a> Column<'a> {
         let level = Level::parse(name).filter(|_| is_marked && !is_common_word(name));
         // Postgres on RDS writes `host(port):user@database:[pid]:LOG:`.
         let level = level.or(text.ends_with(b"]:LOG").then_some(Level::Info))?;
-        Some(LevelColumn { level, name, end: self.end, is_marked })
+        Some(LevelColumn {
+            level,
+            name,
+            end: self.end,
+            is_marked,
+        })
     }
 
     /// Finds IDs without a label: `[trace]`, `[trace-span]`, `[service,trace,span]` or a bare 128-bit ID.
@@ -131,32 +187,53 @@ impl<'a> Column<'a> {
             return None;
         }
         if is_hex_id(self.text) || (self.is_bracketed || self.is_delimited) && is_uuid(self.text) {
-            return Some(IdColumn { service: None, trace_id: self.text, span_id: None });
+            return Some(IdColumn {
+                service: None,
+                trace_id: self.text,
+                span_id: None,
+            });
         }
         if !self.is_bracketed {
             return None;
         }
         let split_ids = |text: &'a [u8]| {
-            let (trace_id, rest) = text.split_at(skip_while(text, 0, |byte| byte.is_ascii_hexdigit()));
+            let (trace_id, rest) =
+                text.split_at(skip_while(text, 0, |byte| byte.is_ascii_hexdigit()));
             let start = skip_while(rest, 0, |byte| b",-/:| ".contains(&byte));
-            let span_id = &rest[start..skip_while(rest, start, |byte| byte.is_ascii_alphanumeric())];
+            let span_id =
+                &rest[start..skip_while(rest, start, |byte| byte.is_ascii_alphanumeric())];
             (is_hex_id(trace_id) && is_hex_id(span_id)).then_some((trace_id, span_id))
         };
-        let (service, (trace_id, span_id)) = split_ids(self.text).map(|ids| (None, ids)).or_else(|| {
-            let comma = find_any(self.text, 0, [b',']);
-            Some((Some(&self.text[..comma]), split_ids(self.text.get(comma + 1..)?.trim_ascii_start())?))
-        })?;
-        Some(IdColumn { service, trace_id, span_id: Some(span_id) })
+        let (service, (trace_id, span_id)) =
+            split_ids(self.text).map(|ids| (None, ids)).or_else(|| {
+                let comma = find_any(self.text, 0, [b',']);
+                Some((
+                    Some(&self.text[..comma]),
+                    split_ids(self.text.get(comma + 1..)?.trim_ascii_start())?,
+                ))
+            })?;
+        Some(IdColumn {
+            service,
+            trace_id,
+            span_id: Some(span_id),
+        })
     }
 }
 
 /// Level names that are more often ordinary words.
 fn is_common_word(name: &[u8]) -> bool {
-    is_any_of(name, &["log", "http", "note", "fail", "config", "success", "fine", "silly", "verbose"])
+    is_any_of(
+        name,
+        &[
+            "log", "http", "note", "fail", "config", "success", "fine", "silly", "verbose",
+        ],
+    )
 }
 
 fn is_any_of(name: &[u8], words: &[&str]) -> bool {
-    words.iter().any(|word| name.eq_ignore_ascii_case(word.as_bytes()))
+    words
+        .iter()
+        .any(|word| name.eq_ignore_ascii_case(word.as_bytes()))
 }
 
 #[derive(Clone, Copy)]

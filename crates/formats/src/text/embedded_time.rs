@@ -8,10 +8,16 @@ use memchr::memmem;
 
 /// Adds the timestamp of `line`, whose fields have none, if it is one of auditd, Rails or Erlang, or a Python dict.
 pub fn add_time<'a>(record: &mut Record<'a>, line: &'a [u8]) {
-    if let Some(text) =
-        find_audit_time(line).or_else(|| find_rails_time(line)).or_else(|| find_erlang_time(line))
+    if let Some(text) = find_audit_time(line)
+        .or_else(|| find_rails_time(line))
+        .or_else(|| find_erlang_time(line))
     {
-        record.add(b"", text, true, Meaning::new(Role::Time, priority::ALTERNATIVE));
+        record.add(
+            b"",
+            text,
+            true,
+            Meaning::new(Role::Time, priority::ALTERNATIVE),
+        );
     } else if line.starts_with(b"{'") {
         add_dict_time(record, line);
     }
@@ -23,9 +29,14 @@ fn add_dict_time<'a>(record: &mut Record<'a>, line: &'a [u8]) {
     let (mut depth, mut start) = (0, 0);
     for key_end in memmem::find_iter(line, SEPARATOR) {
         let before = &line[start..key_end];
-        depth += before.iter().map(|&byte| i32::from(byte == b'{') - i32::from(byte == b'}')).sum::<i32>();
+        depth += before
+            .iter()
+            .map(|&byte| i32::from(byte == b'{') - i32::from(byte == b'}'))
+            .sum::<i32>();
         start = key_end + SEPARATOR.len();
-        let Some(quote) = memchr::memrchr(b'\'', before).filter(|_| depth == 1) else { continue };
+        let Some(quote) = memchr::memrchr(b'\'', before).filter(|_| depth == 1) else {
+            continue;
+        };
         let key = &before[quote + 1..];
         let meaning = record.names.look_up(key).meaning;
         if matches!(meaning.role, Role::Time | Role::Level) && !record.is_full() {

@@ -77,7 +77,8 @@ impl<'a> Header<'a> {
         let priority = syslog::parse_priority(line);
         let start = priority.map_or(0, |priority| priority.length);
         let is_rfc5424 = priority.is_some_and(|priority| priority.is_rfc5424);
-        (self.priority_level, self.message_start) = (priority.map(|priority| priority.level), start);
+        (self.priority_level, self.message_start) =
+            (priority.map(|priority| priority.level), start);
         if is_rfc5424 && line[start..].starts_with(b"- ") {
             self.syslog = SyslogHeader::parse_rfc5424(line, start + 1);
             self.is_level_leading = self.syslog.is_some();
@@ -96,7 +97,11 @@ impl<'a> Header<'a> {
         (self.level, self.is_time_leading) = (Some((level, &line[..0])), true);
         self.is_level_leading = true;
         let bracket = find_any(line, time_end, [b']']);
-        let end = if bracket < line.len() { bracket + 1 } else { time_end };
+        let end = if bracket < line.len() {
+            bracket + 1
+        } else {
+            time_end
+        };
         self.message_start = skip_while(line, end, is_blank);
         Some(())
     }
@@ -108,9 +113,12 @@ impl<'a> Header<'a> {
         let (mut word_count, mut level, mut ids) = (0, None, None);
         for column_index in 0..MAX_COLUMN_COUNT {
             index = skip_separators(line, index);
-            let Some(&first_byte) = line.get(index).filter(|_| word_count <= 3) else { return };
+            let Some(&first_byte) = line.get(index).filter(|_| word_count <= 3) else {
+                return;
+            };
             let start = index + usize::from(matches!(first_byte, b'[' | b'(' | b'"' | b'<'));
-            if let Some((timestamp, length)) = parse_timestamp_column(&line[start..], column_index) {
+            if let Some((timestamp, length)) = parse_timestamp_column(&line[start..], column_index)
+            {
                 // An access log has up to three words before its timestamp. Otherwise, one word may be a
                 // host name, but more words, or one after the level, are a sentence that mentions a time.
                 self.is_time_leading = word_count == 0
@@ -123,12 +131,16 @@ impl<'a> Header<'a> {
                     self.is_level_leading = level.is_some();
                 }
                 // Whole epoch seconds may be any large number, so they are weak evidence that an event starts.
-                self.is_time_leading &= length != 10 || parse_decimal(&line[start..start + length]).is_none();
+                self.is_time_leading &=
+                    length != 10 || parse_decimal(&line[start..start + length]).is_none();
                 return;
             }
             let column = Column::parse(line, index);
             index = column.end;
-            if let Some(found) = column.find_level(column_index == 0).filter(|_| level.is_none()) {
+            if let Some(found) = column
+                .find_level(column_index == 0)
+                .filter(|_| level.is_none())
+            {
                 (level, index) = (Some((found.level, found.name)), found.end);
             } else if column.has_quoted_value() {
                 return;
@@ -146,7 +158,8 @@ impl<'a> Header<'a> {
     #[inline]
     fn scan_columns(&mut self, line: &'a [u8]) {
         // A colon may join the level to the timestamp.
-        let mut index = self.message_start + usize::from(line[self.message_start..].starts_with(b":"));
+        let mut index =
+            self.message_start + usize::from(line[self.message_start..].starts_with(b":"));
         if self.level.is_none() && self.take_inner_level(&line[index..]) {
             return;
         }
@@ -175,8 +188,9 @@ impl<'a> Header<'a> {
             match &line[column.start.saturating_sub(1)..column.end] {
                 // The columns between the level and a separator are header, unless they may be a sentence.
                 separator @ (b" -" | b" :" | b" --") if self.level.is_some() && word_count == 0 => {
-                    let is_header =
-                        |last: Column| last.is_bracketed || last.is_logger_name() || separator == b" :";
+                    let is_header = |last: Column| {
+                        last.is_bracketed || last.is_logger_name() || separator == b" :"
+                    };
                     if previous.is_none_or(is_header) {
                         self.message_start = index;
                     }
@@ -221,14 +235,18 @@ impl<'a> Header<'a> {
         let is_set_apart =
             column.is_bracketed || column.is_delimited || line[column.end..].starts_with(b"  ");
         let is_header = self.time.is_some() && self.syslog.is_none() && (is_set_apart || !is_first);
-        let Some(level) = Level::from_letter(*letter).filter(|_| is_header) else { return false };
+        let Some(level) = Level::from_letter(*letter).filter(|_| is_header) else {
+            return false;
+        };
         (self.level, self.message_start) = (Some((level, column.text)), column.end);
         self.is_level_leading = true;
         true
     }
 
     fn take_level(&mut self, column: &Column<'a>, is_first: bool, is_leading: bool) -> bool {
-        let Some(found) = column.find_level(is_first) else { return false };
+        let Some(found) = column.find_level(is_first) else {
+            return false;
+        };
         self.level = Some((found.level, found.name));
         // `Error: text` is an exception's first line more often than a log line.
         self.is_level_leading =
@@ -264,7 +282,10 @@ fn parse_klog_prefix(line: &[u8]) -> Option<(Level, Timestamp, usize)> {
 fn find_csv_level(row: &[u8]) -> Option<(Level, &[u8])> {
     let cells = row.split(|&byte| byte == b',');
     let is_code = |cell: &[u8]| cell.len() == 5 && cell.iter().all(u8::is_ascii_alphanumeric);
-    let mut candidates = cells.clone().zip(cells.skip(1)).filter(|(_, next)| is_code(next));
+    let mut candidates = cells
+        .clone()
+        .zip(cells.skip(1))
+        .filter(|(_, next)| is_code(next));
     candidates.find_map(|(name, _)| Some((Level::parse(name)?, name)))
 }
 
@@ -283,14 +304,25 @@ fn parse_timestamp_column(text: &[u8], column_index: usize) -> Option<(Timestamp
 /// Skips the separators between the header and the message.
 fn skip_punctuation(line: &[u8], start: usize) -> usize {
     let index = skip_while(line, start, |byte| {
-        matches!(byte, b' ' | b'\t' | b'|' | b']' | b')' | b':' | b',' | b';' | b'>')
+        matches!(
+            byte,
+            b' ' | b'\t' | b'|' | b']' | b')' | b':' | b',' | b';' | b'>'
+        )
     });
-    if line[index..].starts_with(b"- ") { skip_while(line, index + 1, is_blank) } else { index }
+    if line[index..].starts_with(b"- ") {
+        skip_while(line, index + 1, is_blank)
+    } else {
+        index
+    }
 }
 
 /// The application in Spring Boot's `--- [application] [thread]`. Older versions write only the thread.
 fn find_spring_service(line: &[u8], index: usize) -> Option<&[u8]> {
-    let parse_group = |index: usize| line[index..].starts_with(b" [").then(|| Column::parse(line, index + 1));
+    let parse_group = |index: usize| {
+        line[index..]
+            .starts_with(b" [")
+            .then(|| Column::parse(line, index + 1))
+    };
     let application = parse_group(index)?;
     let thread = parse_group(application.end)?;
     (application.is_bracketed && thread.end - thread.start == SPRING_THREAD_WIDTH + 2)

@@ -6,7 +6,8 @@ use crate::fields::names::{Meaning, priority};
 use crate::fields::predicted::{self, Position};
 use crate::fields::record::Record;
 use crate::scan::{
-    find_any, find_closing_quote, is_word_byte, measure_alphanumeric_suffix, skip_alphanumeric, skip_while,
+    find_any, find_closing_quote, is_word_byte, measure_alphanumeric_suffix, skip_alphanumeric,
+    skip_while,
 };
 use crate::structured::json_scanner::Scalar;
 use crate::structured::logfmt::KEY_PUNCTUATION;
@@ -24,16 +25,30 @@ const MAX_HEX_WORD_BYTES: usize = 7;
 
 /// Adds every pair and labelled ID of `text`.
 pub fn add_pairs_and_ids<'a>(record: &mut Record<'a>, text: &'a [u8]) {
-    let mut position = Position { index: 0, previous: NameId::START };
+    let mut position = Position {
+        index: 0,
+        previous: NameId::START,
+    };
     while !record.is_full() {
-        let Some(separator) = find_separator(text, position.index) else { break };
+        let Some(separator) = find_separator(text, position.index) else {
+            break;
+        };
         if text[separator] == b'='
             && let Some(key) = find_key(record, text, position.index..separator, position.previous)
             && let Some(index) = add_pair(record, key, text, separator)
         {
-            position = Position { index, previous: key.id };
-            position =
-                predicted::add_pairs(record, KeySyntax::Text, text, position, true, find_plain_value_end);
+            position = Position {
+                index,
+                previous: key.id,
+            };
+            position = predicted::add_pairs(
+                record,
+                KeySyntax::Text,
+                text,
+                position,
+                true,
+                find_plain_value_end,
+            );
         } else {
             position.index = add_labelled_id(record, text, separator).unwrap_or(separator + 1);
         }
@@ -45,8 +60,12 @@ pub fn add_pairs_and_ids<'a>(record: &mut Record<'a>, text: &'a [u8]) {
 #[inline(always)]
 fn find_plain_value_end(text: &[u8], start: usize) -> Option<usize> {
     let end = skip_alphanumeric(text, start, VALUE_PUNCTUATION);
-    (text[end - 1] != b'.' && matches!(text[end..], [] | [b' ' | b']' | b')', ..] | [b',', b' ', ..]))
-        .then_some(end)
+    (text[end - 1] != b'.'
+        && matches!(
+            text[end..],
+            [] | [b' ' | b']' | b')', ..] | [b',', b' ', ..]
+        ))
+    .then_some(end)
 }
 
 /// Adds the labelled IDs of the message, such as `TraceID: 4bf9…`, unless a field has the trace ID.
@@ -93,7 +112,9 @@ fn find_key<'a>(
     // The parameters of a URL are not fields: a client could set the line's service or level with them.
     let is_delimited = matches!(
         text[..start].last(),
-        None | Some(b' ' | b'\t' | b'\n' | b',' | b';' | b':' | b'(' | b'[' | b'{' | b'<' | b'|' | b'"')
+        None | Some(
+            b' ' | b'\t' | b'\n' | b',' | b';' | b':' | b'(' | b'[' | b'{' | b'<' | b'|' | b'"'
+        )
     );
     if !is_delimited || !(text[start].is_ascii_alphabetic() || text[start] == b'_') {
         return None;
@@ -102,28 +123,56 @@ fn find_key<'a>(
     Some(match start.checked_sub(searched.start) {
         Some(offset @ (1 | 2)) => {
             let literal = &text[searched.start..=searched.end];
-            record.names.learn(KeySyntax::Text, previous, literal, offset..literal.len() - 1)
+            record.names.learn(
+                KeySyntax::Text,
+                previous,
+                literal,
+                offset..literal.len() - 1,
+            )
         }
         _ => record.names.look_up(&text[start..searched.end]),
     })
 }
 
 /// Adds the pair of `key` and the value after the `=` at `equals`, and returns where the value ends.
-fn add_pair<'a>(record: &mut Record<'a>, key: Key<'a>, text: &'a [u8], equals: usize) -> Option<usize> {
+fn add_pair<'a>(
+    record: &mut Record<'a>,
+    key: Key<'a>,
+    text: &'a [u8],
+    equals: usize,
+) -> Option<usize> {
     let (value, end) = match text.get(equals + 1) {
         Some(b'"') => {
             let (quote, has_escape) = find_closing_quote(text, equals + 2)?;
-            (Scalar { text: &text[equals + 2..quote], has_escape }, quote + 1)
+            (
+                Scalar {
+                    text: &text[equals + 2..quote],
+                    has_escape,
+                },
+                quote + 1,
+            )
         }
         Some(b'\'') => {
             let quote = find_any(text, equals + 2, [b'\'']);
             text.get(quote)?;
-            (Scalar { text: &text[equals + 2..quote], has_escape: false }, quote + 1)
+            (
+                Scalar {
+                    text: &text[equals + 2..quote],
+                    has_escape: false,
+                },
+                quote + 1,
+            )
         }
         Some(b'=') => return None,
         _ => {
             let value = cut_bare_value(text, equals + 1)?;
-            (Scalar { text: value, has_escape: false }, equals + 1 + value.len())
+            (
+                Scalar {
+                    text: value,
+                    has_escape: false,
+                },
+                equals + 1 + value.len(),
+            )
         }
     };
     // Of the quoted values in a syslog line, only those of its structured data escape a bracket.
@@ -152,7 +201,8 @@ fn cut_bare_value(text: &[u8], start: usize) -> Option<&[u8]> {
             key_end > end + 1 && text.get(key_end) == Some(&b'=')
         };
         match (text.get(end), depth) {
-            (None | Some(b'\n' | b'\r'), _) | (Some(b' ' | b'\t' | b'"' | b')' | b']' | b'}'), 0) => break,
+            (None | Some(b'\n' | b'\r'), _)
+            | (Some(b' ' | b'\t' | b'"' | b')' | b']' | b'}'), 0) => break,
             (Some(b',' | b';' | b'|'), 0) if is_last() || precedes_pair() => break,
             (Some(b':' | b'>'), 0) if is_last() && text[start] != b'<' => break,
             (Some(b'='), 1..) => return None,
@@ -171,7 +221,10 @@ fn cut_bare_value(text: &[u8], start: usize) -> Option<&[u8]> {
 fn add_labelled_id<'a>(record: &mut Record<'a>, text: &'a [u8], separator: usize) -> Option<usize> {
     let key_end = separator - usize::from(matches!(text[..separator].last()?, b'"' | b'\'' | b' '));
     // Every label ends in id, trace, span, parent, context or b3.
-    if !matches!(text[..key_end].last()? | 0x20, b'd' | b'e' | b'n' | b't' | b'3') {
+    if !matches!(
+        text[..key_end].last()? | 0x20,
+        b'd' | b'e' | b'n' | b't' | b'3'
+    ) {
         return None;
     }
     add_id_after_label(record, text, key_end, separator)
@@ -189,19 +242,25 @@ fn add_id_after_label<'a>(
     }
     let key = &text[key_start..key_end];
     let meaning = record.names.look_up(key).meaning;
-    if !matches!(meaning.role, Role::TraceId | Role::SpanId | Role::ParentSpanId)
-        || meaning.priority <= record.get_priority(meaning.role)
+    if !matches!(
+        meaning.role,
+        Role::TraceId | Role::SpanId | Role::ParentSpanId
+    ) || meaning.priority <= record.get_priority(meaning.role)
     {
         return None;
     }
-    let start = skip_while(text, separator + 1, |byte| matches!(byte, b' ' | b'"' | b'\'' | b'['));
+    let start = skip_while(text, separator + 1, |byte| {
+        matches!(byte, b' ' | b'"' | b'\'' | b'[')
+    });
     let window = &text[..text.len().min(start + MAX_LABELLED_ID_BYTES)];
     let end = skip_alphanumeric(window, start, *b"-_");
     let id = &text[start..end];
     // After an empty ID comes the next word or label, which has no digit.
     let is_id = (id.iter().any(u8::is_ascii_digit)
         || (id.len() > MAX_HEX_WORD_BYTES && id.iter().all(u8::is_ascii_hexdigit)))
-        && !text.get(end).is_some_and(|&byte| byte == b'=' || is_word_byte(byte));
+        && !text
+            .get(end)
+            .is_some_and(|&byte| byte == b'=' || is_word_byte(byte));
     is_id.then(|| record.add(key, id, true, meaning))?;
     Some(end)
 }
@@ -213,23 +272,39 @@ fn add_unlabelled_id<'a>(record: &mut Record<'a>, text: &'a [u8]) {
         return;
     }
     let is_hex = |digits: &[u8]| digits.iter().all(u8::is_ascii_hexdigit);
-    for dash in memchr::memchr_iter(b'-', &text[..text.len().saturating_sub(MIN_BYTES_AFTER_DASH)]) {
+    for dash in memchr::memchr_iter(
+        b'-',
+        &text[..text.len().saturating_sub(MIN_BYTES_AFTER_DASH)],
+    ) {
         let rest = &text[dash + 1..];
         let (range, id_priority) = match &text[..dash] {
             [.., b'r', b'e', b'q'] if rest.get(..36).is_some_and(is_uuid) => {
                 (dash - 3..dash + 37, priority::FALLBACK)
             }
-            [.., b'0', b'0'] if rest.len() >= 52 && is_hex(&rest[..32]) && is_hex(&rest[33..49]) => {
+            [.., b'0', b'0']
+                if rest.len() >= 52 && is_hex(&rest[..32]) && is_hex(&rest[33..49]) =>
+            {
                 (dash - 2..dash + 53, priority::CARRIER)
             }
-            [.., b'R', b'o', b'o', b't', b'=', b'1'] if is_hex(&rest[..8]) && is_hex(&rest[9..33]) => {
+            [.., b'R', b'o', b'o', b't', b'=', b'1']
+                if is_hex(&rest[..8]) && is_hex(&rest[9..33]) =>
+            {
                 (dash - 6..dash + 34, priority::CARRIER)
             }
             _ => continue,
         };
         let neighbours = [text[..range.start].last(), text.get(range.end)];
-        if !neighbours.into_iter().flatten().any(|&byte| is_word_byte(byte)) {
-            return record.add(b"", &text[range], true, Meaning::new(Role::TraceId, id_priority));
+        if !neighbours
+            .into_iter()
+            .flatten()
+            .any(|&byte| is_word_byte(byte))
+        {
+            return record.add(
+                b"",
+                &text[range],
+                true,
+                Meaning::new(Role::TraceId, id_priority),
+            );
         }
     }
 }

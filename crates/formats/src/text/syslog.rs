@@ -25,7 +25,11 @@ pub fn parse_priority(line: &[u8]) -> Option<Priority> {
     let number = parse_decimal(digits).filter(|&number| number < 192 && rest.starts_with(b">"))?;
     let is_rfc5424 = rest.starts_with(b">1 ");
     let length = digits.len() + if is_rfc5424 { 4 } else { 2 };
-    Some(Priority { level: Level::from_number(number % 8)?, length, is_rfc5424 })
+    Some(Priority {
+        level: Level::from_number(number % 8)?,
+        length,
+        is_rfc5424,
+    })
 }
 
 /// What follows the timestamp. An absent value is empty.
@@ -57,11 +61,11 @@ impl<'a> SyslogHeader<'a> {
         {
             return None;
         }
-        let is_traditional =
-            matches!(timestamp.date, Date::WithoutYear { .. }) && line[time.start].is_ascii_alphabetic();
-        if let Some(header) = parse_tag(host, index)
-            .filter(|header| host.ends_with(b":") && (is_traditional || !header.process_id.is_empty()))
-        {
+        let is_traditional = matches!(timestamp.date, Date::WithoutYear { .. })
+            && line[time.start].is_ascii_alphabetic();
+        if let Some(header) = parse_tag(host, index).filter(|header| {
+            host.ends_with(b":") && (is_traditional || !header.process_id.is_empty())
+        }) {
             return Some(header);
         }
         let (mut word, mut end) = take_word(line, index)?;
@@ -81,7 +85,8 @@ impl<'a> SyslogHeader<'a> {
         // `connection failed: timeout` has the form of a host and a tag too. So without a process ID, the
         // timestamp must be one that syslog daemons write, and the words must not read like a sentence unless
         // it is exactly rsyslog's.
-        let has_numeric_offset = timestamp.zone != Zone::Absent && line[time.end - 1].is_ascii_digit();
+        let has_numeric_offset =
+            timestamp.zone != Zone::Absent && line[time.end - 1].is_ascii_digit();
         let is_rsyslog = time.len() == RSYSLOG_TIME_LENGTH
             && line[time.start + "2024-03-05".len()] == b'T'
             && timestamp.resolution == Resolution::Microsecond;
@@ -91,7 +96,11 @@ impl<'a> SyslogHeader<'a> {
         let is_syslog = is_traditional
             || (!header.process_id.is_empty() && word.ends_with(b":"))
             || (has_numeric_offset && (is_rsyslog || !is_sentence));
-        is_syslog.then_some(SyslogHeader { host, level, ..header })
+        is_syslog.then_some(SyslogHeader {
+            host,
+            level,
+            ..header
+        })
     }
 }
 
@@ -99,9 +108,12 @@ impl<'a> SyslogHeader<'a> {
 /// beside them. If `text` has such escapes, adds the parts between them with their pairs, and returns true.
 pub fn add_escaped_lines<'a>(record: &mut Record<'a>, text: &'a [u8]) -> bool {
     const ESCAPE_LENGTH: usize = 4;
-    let is_escape = |&index: &usize| matches!(text[index + 1..], [b'0', b'1', b'1' | b'2' | b'5', ..]);
+    let is_escape =
+        |&index: &usize| matches!(text[index + 1..], [b'0', b'1', b'1' | b'2' | b'5', ..]);
     let mut escapes = memchr::memchr_iter(b'#', text).filter(is_escape);
-    let Some(mut previous) = escapes.next() else { return false };
+    let Some(mut previous) = escapes.next() else {
+        return false;
+    };
     labels::add_pairs_and_ids(record, &text[..previous]);
     for end in escapes.chain([text.len()]) {
         let part = &text[previous + ESCAPE_LENGTH..end];
@@ -128,7 +140,9 @@ fn take_word(line: &[u8], index: usize) -> Option<(&[u8], usize)> {
 
 /// `tag:`, `tag[pid]:`, or `tag[pid]`, which rsyslog writes for a sender that uses RFC 5424.
 fn parse_tag(word: &[u8], end: usize) -> Option<SyslogHeader<'_>> {
-    let word = word.strip_suffix(b":").or(word.ends_with(b"]").then_some(word))?;
+    let word = word
+        .strip_suffix(b":")
+        .or(word.ends_with(b"]").then_some(word))?;
     let (tag, rest) = word.split_at(find_any(word, 0, [b'[']));
     let process_id = match rest {
         [] => rest,
@@ -148,7 +162,11 @@ fn parse_tag(word: &[u8], end: usize) -> Option<SyslogHeader<'_>> {
 }
 
 /// `host app pid msgid [structured data]`, each of which may be `-`.
-fn parse_rfc5424_columns<'a>(line: &'a [u8], host: &'a [u8], index: usize) -> Option<SyslogHeader<'a>> {
+fn parse_rfc5424_columns<'a>(
+    line: &'a [u8],
+    host: &'a [u8],
+    index: usize,
+) -> Option<SyslogHeader<'a>> {
     let (tag, index) = take_word(line, index)?;
     let (process_id, index) = take_word(line, index)?;
     let (message_id, index) = take_word(line, index)?;
@@ -162,10 +180,21 @@ fn parse_rfc5424_columns<'a>(line: &'a [u8], host: &'a [u8], index: usize) -> Op
         }
         _ => return None,
     };
-    let [host, tag, process_id, message_id] =
-        [host, tag, process_id, message_id].map(|value| if value == b"-" { &value[..0] } else { value });
-    let bom_length = if line[end..].starts_with(b" \xef\xbb\xbf") { 4 } else { 0 };
-    Some(SyslogHeader { host, tag, process_id, message_id, level: None, end: end + bom_length })
+    let [host, tag, process_id, message_id] = [host, tag, process_id, message_id]
+        .map(|value| if value == b"-" { &value[..0] } else { value });
+    let bom_length = if line[end..].starts_with(b" \xef\xbb\xbf") {
+        4
+    } else {
+        0
+    };
+    Some(SyslogHeader {
+        host,
+        tag,
+        process_id,
+        message_id,
+        level: None,
+        end: end + bom_length,
+    })
 }
 
 fn skip_structured_data(line: &[u8], start: usize) -> Option<usize> {

@@ -1,6 +1,8 @@
 //! Turns written timestamps into UTC, supplying the year, date or zone that they leave out.
 
-use crate::time::timestamp::{Date, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp, Zone, count_days};
+use crate::time::timestamp::{
+    Date, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp, Zone, count_days,
+};
 use crate::time::zone::ABBREVIATIONS;
 use crate::{Format, Micros, Resolution, TimeSource};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
@@ -25,9 +27,16 @@ impl ReadState {
     /// line has a date: the first one is dated from an hour before `assumed_start` to 23 hours after it.
     pub fn new(assumed_start: Option<Micros>) -> ReadState {
         let (resolution, is_date_assumed) = (Resolution::Second, true);
-        let create =
-            |time| PreviousTime { time, written_resolution: resolution, resolution, is_date_assumed };
-        ReadState { previous: assumed_start.map(create), assumed_start }
+        let create = |time| PreviousTime {
+            time,
+            written_resolution: resolution,
+            resolution,
+            is_date_assumed,
+        };
+        ReadState {
+            previous: assumed_start.map(create),
+            assumed_start,
+        }
     }
 
     /// The state at the start of a file with only times of day, if they span less than the day before `modified`.
@@ -41,7 +50,8 @@ impl ReadState {
 
     /// Whether the last timestamp takes its date from the assumed start, because no line so far has had one.
     pub fn is_date_assumed(&self) -> bool {
-        self.previous.is_some_and(|previous| previous.is_date_assumed)
+        self.previous
+            .is_some_and(|previous| previous.is_date_assumed)
     }
 
     /// The time of the last event with a timestamp.
@@ -81,7 +91,10 @@ pub struct Clock {
 
 impl Clock {
     pub fn new(format: &Format, modified: Micros, state: ReadState) -> Clock {
-        let modified_year = Offset::UTC.to_datetime(to_instant(modified)).year().max(1970) as u32;
+        let modified_year = Offset::UTC
+            .to_datetime(to_instant(modified))
+            .year()
+            .max(1970) as u32;
         Clock {
             zone: format.zone.clone(),
             date_order: format.date_order,
@@ -96,17 +109,22 @@ impl Clock {
     /// The time of the next event, which has `timestamp`.
     #[inline]
     pub fn advance(&mut self, timestamp: Option<Timestamp>) -> (Micros, Resolution, TimeSource) {
-        let own =
-            timestamp.and_then(|timestamp| Some((self.convert_to_utc(timestamp)?, timestamp.resolution)));
+        let own = timestamp
+            .and_then(|timestamp| Some((self.convert_to_utc(timestamp)?, timestamp.resolution)));
         match (own, self.state.previous) {
             (Some((time, written_resolution)), previous) => {
                 // Loggers trim trailing zeros, so one timestamp alone can understate the resolution.
-                let resolution = previous
-                    .map_or(written_resolution, |other| other.written_resolution.min(written_resolution));
-                let is_date_assumed =
-                    self.state.is_date_assumed() && timestamp.is_some_and(|own| own.date == Date::Absent);
-                self.state.previous =
-                    Some(PreviousTime { time, written_resolution, resolution, is_date_assumed });
+                let resolution = previous.map_or(written_resolution, |other| {
+                    other.written_resolution.min(written_resolution)
+                });
+                let is_date_assumed = self.state.is_date_assumed()
+                    && timestamp.is_some_and(|own| own.date == Date::Absent);
+                self.state.previous = Some(PreviousTime {
+                    time,
+                    written_resolution,
+                    resolution,
+                    is_date_assumed,
+                });
                 (time, resolution, TimeSource::Own)
             }
             (None, Some(previous)) => (previous.time, previous.resolution, TimeSource::Previous),
@@ -117,7 +135,13 @@ impl Clock {
     /// Whether the order of day and month in `timestamp` has to be inferred.
     #[inline]
     pub fn is_date_ambiguous(&self, timestamp: Option<Timestamp>) -> bool {
-        matches!(timestamp, Some(Timestamp { date: Date::Ambiguous(_), .. })) && self.date_order.is_none()
+        matches!(
+            timestamp,
+            Some(Timestamp {
+                date: Date::Ambiguous(_),
+                ..
+            })
+        ) && self.date_order.is_none()
     }
 
     #[inline]
@@ -158,7 +182,10 @@ impl Clock {
                 let offset = Micros::from(self.zone.to_offset(to_instant(previous?)).seconds());
                 let previous_local = previous? + offset * MICROS_PER_SECOND;
                 // Up to an hour back is reordering; more is the next day.
-                Some(((previous_local - time_of_day + MICROS_PER_DAY * 23 / 24) / MICROS_PER_DAY) as i32)
+                Some(
+                    ((previous_local - time_of_day + MICROS_PER_DAY * 23 / 24) / MICROS_PER_DAY)
+                        as i32,
+                )
             }
         }
     }
@@ -176,7 +203,8 @@ impl Clock {
     fn apply_abbreviation(&mut self, local: Micros, index: usize) -> Micros {
         let (name, usual_minutes) = ABBREVIATIONS[index];
         let candidates = self.get_offsets(local).map(|offset| local - offset);
-        let is_named = |&time: &Micros| self.zone.to_offset_info(to_instant(time)).abbreviation() == name;
+        let is_named =
+            |&time: &Micros| self.zone.to_offset_info(to_instant(time)).abbreviation() == name;
         candidates
             .into_iter()
             .find(is_named)
@@ -188,13 +216,14 @@ impl Clock {
         if self.cached_offsets.0 != minute {
             let datetime = Offset::UTC.to_datetime(to_instant(local));
             let offsets = match self.zone.to_ambiguous_timestamp(datetime).offset() {
-                AmbiguousOffset::Unambiguous { offset } | AmbiguousOffset::Gap { before: offset, .. } => {
-                    [offset; 2]
-                }
+                AmbiguousOffset::Unambiguous { offset }
+                | AmbiguousOffset::Gap { before: offset, .. } => [offset; 2],
                 AmbiguousOffset::Fold { before, after } => [before, after],
             };
-            self.cached_offsets =
-                (minute, offsets.map(|offset| Micros::from(offset.seconds()) * MICROS_PER_SECOND));
+            self.cached_offsets = (
+                minute,
+                offsets.map(|offset| Micros::from(offset.seconds()) * MICROS_PER_SECOND),
+            );
         }
         self.cached_offsets.1
     }

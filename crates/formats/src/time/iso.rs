@@ -6,8 +6,9 @@ use crate::{Micros, Resolution};
 #[inline(always)]
 fn parse_three_digits([hundreds, tens, ones]: [u8; 3]) -> Option<Micros> {
     let values = u32::from_le_bytes([hundreds, tens, ones, b'0']) ^ u32::from_le_bytes(*b"0000");
-    let number =
-        u64::from(values & 0xff) * 100 + u64::from(values >> 8 & 0xff) * 10 + u64::from(values >> 16);
+    let number = u64::from(values & 0xff) * 100
+        + u64::from(values >> 8 & 0xff) * 10
+        + u64::from(values >> 16);
     ((values | values.wrapping_add(0x0606_0606)) & 0xf0f0_f0f0 == 0).then_some(number as Micros)
 }
 
@@ -15,7 +16,11 @@ fn parse_three_digits([hundreds, tens, ones]: [u8; 3]) -> Option<Micros> {
 #[inline(always)]
 pub fn parse_utc(text: &[u8]) -> Option<(Timestamp, usize)> {
     let (micros, resolution, length) = match *text.get(19..)? {
-        [b'.', a, b, c, b'Z', ..] => (parse_three_digits([a, b, c])? * 1000, Resolution::Millisecond, 24),
+        [b'.', a, b, c, b'Z', ..] => (
+            parse_three_digits([a, b, c])? * 1000,
+            Resolution::Millisecond,
+            24,
+        ),
         [b'.', a, b, c, d, e, f, ref rest @ ..] => {
             let length = match *rest {
                 [b'Z', ..] => 27,
@@ -32,14 +37,26 @@ pub fn parse_utc(text: &[u8]) -> Option<(Timestamp, usize)> {
     };
     let (days, seconds) = parse_iso_seconds(text)?;
     let time_of_day = Micros::from(seconds) * MICROS_PER_SECOND + micros;
-    Some((Timestamp { date: Date::Days(days), time_of_day, resolution, zone: Zone::Offset(0) }, length))
+    Some((
+        Timestamp {
+            date: Date::Days(days),
+            time_of_day,
+            resolution,
+            zone: Zone::Offset(0),
+        },
+        length,
+    ))
 }
 
 /// Parses `YYYY-MM-DD HH:MM:SS`. Returns days since the epoch and seconds of the day.
 #[inline(always)]
 pub fn parse_iso_seconds(text: &[u8]) -> Option<(i32, u32)> {
     let text: &[u8; 19] = text.first_chunk()?;
-    let load = |start: usize| text[start..].first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
+    let load = |start: usize| {
+        text[start..]
+            .first_chunk()
+            .map_or(0, |bytes| u64::from_le_bytes(*bytes))
+    };
     // After the XOR, a digit's byte is its value and a correct separator's byte is 0.
     let date = load(0) ^ u64::from_le_bytes(*b"0000-00-");
     let day = (load(8) ^ u64::from_le_bytes(*b"00000000")) & 0xffff;
@@ -53,7 +70,15 @@ pub fn parse_iso_seconds(text: &[u8]) -> Option<(i32, u32)> {
     if errors & 0x8080_8080_8080_8080 != 0 || !matches!(text[10], b'T' | b' ') {
         return None;
     }
-    let get_pair = |word: u64, index: u32| u32::from(((word * 10 + (word >> 8)) >> (8 * index)) as u8);
-    let days = count_days(get_pair(date, 0) * 100 + get_pair(date, 2), get_pair(date, 5), get_pair(day, 0))?;
-    Some((days, count_seconds(get_pair(time, 0), get_pair(time, 3), get_pair(time, 6))?))
+    let get_pair =
+        |word: u64, index: u32| u32::from(((word * 10 + (word >> 8)) >> (8 * index)) as u8);
+    let days = count_days(
+        get_pair(date, 0) * 100 + get_pair(date, 2),
+        get_pair(date, 5),
+        get_pair(day, 0),
+    )?;
+    Some((
+        days,
+        count_seconds(get_pair(time, 0), get_pair(time, 3), get_pair(time, 6))?,
+    ))
 }

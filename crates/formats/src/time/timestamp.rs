@@ -43,7 +43,9 @@ pub struct Timestamp {
 impl Timestamp {
     /// Parses a field's whole value: a timestamp with a date, or a number since the epoch.
     pub fn parse_value(value: &[u8]) -> Option<Timestamp> {
-        parse_utc(value).map(|(timestamp, _)| timestamp).or_else(|| Timestamp::parse_other_value(value))
+        parse_utc(value)
+            .map(|(timestamp, _)| timestamp)
+            .or_else(|| Timestamp::parse_other_value(value))
     }
 
     #[inline(never)]
@@ -96,7 +98,15 @@ impl Timestamp {
         let seconds = parse_decimal(&text[..10])? as i64;
         let time_of_day = seconds % 86_400 * MICROS_PER_SECOND + micros;
         let date = Date::Days((seconds / 86_400) as i32);
-        Some((Timestamp { date, time_of_day, resolution, zone: Zone::Offset(0) }, cursor.index))
+        Some((
+            Timestamp {
+                date,
+                time_of_day,
+                resolution,
+                zone: Zone::Offset(0),
+            },
+            cursor.index,
+        ))
     }
 
     /// Parses a time since the epoch that is no plain decimal number, and returns its length too.
@@ -113,7 +123,9 @@ impl Timestamp {
 
 /// The decimal form and the length of epoch seconds such as `1.7e+09`, which older zap versions write.
 fn convert_exponent_form(text: &[u8]) -> Option<(String, usize)> {
-    let length = skip_while(text, 0, |byte| matches!(byte, b'0'..=b'9' | b'.' | b'e' | b'E' | b'+'));
+    let length = skip_while(text, 0, |byte| {
+        matches!(byte, b'0'..=b'9' | b'.' | b'e' | b'E' | b'+')
+    });
     let seconds: f64 = str::from_utf8(&text[..length]).ok()?.parse().ok()?;
     Some((seconds.to_string(), length))
 }
@@ -123,14 +135,18 @@ fn convert_tai64n(text: &[u8]) -> Option<(String, usize)> {
     const LENGTH: usize = 25;
     const EPOCH_LABEL: u64 = (1 << 62) + 10;
     let label = u128::from_str_radix(str::from_utf8(text.get(1..LENGTH)?).ok()?, 16).ok()?;
-    let (seconds, nanoseconds) = (((label >> 32) as u64).checked_sub(EPOCH_LABEL)?, label as u32);
+    let (seconds, nanoseconds) = (
+        ((label >> 32) as u64).checked_sub(EPOCH_LABEL)?,
+        label as u32,
+    );
     Some((format!("{seconds}.{nanoseconds:09}"), LENGTH))
 }
 
 /// Days since the epoch, or `None` if the date does not exist or is outside 1970 to 2199.
 #[inline(always)]
 pub fn count_days(year: u32, month: u32, day: u32) -> Option<i32> {
-    const DAYS_BEFORE_MONTH: [u32; 13] = [0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334, 365];
+    const DAYS_BEFORE_MONTH: [u32; 13] =
+        [0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334, 365];
     if !(1970..2200).contains(&year) || !(1..=12).contains(&month) {
         return None;
     }

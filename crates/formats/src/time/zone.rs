@@ -20,13 +20,18 @@ pub const ABBREVIATIONS: [(&str, i32); 43] = [
 /// Parses the zone that `text` starts with, after at most one space, and returns its length too.
 #[inline(always)]
 pub fn parse_zone(text: &[u8]) -> Option<(Zone, usize)> {
-    if let [b'Z' | b'z', ..] = text { Some((Zone::Offset(0), 1)) } else { parse_offset_or_abbreviation(text) }
+    if let [b'Z' | b'z', ..] = text {
+        Some((Zone::Offset(0), 1))
+    } else {
+        parse_offset_or_abbreviation(text)
+    }
 }
 
 /// Parses a name such as ` Europe/Berlin`, which PHP writes, into its offset at `seconds` of the local `date`.
 #[inline(always)]
 pub fn parse_zone_name(text: &[u8], date: Date, seconds: u32) -> Option<(Zone, usize)> {
-    let ([b' ', b'A' | b'E' | b'I' | b'P', b'a'..=b'z', ..], Date::Days(days)) = (text, date) else {
+    let ([b' ', b'A' | b'E' | b'I' | b'P', b'a'..=b'z', ..], Date::Days(days)) = (text, date)
+    else {
         return None;
     };
     look_up_zone(text, i64::from(days) * 86_400 + i64::from(seconds))
@@ -34,22 +39,39 @@ pub fn parse_zone_name(text: &[u8], date: Date, seconds: u32) -> Option<(Zone, u
 
 #[inline(never)]
 fn look_up_zone(text: &[u8], local_seconds: i64) -> Option<(Zone, usize)> {
-    const AREAS: [&str; 8] =
-        ["Africa", "America", "Asia", "Atlantic", "Australia", "Europe", "Indian", "Pacific"];
+    const AREAS: [&str; 8] = [
+        "Africa",
+        "America",
+        "Asia",
+        "Atlantic",
+        "Australia",
+        "Europe",
+        "Indian",
+        "Pacific",
+    ];
     let end = skip_alphanumeric(text, 1, *b"/_-");
     let name = str::from_utf8(&text[1..end]).ok()?;
-    name.split_once('/').filter(|(area, _)| AREAS.contains(area))?;
+    name.split_once('/')
+        .filter(|(area, _)| AREAS.contains(area))?;
     let zone = TimeZone::get(name).ok()?;
     let local = Offset::UTC.to_datetime(jiff::Timestamp::from_second(local_seconds).ok()?);
-    Some((Zone::Offset((local_seconds - zone.to_timestamp(local).ok()?.as_second()) as i32), end))
+    Some((
+        Zone::Offset((local_seconds - zone.to_timestamp(local).ok()?.as_second()) as i32),
+        end,
+    ))
 }
 
 fn parse_offset_or_abbreviation(text: &[u8]) -> Option<(Zone, usize)> {
     let start = usize::from(text.first() == Some(&b' '));
     if let Some((seconds, end)) = parse_offset(text, start) {
         // Go writes both: `+0100 CET`.
-        let abbreviation = text[end..].starts_with(b" ").then(|| parse_abbreviation(text, end + 1));
-        return Some((Zone::Offset(seconds), abbreviation.flatten().map_or(end, |(_, end)| end)));
+        let abbreviation = text[end..]
+            .starts_with(b" ")
+            .then(|| parse_abbreviation(text, end + 1));
+        return Some((
+            Zone::Offset(seconds),
+            abbreviation.flatten().map_or(end, |(_, end)| end),
+        ));
     }
     let (index, end) = parse_abbreviation(text, start)?;
     Some(match parse_offset(text, end) {
@@ -68,14 +90,26 @@ fn parse_offset(text: &[u8], start: usize) -> Option<(i32, usize)> {
     };
     let hours = parse_decimal(text.get(start + 1..start + 3)?)?;
     let minutes_start = start + 3 + usize::from(text.get(start + 3) == Some(&b':'));
-    let minutes = text.get(minutes_start..minutes_start + 2).and_then(parse_decimal);
+    let minutes = text
+        .get(minutes_start..minutes_start + 2)
+        .and_then(parse_decimal);
     let (minutes, end) = minutes.map_or((0, start + 3), |minutes| (minutes, minutes_start + 2));
-    let is_valid = hours <= 14 && minutes < 60 && !text.get(end).is_some_and(u8::is_ascii_alphanumeric);
+    let is_valid =
+        hours <= 14 && minutes < 60 && !text.get(end).is_some_and(u8::is_ascii_alphanumeric);
     is_valid.then_some((sign * (hours * 3600 + minutes * 60) as i32, end))
 }
 
 fn parse_abbreviation(text: &[u8], start: usize) -> Option<(usize, usize)> {
-    let end = skip_while(text, start, |byte| byte.is_ascii_alphanumeric() || byte == b'_');
-    let word @ ([.., b'T'] | b"UTC" | b"MSK" | b"WIB") = text.get(start..end)? else { return None };
-    Some((ABBREVIATIONS.iter().position(|(name, _)| name.as_bytes() == word)?, end))
+    let end = skip_while(text, start, |byte| {
+        byte.is_ascii_alphanumeric() || byte == b'_'
+    });
+    let word @ ([.., b'T'] | b"UTC" | b"MSK" | b"WIB") = text.get(start..end)? else {
+        return None;
+    };
+    Some((
+        ABBREVIATIONS
+            .iter()
+            .position(|(name, _)| name.as_bytes() == word)?,
+        end,
+    ))
 }

@@ -7,18 +7,27 @@ use std::ops::ControlFlow;
 fn check_events(expected: &[&str]) {
     for newline in ["\n", "\r\n"] {
         let events = read((expected.join("\n") + "\n").replace('\n', newline));
-        let texts = events.iter().map(|event| String::from_utf8_lossy(&event.raw).replace('\r', ""));
+        let texts = events
+            .iter()
+            .map(|event| String::from_utf8_lossy(&event.raw).replace('\r', ""));
         assert_eq!(texts.collect::<Vec<_>>(), expected);
     }
 }
 
 fn wrap_in_docker(output: &str) -> String {
-    let wrap = |line| serde_json::json!({"log": line, "stream": "stderr", "time": "2024-03-05T10:00:00Z"});
-    output.split_inclusive('\n').map(|line| format!("{}\n", wrap(line))).collect()
+    let wrap =
+        |line| serde_json::json!({"log": line, "stream": "stderr", "time": "2024-03-05T10:00:00Z"});
+    output
+        .split_inclusive('\n')
+        .map(|line| format!("{}\n", wrap(line)))
+        .collect()
 }
 
 fn wrap_in_cri(output: &str) -> String {
-    output.lines().map(|line| format!("2024-03-05T10:00:00.1Z stdout F {line}\n")).collect()
+    output
+        .lines()
+        .map(|line| format!("2024-03-05T10:00:00.1Z stdout F {line}\n"))
+        .collect()
 }
 
 const STACK_TRACES: [&str; 5] = [
@@ -40,9 +49,17 @@ fn a_stack_trace_continues_any_kind_of_line_in_any_envelope() {
         "level=error msg=Failed trace_id=TRACE_ID",
         "ERROR:root:Failed trace_id=TRACE_ID",
     ];
-    for (head, stack_trace) in heads.iter().flat_map(|head| STACK_TRACES.map(|trace| (head, trace))) {
+    for (head, stack_trace) in heads
+        .iter()
+        .flat_map(|head| STACK_TRACES.map(|trace| (head, trace)))
+    {
         let output = expand_ids(&format!("{head}\n{stack_trace}\n{head}\n"));
-        for log in [output.replace('\n', "\r\n"), wrap_in_docker(&output), wrap_in_cri(&output), output] {
+        for log in [
+            output.replace('\n', "\r\n"),
+            wrap_in_docker(&output),
+            wrap_in_cri(&output),
+            output,
+        ] {
             let events = read(&log);
             assert_eq!(events.len(), 2, "{log}");
             assert!(events[0].message.ends_with(stack_trace), "{log}");
@@ -53,7 +70,10 @@ fn a_stack_trace_continues_any_kind_of_line_in_any_envelope() {
 
 #[test]
 fn an_exception_message_ends_at_the_first_frame_or_the_next_event() {
-    check_events(&["java.io.IOException: a\nb\n\tat a.B.c(B.java:7)", "unrelated output"]);
+    check_events(&[
+        "java.io.IOException: a\nb\n\tat a.B.c(B.java:7)",
+        "unrelated output",
+    ]);
     check_events(&["java.io.IOException: a", r#"{"id":7}"#]);
     check_events(&["java.io.IOException: a", "level=info msg=a"]);
 }
@@ -76,15 +96,40 @@ fn a_timestamped_line_is_continued_until_a_line_starts_an_event() {
 
 #[test]
 fn a_dated_banner_does_not_take_the_lines_below_it() {
-    check_events(&["#open 2024-03-05-10-00-00\n#fields ts", "1709632800 a", "1709632801.5 b"]);
-    check_events(&["=== 2024-03-05 10:00:00 ===", "web Mar  5 10:00:00 a", "web Mar  5 10:00:01 b"]);
+    check_events(&[
+        "#open 2024-03-05-10-00-00\n#fields ts",
+        "1709632800 a",
+        "1709632801.5 b",
+    ]);
+    check_events(&[
+        "=== 2024-03-05 10:00:00 ===",
+        "web Mar  5 10:00:00 a",
+        "web Mar  5 10:00:01 b",
+    ]);
 }
 
 #[test]
 fn lines_without_timestamps_are_separate_events() {
-    check_events(&["starting", "listening on port 80\n  with TLS", r#"{"a":1}"#, "stopping", "a=1", "a=1"]);
-    assert_eq!(read(wrap_in_cri("2024-03-05 10:00:00 INFO a\nplain output\n")).len(), 2);
-    assert_eq!(read(wrap_in_cri(&format!("started\npanic: nil map\n\n{}\n", STACK_TRACES[3]))).len(), 2);
+    check_events(&[
+        "starting",
+        "listening on port 80\n  with TLS",
+        r#"{"a":1}"#,
+        "stopping",
+        "a=1",
+        "a=1",
+    ]);
+    assert_eq!(
+        read(wrap_in_cri("2024-03-05 10:00:00 INFO a\nplain output\n")).len(),
+        2
+    );
+    assert_eq!(
+        read(wrap_in_cri(&format!(
+            "started\npanic: nil map\n\n{}\n",
+            STACK_TRACES[3]
+        )))
+        .len(),
+        2
+    );
 }
 
 #[test]
@@ -109,13 +154,23 @@ fn pretty_printed_json_is_one_event() {
     check_events(&[object, object]);
     assert_eq!(get_field(&read_one(object), "user.id"), "7");
     let events = read("[\n  {\n    \"msg\": \"a\"\n  },\n  {\"msg\": \"b\"}\n]\n");
-    assert_eq!(events.iter().map(|event| &event.message).collect::<Vec<_>>(), ["[", "a", "b", "]"]);
+    assert_eq!(
+        events
+            .iter()
+            .map(|event| &event.message)
+            .collect::<Vec<_>>(),
+        ["[", "a", "b", "]"]
+    );
 }
 
 #[test]
 fn only_the_first_cri_tag_counts() {
-    let events = read("2024-03-05T10:00:00.1Z stdout P:a:b con\n2024-03-05T10:00:00.2Z stdout F:c nected\n");
-    assert_eq!(Vec::from_iter(events.iter().map(|event| &event.message)), ["connected"]);
+    let events =
+        read("2024-03-05T10:00:00.1Z stdout P:a:b con\n2024-03-05T10:00:00.2Z stdout F:c nected\n");
+    assert_eq!(
+        Vec::from_iter(events.iter().map(|event| &event.message)),
+        ["connected"]
+    );
 }
 
 #[test]
@@ -130,7 +185,12 @@ fn cri_pieces_join_per_stream() {
     let events = read(lines.concat());
     let messages: Vec<_> = events.iter().map(|event| &event.message).collect();
     assert_eq!(messages, ["connection reset", "between", "after"]);
-    assert_eq!(events[0].raw, [lines[0], lines[2], lines[3].trim_end()].concat().as_bytes());
+    assert_eq!(
+        events[0].raw,
+        [lines[0], lines[2], lines[3].trim_end()]
+            .concat()
+            .as_bytes()
+    );
     assert_eq!(events[0].parts.len(), 2);
     assert_eq!(get_field(&events[0], "time"), "2024-03-05T10:00:00.1Z");
 }
@@ -139,13 +199,32 @@ fn cri_pieces_join_per_stream() {
 fn an_unfinished_docker_piece_does_not_take_the_next_event() {
     let count_events = |first: &str, second: &str| {
         let wrap = |log, time| serde_json::json!({"log": log, "stream": "stdout", "time": time});
-        read(format!("{}\n{}\n", wrap(first, "2024-03-05T10:00:00Z"), wrap(second, "2024-03-05T10:00:01Z")))
-            .len()
+        read(format!(
+            "{}\n{}\n",
+            wrap(first, "2024-03-05T10:00:00Z"),
+            wrap(second, "2024-03-05T10:00:01Z")
+        ))
+        .len()
     };
     assert_eq!(count_events("17:24:13.004 INFO a long li", "ne\n"), 1);
-    assert_eq!(count_events("17:24:13.004 INFO starts at ", "2013-05-04 09:00:00, ends later\n"), 1);
-    assert_eq!(count_events("17:24:13.004 INFO a long li", "17:24:14.000 INFO next\n"), 2);
-    assert_eq!(count_events(r#"{"level":"info","msg":"a lo"#, "{\"level\":\"info\",\"msg\":\"next\"}\n"), 2);
+    assert_eq!(
+        count_events(
+            "17:24:13.004 INFO starts at ",
+            "2013-05-04 09:00:00, ends later\n"
+        ),
+        1
+    );
+    assert_eq!(
+        count_events("17:24:13.004 INFO a long li", "17:24:14.000 INFO next\n"),
+        2
+    );
+    assert_eq!(
+        count_events(
+            r#"{"level":"info","msg":"a lo"#,
+            "{\"level\":\"info\",\"msg\":\"next\"}\n"
+        ),
+        2
+    );
 }
 
 #[test]
@@ -159,7 +238,10 @@ fn a_line_may_be_split_at_any_byte() {
                 "2024-03-05T10:00:00Z stdout P {first}\n2024-03-05T10:00:01Z stdout F {second}\n"
             ));
             assert_eq!(
-                events.iter().map(|event| &event.message).collect::<Vec<_>>(),
+                events
+                    .iter()
+                    .map(|event| &event.message)
+                    .collect::<Vec<_>>(),
                 [&read_one(line).message],
                 "{first}"
             );
@@ -175,22 +257,41 @@ fn each_otlp_record_is_an_event() {
     ];
     let resource = r#"{"attributes":[{"value":{"stringValue":"pay"},"key":"service.name"}]}"#;
     let scope_logs = format!(r#"[{{"logRecords":[{}]}}]"#, records.join(", "));
-    let events = read(format!(r#"{{"resourceLogs":[{{"scopeLogs":{scope_logs},"resource":{resource}}}]}}"#));
+    let events = read(format!(
+        r#"{{"resourceLogs":[{{"scopeLogs":{scope_logs},"resource":{resource}}}]}}"#
+    ));
     assert_eq!(
-        events.iter().map(|event| event.raw.as_slice()).collect::<Vec<_>>(),
+        events
+            .iter()
+            .map(|event| event.raw.as_slice())
+            .collect::<Vec<_>>(),
         records.map(str::as_bytes)
     );
-    assert_eq!((events[1].message.as_str(), events[1].service.as_deref()), ("7", Some("pay")));
-    assert_eq!((events[1].time, events[1].time_source), (events[0].time, TimeSource::Previous));
+    assert_eq!(
+        (events[1].message.as_str(), events[1].service.as_deref()),
+        ("7", Some("pay"))
+    );
+    assert_eq!(
+        (events[1].time, events[1].time_source),
+        (events[0].time, TimeSource::Previous)
+    );
 }
 
 #[test]
 fn bom_crlf_and_invalid_utf8_stay_in_raw_but_do_not_disturb_parsing() {
-    let line = [b"\xef\xbb\xbflevel=warn msg=\"caf\xe9 closed\" trace_id=", TRACE.as_bytes(), b"\r"].concat();
+    let line = [
+        b"\xef\xbb\xbflevel=warn msg=\"caf\xe9 closed\" trace_id=",
+        TRACE.as_bytes(),
+        b"\r",
+    ]
+    .concat();
     let events = read([&line[..], b"\n"].concat());
     assert_eq!(events[0].raw, line);
     assert_eq!(
-        (get_field(&events[0], "level").as_str(), events[0].trace_id.as_deref()),
+        (
+            get_field(&events[0], "level").as_str(),
+            events[0].trace_id.as_deref()
+        ),
         ("warn", Some(TRACE))
     );
     assert!(is_searchable(&events[0], "closed"));
@@ -199,9 +300,14 @@ fn bom_crlf_and_invalid_utf8_stay_in_raw_but_do_not_disturb_parsing() {
 #[test]
 fn holes_and_blank_lines_belong_to_no_event() {
     let hole = "\0".repeat(4096);
-    let events = read(format!("{hole}first\n\n \r\nsecond\n{hole}torn li{hole}third\n{hole}"));
+    let events = read(format!(
+        "{hole}first\n\n \r\nsecond\n{hole}torn li{hole}third\n{hole}"
+    ));
     assert_eq!(
-        events.iter().map(|event| &event.message).collect::<Vec<_>>(),
+        events
+            .iter()
+            .map(|event| &event.message)
+            .collect::<Vec<_>>(),
         ["first", "second", "torn li", "third"]
     );
 }
@@ -211,7 +317,10 @@ fn a_last_frame_is_read_only_at_the_end_and_break_stops_after_a_frame() {
     let mut reader = EventReader::new(make_format(), 0, ReadState::default());
     let bytes = b"a=1\na=2\na=3\na=";
     assert_eq!(reader.read(bytes, false, |_| ControlFlow::Continue(())), 8);
-    assert_eq!(reader.read(bytes, true, |_| ControlFlow::Continue(())), bytes.len());
+    assert_eq!(
+        reader.read(bytes, true, |_| ControlFlow::Continue(())),
+        bytes.len()
+    );
     assert_eq!(reader.read(bytes, true, |_| ControlFlow::Break(())), 4);
 }
 
@@ -225,7 +334,11 @@ fn a_record_continues_across_a_rotation() {
         );
     };
     let next = "2024-03-05 10:00:01 INFO next\n";
-    measure(Some("2024-03-05 10:00:00 ERROR failed\n"), "\tat a.B\nprose\n", next);
+    measure(
+        Some("2024-03-05 10:00:00 ERROR failed\n"),
+        "\tat a.B\nprose\n",
+        next,
+    );
     measure(Some("{\"msg\":\"failed\"}\n"), "\tat a.B\n", "prose\n");
     measure(
         Some("2024-03-05T10:00:00Z stdout P half\n"),
@@ -239,13 +352,21 @@ fn a_record_continues_across_a_rotation() {
 
 #[test]
 fn a_syslog_line_without_a_timestamp_starts_an_event() {
-    check_events(&["<165>1 2024-03-05T10:00:00Z web1 shop 12 - - first", "<165>1 - web1 shop 12 - - second"]);
+    check_events(&[
+        "<165>1 2024-03-05T10:00:00Z web1 shop 12 - - first",
+        "<165>1 - web1 shop 12 - - second",
+    ]);
 }
 
 #[test]
 fn an_escaped_line_break_in_syslog_separates_words() {
     let event = read_one("Mar  5 10:00:00 web1 shop[12]: failed#012java.lang.Error");
-    assert!(event.fields.iter().any(|field| !field.is_derived && field.value == "java.lang.Error"));
+    assert!(
+        event
+            .fields
+            .iter()
+            .any(|field| !field.is_derived && field.value == "java.lang.Error")
+    );
 }
 
 #[test]
@@ -260,8 +381,11 @@ fn an_entry_of_the_journal_export_format_is_one_event() {
         create_entry(1, "MESSAGE\n\n\0\0\0\0\0\0\0two\nlines!"),
     ];
     let events = read(expand_ids(&entries.concat()));
-    let describe =
-        |event| ["time", "level", "service", "trace_id"].map(|name| get_field(event, name)).join(" ");
+    let describe = |event| {
+        ["time", "level", "service", "trace_id"]
+            .map(|name| get_field(event, name))
+            .join(" ")
+    };
     assert_eq!(
         events.iter().map(describe).collect::<Vec<_>>(),
         [
@@ -274,5 +398,8 @@ fn an_entry_of_the_journal_export_format_is_one_event() {
 
 #[test]
 fn a_nul_before_the_newline_is_no_part_of_the_last_value() {
-    assert_eq!(get_field(&read_one("level=info trace_id=TRACE_ID\0\n"), "trace_id"), TRACE);
+    assert_eq!(
+        get_field(&read_one("level=info trace_id=TRACE_ID\0\n"), "trace_id"),
+        TRACE
+    );
 }

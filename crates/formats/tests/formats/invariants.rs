@@ -91,45 +91,101 @@ pub fn check_invariants(
     let read = |range, chunk_size| read_in_chunks(format, modified, bytes, range, chunk_size);
     let events = read(0..bytes.len(), usize::MAX);
     let chunk_size = chunk_size.max(bytes.len() / 32 + 1);
-    assert!(events == read(0..bytes.len(), chunk_size), "chunks of {chunk_size} bytes change the events");
-    let is_ignorable = |gap: &[u8]| gap.iter().all(|&byte| byte == 0 || byte.is_ascii_whitespace());
+    assert!(
+        events == read(0..bytes.len(), chunk_size),
+        "chunks of {chunk_size} bytes change the events"
+    );
+    let is_ignorable = |gap: &[u8]| {
+        gap.iter()
+            .all(|&byte| byte == 0 || byte.is_ascii_whitespace())
+    };
     let mut covered = 0;
     for frame_events in events.chunk_by(|a, b| a.frame == b.frame) {
         let frame = frame_events[0].frame.clone();
-        assert!(is_ignorable(&bytes[covered..frame.start]), "bytes before {frame:?} are in no frame");
+        assert!(
+            is_ignorable(&bytes[covered..frame.start]),
+            "bytes before {frame:?} are in no frame"
+        );
         covered = frame.end;
         let alone = read(frame.clone(), usize::MAX);
-        assert_eq!(alone.len(), frame_events.len(), "frame {frame:?} has other events when it is read alone");
+        assert_eq!(
+            alone.len(),
+            frame_events.len(),
+            "frame {frame:?} has other events when it is read alone"
+        );
         for (event, alone) in frame_events.iter().zip(alone) {
-            let OwnedEvent { time, time_source, resolution, .. } = *event;
-            assert_eq!(*event, OwnedEvent { time, time_source, resolution, ..alone });
+            let OwnedEvent {
+                time,
+                time_source,
+                resolution,
+                ..
+            } = *event;
+            assert_eq!(
+                *event,
+                OwnedEvent {
+                    time,
+                    time_source,
+                    resolution,
+                    ..alone
+                }
+            );
             check_event(event, bytes);
         }
         assert!(frame_events.is_sorted_by(|a, b| a.parts[0].start < b.parts[0].start));
     }
-    assert!(is_ignorable(&bytes[covered..]), "the last bytes are in no frame");
+    assert!(
+        is_ignorable(&bytes[covered..]),
+        "the last bytes are in no frame"
+    );
     events
 }
 
 fn check_event(event: &OwnedEvent, bytes: &[u8]) {
-    assert!(event.parts.iter().all(|part| event.frame.start <= part.start && part.end <= event.frame.end));
-    assert!(event.parts.iter().flat_map(|part| &bytes[part.clone()]).eq(&event.raw));
+    assert!(
+        event
+            .parts
+            .iter()
+            .all(|part| event.frame.start <= part.start && part.end <= event.frame.end)
+    );
+    assert!(
+        event
+            .parts
+            .iter()
+            .flat_map(|part| &bytes[part.clone()])
+            .eq(&event.raw)
+    );
     let mut roles = HashSet::new();
     assert!(
-        event.fields.iter().all(|field| field.role == Role::Other || roles.insert(field.role)),
+        event
+            .fields
+            .iter()
+            .all(|field| field.role == Role::Other || roles.insert(field.role)),
         "{event:?}"
     );
-    let message = event.fields.iter().find(|field| field.role == Role::Message);
+    let message = event
+        .fields
+        .iter()
+        .find(|field| field.role == Role::Message);
     assert_eq!(message.map_or("", |field| &field.value), event.message);
-    let service = event.fields.iter().find(|field| field.role == Role::Service);
+    let service = event
+        .fields
+        .iter()
+        .find(|field| field.role == Role::Service);
     assert_eq!(service.map(|field| &field.value), event.service.as_ref());
     let collect_words = |is_derived: bool| -> HashSet<&str> {
-        let fields = event.fields.iter().filter(|field| field.is_derived == is_derived);
+        let fields = event
+            .fields
+            .iter()
+            .filter(|field| field.is_derived == is_derived);
         fields
             .flat_map(|field| field.value.split(|c: char| !c.is_alphanumeric()))
             .filter(|word| !word.is_empty())
             .collect()
     };
     let (derived, own) = (collect_words(true), collect_words(false));
-    assert!(derived.is_subset(&own), "derived fields add the words {:?}: {event:?}", &derived - &own);
+    assert!(
+        derived.is_subset(&own),
+        "derived fields add the words {:?}: {event:?}",
+        &derived - &own
+    );
 }

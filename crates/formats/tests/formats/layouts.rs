@@ -5,14 +5,20 @@ use crate::support::{expand_ids, get_field, is_searchable, read_one};
 /// `cases` has pairs of lines: a log line, then `=>` and its expected fields, separated by `; `.
 fn check_cases(cases: &str) {
     let mut failures = Vec::new();
-    let lines: Vec<&str> = cases.lines().filter(|line| !line.is_empty() && !line.starts_with("# ")).collect();
+    let lines: Vec<&str> = cases
+        .lines()
+        .filter(|line| !line.is_empty() && !line.starts_with("# "))
+        .collect();
     for case in lines.chunks(2) {
         let event = read_one(&case[0].replace('→', "\t").replace('␛', "\x1b"));
         for expectation in expand_ids(case[1].strip_prefix("=> ").unwrap()).split("; ") {
             let (name, expected) = expectation.split_once('=').unwrap();
             let actual = get_field(&event, name);
             if actual != expected {
-                failures.push(format!("{}\n  {name}: expected {expected:?}, got {actual:?}", case[0]));
+                failures.push(format!(
+                    "{}\n  {name}: expected {expected:?}, got {actual:?}",
+                    case[0]
+                ));
             }
         }
     }
@@ -46,8 +52,11 @@ fn id_carriers() {
 
 #[test]
 fn every_word_of_a_text_line_is_searchable() {
-    let lines = include_str!("cases/text.txt").lines().chain(include_str!("cases/servers.txt").lines());
-    for line in lines.filter(|line| !line.is_empty() && !line.starts_with(['#', '=']) && !line.contains('␛'))
+    let lines = include_str!("cases/text.txt")
+        .lines()
+        .chain(include_str!("cases/servers.txt").lines());
+    for line in lines
+        .filter(|line| !line.is_empty() && !line.starts_with(['#', '=']) && !line.contains('␛'))
     {
         let event = read_one(&line.replace('→', "\t"));
         for word in expand_ids(line).split(|c: char| !c.is_alphanumeric()) {

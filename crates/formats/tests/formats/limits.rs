@@ -36,15 +36,26 @@ fn a_line_over_the_size_limit_is_cut_between_words_and_flagged() {
 
 #[test]
 fn a_record_of_any_number_of_lines_is_one_event() {
-    let events =
-        read_between_neighbours(&format!("2024-03-05 10:00:00 ERROR a{}", "\n\tat a.B".repeat(100_000)));
-    assert_eq!(events.iter().map(|event| event.message.lines().count()).collect::<Vec<_>>(), [100_001]);
+    let events = read_between_neighbours(&format!(
+        "2024-03-05 10:00:00 ERROR a{}",
+        "\n\tat a.B".repeat(100_000)
+    ));
+    assert_eq!(
+        events
+            .iter()
+            .map(|event| event.message.lines().count())
+            .collect::<Vec<_>>(),
+        [100_001]
+    );
 }
 
 #[test]
 fn a_record_over_the_size_limit_is_flagged_and_goes_on_in_a_second_event() {
     let line = format!("\n\tat {}", "a".repeat(100_000));
-    let record = format!("2024-03-05 10:00:00 ERROR a{}\n", line.repeat(MAX_FRAME_BYTES / line.len() + 2));
+    let record = format!(
+        "2024-03-05 10:00:00 ERROR a{}\n",
+        line.repeat(MAX_FRAME_BYTES / line.len() + 2)
+    );
     assert_eq!(list_cut_flags(&record), [true, false]);
 }
 
@@ -64,7 +75,10 @@ fn deep_json_is_kept_as_text() {
 
 #[test]
 fn fields_past_the_count_limit_are_kept_as_text() {
-    let json = format!(r#"{{{}"last":"needle","level":"warn"}}"#, r#""a":1,"#.repeat(2 * MAX_FIELD_COUNT));
+    let json = format!(
+        r#"{{{}"last":"needle","level":"warn"}}"#,
+        r#""a":1,"#.repeat(2 * MAX_FIELD_COUNT)
+    );
     let logfmt = "a=1 ".repeat(2 * MAX_FIELD_COUNT) + "last=needle level=warn";
     for line in [json, logfmt] {
         let events = read_between_neighbours(&line);
@@ -95,11 +109,16 @@ fn repetitive_lines_are_read_in_linear_time() {
         "\\",
     ];
     for unit in units {
-        let events = read_between_neighbours(&format!("2024-03-05 10:00:00 INFO a {}", unit.repeat(500_000)));
+        let events = read_between_neighbours(&format!(
+            "2024-03-05 10:00:00 INFO a {}",
+            unit.repeat(500_000)
+        ));
         assert_eq!(events.len(), 1);
     }
     let long_key = "k".repeat(1 << 20);
-    let events =
-        read_between_neighbours(&format!("{{\"{long_key}\":{{{}\"a\":1}}}}", "\"a\":1,".repeat(100_000)));
+    let events = read_between_neighbours(&format!(
+        "{{\"{long_key}\":{{{}\"a\":1}}}}",
+        "\"a\":1,".repeat(100_000)
+    ));
     assert_eq!(events[0].fields.len(), 1);
 }

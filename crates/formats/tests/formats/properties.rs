@@ -33,9 +33,16 @@ fn invariants_hold_on_spliced_lines() {
         for _ in 0..random.random_range(1..12) {
             let line = lines.choose(&mut random).unwrap().as_bytes();
             let cut = random.random_range(0..=line.len());
-            bytes.extend(*[line, &line[..cut], &line[cut..]].choose(&mut random).unwrap());
             bytes.extend(
-                fragments[..random.random_range(1..=fragments.len())].choose(&mut random).unwrap().bytes(),
+                *[line, &line[..cut], &line[cut..]]
+                    .choose(&mut random)
+                    .unwrap(),
+            );
+            bytes.extend(
+                fragments[..random.random_range(1..=fragments.len())]
+                    .choose(&mut random)
+                    .unwrap()
+                    .bytes(),
             );
         }
         check_invariants(&format, 0, &bytes, random.random_range(1..200));
@@ -43,8 +50,12 @@ fn invariants_hold_on_spliced_lines() {
 }
 
 fn generate_string(random: &mut StdRng) -> String {
-    let characters = ['a', 'Z', '7', ' ', '"', '\\', '/', '\n', '\t', '\u{1}', 'é', '😀', '{', ']', ',', ':'];
-    (0..random.random_range(1..40)).map(|_| characters.choose(random).unwrap()).collect()
+    let characters = [
+        'a', 'Z', '7', ' ', '"', '\\', '/', '\n', '\t', '\u{1}', 'é', '😀', '{', ']', ',', ':',
+    ];
+    (0..random.random_range(1..40))
+        .map(|_| characters.choose(random).unwrap())
+        .collect()
 }
 
 fn generate_object(random: &mut StdRng, depth: usize) -> Value {
@@ -61,7 +72,9 @@ fn generate_value(random: &mut StdRng, depth: usize) -> Value {
         3 => (random.random::<f64>() * 1e30).into(),
         4 | 5 => generate_string(random).into(),
         6 => generate_object(random, depth),
-        _ => (0..random.random_range(0..4)).map(|_| generate_value(random, depth + 1)).collect(),
+        _ => (0..random.random_range(0..4))
+            .map(|_| generate_value(random, depth + 1))
+            .collect(),
     }
 }
 
@@ -69,10 +82,18 @@ fn flatten_value(name: &str, value: &Value, fields: &mut Vec<(String, String)>) 
     match value {
         Value::Null => {}
         Value::String(text) => fields.push((name.into(), text.clone())),
-        Value::Array(elements) => elements.iter().for_each(|element| flatten_value(name, element, fields)),
+        Value::Array(elements) => elements
+            .iter()
+            .for_each(|element| flatten_value(name, element, fields)),
         Value::Object(members) => {
-            let prefix = if name.is_empty() { String::new() } else { format!("{name}.") };
-            members.iter().for_each(|(key, member)| flatten_value(&format!("{prefix}{key}"), member, fields));
+            let prefix = if name.is_empty() {
+                String::new()
+            } else {
+                format!("{name}.")
+            };
+            members
+                .iter()
+                .for_each(|(key, member)| flatten_value(&format!("{prefix}{key}"), member, fields));
         }
         _ => fields.push((name.into(), value.to_string())),
     }
@@ -84,12 +105,17 @@ fn json_fields_equal_those_of_serde_json() {
         let object = generate_object(&mut StdRng::seed_from_u64(seed), 0);
         let mut expected = Vec::new();
         flatten_value("", &object, &mut expected);
-        let ascii =
-            object.to_string().replace('é', "\\u00e9").replace('😀', "\\uD83D\\uDE00").replace('/', "\\/");
+        let ascii = object
+            .to_string()
+            .replace('é', "\\u00e9")
+            .replace('😀', "\\uD83D\\uDE00")
+            .replace('/', "\\/");
         for text in [object.to_string(), format!("{object:#}"), ascii] {
             let events = read(&text);
             let fields = events.iter().flat_map(|event| &event.fields);
-            let actual: Vec<_> = fields.map(|field| (field.name.clone(), field.value.clone())).collect();
+            let actual: Vec<_> = fields
+                .map(|field| (field.name.clone(), field.value.clone()))
+                .collect();
             assert_eq!(actual, expected, "{text}");
         }
     }

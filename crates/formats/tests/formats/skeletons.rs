@@ -18,12 +18,17 @@ struct Reading {
 }
 
 fn read_line(reader: &mut EventReader, line: &[u8]) -> Reading {
-    let mut reading = Reading { events: Vec::new(), variabilities: None };
+    let mut reading = Reading {
+        events: Vec::new(),
+        variabilities: None,
+    };
     reader.read(line, true, |event| {
         reading.events.push((event.format, copy_event(event, 0)));
-        reading.variabilities = event
-            .skeleton
-            .map(|skeleton| (0..event.fields.len()).map(|index| skeleton.get_variability(index)).collect());
+        reading.variabilities = event.skeleton.map(|skeleton| {
+            (0..event.fields.len())
+                .map(|index| skeleton.get_variability(index))
+                .collect()
+        });
         ControlFlow::Continue(())
     });
     reading
@@ -41,7 +46,10 @@ fn check_variations(
         reader.read(model, true, |_| ControlFlow::Continue(()));
     }
     let has_skeleton = |line: &Vec<u8>| {
-        let expected = read_line(&mut EventReader::new(format.clone(), 0, reader.get_state()), line);
+        let expected = read_line(
+            &mut EventReader::new(format.clone(), 0, reader.get_state()),
+            line,
+        );
         let actual = read_line(&mut reader, line);
         assert!(expected.variabilities.is_none());
         assert_eq!(
@@ -69,22 +77,39 @@ fn a_change_of_one_digit_gives_the_parsed_event() {
             line_count += 1;
         }
     }
-    assert!(skeleton_count > line_count / 3, "only {skeleton_count} of {line_count} lines had a skeleton");
+    assert!(
+        skeleton_count > line_count / 3,
+        "only {skeleton_count} of {line_count} lines had a skeleton"
+    );
 }
 
 /// Changes some digits, and some hex digits of long hex words, mostly to those that rules look for.
 fn vary_line(line: &[u8], random: &mut StdRng) -> Vec<u8> {
     let probability = *[0.03, 0.3, 1.0].choose(random).unwrap();
-    let digits = *[b"0123456789".as_slice(), b"0123", b"01", b"0"].choose(random).unwrap();
-    let hex_digits =
-        *[b"0123456789abcdef".as_slice(), b"03bde", b"0", b"abcdef", b""].choose(random).unwrap();
+    let digits = *[b"0123456789".as_slice(), b"0123", b"01", b"0"]
+        .choose(random)
+        .unwrap();
+    let hex_digits = *[
+        b"0123456789abcdef".as_slice(),
+        b"03bde",
+        b"0",
+        b"abcdef",
+        b"",
+    ]
+    .choose(random)
+    .unwrap();
     let is_hex = |byte: &u8| byte.is_ascii_hexdigit() || *byte == b'-';
     let mut varied = line.to_vec();
     for run in varied.chunk_by_mut(|left, right| is_hex(left) && is_hex(right)) {
         let is_id = run.len() >= SPAN.len() && run.iter().any(u8::is_ascii_lowercase);
-        for byte in run.iter_mut().filter(|byte| byte.is_ascii_digit() || is_id && byte.is_ascii_hexdigit()) {
+        for byte in run
+            .iter_mut()
+            .filter(|byte| byte.is_ascii_digit() || is_id && byte.is_ascii_hexdigit())
+        {
             if random.random_bool(probability) {
-                *byte = *if is_id { hex_digits } else { digits }.choose(random).unwrap_or(byte);
+                *byte = *if is_id { hex_digits } else { digits }
+                    .choose(random)
+                    .unwrap_or(byte);
             }
         }
     }
@@ -145,14 +170,24 @@ fn generate_line(examples: &[String], random: &mut StdRng) -> Vec<u8> {
     let mut line = examples.choose(random).unwrap().clone().into_bytes();
     for _ in 0..random.random_range(0..3) {
         let boundaries: Vec<usize> = (0..=line.len())
-            .filter(|&index| index == 0 || line.get(index).is_none_or(|byte| !byte.is_ascii_alphanumeric()))
+            .filter(|&index| {
+                index == 0
+                    || line
+                        .get(index)
+                        .is_none_or(|byte| !byte.is_ascii_alphanumeric())
+            })
             .collect();
         let index = *boundaries.choose(random).unwrap();
-        let inserted: String =
-            (0..random.random_range(1..5)).map(|_| *fragments.choose(random).unwrap()).collect();
+        let inserted: String = (0..random.random_range(1..5))
+            .map(|_| *fragments.choose(random).unwrap())
+            .collect();
         line.splice(index..index, inserted.bytes());
     }
-    let member = fragments.choose(random).unwrap().strip_prefix(',').filter(|member| member.starts_with('"'));
+    let member = fragments
+        .choose(random)
+        .unwrap()
+        .strip_prefix(',')
+        .filter(|member| member.starts_with('"'));
     if let (Some(member), Some(b'{')) = (member, line.first()) {
         line.splice(1..1, format!("{member},").into_bytes());
     }
@@ -164,16 +199,24 @@ fn generate_line(examples: &[String], random: &mut StdRng) -> Vec<u8> {
 
 #[test]
 fn random_variations_give_the_parsed_events() {
-    let seed_count = std::env::var("INSITU_TEST_SEED_COUNT").map_or(4000, |text| text.parse().unwrap());
+    let seed_count =
+        std::env::var("INSITU_TEST_SEED_COUNT").map_or(4000, |text| text.parse().unwrap());
     let (format, examples, mut skeleton_count) = (make_format(), list_example_lines(), 0);
     for seed in 0..seed_count {
         let mut random = StdRng::seed_from_u64(seed);
         let line = generate_line(&examples, &mut random);
-        let model = if random.random() { vary_line(&line, &mut random) } else { line.clone() };
+        let model = if random.random() {
+            vary_line(&line, &mut random)
+        } else {
+            line.clone()
+        };
         let variations: Vec<Vec<u8>> = (0..10).map(|_| vary_line(&line, &mut random)).collect();
         skeleton_count += check_variations(&format, &model, variations.into_iter().chain([line]));
     }
-    assert!(skeleton_count as u64 > seed_count, "only {skeleton_count} lines had a skeleton");
+    assert!(
+        skeleton_count as u64 > seed_count,
+        "only {skeleton_count} lines had a skeleton"
+    );
 }
 
 /// The reference evaluator shares the reader, so the end-to-end tests on these logs cannot notice a wrong skeleton.
@@ -181,21 +224,31 @@ fn random_variations_give_the_parsed_events() {
 fn real_logs_and_their_variations_give_the_parsed_events() {
     const MODEL_COUNT_PER_FILE: usize = 100;
     let (format, mut random, mut skeleton_count) = (make_format(), StdRng::seed_from_u64(1), 0);
-    let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/samples");
+    let directory =
+        std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/samples");
     if !directory.is_dir() {
         return eprintln!("skipped: {} is absent", directory.display());
     }
-    let entries = walkdir::WalkDir::new(directory).sort_by_file_name().into_iter().map(Result::unwrap);
+    let entries = walkdir::WalkDir::new(directory)
+        .sort_by_file_name()
+        .into_iter()
+        .map(Result::unwrap);
     for entry in entries.filter(|entry| entry.file_type().is_file()) {
-        let Ok(text) = std::fs::read_to_string(entry.path()) else { continue };
+        let Ok(text) = std::fs::read_to_string(entry.path()) else {
+            continue;
+        };
         check_invariants(&format, 0, text.as_bytes(), text.len());
-        for line in Vec::from_iter(text.lines().map(str::as_bytes)).sample(&mut random, MODEL_COUNT_PER_FILE)
+        for line in Vec::from_iter(text.lines().map(str::as_bytes))
+            .sample(&mut random, MODEL_COUNT_PER_FILE)
         {
             let variations = Vec::from_iter((0..10).map(|_| vary_line(line, &mut random)));
             skeleton_count += check_variations(&format, line, variations);
         }
     }
-    assert!(skeleton_count > 1_000, "only {skeleton_count} lines had a skeleton");
+    assert!(
+        skeleton_count > 1_000,
+        "only {skeleton_count} lines had a skeleton"
+    );
 }
 
 #[test]
@@ -205,7 +258,9 @@ fn variability_follows_the_form_of_a_value() {
     );
     let mut reader = EventReader::new(make_format(), 0, ReadState::default());
     reader.prefer_skeletons();
-    let actual = (0..REPEAT_COUNT).fold(None, |_, _| read_line(&mut reader, line.as_bytes()).variabilities);
+    let actual = (0..REPEAT_COUNT).fold(None, |_, _| {
+        read_line(&mut reader, line.as_bytes()).variabilities
+    });
     let expected = [
         Variability::Constant,
         Variability::Constant,

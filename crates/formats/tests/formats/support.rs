@@ -13,7 +13,10 @@ pub fn parse_time(text: &str) -> i64 {
 }
 
 pub fn make_config(timezone: &str) -> FormatConfig {
-    FormatConfig { timezone: Some(timezone.into()), ..FormatConfig::default() }
+    FormatConfig {
+        timezone: Some(timezone.into()),
+        ..FormatConfig::default()
+    }
 }
 
 pub fn make_format() -> Arc<Format> {
@@ -21,8 +24,17 @@ pub fn make_format() -> Arc<Format> {
 }
 
 /// Also checks the reader's invariants on `bytes`.
-pub fn read_with(config: &FormatConfig, modified: &str, bytes: impl AsRef<[u8]>) -> Vec<OwnedEvent> {
-    check_invariants(&Arc::new(Format::new(config).unwrap()), parse_time(modified), bytes.as_ref(), 7)
+pub fn read_with(
+    config: &FormatConfig,
+    modified: &str,
+    bytes: impl AsRef<[u8]>,
+) -> Vec<OwnedEvent> {
+    check_invariants(
+        &Arc::new(Format::new(config).unwrap()),
+        parse_time(modified),
+        bytes.as_ref(),
+        7,
+    )
 }
 
 pub fn read(bytes: impl AsRef<[u8]>) -> Vec<OwnedEvent> {
@@ -43,7 +55,9 @@ pub fn list_example_lines() -> Vec<String> {
         include_str!("cases/servers.txt"),
         include_str!("cases/text.txt"),
     ];
-    let cases = expand_ids(&cases.concat()).replace('→', "\t").replace('␛', "\x1b");
+    let cases = expand_ids(&cases.concat())
+        .replace('→', "\t")
+        .replace('␛', "\x1b");
     cases
         .lines()
         .filter(|line| !line.is_empty() && !line.starts_with(['#', '=']))
@@ -60,7 +74,11 @@ pub fn read_one(line: &str) -> OwnedEvent {
 /// The values of a canonical or logged field, joined by `|`, or `-` if there is none.
 pub fn get_field(event: &OwnedEvent, name: &str) -> String {
     let value = match name {
-        "time" => Some(jiff::Timestamp::from_microsecond(event.time).unwrap().to_string()),
+        "time" => Some(
+            jiff::Timestamp::from_microsecond(event.time)
+                .unwrap()
+                .to_string(),
+        ),
         "level" => event.level.map(|level| level.as_str().to_owned()),
         "message" => Some(event.message.clone()),
         "service" => event.service.clone(),
@@ -68,8 +86,11 @@ pub fn get_field(event: &OwnedEvent, name: &str) -> String {
         "span_id" => event.span_id.clone(),
         "parent_span_id" => event.parent_span_id.clone(),
         _ => {
-            let values =
-                event.fields.iter().filter(|field| field.name == name).map(|field| field.value.clone());
+            let values = event
+                .fields
+                .iter()
+                .filter(|field| field.name == name)
+                .map(|field| field.value.clone());
             values.reduce(|joined, value| format!("{joined}|{value}"))
         }
     };
@@ -78,5 +99,8 @@ pub fn get_field(event: &OwnedEvent, name: &str) -> String {
 
 /// Whether a bare word filter would find `text`.
 pub fn is_searchable(event: &OwnedEvent, text: &str) -> bool {
-    event.fields.iter().any(|field| !field.is_derived && field.value.contains(text))
+    event
+        .fields
+        .iter()
+        .any(|field| !field.is_derived && field.value.contains(text))
 }

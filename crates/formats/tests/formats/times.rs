@@ -6,10 +6,22 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 /// Each case is a timestamp as logged and its time in UTC.
 fn check_times(timezone: &str, modified: &str, cases: &[(&str, &str)]) {
-    let log: String = cases.iter().map(|(logged, _)| format!("{logged} host app[1]: text\n")).collect();
+    let log: String = cases
+        .iter()
+        .map(|(logged, _)| format!("{logged} host app[1]: text\n"))
+        .collect();
     let events = read_with(&make_config(timezone), modified, log);
-    let times: Vec<_> = events.iter().map(|event| get_field(event, "time")).collect();
-    assert_eq!(times, cases.iter().map(|(_, expected)| *expected).collect::<Vec<_>>());
+    let times: Vec<_> = events
+        .iter()
+        .map(|event| get_field(event, "time"))
+        .collect();
+    assert_eq!(
+        times,
+        cases
+            .iter()
+            .map(|(_, expected)| *expected)
+            .collect::<Vec<_>>()
+    );
 }
 
 #[test]
@@ -29,10 +41,18 @@ fn random_times_round_trip_through_every_form() {
     ];
     let mut random = StdRng::seed_from_u64(1);
     for form in forms.iter().cycle().take(2000) {
-        let time = jiff::Timestamp::from_second(random.random_range(1_000_000_000..3_999_999_999)).unwrap();
+        let time = jiff::Timestamp::from_second(random.random_range(1_000_000_000..3_999_999_999))
+            .unwrap();
         let offset = jiff::tz::Offset::from_seconds(random.random_range(-48..56) * 900).unwrap();
-        let logged = time.to_zoned_datetime(offset.to_time_zone()).strftime(form).to_string();
-        for line in [format!("{logged} INFO a"), format!("[{logged}] a"), format!(r#"{{"ts":"{logged}"}}"#)] {
+        let logged = time
+            .to_zoned_datetime(offset.to_time_zone())
+            .strftime(form)
+            .to_string();
+        for line in [
+            format!("{logged} INFO a"),
+            format!("[{logged}] a"),
+            format!(r#"{{"ts":"{logged}"}}"#),
+        ] {
             assert_eq!(read_one(&line).time, time.as_microsecond(), "{line}");
         }
     }
@@ -47,7 +67,11 @@ fn a_missing_year_is_the_last_that_is_not_after_the_modification_time() {
         ("Jan  1 00:00:00", "2027-01-01T00:00:00Z"),
     ];
     check_times("UTC", "2027-01-01T00:00:05Z", &cases);
-    check_times("Asia/Tokyo", "2026-12-31T15:00:05Z", &[("Jan  1 00:00:01", "2026-12-31T15:00:01Z")]);
+    check_times(
+        "Asia/Tokyo",
+        "2026-12-31T15:00:05Z",
+        &[("Jan  1 00:00:01", "2026-12-31T15:00:01Z")],
+    );
 }
 
 #[test]
@@ -65,38 +89,72 @@ fn file_order_settles_the_hour_that_daylight_saving_repeats() {
 
 #[test]
 fn the_source_zone_decides_an_ambiguous_abbreviation() {
-    check_times("UTC", MODIFIED, &[("2024-03-05 10:00:00 CST", "2024-03-05T16:00:00Z")]);
-    check_times("Asia/Shanghai", MODIFIED, &[("2024-03-05 10:00:00 CST", "2024-03-05T02:00:00Z")]);
-    check_times("+08:00", MODIFIED, &[("2024-03-05 10:00:00", "2024-03-05T02:00:00Z")]);
+    check_times(
+        "UTC",
+        MODIFIED,
+        &[("2024-03-05 10:00:00 CST", "2024-03-05T16:00:00Z")],
+    );
+    check_times(
+        "Asia/Shanghai",
+        MODIFIED,
+        &[("2024-03-05 10:00:00 CST", "2024-03-05T02:00:00Z")],
+    );
+    check_times(
+        "+08:00",
+        MODIFIED,
+        &[("2024-03-05 10:00:00", "2024-03-05T02:00:00Z")],
+    );
 }
 
 #[test]
 fn neighbours_decide_the_order_of_day_and_month() {
-    let day_first =
-        [("28/02/2024 10:00:00", "2024-02-28T10:00:00Z"), ("01/03/2024 10:00:00", "2024-03-01T10:00:00Z")];
+    let day_first = [
+        ("28/02/2024 10:00:00", "2024-02-28T10:00:00Z"),
+        ("01/03/2024 10:00:00", "2024-03-01T10:00:00Z"),
+    ];
     check_times("UTC", MODIFIED, &day_first);
-    check_times("UTC", MODIFIED, &[("03/01/2024 10:00:00", "2024-03-01T10:00:00Z")]);
+    check_times(
+        "UTC",
+        MODIFIED,
+        &[("03/01/2024 10:00:00", "2024-03-01T10:00:00Z")],
+    );
 }
 
 #[test]
 fn a_configured_order_decides_an_ambiguous_date() {
-    for (order, expected) in [("ymd", "2003-04-05"), ("mdy", "2005-03-04"), ("dmy", "2005-04-03")] {
-        let config = FormatConfig { date_order: Some(order.into()), ..make_config("UTC") };
+    for (order, expected) in [
+        ("ymd", "2003-04-05"),
+        ("mdy", "2005-03-04"),
+        ("dmy", "2005-04-03"),
+    ] {
+        let config = FormatConfig {
+            date_order: Some(order.into()),
+            ..make_config("UTC")
+        };
         let events = read_with(&config, MODIFIED, "03/04/05 10:00:00 INFO a");
-        assert_eq!(get_field(&events[0], "time"), format!("{expected}T10:00:00Z"));
+        assert_eq!(
+            get_field(&events[0], "time"),
+            format!("{expected}T10:00:00Z")
+        );
     }
 }
 
 #[test]
 fn a_time_of_day_takes_the_previous_date() {
-    let cases = [("2024-03-05 23:59:00", "2024-03-05T23:59:00Z"), ("00:00:01", "2024-03-06T00:00:01Z")];
+    let cases = [
+        ("2024-03-05 23:59:00", "2024-03-05T23:59:00Z"),
+        ("00:00:01", "2024-03-06T00:00:01Z"),
+    ];
     check_times("UTC", MODIFIED, &cases);
 }
 
 #[test]
 fn an_event_without_a_timestamp_takes_the_previous_or_the_modification_time() {
     let events = read("msg=a\ntime=2024-03-05T10:00:00Z\ntime=2024-02-30T10:00:00Z\n");
-    let times: Vec<_> = events.iter().map(|event| (get_field(event, "time"), event.time_source)).collect();
+    let times: Vec<_> = events
+        .iter()
+        .map(|event| (get_field(event, "time"), event.time_source))
+        .collect();
     let own = "2024-03-05T10:00:00Z".to_owned();
     assert_eq!(
         times,
@@ -114,14 +172,30 @@ fn a_time_that_the_event_only_mentions_is_not_its_own() {
         read_one(r#"{"msg":"a","expireTime":"2030-01-01T00:00:00Z"}"#).time_source,
         TimeSource::Modified
     );
-    assert_eq!(read_one(r#"{"msg":"a","requestTime":"2024-03-05T10:00:00Z"}"#).time_source, TimeSource::Own);
+    assert_eq!(
+        read_one(r#"{"msg":"a","requestTime":"2024-03-05T10:00:00Z"}"#).time_source,
+        TimeSource::Own
+    );
 }
 
 #[test]
 fn a_trimmed_fraction_keeps_the_previous_resolution() {
     use Resolution::*;
-    let log =
-        ["", ".1234", ".12", ".1", "", ""].map(|fraction| format!("ts=2024-03-05T10:00:00{fraction}Z\n"));
-    let resolutions: Vec<_> = read(log.concat()).iter().map(|event| event.resolution).collect();
-    assert_eq!(resolutions, [Second, Microsecond, Microsecond, Millisecond, Millisecond, Second]);
+    let log = ["", ".1234", ".12", ".1", "", ""]
+        .map(|fraction| format!("ts=2024-03-05T10:00:00{fraction}Z\n"));
+    let resolutions: Vec<_> = read(log.concat())
+        .iter()
+        .map(|event| event.resolution)
+        .collect();
+    assert_eq!(
+        resolutions,
+        [
+            Second,
+            Microsecond,
+            Microsecond,
+            Millisecond,
+            Millisecond,
+            Second
+        ]
+    );
 }

@@ -21,8 +21,17 @@ fn spellings_of_one_id_share_a_key_and_other_ids_do_not() {
             "Self=1-0-0;Root=1-4bf92f35-77b34da6a3ce929d0e0e4736;Sampled=1",
             "projects/shop/traces/TRACE_ID",
         ],
-        &["a3ce929d0e0e4736", "0000000000000000a3ce929d0e0e4736", "11803532876627986230"],
-        &["SPAN_ID", "f067aa0ba902b7", "f067aa0ba902b7:a3ce929d0e0e4736:0:1", "67667974448284343"],
+        &[
+            "a3ce929d0e0e4736",
+            "0000000000000000a3ce929d0e0e4736",
+            "11803532876627986230",
+        ],
+        &[
+            "SPAN_ID",
+            "f067aa0ba902b7",
+            "f067aa0ba902b7:a3ce929d0e0e4736:0:1",
+            "67667974448284343",
+        ],
         &["5bf92f3577b34da6a3ce929d0e0e4736"],
         &["1-23"],
         &["12-3"],
@@ -30,10 +39,16 @@ fn spellings_of_one_id_share_a_key_and_other_ids_do_not() {
     ];
     let mut keys = Vec::new();
     for group in groups {
-        let identify =
-            |id: &str| (normalize_trace_id(id.as_bytes()).unwrap(), fingerprint_trace_id(1, id.as_bytes()));
+        let identify = |id: &str| {
+            (
+                normalize_trace_id(id.as_bytes()).unwrap(),
+                fingerprint_trace_id(1, id.as_bytes()),
+            )
+        };
         let key = identify(&expand_ids(group[0]));
-        group.iter().for_each(|spelling| assert_eq!(identify(&expand_ids(spelling)), key, "{spelling}"));
+        group
+            .iter()
+            .for_each(|spelling| assert_eq!(identify(&expand_ids(spelling)), key, "{spelling}"));
         assert_eq!(normalize_trace_id(&key.0).as_ref(), Some(&key.0));
         assert!(!keys.contains(&key), "{group:?}");
         keys.push(key);
@@ -42,16 +57,31 @@ fn spellings_of_one_id_share_a_key_and_other_ids_do_not() {
 
 #[test]
 fn placeholders_mean_no_trace() {
-    let zeros = ["0", "0000000000000000", "00000000-0000-0000-0000-000000000000", "0x0"];
+    let zeros = [
+        "0",
+        "0000000000000000",
+        "00000000-0000-0000-0000-000000000000",
+        "0x0",
+    ];
     let traceparent = "00-00000000000000000000000000000000-0000000000000000-00";
-    for id in
-        zeros.into_iter().chain(["", "-", "null", "None", "undefined", "N/A", "%X{traceId}", traceparent])
-    {
+    for id in zeros.into_iter().chain([
+        "",
+        "-",
+        "null",
+        "None",
+        "undefined",
+        "N/A",
+        "%X{traceId}",
+        traceparent,
+    ]) {
         assert_eq!(normalize_trace_id(id.as_bytes()), None, "{id}");
     }
 }
 
 #[test]
 fn the_seed_changes_the_fingerprint() {
-    assert_ne!(fingerprint_trace_id(1, b"abc1"), fingerprint_trace_id(2, b"abc1"));
+    assert_ne!(
+        fingerprint_trace_id(1, b"abc1"),
+        fingerprint_trace_id(2, b"abc1")
+    );
 }

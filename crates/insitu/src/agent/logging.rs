@@ -62,14 +62,25 @@ impl Logger {
         let open_file = |name| RotatingFile::open(state_directory.join(name), max_audit_bytes / 4);
         let (queries, refusals) = (open_file(QUERIES_FILE)?, open_file(REFUSALS_FILE)?);
         let (queue, entries) = sync_channel(QUEUE_LENGTH);
-        let logger = Logger { queue, counters: Arc::default() };
+        let logger = Logger {
+            queue,
+            counters: Arc::default(),
+        };
         let counters = logger.counters.clone();
         std::thread::Builder::new()
             .name("log".into())
             .spawn(move || write_entries(entries, queries, refusals, &counters))?;
-        let filter = Targets::new().with_default(level).with_target(AUDIT_TARGET, Level::INFO);
-        let format = tracing_subscriber::fmt::layer().json().flatten_event(true).with_writer(logger.clone());
-        tracing_subscriber::registry().with(filter).with(format).try_init()?;
+        let filter = Targets::new()
+            .with_default(level)
+            .with_target(AUDIT_TARGET, Level::INFO);
+        let format = tracing_subscriber::fmt::layer()
+            .json()
+            .flatten_event(true)
+            .with_writer(logger.clone());
+        tracing_subscriber::registry()
+            .with(filter)
+            .with(format)
+            .try_init()?;
         Ok(logger)
     }
 
@@ -92,7 +103,10 @@ impl<'a> MakeWriter<'a> for Logger {
     type Writer = LineWriter<'a>;
 
     fn make_writer(&'a self) -> LineWriter<'a> {
-        LineWriter { logger: self, destination: Destination::Stderr }
+        LineWriter {
+            logger: self,
+            destination: Destination::Stderr,
+        }
     }
 
     fn make_writer_for(&'a self, metadata: &Metadata<'_>) -> LineWriter<'a> {
@@ -104,14 +118,25 @@ impl<'a> MakeWriter<'a> for Logger {
             }
             _ => Destination::Stderr,
         };
-        LineWriter { logger: self, destination }
+        LineWriter {
+            logger: self,
+            destination,
+        }
     }
 }
 
 impl Write for LineWriter<'_> {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        if self.logger.queue.try_send(Entry::Line(self.destination, line.to_vec())).is_err() {
-            self.logger.counters.dropped_lines.fetch_add(1, Ordering::Relaxed);
+        if self
+            .logger
+            .queue
+            .try_send(Entry::Line(self.destination, line.to_vec()))
+            .is_err()
+        {
+            self.logger
+                .counters
+                .dropped_lines
+                .fetch_add(1, Ordering::Relaxed);
         }
         Ok(line.len())
     }
@@ -159,19 +184,33 @@ impl RotatingFile {
 
     /// Opens the file for each line, so that an operator can move or delete it at any time.
     fn append_line(&self, line: &[u8]) -> io::Result<()> {
-        if self.path.metadata().is_ok_and(|metadata| metadata.len() + line.len() as u64 > self.max_bytes) {
+        if self
+            .path
+            .metadata()
+            .is_ok_and(|metadata| metadata.len() + line.len() as u64 > self.max_bytes)
+        {
             std::fs::rename(&self.path, self.path.with_added_extension("1"))?;
         }
-        File::options().append(true).create(true).mode(0o640).open(&self.path)?.write_all(line)
+        File::options()
+            .append(true)
+            .create(true)
+            .mode(0o640)
+            .open(&self.path)?
+            .write_all(line)
     }
 }
 
 /// Refuses a source that reaches the audit log from outside `state_directory`. Each query is recorded there with
 /// its text, so it would match its own record.
-pub fn check_audit_exclusion(sources: &[SourceConfig], state_directory: &Path) -> anyhow::Result<()> {
+pub fn check_audit_exclusion(
+    sources: &[SourceConfig],
+    state_directory: &Path,
+) -> anyhow::Result<()> {
     let audit_path = state_directory.join(QUERIES_FILE);
     let matches_audit_path = |glob: &String| {
-        let matcher = globset::GlobBuilder::new(glob).literal_separator(true).build();
+        let matcher = globset::GlobBuilder::new(glob)
+            .literal_separator(true)
+            .build();
         !Path::new(glob).starts_with(state_directory)
             && matcher.is_ok_and(|matcher| matcher.compile_matcher().is_match(&audit_path))
     };
@@ -201,15 +240,22 @@ mod tests {
         for number in 100..105 {
             file.append_line(format!("{number}\n").as_bytes()).unwrap();
         }
-        assert_eq!(std::fs::read_to_string(path.with_added_extension("1")).unwrap(), "102\n103\n");
+        assert_eq!(
+            std::fs::read_to_string(path.with_added_extension("1")).unwrap(),
+            "102\n103\n"
+        );
         assert_eq!(std::fs::read_to_string(&path).unwrap(), "104\n");
     }
 
     #[test]
     fn only_a_source_that_names_the_state_directory_may_read_the_audit_log() {
         let is_allowed = |paths| {
-            let source =
-                SourceConfig { paths, service: None, path_pattern: None, format: Default::default() };
+            let source = SourceConfig {
+                paths,
+                service: None,
+                path_pattern: None,
+                format: Default::default(),
+            };
             check_audit_exclusion(&[source], Path::new("/var/lib/insitu")).is_ok()
         };
         let build_globs = |glob: &str| SourcePaths::Globs(vec![glob.to_owned()]);

@@ -26,13 +26,25 @@ pub fn start_purge_thread(metrics: Arc<Metrics>, max_resident_bytes: u64) -> io:
             if std::mem::replace(&mut is_purging, must_purge) != must_purge {
                 set_immediate_purge(must_purge);
             }
-            thread::sleep(if is_active { ACTIVE_CHECK_PERIOD } else { IDLE_CHECK_PERIOD });
+            thread::sleep(if is_active {
+                ACTIVE_CHECK_PERIOD
+            } else {
+                IDLE_CHECK_PERIOD
+            });
         }
     };
-    thread::Builder::new().name("jemalloc-purge".into()).spawn(watch_resident_size).map(drop)
+    thread::Builder::new()
+        .name("jemalloc-purge".into())
+        .spawn(watch_resident_size)
+        .map(drop)
 }
 
 fn read_resident_bytes() -> Option<u64> {
-    let page_count: u64 = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    let page_count: u64 = fs::read_to_string("/proc/self/statm")
+        .ok()?
+        .split(' ')
+        .nth(1)?
+        .parse()
+        .ok()?;
     Some(page_count * rustix::param::page_size() as u64)
 }

@@ -40,7 +40,10 @@ pub fn run_daemon(
     let (trust, node) = open_trust_store(config)?;
     let socket = socket.map_or_else(|| bind_socket(config, &node), Ok)?;
     let agent_config = build_agent_config(config, &node);
-    memory::start_purge_thread(agent_config.metrics.clone(), agent_config.limits.query_memory_bytes)?;
+    memory::start_purge_thread(
+        agent_config.metrics.clone(),
+        agent_config.limits.query_memory_bytes,
+    )?;
 
     let runtime = priority::start_runtime(&config.limits)?;
     let result = runtime.block_on(async {
@@ -82,16 +85,23 @@ fn open_trust_store(config: &AgentFile) -> anyhow::Result<(Arc<TrustStore>, Node
     let trust = TrustStore::open(TrustPaths {
         credential: config.credential.clone(),
         installed_inventory: config.inventory.clone(),
-        adopted_inventory: config.state_directory.join(format!("adopted-{INVENTORY_FILE_NAME}")),
+        adopted_inventory: config
+            .state_directory
+            .join(format!("adopted-{INVENTORY_FILE_NAME}")),
     })?;
     let identity = trust.get_credential().identity.clone();
     identity.check_expiry(get_current_time())?;
     if let Some(name) = &config.name {
         let path = config.credential.display();
-        ensure!(name.0 == identity.name, "the config is for node {:?}, but {path} is for {identity}", name.0);
+        ensure!(
+            name.0 == identity.name,
+            "the config is for node {:?}, but {path} is for {identity}",
+            name.0
+        );
     }
     let node = trust.get_inventory().find_node(&identity.name).cloned();
-    let node = node.with_context(|| format!("{} does not list {identity}", config.inventory.display()))?;
+    let node =
+        node.with_context(|| format!("{} does not list {identity}", config.inventory.display()))?;
     ensure!(node.retired.is_none(), "{identity} is retired");
     Ok((Arc::new(trust), node))
 }
@@ -100,23 +110,44 @@ fn bind_socket(config: &AgentFile, node: &Node) -> anyhow::Result<TcpListener> {
     let address = match config.listen {
         Some(address) => address,
         None => {
-            let address =
-                crate::config::Address::try_from(node.address.clone()).map_err(anyhow::Error::msg)?;
+            let address = crate::config::Address::try_from(node.address.clone())
+                .map_err(anyhow::Error::msg)?;
             let is_ipv6 = address.host.starts_with('[');
-            let any: IpAddr =
-                if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
-            let loopback = address.host.trim_matches(['[', ']']).parse().ok().filter(IpAddr::is_loopback);
+            let any: IpAddr = if is_ipv6 {
+                Ipv6Addr::UNSPECIFIED.into()
+            } else {
+                Ipv4Addr::UNSPECIFIED.into()
+            };
+            let loopback = address
+                .host
+                .trim_matches(['[', ']'])
+                .parse()
+                .ok()
+                .filter(IpAddr::is_loopback);
             SocketAddr::new(loopback.unwrap_or(any), address.port)
         }
     };
     TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))
 }
 
-fn build_store_config(config: &AgentFile, node: &Node, fingerprint_seed: u64) -> anyhow::Result<StoreConfig> {
+fn build_store_config(
+    config: &AgentFile,
+    node: &Node,
+    fingerprint_seed: u64,
+) -> anyhow::Result<StoreConfig> {
     // Coordinators exclude nodes by the inventory's labels, so those must be the ones that events have.
-    let labels = config.labels.clone().into_iter().chain(node.labels.clone()).collect();
-    let sources =
-        config.resolve_sources(config.log_directory.as_deref().context("log_directory is not resolved")?)?;
+    let labels = config
+        .labels
+        .clone()
+        .into_iter()
+        .chain(node.labels.clone())
+        .collect();
+    let sources = config.resolve_sources(
+        config
+            .log_directory
+            .as_deref()
+            .context("log_directory is not resolved")?,
+    )?;
     logging::check_audit_exclusion(&sources, &config.state_directory)?;
     Ok(StoreConfig {
         node: node.name.clone(),
@@ -156,10 +187,20 @@ async fn reload_trust_files(trust: Arc<TrustStore>) {
                 }
             });
             let results = [renewal, trust.reload_inventory(), trust.store_inventory()];
-            Vec::from_iter(results.into_iter().filter_map(Result::err).map(|error| error.0))
+            Vec::from_iter(
+                results
+                    .into_iter()
+                    .filter_map(Result::err)
+                    .map(|error| error.0),
+            )
         };
-        let Ok(errors) = tokio::task::spawn_blocking(reload).await else { return };
-        for error in errors.iter().filter(|error| !logged_errors.contains(*error)) {
+        let Ok(errors) = tokio::task::spawn_blocking(reload).await else {
+            return;
+        };
+        for error in errors
+            .iter()
+            .filter(|error| !logged_errors.contains(*error))
+        {
             tracing::warn!(error, "cannot update the credential or the inventory");
         }
         logged_errors = errors;

@@ -21,7 +21,8 @@ use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
-const OPEN_METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const OPEN_METRICS_CONTENT_TYPE: &str =
+    "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub struct Monitor {
     /// Locked for each call, so that a hung disk holds one thread however often it is polled.
@@ -34,21 +35,32 @@ pub struct Monitor {
 
 impl Monitor {
     pub async fn serve(self, socket: TcpListener) -> std::io::Result<()> {
-        let router = Router::new().route("/metrics", get(get_metrics)).route("/health", get(get_health));
+        let router = Router::new()
+            .route("/metrics", get(get_metrics))
+            .route("/health", get(get_health));
         axum::serve(socket, router.with_state(Arc::new(self))).await
     }
 
     async fn get_store_status(&self) -> Option<StoreStatus> {
         let call = async {
             let store = self.store.clone().lock_owned().await;
-            tokio::task::spawn_blocking(move || store.get_status()).await.ok()
+            tokio::task::spawn_blocking(move || store.get_status())
+                .await
+                .ok()
         };
-        tokio::time::timeout(STATUS_TIMEOUT, call).await.ok().flatten()
+        tokio::time::timeout(STATUS_TIMEOUT, call)
+            .await
+            .ok()
+            .flatten()
     }
 
     fn check_health(&self, status: Option<&StoreStatus>) -> anyhow::Result<()> {
-        self.trust.authorize_peer(&self.trust.get_credential().identity, get_current_time())?;
-        anyhow::ensure!(status.is_some(), "the log files could not be listed within {STATUS_TIMEOUT:?}");
+        self.trust
+            .authorize_peer(&self.trust.get_credential().identity, get_current_time())?;
+        anyhow::ensure!(
+            status.is_some(),
+            "the log files could not be listed within {STATUS_TIMEOUT:?}"
+        );
         Ok(())
     }
 
@@ -61,41 +73,121 @@ impl Monitor {
         );
         let (queries, traffic, log) = (&self.queries, &self.traffic, &self.log_counters);
         for (name, help, counter) in [
-            ("queries", "Queries that this node took part in", &queries.query_count),
-            ("coordinated_queries", "Queries that this node coordinated", &queries.coordinated_query_count),
-            ("hedges", "Calls repeated for a silent or failed peer", &queries.hedge_count),
+            (
+                "queries",
+                "Queries that this node took part in",
+                &queries.query_count,
+            ),
+            (
+                "coordinated_queries",
+                "Queries that this node coordinated",
+                &queries.coordinated_query_count,
+            ),
+            (
+                "hedges",
+                "Calls repeated for a silent or failed peer",
+                &queries.hedge_count,
+            ),
             (
                 "stalled_reads",
                 "Reads of logs that stopped making progress",
                 &queries.stalled_store_call_count,
             ),
-            ("log_read_bytes", "Log bytes that queries read", &queries.log_bytes_read),
-            ("index_read_bytes", "Index bytes that queries read", &queries.index_bytes_read),
-            ("refusals", "Connections and requests refused", &log.refusals),
-            ("dropped_log_lines", "Audit and diagnostic lines that were not written", &log.dropped_lines),
-            ("network_sent_bytes", "Bytes sent to agents and clients", &traffic.sent_bytes),
-            ("network_received_bytes", "Bytes received from agents and clients", &traffic.received_bytes),
+            (
+                "log_read_bytes",
+                "Log bytes that queries read",
+                &queries.log_bytes_read,
+            ),
+            (
+                "index_read_bytes",
+                "Index bytes that queries read",
+                &queries.index_bytes_read,
+            ),
+            (
+                "refusals",
+                "Connections and requests refused",
+                &log.refusals,
+            ),
+            (
+                "dropped_log_lines",
+                "Audit and diagnostic lines that were not written",
+                &log.dropped_lines,
+            ),
+            (
+                "network_sent_bytes",
+                "Bytes sent to agents and clients",
+                &traffic.sent_bytes,
+            ),
+            (
+                "network_received_bytes",
+                "Bytes received from agents and clients",
+                &traffic.received_bytes,
+            ),
         ] {
-            registry.register(name, help, ConstCounter::new(counter.load(Ordering::Relaxed)));
+            registry.register(
+                name,
+                help,
+                ConstCounter::new(counter.load(Ordering::Relaxed)),
+            );
         }
         let load = |gauge: &AtomicU64| Some(gauge.load(Ordering::Relaxed));
         let to_seconds = |time: i64| u64::try_from(time / SECOND).ok();
         for (name, help, value) in [
-            ("healthy", "1 if /health succeeds", Some(self.check_health(status).is_ok().into())),
-            ("connections", "Open connections", load(&traffic.open_connections)),
-            ("active_queries", "Queries that are running", load(&queries.active_query_count)),
-            ("suspect_peers", "Peers that do not answer", load(&queries.suspect_count)),
-            ("query_memory_bytes", "Memory that queries have reserved", load(&queries.reserved_memory_bytes)),
-            ("inventory_serial", "The inventory's serial number", Some(self.trust.get_inventory().serial)),
+            (
+                "healthy",
+                "1 if /health succeeds",
+                Some(self.check_health(status).is_ok().into()),
+            ),
+            (
+                "connections",
+                "Open connections",
+                load(&traffic.open_connections),
+            ),
+            (
+                "active_queries",
+                "Queries that are running",
+                load(&queries.active_query_count),
+            ),
+            (
+                "suspect_peers",
+                "Peers that do not answer",
+                load(&queries.suspect_count),
+            ),
+            (
+                "query_memory_bytes",
+                "Memory that queries have reserved",
+                load(&queries.reserved_memory_bytes),
+            ),
+            (
+                "inventory_serial",
+                "The inventory's serial number",
+                Some(self.trust.get_inventory().serial),
+            ),
             (
                 "certificate_expiry_seconds",
                 "When the credential expires",
                 to_seconds(self.trust.get_certificate_expiry()),
             ),
-            ("log_files", "Log files found", status.map(|status| status.file_count)),
-            ("log_bytes", "Size of the log files", status.map(|status| status.log_bytes)),
-            ("index_bytes", "Size of the index", status.map(|status| status.index_bytes)),
-            ("index_lag_bytes", "Log bytes not indexed yet", status.map(|status| status.index_lag_bytes)),
+            (
+                "log_files",
+                "Log files found",
+                status.map(|status| status.file_count),
+            ),
+            (
+                "log_bytes",
+                "Size of the log files",
+                status.map(|status| status.log_bytes),
+            ),
+            (
+                "index_bytes",
+                "Size of the index",
+                status.map(|status| status.index_bytes),
+            ),
+            (
+                "index_lag_bytes",
+                "Log bytes not indexed yet",
+                status.map(|status| status.index_lag_bytes),
+            ),
             (
                 "newest_log_seconds",
                 "Time of the newest event",
@@ -113,7 +205,8 @@ impl Monitor {
 async fn get_metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
     let registry = monitor.build_registry(monitor.get_store_status().await.as_ref());
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a String cannot fail");
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("writing to a String cannot fail");
     ([(header::CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)], text)
 }
 

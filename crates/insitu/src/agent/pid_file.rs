@@ -16,14 +16,30 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub fn claim_state_directory(state_directory: &Path) -> anyhow::Result<File> {
     let path = state_directory.join(FILE_NAME);
     let mut file = std::fs::create_dir_all(state_directory)
-        .and_then(|()| File::options().write(true).create(true).truncate(false).open(&path))
-        .with_context(|| format!("cannot write to state_directory {}", state_directory.display()))?;
+        .and_then(|()| {
+            File::options()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(&path)
+        })
+        .with_context(|| {
+            format!(
+                "cannot write to state_directory {}",
+                state_directory.display()
+            )
+        })?;
     let deadline = Instant::now() + LOCK_TIMEOUT;
     while let Err(error) = file.try_lock() {
         match error {
-            TryLockError::WouldBlock if Instant::now() < deadline => std::thread::sleep(LOCK_POLL_INTERVAL),
+            TryLockError::WouldBlock if Instant::now() < deadline => {
+                std::thread::sleep(LOCK_POLL_INTERVAL)
+            }
             TryLockError::WouldBlock => {
-                bail!("another agent is running with state_directory {}", state_directory.display())
+                bail!(
+                    "another agent is running with state_directory {}",
+                    state_directory.display()
+                )
             }
             TryLockError::Error(error) => {
                 return Err(error).context(format!("cannot lock {}", path.display()));
@@ -32,7 +48,9 @@ pub fn claim_state_directory(state_directory: &Path) -> anyhow::Result<File> {
     }
     // Overwriting in place needs no new block, so an agent can restart on a full disk.
     let line = format!("{}\n", std::process::id());
-    let result = file.write_all(line.as_bytes()).and_then(|()| file.set_len(line.len() as u64));
+    let result = file
+        .write_all(line.as_bytes())
+        .and_then(|()| file.set_len(line.len() as u64));
     result.with_context(|| format!("cannot write {}", path.display()))?;
     Ok(file)
 }
@@ -40,6 +58,8 @@ pub fn claim_state_directory(state_directory: &Path) -> anyhow::Result<File> {
 /// The ID of the agent that holds `state_directory` now.
 pub fn find_running_agent(state_directory: &Path) -> Option<Pid> {
     let file = File::open(state_directory.join(FILE_NAME)).ok()?;
-    let Err(TryLockError::WouldBlock) = file.try_lock_shared() else { return None };
+    let Err(TryLockError::WouldBlock) = file.try_lock_shared() else {
+        return None;
+    };
     Pid::from_raw(std::io::read_to_string(file).ok()?.trim().parse().ok()?)
 }

@@ -18,7 +18,8 @@ const MAX_NICE: i32 = 19;
 /// Starts the network threads as runtime workers, then lowers the priority of the calling thread, of the threads
 /// that it starts later, and of the runtime's blocking threads by `limits.nice`.
 pub fn start_runtime(limits: &LimitsTable) -> io::Result<Runtime> {
-    let (network_thread_count, all_cores) = (limits.network_threads.get(), sched_getaffinity(None)?);
+    let (network_thread_count, all_cores) =
+        (limits.network_threads.get(), sched_getaffinity(None)?);
     let network_cores = select_cores(&limits.network_cores)?;
     let nice = (getpriority_process(None)? + i32::from(limits.nice)).min(MAX_NICE);
     let started_count = AtomicUsize::new(0);
@@ -28,7 +29,12 @@ pub fn start_runtime(limits: &LimitsTable) -> io::Result<Runtime> {
         // Tokio has one start hook for both kinds of thread, but creates and names all workers first.
         .thread_name_fn(move || {
             let is_worker = started_count.fetch_add(1, Ordering::Relaxed) < network_thread_count;
-            if is_worker { NETWORK_THREAD_NAME } else { "query" }.to_owned()
+            if is_worker {
+                NETWORK_THREAD_NAME
+            } else {
+                "query"
+            }
+            .to_owned()
         })
         .on_thread_start(move || {
             let is_network_thread = std::thread::current().name() == Some(NETWORK_THREAD_NAME);
@@ -37,8 +43,14 @@ pub fn start_runtime(limits: &LimitsTable) -> io::Result<Runtime> {
             }
             // A blocking thread inherits the cores of the network thread that starts it.
             if let Some(network_cores) = &network_cores
-                && let Err(error) =
-                    sched_setaffinity(None, if is_network_thread { network_cores } else { &all_cores })
+                && let Err(error) = sched_setaffinity(
+                    None,
+                    if is_network_thread {
+                        network_cores
+                    } else {
+                        &all_cores
+                    },
+                )
             {
                 tracing::warn!(%error, "cannot set a thread's cores");
             }

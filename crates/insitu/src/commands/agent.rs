@@ -32,6 +32,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
 
 fn attach_to_parent(parent_id: i32) -> anyhow::Result<TcpListener> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
-    ensure!(Pid::as_raw(getppid()) == parent_id, "the parent process {parent_id} has ended");
+    ensure!(
+        Pid::as_raw(getppid()) == parent_id,
+        "the parent process {parent_id} has ended"
+    );
     Ok(std::io::stdin().as_fd().try_clone_to_owned()?.into())
 }

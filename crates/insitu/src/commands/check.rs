@@ -72,8 +72,17 @@ fn create_path_sources(path: &Path) -> anyhow::Result<Vec<SourceConfig>> {
         return read_node_sources(path);
     }
     let text = std::path::absolute(path)?.to_string_lossy().into_owned();
-    let paths = SourcePaths::Globs(vec![if path.exists() { globset::escape(&text) } else { text }]);
-    Ok(vec![SourceConfig { paths, service: None, path_pattern: None, format: FormatConfig::default() }])
+    let paths = SourcePaths::Globs(vec![if path.exists() {
+        globset::escape(&text)
+    } else {
+        text
+    }]);
+    Ok(vec![SourceConfig {
+        paths,
+        service: None,
+        path_pattern: None,
+        format: FormatConfig::default(),
+    }])
 }
 
 fn examine_source(config: SourceConfig, example_count: usize) -> anyhow::Result<SourceReport> {
@@ -89,6 +98,13 @@ fn examine_source(config: SourceConfig, example_count: usize) -> anyhow::Result<
     let source = Source::new(&store, &config)?;
     let catalog = Catalog::new(vec![config.paths.clone()], None)?;
     let Listing { streams, problems } = catalog.list();
-    let samples = streams.into_iter().map(|stream| StreamSample::read(stream, &source.format, example_count));
-    Ok(SourceReport { samples: samples.collect(), problems, config, source })
+    let samples = streams
+        .into_iter()
+        .map(|stream| StreamSample::read(stream, &source.format, example_count));
+    Ok(SourceReport {
+        samples: samples.collect(),
+        problems,
+        config,
+        source,
+    })
 }

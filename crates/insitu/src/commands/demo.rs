@@ -53,7 +53,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         arguments.nodes,
         directory.path().display()
     );
-    let logs = Arc::new(DemoLogs::write_history(arguments.nodes, directory.path().join("logs"))?);
+    let logs = Arc::new(DemoLogs::write_history(
+        arguments.nodes,
+        directory.path().join("logs"),
+    )?);
     let mut writer = logs.clone().start_live_writer();
     let state_directory = directory.path().join("state");
     let result = tokio::select! {
@@ -76,24 +79,45 @@ impl DemoLogs {
             incident_start: Some(history_end - INCIDENT_AGE),
             ..FleetConfig::default()
         })?;
-        let logs = DemoLogs { fleet, directory, history_end, is_stopped: AtomicBool::new(false) };
-        logs.create_writer().write_history(history_end - HISTORY_MINUTES * 60 * SECOND..history_end)?;
+        let logs = DemoLogs {
+            fleet,
+            directory,
+            history_end,
+            is_stopped: AtomicBool::new(false),
+        };
+        logs.create_writer()
+            .write_history(history_end - HISTORY_MINUTES * 60 * SECOND..history_end)?;
         // On a real server, the agent and the log writers read the same skewed clock.
         for node in &logs.fleet.nodes {
-            let settings = format!("simulated_clock_offset = \"{}ms\"\n", node.clock_offset as f64 / 1e3);
-            std::fs::write(logs.directory.join(&node.name).join(NODE_SETTINGS_FILE_NAME), settings)?;
+            let settings = format!(
+                "simulated_clock_offset = \"{}ms\"\n",
+                node.clock_offset as f64 / 1e3
+            );
+            std::fs::write(
+                logs.directory
+                    .join(&node.name)
+                    .join(NODE_SETTINGS_FILE_NAME),
+                settings,
+            )?;
         }
         Ok(logs)
     }
 
     fn create_writer(&self) -> LogWriter<'_> {
-        let rotation = Rotation { interval_seconds: ROTATION_INTERVAL_SECONDS, ..Rotation::default() };
-        LogWriter { rotation, ..LogWriter::new(&self.fleet, &self.directory) }
+        let rotation = Rotation {
+            interval_seconds: ROTATION_INTERVAL_SECONDS,
+            ..Rotation::default()
+        };
+        LogWriter {
+            rotation,
+            ..LogWriter::new(&self.fleet, &self.directory)
+        }
     }
 
     fn start_live_writer(self: Arc<Self>) -> JoinHandle<Result<(), GeneratorError>> {
         tokio::task::spawn_blocking(move || {
-            self.create_writer().write_live(self.history_end, &self.is_stopped)
+            self.create_writer()
+                .write_live(self.history_end, &self.is_stopped)
         })
     }
 }
@@ -104,7 +128,10 @@ async fn run_cluster(
     is_once: bool,
 ) -> anyhow::Result<ExitStatus> {
     let cluster = LocalCluster::start(logs_directory, state_directory).await?;
-    eprintln!("Started {} agent processes, each reading its own node's logs\n", cluster.get_node_count());
+    eprintln!(
+        "Started {} agent processes, each reading its own node's logs\n",
+        cluster.get_node_count()
+    );
     let exit_status = run_flagship(&cluster.client_config).await?;
     if is_once {
         return Ok(exit_status);
@@ -116,8 +143,13 @@ async fn run_cluster(
         "To query from another terminal:\n  export INSITU_CONFIG={}",
         cluster.client_config.display()
     )?;
-    writeln!(stdout(), "The logs keep growing. Ctrl-C stops the agents and removes all files.")?;
-    server.run(load_client(Some(&cluster.client_config))?).await?;
+    writeln!(
+        stdout(),
+        "The logs keep growing. Ctrl-C stops the agents and removes all files."
+    )?;
+    server
+        .run(load_client(Some(&cluster.client_config))?)
+        .await?;
     Ok(ExitStatus::Complete)
 }
 
@@ -126,10 +158,17 @@ async fn run_flagship(client_config: &Path) -> anyhow::Result<ExitStatus> {
     let flags = "--since 10m --limit 2";
     writeln!(stdout(), "$ insitu traces {flags} '{FLAGSHIP_PATTERN}'\n")?;
     let mut command = tokio::process::Command::new(std::env::current_exe()?);
-    command.arg("traces").args(flags.split(' ')).arg(FLAGSHIP_PATTERN).env("INSITU_CONFIG", client_config);
+    command
+        .arg("traces")
+        .args(flags.split(' '))
+        .arg(FLAGSHIP_PATTERN)
+        .env("INSITU_CONFIG", client_config);
     let status = command.kill_on_drop(true).status().await?;
     let is_actual = |expected: &ExitStatus| status.code() == Some(*expected as i32);
-    match [ExitStatus::Complete, ExitStatus::Partial].into_iter().find(is_actual) {
+    match [ExitStatus::Complete, ExitStatus::Partial]
+        .into_iter()
+        .find(is_actual)
+    {
         Some(exit_status) => Ok(exit_status),
         None => bail!("the query ended with {status}"),
     }

@@ -56,13 +56,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         directory: &arguments.logs,
         nodes: arguments.only.unwrap_or(0..fleet.nodes.len()),
         rotation: Rotation {
-            interval_seconds: u32::try_from(arguments.rotate / SECOND).context("--rotate is too long")?,
+            interval_seconds: u32::try_from(arguments.rotate / SECOND)
+                .context("--rotate is too long")?,
             plain_file_count: arguments.plain_files,
             gzip_level: arguments.gzip_level,
         },
     };
-    let until = arguments.until.map_or(get_current_time() / SECOND * SECOND, Timestamp::as_microsecond);
-    let since = arguments.since.map_or(until - arguments.history, Timestamp::as_microsecond);
+    let until = arguments.until.map_or(
+        get_current_time() / SECOND * SECOND,
+        Timestamp::as_microsecond,
+    );
+    let since = arguments
+        .since
+        .map_or(until - arguments.history, Timestamp::as_microsecond);
     let start = Instant::now();
     let byte_count = writer.write_history(since..until)?;
     println!(

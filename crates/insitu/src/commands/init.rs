@@ -26,7 +26,10 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let (defaults, mut nodes) = read_inventory_file(&arguments.inventory)?;
     let mut deployment = Deployment::open_or_create(&arguments.dir)?;
-    let listed_names: HashSet<String> = nodes.iter().map(|settings| settings.node.name.clone()).collect();
+    let listed_names: HashSet<String> = nodes
+        .iter()
+        .map(|settings| settings.node.name.clone())
+        .collect();
     for known in &deployment.inventory.nodes {
         let name = &known.name;
         match (listed_names.contains(name), known.retired) {
@@ -37,7 +40,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
                 nodes.retain(|settings| settings.node.name != *name);
             }
             (false, None) => {
-                eprintln!("warning: node {name:?} is not in the file, but stays until `insitu node retire`")
+                eprintln!(
+                    "warning: node {name:?} is not in the file, but stays until `insitu node retire`"
+                )
             }
             _ => {}
         }
@@ -52,13 +57,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     deployment.write_defaults(&defaults)?;
     let client_config = deployment.write_first_user(arguments.lifetime)?;
 
-    let (serial, node_count) =
-        (deployment.inventory.serial, deployment.inventory.list_active_nodes().count());
+    let (serial, node_count) = (
+        deployment.inventory.serial,
+        deployment.inventory.list_active_nodes().count(),
+    );
     println!(
         "inventory {serial} has {node_count} nodes{}",
         if is_changed { "" } else { " and is unchanged" }
     );
-    println!("copy {} to /etc/insitu on each server", deployment.get_node_directory("NAME").display());
+    println!(
+        "copy {} to /etc/insitu on each server",
+        deployment.get_node_directory("NAME").display()
+    );
     println!("query with --config {}", client_config.display());
     Ok(ExitStatus::Complete)
 }

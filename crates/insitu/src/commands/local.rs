@@ -24,7 +24,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         () = &mut stop_signal => return Ok(ExitStatus::Complete),
     };
     let (node_count, config) = (cluster.get_node_count(), cluster.client_config.display());
-    writeln!(std::io::stdout(), "ready: {node_count} agents; query with --config {config}")?;
+    writeln!(
+        std::io::stdout(),
+        "ready: {node_count} agents; query with --config {config}"
+    )?;
     stop_signal.await;
     Ok(ExitStatus::Complete)
 }

@@ -92,8 +92,12 @@ impl Command {
 }
 
 /// Runs `command` on a single-threaded runtime, which starts faster than a thread pool.
-fn block_on(command: impl Future<Output = anyhow::Result<ExitStatus>>) -> anyhow::Result<ExitStatus> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+fn block_on(
+    command: impl Future<Output = anyhow::Result<ExitStatus>>,
+) -> anyhow::Result<ExitStatus> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(command);
     // A blocking task, such as a name lookup or a read of a hung disk, must not delay the exit.
     runtime.shutdown_background();

@@ -48,8 +48,10 @@ pub struct NewNode {
 }
 
 fn parse_label(text: &str) -> Result<(String, String), &'static str> {
-    let (name, value) =
-        text.split_once('=').filter(|(name, _)| !name.is_empty()).ok_or("expected NAME=VALUE")?;
+    let (name, value) = text
+        .split_once('=')
+        .filter(|(name, _)| !name.is_empty())
+        .ok_or("expected NAME=VALUE")?;
     Ok((name.to_owned(), value.to_owned()))
 }
 
@@ -65,12 +67,22 @@ pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
 
 /// Does not deliver the inventory: every query would then be partial until the new agent runs.
 fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitStatus> {
-    let NewNode { name: Name(name), address, labels, sources, lifetime } = node;
+    let NewNode {
+        name: Name(name),
+        address,
+        labels,
+        sources,
+        lifetime,
+    } = node;
     ensure!(
-        deployment.inventory.list_active_nodes().all(|node| node.name != name),
+        deployment
+            .inventory
+            .list_active_nodes()
+            .all(|node| node.name != name),
         "node {name:?} exists; to change it, edit the inventory file and run `insitu init`"
     );
-    let labels = toml::Table::from_iter(labels.into_iter().map(|(name, value)| (name, value.into())));
+    let labels =
+        toml::Table::from_iter(labels.into_iter().map(|(name, value)| (name, value.into())));
     let mut overrides = toml::toml! { name = (name.as_str()) address = address labels = labels };
     if !sources.is_empty() {
         overrides.extend(toml::toml! { source = [{ paths = sources }] });
@@ -90,12 +102,19 @@ fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitSt
 
 async fn retire_nodes(deployment: &mut Deployment, names: &[String]) -> anyhow::Result<ExitStatus> {
     for name in names {
-        let node = deployment.inventory.nodes.iter_mut().find(|node| node.name == *name);
+        let node = deployment
+            .inventory
+            .nodes
+            .iter_mut()
+            .find(|node| node.name == *name);
         node.with_context(|| format!("the inventory has no node {name:?}"))?
             .retired
             .get_or_insert_with(get_current_time);
     }
-    ensure!(deployment.inventory.list_active_nodes().next().is_some(), "the last node cannot be retired");
+    ensure!(
+        deployment.inventory.list_active_nodes().next().is_some(),
+        "the last node cannot be retired"
+    );
     deliver_inventory(deployment, names).await
 }
 
@@ -104,9 +123,17 @@ fn renew_credentials(
     mut names: Vec<String>,
     lifetime: Micros,
 ) -> anyhow::Result<ExitStatus> {
-    let active_names = Vec::from_iter(deployment.inventory.list_active_nodes().map(|node| node.name.clone()));
+    let active_names = Vec::from_iter(
+        deployment
+            .inventory
+            .list_active_nodes()
+            .map(|node| node.name.clone()),
+    );
     for name in &names {
-        ensure!(active_names.contains(name), "the inventory has no active node {name:?}");
+        ensure!(
+            active_names.contains(name),
+            "the inventory has no active node {name:?}"
+        );
     }
     if names.is_empty() {
         names = active_names;
@@ -115,7 +142,14 @@ fn renew_credentials(
     for name in &names {
         deployment.issue_node_credential(name, expiry)?;
     }
-    println!("renewed {} credentials until {}", names.len(), format_time(expiry));
-    println!("copy {}/credential.pem to each server", deployment.get_node_directory("NAME").display());
+    println!(
+        "renewed {} credentials until {}",
+        names.len(),
+        format_time(expiry)
+    );
+    println!(
+        "copy {}/credential.pem to each server",
+        deployment.get_node_directory("NAME").display()
+    );
     Ok(ExitStatus::Complete)
 }

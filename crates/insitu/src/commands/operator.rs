@@ -12,7 +12,13 @@ const MAX_CONCURRENT_DELIVERIES: usize = 256;
 #[derive(clap::Args)]
 pub struct Arguments<Action: clap::Subcommand> {
     /// The directory that `insitu init` wrote
-    #[arg(long, value_name = "DIR", global = true, default_value = ".", env = "INSITU_DIR")]
+    #[arg(
+        long,
+        value_name = "DIR",
+        global = true,
+        default_value = ".",
+        env = "INSITU_DIR"
+    )]
     pub dir: PathBuf,
 
     #[command(subcommand)]
@@ -28,11 +34,19 @@ pub async fn deliver_inventory(
     host::raise_descriptor_limit()?;
     deployment.publish_inventory()?;
     let network = &TlsNetwork::for_user(deployment.operator.clone())?;
-    let (signed, serial) = (deployment.get_published_inventory(), deployment.inventory.serial);
+    let (signed, serial) = (
+        deployment.get_published_inventory(),
+        deployment.inventory.serial,
+    );
     let deliver = async |node: &Node| {
-        let cause = match network.deliver_inventory(&node.name, &node.address, signed).await {
+        let cause = match network
+            .deliver_inventory(&node.name, &node.address, signed)
+            .await
+        {
             Ok(node_serial) if node_serial == serial => return None,
-            Ok(node_serial) => format!("it has inventory {node_serial}, so --dir is an outdated copy"),
+            Ok(node_serial) => {
+                format!("it has inventory {node_serial}, so --dir is an outdated copy")
+            }
             Err(error) => error.to_string(),
         };
         node.retired.is_none().then(|| (node.name.clone(), cause))
@@ -42,18 +56,26 @@ pub async fn deliver_inventory(
         .nodes
         .iter()
         .filter(|node| node.retired.is_none() || retired_names.contains(&node.name));
-    let deliveries = futures::stream::iter(nodes).map(deliver).buffer_unordered(MAX_CONCURRENT_DELIVERIES);
-    let mut failures: Vec<(String, String)> = deliveries.filter_map(std::future::ready).collect().await;
+    let deliveries = futures::stream::iter(nodes)
+        .map(deliver)
+        .buffer_unordered(MAX_CONCURRENT_DELIVERIES);
+    let mut failures: Vec<(String, String)> =
+        deliveries.filter_map(std::future::ready).collect().await;
     failures.sort();
 
     let node_count = signed.inventory.list_active_nodes().count();
-    println!("{} of {node_count} nodes enforce inventory {serial}", node_count - failures.len());
+    println!(
+        "{} of {node_count} nodes enforce inventory {serial}",
+        node_count - failures.len()
+    );
     for (name, cause) in &failures {
         println!("not yet enforced on {name}: {cause}");
     }
     if failures.is_empty() {
         return Ok(ExitStatus::Complete);
     }
-    println!("these nodes get it from their peers when they return; `insitu node publish` checks again");
+    println!(
+        "these nodes get it from their peers when they return; `insitu node publish` checks again"
+    );
     Ok(ExitStatus::Partial)
 }

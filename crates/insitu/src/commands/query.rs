@@ -50,23 +50,35 @@ pub async fn run<T: BuildQuery>(arguments: Arguments<T>) -> anyhow::Result<ExitS
     let has_default_histogram = arguments.output.is_text()
         && query.request.options.limit != Some(0)
         && query.add_default_histogram(now.timestamp().as_microsecond());
-    let mut renderer = Renderer::new(&arguments.output, query.request.clone(), now.time_zone().clone());
+    let mut renderer = Renderer::new(
+        &arguments.output,
+        query.request.clone(),
+        now.time_zone().clone(),
+    );
     renderer.has_default_histogram = has_default_histogram;
     renderer.is_following = query.extension == Some(Extension::Follow);
     renderer.add_expiry_warning(credential_expiry);
 
     let interrupt = CancellationToken::new();
-    tokio::spawn(handle_interrupts(signal(SignalKind::interrupt())?, interrupt.clone()));
+    tokio::spawn(handle_interrupts(
+        signal(SignalKind::interrupt())?,
+        interrupt.clone(),
+    ));
     let (sender, receiver) = mpsc::channel(1);
-    let (result, written) =
-        tokio::join!(run_query(&client, &query, sender, &interrupt), print_records(receiver, &mut renderer));
+    let (result, written) = tokio::join!(
+        run_query(&client, &query, sender, &interrupt),
+        print_records(receiver, &mut renderer)
+    );
     result?;
     finish_output(written, renderer.get_exit_status())
 }
 
 /// Writing blocks while a pager waits, so it has its own thread and the connection stays alive. Rendering does
 /// not: freeing records on another thread contends for the allocator's lock (journal/terminal-output.md).
-async fn print_records(mut batches: mpsc::Receiver<Vec<Record>>, renderer: &mut Renderer) -> io::Result<()> {
+async fn print_records(
+    mut batches: mpsc::Receiver<Vec<Record>>,
+    renderer: &mut Renderer,
+) -> io::Result<()> {
     let (sender, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
     let writer = tokio::task::spawn_blocking(move || {
         let mut console = Console::default();

@@ -24,23 +24,38 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let input: Box<dyn BufRead> = if arguments.file.as_os_str() == "-" {
         Box::new(io::stdin().lock())
     } else {
-        Box::new(BufReader::new(File::open(&arguments.file).with_context(describe_file)?))
+        Box::new(BufReader::new(
+            File::open(&arguments.file).with_context(describe_file)?,
+        ))
     };
     let mut reader = ResultReader::new(input);
     let mut exit_status = None;
     while let Some(result) = reader.read_result().with_context(describe_file)? {
-        let operation = Operation::Search { filter: String::new(), context: 0 };
-        let unknown_request = Request { operation, window: Window::ALL, options: Options::default() };
-        let mut renderer =
-            Renderer::new(&arguments.output, result.request.unwrap_or(unknown_request), TimeZone::system());
+        let operation = Operation::Search {
+            filter: String::new(),
+            context: 0,
+        };
+        let unknown_request = Request {
+            operation,
+            window: Window::ALL,
+            options: Options::default(),
+        };
+        let mut renderer = Renderer::new(
+            &arguments.output,
+            result.request.unwrap_or(unknown_request),
+            TimeZone::system(),
+        );
         renderer.add_query_heading();
         let mut chunk = renderer.render_batch(result.records)?;
         if renderer.get_exit_status().is_none() {
-            chunk.stderr += "TRUNCATED: the file ends before the summary, so its coverage is unknown\n";
+            chunk.stderr +=
+                "TRUNCATED: the file ends before the summary, so its coverage is unknown\n";
         }
         let status = renderer.get_exit_status().or(Some(ExitStatus::Partial));
         let status = finish_output(Console::default().write_chunk(&chunk), status)?;
-        exit_status = exit_status.filter(|previous| *previous != ExitStatus::Complete).or(Some(status));
+        exit_status = exit_status
+            .filter(|previous| *previous != ExitStatus::Complete)
+            .or(Some(status));
     }
     exit_status.with_context(|| format!("{} has no records", arguments.file.display()))
 }

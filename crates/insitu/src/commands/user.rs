@@ -33,7 +33,10 @@ pub enum Action {
 pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
     let mut deployment = Deployment::open(&arguments.dir)?;
     match arguments.action {
-        Action::Add { name: Name(name), lifetime } => {
+        Action::Add {
+            name: Name(name),
+            lifetime,
+        } => {
             ensure!(
                 name.len() <= MAX_USER_NAME_BYTES,
                 "a user's name has at most {MAX_USER_NAME_BYTES} bytes"
@@ -47,14 +50,19 @@ pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
             );
             Ok(ExitStatus::Complete)
         }
-        Action::Revoke { name: Name(name), force } => {
+        Action::Revoke {
+            name: Name(name),
+            force,
+        } => {
             let directory = deployment.get_user_directory(&name);
             let path = directory.display();
             ensure!(
                 force || directory.try_exists()?,
                 "{path} does not exist: check the name, or pass --force"
             );
-            deployment.revocations.insert(name, deployment.inventory.serial + 1);
+            deployment
+                .revocations
+                .insert(name, deployment.inventory.serial + 1);
             deliver_inventory(&mut deployment, &[]).await
         }
     }

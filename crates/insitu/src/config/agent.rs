@@ -96,9 +96,15 @@ impl AgentFile {
     pub fn load(path: &Path) -> anyhow::Result<AgentFile> {
         let text = ConfigText::read(path)?;
         let (mut file, directory): (AgentFile, _) = (text.parse()?, text.get_directory()?);
-        file.check_sources().map_err(|error| error.context(path.display().to_string()))?;
+        file.check_sources()
+            .map_err(|error| error.context(path.display().to_string()))?;
         let log_directory = file.log_directory.get_or_insert_default();
-        let paths = [&mut file.credential, &mut file.inventory, &mut file.state_directory, log_directory];
+        let paths = [
+            &mut file.credential,
+            &mut file.inventory,
+            &mut file.state_directory,
+            log_directory,
+        ];
         for path in paths.into_iter().chain(&mut file.index.directory) {
             *path = directory.join(&path).components().collect();
         }
@@ -113,7 +119,10 @@ impl AgentFile {
                 "no logs to read: add a [[source]] with `paths`, or set `log_directory`"
             );
             if let Some(index) = self.source.iter().position(|source| source.paths.is_none()) {
-                bail!("[[source]] number {} needs `paths`, since `log_directory` is not set", index + 1);
+                bail!(
+                    "[[source]] number {} needs `paths`, since `log_directory` is not set",
+                    index + 1
+                );
             }
         }
         Ok(())
@@ -122,13 +131,25 @@ impl AgentFile {
     /// The sources with absolute paths. Without a `[[source]]`, every log file below `log_directory` is one.
     pub fn resolve_sources(&self, log_directory: &Path) -> anyhow::Result<Vec<SourceConfig>> {
         let default_source = self.source.is_empty().then(SourceTable::default);
-        self.source.iter().chain(&default_source).map(|source| source.resolve(log_directory)).collect()
+        self.source
+            .iter()
+            .chain(&default_source)
+            .map(|source| source.resolve(log_directory))
+            .collect()
     }
 
     pub fn get_index_config(&self) -> Option<IndexConfig> {
-        let IndexTable { enabled, directory, max_size, min_free_space, backfill_per_second } = &self.index;
+        let IndexTable {
+            enabled,
+            directory,
+            max_size,
+            min_free_space,
+            backfill_per_second,
+        } = &self.index;
         enabled.then(|| IndexConfig {
-            directory: directory.clone().unwrap_or_else(|| self.state_directory.join("index")),
+            directory: directory
+                .clone()
+                .unwrap_or_else(|| self.state_directory.join("index")),
             max_bytes: max_size.as_u64(),
             min_free_bytes: min_free_space.as_u64(),
             backfill_bytes_per_second: Some(backfill_per_second.as_u64()).filter(|&rate| rate > 0),
@@ -139,6 +160,10 @@ impl AgentFile {
 /// The sources that `insitu local` gives the node whose logs are in `log_directory`.
 pub fn read_node_sources(log_directory: &Path) -> anyhow::Result<Vec<SourceConfig>> {
     let path = log_directory.join(NODE_SETTINGS_FILE_NAME);
-    let file = if path.try_exists()? { ConfigText::read(&path)?.parse()? } else { AgentFile::default() };
+    let file = if path.try_exists()? {
+        ConfigText::read(&path)?.parse()?
+    } else {
+        AgentFile::default()
+    };
     file.resolve_sources(&std::path::absolute(log_directory)?)
 }

@@ -23,7 +23,11 @@ pub(crate) fn read_inventory_file(path: &Path) -> anyhow::Result<(toml::Table, V
     // The typed pass reports errors with their position; the plain tables keep each value as it was written.
     text.parse::<InventoryFile<AgentFile>>()?;
     let file: InventoryFile<toml::Table> = text.parse()?;
-    ensure!(!file.node.is_empty(), "{} has no [[node]] table", path.display());
+    ensure!(
+        !file.node.is_empty(),
+        "{} has no [[node]] table",
+        path.display()
+    );
 
     let mut names = HashSet::new();
     let mut build_settings = |node: toml::Table| {
@@ -42,7 +46,9 @@ pub(crate) fn read_inventory_file(path: &Path) -> anyhow::Result<(toml::Table, V
         format!("{}: the [[node]] at line {line_number}", path.display())
     };
     let nodes = (file.node.iter())
-        .map(|node| build_settings(node.get_ref().clone()).with_context(|| describe_node(node.span().start)))
+        .map(|node| {
+            build_settings(node.get_ref().clone()).with_context(|| describe_node(node.span().start))
+        })
         .collect::<anyhow::Result<_>>()?;
     Ok((file.defaults, nodes))
 }

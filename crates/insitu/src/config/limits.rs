@@ -54,13 +54,25 @@ impl LimitsTable {
         let defaults = Limits::default();
         let to_milliseconds = |duration: Duration| (duration.0 / MILLISECOND).unsigned_abs();
         Limits {
-            query_memory_bytes: self.query_memory.map_or(defaults.query_memory_bytes, |size| size.as_u64()),
+            query_memory_bytes: self
+                .query_memory
+                .map_or(defaults.query_memory_bytes, |size| size.as_u64()),
             max_queries: self.max_queries.map_or(defaults.max_queries, usize::from),
-            max_queued_queries: self.max_queued_queries.unwrap_or(defaults.max_queued_queries),
-            queue_timeout_ms: self.queue_timeout.map_or(defaults.queue_timeout_ms, to_milliseconds),
-            max_running_scans: self.max_running_scans.map_or(defaults.max_running_scans, usize::from),
-            max_join_tuples: self.max_join_tuples.map_or(defaults.max_join_tuples, u64::from),
-            stall_timeout_ms: self.stall_timeout.map_or(defaults.stall_timeout_ms, to_milliseconds),
+            max_queued_queries: self
+                .max_queued_queries
+                .unwrap_or(defaults.max_queued_queries),
+            queue_timeout_ms: self
+                .queue_timeout
+                .map_or(defaults.queue_timeout_ms, to_milliseconds),
+            max_running_scans: self
+                .max_running_scans
+                .map_or(defaults.max_running_scans, usize::from),
+            max_join_tuples: self
+                .max_join_tuples
+                .map_or(defaults.max_join_tuples, u64::from),
+            stall_timeout_ms: self
+                .stall_timeout
+                .map_or(defaults.stall_timeout_ms, to_milliseconds),
         }
     }
 }

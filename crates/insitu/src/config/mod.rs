@@ -27,9 +27,12 @@ pub(crate) struct ConfigText {
 
 impl ConfigText {
     pub(crate) fn read(path: &Path) -> anyhow::Result<ConfigText> {
-        let text =
-            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(ConfigText { path: path.to_owned(), text })
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(ConfigText {
+            path: path.to_owned(),
+            text,
+        })
     }
 
     pub(crate) fn parse<T: DeserializeOwned>(&self) -> anyhow::Result<T> {
@@ -48,8 +51,12 @@ impl ConfigText {
 pub(crate) fn merge_tables(base: &mut toml::Table, overrides: toml::Table) {
     for (key, value) in overrides {
         match (base.get_mut(&key), value) {
-            (Some(toml::Value::Table(base)), toml::Value::Table(overrides)) => merge_tables(base, overrides),
-            (Some(toml::Value::Array(base)), toml::Value::Array(additions)) => base.extend(additions),
+            (Some(toml::Value::Table(base)), toml::Value::Table(overrides)) => {
+                merge_tables(base, overrides)
+            }
+            (Some(toml::Value::Array(base)), toml::Value::Array(additions)) => {
+                base.extend(additions)
+            }
             (_, value) => drop(base.insert(key, value)),
         }
     }

@@ -36,19 +36,43 @@ impl TryFrom<SourceKeys> for SourceTable {
     type Error = String;
 
     fn try_from(keys: SourceKeys) -> Result<SourceTable, String> {
-        let SourceKeys { paths, service, path_pattern, format, pattern, fields, timezone, date_order } = keys;
-        if paths.as_ref().is_some_and(|paths| paths.is_empty() || paths.iter().any(String::is_empty)) {
+        let SourceKeys {
+            paths,
+            service,
+            path_pattern,
+            format,
+            pattern,
+            fields,
+            timezone,
+            date_order,
+        } = keys;
+        if paths
+            .as_ref()
+            .is_some_and(|paths| paths.is_empty() || paths.iter().any(String::is_empty))
+        {
             return Err("invalid paths: expected at least one glob, and no empty one".into());
         }
         for glob in paths.iter().flatten() {
             globset::Glob::new(glob).map_err(|error| format!("invalid paths: {error}"))?;
         }
         if let Some(path_pattern) = &path_pattern {
-            regex::Regex::new(path_pattern).map_err(|error| format!("invalid path_pattern: {error}"))?;
+            regex::Regex::new(path_pattern)
+                .map_err(|error| format!("invalid path_pattern: {error}"))?;
         }
-        let format = FormatConfig { format, pattern, fields, timezone, date_order };
+        let format = FormatConfig {
+            format,
+            pattern,
+            fields,
+            timezone,
+            date_order,
+        };
         Format::new(&format).map_err(|error| error.to_string())?;
-        Ok(SourceTable { paths, service, path_pattern, format })
+        Ok(SourceTable {
+            paths,
+            service,
+            path_pattern,
+            format,
+        })
     }
 }
 
@@ -59,16 +83,28 @@ impl SourceTable {
             None => SourcePaths::Directory(log_directory.to_owned()),
             Some(globs) => {
                 let directory = log_directory.to_str();
-                let prefix =
-                    globset::escape(directory.with_context(|| format!("{log_directory:?} is not UTF-8"))?);
+                let prefix = globset::escape(
+                    directory.with_context(|| format!("{log_directory:?} is not UTF-8"))?,
+                );
                 let resolve_glob = |glob: &String| -> String {
-                    let path: std::path::PathBuf = Path::new(&prefix).join(glob).components().collect();
+                    let path: std::path::PathBuf =
+                        Path::new(&prefix).join(glob).components().collect();
                     path.to_string_lossy().into_owned()
                 };
                 SourcePaths::Globs(globs.iter().map(resolve_glob).collect())
             }
         };
-        let SourceTable { service, path_pattern, format, .. } = self.clone();
-        Ok(SourceConfig { paths, service, path_pattern, format })
+        let SourceTable {
+            service,
+            path_pattern,
+            format,
+            ..
+        } = self.clone();
+        Ok(SourceConfig {
+            paths,
+            service,
+            path_pattern,
+            format,
+        })
     }
 }

@@ -44,7 +44,10 @@ impl TryFrom<String> for Name {
     type Error = String;
 
     fn try_from(name: String) -> Result<Name, String> {
-        if name.is_empty() || name.starts_with('.') || name.contains(|c: char| c == '/' || c.is_control()) {
+        if name.is_empty()
+            || name.starts_with('.')
+            || name.contains(|c: char| c == '/' || c.is_control())
+        {
             return Err(format!(
                 "invalid name {name:?}: it must not be empty, start with a dot, or hold a slash or control code"
             ));
@@ -73,14 +76,29 @@ impl TryFrom<String> for Address {
     type Error = String;
 
     fn try_from(text: String) -> Result<Address, String> {
-        let is_host = |host: &str| match host.strip_prefix('[').and_then(|host| host.strip_suffix(']')) {
+        let is_host = |host: &str| match host
+            .strip_prefix('[')
+            .and_then(|host| host.strip_suffix(']'))
+        {
             Some(ipv6) => ipv6.parse::<std::net::Ipv6Addr>().is_ok(),
-            None => !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c)),
+            None => {
+                !host.is_empty()
+                    && host
+                        .chars()
+                        .all(|c| c.is_ascii_alphanumeric() || "-._".contains(c))
+            }
         };
         text.rsplit_once(':')
-            .and_then(|(host, port)| Some(Address { host: host.to_owned(), port: port.parse().ok()? }))
+            .and_then(|(host, port)| {
+                Some(Address {
+                    host: host.to_owned(),
+                    port: port.parse().ok()?,
+                })
+            })
             .filter(|address| address.port != 0 && is_host(&address.host))
-            .ok_or_else(|| format!("invalid address {text:?}: expected host:port, such as \"10.0.0.7:7441\""))
+            .ok_or_else(|| {
+                format!("invalid address {text:?}: expected host:port, such as \"10.0.0.7:7441\"")
+            })
     }
 }
 

@@ -22,10 +22,17 @@ pub fn bind_sockets(
     let mut sockets = BTreeMap::new();
     for node in &deployment.inventory.nodes {
         if let Some(pid) = find_running_agent(&deployment.get_node_directory(&node.name)) {
-            bail!("the agent of node {:?} is still running as process {}", node.name, pid.as_raw_nonzero());
+            bail!(
+                "the agent of node {:?} is still running as process {}",
+                node.name,
+                pid.as_raw_nonzero()
+            );
         }
-        let address =
-            node.address.parse::<std::net::SocketAddr>().ok().filter(|address| address.ip().is_loopback());
+        let address = node
+            .address
+            .parse::<std::net::SocketAddr>()
+            .ok()
+            .filter(|address| address.ip().is_loopback());
         if nodes.contains_key(&node.name)
             && let Some(socket) = address.and_then(|address| TcpListener::bind(address).ok())
         {
@@ -64,8 +71,10 @@ pub fn build_node_settings(
     // Linux often wakes the agents of one query on the same few cores, where they wait for each other.
     let cores = host::list_cores()?;
     let share = cores.len() / node_count;
-    let network_cores: Vec<i64> =
-        cores[node_index * share..][..share].iter().map(|&core| core as i64).collect();
+    let network_cores: Vec<i64> = cores[node_index * share..][..share]
+        .iter()
+        .map(|&core| core as i64)
+        .collect();
     let mut table = toml::toml! {
         [index]
         backfill_per_second = 0
@@ -88,7 +97,9 @@ pub fn build_node_settings(
         merge_tables(&mut table, text.parse()?);
     }
     let address = socket.local_addr()?.to_string();
-    let log_directory = log_directory.to_str().with_context(|| format!("{log_directory:?} is not UTF-8"))?;
+    let log_directory = log_directory
+        .to_str()
+        .with_context(|| format!("{log_directory:?} is not UTF-8"))?;
     let fixed_settings = toml::toml! {
         name = name
         address = (address.as_str())

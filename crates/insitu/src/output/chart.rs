@@ -25,22 +25,41 @@ pub struct Axis {
 impl Axis {
     /// The window's buckets of `step`, or only those from the first to the last of `rows` if the window has more
     /// than `max_bucket_count` and is mostly empty. A window without a lower bound starts at the first row.
-    pub fn new(step: Micros, rows: &[Row], summary: &Summary, max_bucket_count: i64) -> Option<Axis> {
+    pub fn new(
+        step: Micros,
+        rows: &[Row],
+        summary: &Summary,
+        max_bucket_count: i64,
+    ) -> Option<Axis> {
         let times = || rows.iter().filter_map(|row| row.time);
         let (first, last) = (times().min()?, times().max()?);
-        let since =
-            Some(summary.coverage.window.since).filter(|&since| since > 0).unwrap_or(first).min(first);
+        let since = Some(summary.coverage.window.since)
+            .filter(|&since| since > 0)
+            .unwrap_or(first)
+            .min(first);
         let until = summary.coverage.get_end().unwrap_or(last).max(last + 1);
-        let is_sparse = (until - since) / step > max_bucket_count && (until - since) / 10 > last - first;
+        let is_sparse =
+            (until - since) / step > max_bucket_count && (until - since) / 10 > last - first;
         Some(Axis::from_window(
-            if is_sparse { Window { since: first, until: last + 1 } } else { Window { since, until } },
+            if is_sparse {
+                Window {
+                    since: first,
+                    until: last + 1,
+                }
+            } else {
+                Window { since, until }
+            },
             step,
         ))
     }
 
     fn from_window(window: Window, step: Micros) -> Axis {
         let start = window.since - window.since.rem_euclid(step);
-        Axis { start, step, bucket_count: ((window.until - 1 - start) / step + 1) as usize }
+        Axis {
+            start,
+            step,
+            bucket_count: ((window.until - 1 - start) / step + 1) as usize,
+        }
     }
 
     pub fn get_time(self, bucket: usize) -> Micros {
@@ -54,14 +73,22 @@ impl Axis {
         }
         let duration = self.step * (self.bucket_count as Micros - 1);
         let step = (choose_step(duration, MAX_COLUMNS) + self.step - 1) / self.step * self.step;
-        Axis::from_window(Window { since: self.start, until: self.start + duration + 1 }, step)
+        Axis::from_window(
+            Window {
+                since: self.start,
+                until: self.start + duration + 1,
+            },
+            step,
+        )
     }
 
     /// The count of each bucket, and whether it is partial.
     pub fn sum_rows(self, rows: &[Row]) -> Vec<(u64, bool)> {
         let mut buckets = vec![(0, false); self.bucket_count];
         for row in rows {
-            let index = row.time.map(|time| ((time - self.start) / self.step) as usize);
+            let index = row
+                .time
+                .map(|time| ((time - self.start) / self.step) as usize);
             if let Some((count, is_partial)) = index.and_then(|index| buckets.get_mut(index)) {
                 *count = row.count.saturating_add(*count);
                 *is_partial |= row.is_partial;
@@ -71,15 +98,23 @@ impl Axis {
     }
 
     pub fn describe(self, terminal: &Terminal) -> String {
-        let (start, end) =
-            (terminal.format_time(self.start, 0), terminal.format_time(self.get_time(self.bucket_count), 0));
-        format!("{start} to {}, {} per column", shorten_end(&start, &end), format_duration(self.step))
+        let (start, end) = (
+            terminal.format_time(self.start, 0),
+            terminal.format_time(self.get_time(self.bucket_count), 0),
+        );
+        format!(
+            "{start} to {}, {} per column",
+            shorten_end(&start, &end),
+            format_duration(self.step)
+        )
     }
 }
 
 /// `end` without its date if `start` has the same.
 pub fn shorten_end<'a>(start: &str, end: &'a str) -> &'a str {
-    end.split_once(' ').filter(|(date, _)| start.starts_with(date)).map_or(end, |(_, time)| time)
+    end.split_once(' ')
+        .filter(|(date, _)| start.starts_with(date))
+        .map_or(end, |(_, time)| time)
 }
 
 /// The length of a bar in eighths of a character, where `max_count` fills `length` characters. It is 0 only for 0.
@@ -93,40 +128,85 @@ pub fn draw_horizontal_bar(count: u64, max_count: u64) -> String {
 }
 
 /// Line `line_index`, from the bottom, of a bar chart that is `height` lines high.
-pub fn draw_bars(buckets: &[(u64, bool)], max_count: u64, line_index: usize, height: usize) -> String {
+pub fn draw_bars(
+    buckets: &[(u64, bool)],
+    max_count: u64,
+    line_index: usize,
+    height: usize,
+) -> String {
     let draw_bar = |(count, _): &(u64, bool)| {
-        BLOCKS[measure_bar(*count, max_count, height).saturating_sub(8 * line_index).min(8)]
+        BLOCKS[measure_bar(*count, max_count, height)
+            .saturating_sub(8 * line_index)
+            .min(8)]
     };
     buckets.iter().map(draw_bar).collect()
 }
 
 /// A `?` under each partial bucket, and `fill` under the others.
 pub fn draw_partial_marks(buckets: &[(u64, bool)], fill: char) -> String {
-    buckets.iter().map(|(_, is_partial)| if *is_partial { '?' } else { fill }).collect()
+    buckets
+        .iter()
+        .map(|(_, is_partial)| if *is_partial { '?' } else { fill })
+        .collect()
 }
 
 pub fn describe_first_seen(terminal: &Terminal, summary: &Summary) -> Option<String> {
-    summary.first_seen.map(|time| format!("first seen {}", terminal.format_time(time, 3)))
+    summary
+        .first_seen
+        .map(|time| format!("first seen {}", terminal.format_time(time, 3)))
 }
 
 /// The small histogram below the traces.
-pub fn format_histogram(terminal: &Terminal, request: &Request, rows: &[Row], summary: &Summary) -> String {
-    let step =
-        request.operation.get_aggregate().and_then(|spec| spec.step).filter(|_| summary.count.total > 0);
+pub fn format_histogram(
+    terminal: &Terminal,
+    request: &Request,
+    rows: &[Row],
+    summary: &Summary,
+) -> String {
+    let step = request
+        .operation
+        .get_aggregate()
+        .and_then(|spec| spec.step)
+        .filter(|_| summary.count.total > 0);
     let mut lines = Vec::new();
-    let axis = step.and_then(|step| Axis::new(step, rows, summary, 720)).map(Axis::fit_columns);
+    let axis = step
+        .and_then(|step| Axis::new(step, rows, summary, 720))
+        .map(Axis::fit_columns);
     if let Some(axis) = axis.filter(|axis| axis.bucket_count > 1 && summary.count.total > 1) {
         let buckets = axis.sum_rows(rows);
         let max_count = buckets.iter().map(|(count, _)| *count).max().unwrap_or(0);
         let label = format_count(max_count);
         for line_index in (0..HISTOGRAM_HEIGHT).rev() {
             let bars = draw_bars(&buckets, max_count, line_index, HISTOGRAM_HEIGHT);
-            let tick = if line_index + 1 == HISTOGRAM_HEIGHT { label.as_str() } else { "" };
-            lines.push(format!("{tick:>0$} │{1}", label.len(), terminal.paint(ACCENT, bars.trim_end())));
+            let tick = if line_index + 1 == HISTOGRAM_HEIGHT {
+                label.as_str()
+            } else {
+                ""
+            };
+            lines.push(format!(
+                "{tick:>0$} │{1}",
+                label.len(),
+                terminal.paint(ACCENT, bars.trim_end())
+            ));
         }
-        lines.push(format!("{:>1$} └{2}", 0, label.len(), draw_partial_marks(&buckets, '─')));
-        lines.push(format!("{:1$}  {2}", "", label.len(), terminal.paint(DIM, axis.describe(terminal))));
-        lines.extend(buckets.iter().any(|(_, is_partial)| *is_partial).then(|| PARTIAL_LEGEND.to_owned()));
+        lines.push(format!(
+            "{:>1$} └{2}",
+            0,
+            label.len(),
+            draw_partial_marks(&buckets, '─')
+        ));
+        lines.push(format!(
+            "{:1$}  {2}",
+            "",
+            label.len(),
+            terminal.paint(DIM, axis.describe(terminal))
+        ));
+        lines.extend(
+            buckets
+                .iter()
+                .any(|(_, is_partial)| *is_partial)
+                .then(|| PARTIAL_LEGEND.to_owned()),
+        );
     }
     lines.extend(describe_first_seen(terminal, summary));
     lines.into_iter().map(|line| line + "\n").collect()

@@ -41,7 +41,10 @@ pub fn print_error(error: &impl std::fmt::Display) {
 
 /// The exit status after `written`, where `status` is that of the result if it had ended. A reader that has seen
 /// enough, such as `head`, is no failure.
-pub fn finish_output(written: io::Result<()>, status: Option<ExitStatus>) -> anyhow::Result<ExitStatus> {
+pub fn finish_output(
+    written: io::Result<()>,
+    status: Option<ExitStatus>,
+) -> anyhow::Result<ExitStatus> {
     match written {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
             Err(error).context("cannot write the output")

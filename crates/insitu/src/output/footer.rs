@@ -22,14 +22,32 @@ const MAX_NOTICES: usize = 8;
 pub fn build_footer(terminal: &Terminal, request: &Request, summary: &Summary) -> String {
     let reason = escape_text(summary.reason.as_deref().unwrap_or("no reason given"));
     if summary.status == Status::Refused {
-        let retry = summary.retry_after_ms.map(|delay| format!("; retry in {delay} ms")).unwrap_or_default();
-        return format!("{}\n", terminal.paint(ERROR, format_args!("REFUSED: {reason}{retry}")));
+        let retry = summary
+            .retry_after_ms
+            .map(|delay| format!("; retry in {delay} ms"))
+            .unwrap_or_default();
+        return format!(
+            "{}\n",
+            terminal.paint(ERROR, format_args!("REFUSED: {reason}{retry}"))
+        );
     }
     let mut lines = Vec::new();
-    let mut notices = summary.notices.iter().map(|notice| format!("note: {}", escape_text(notice)));
+    let mut notices = summary
+        .notices
+        .iter()
+        .map(|notice| format!("note: {}", escape_text(notice)));
     if summary.count.total == 0 {
-        lines.extend(describe_steps(request, summary).into_iter().map(|line| (PLAIN, line)));
-        lines.extend(notices.by_ref().take(MAX_NOTICES).map(|notice| (WARNING, notice)));
+        lines.extend(
+            describe_steps(request, summary)
+                .into_iter()
+                .map(|line| (PLAIN, line)),
+        );
+        lines.extend(
+            notices
+                .by_ref()
+                .take(MAX_NOTICES)
+                .map(|notice| (WARNING, notice)),
+        );
     }
     lines.push((PLAIN, describe_count(terminal, request, summary)));
     let nodes = describe_coverage(&summary.coverage)
@@ -41,17 +59,32 @@ pub fn build_footer(terminal: &Terminal, request: &Request, summary: &Summary) -
     });
     lines.extend(notices.next().map(|notice| match notices.len() {
         0 => (WARNING, notice),
-        count => (WARNING, format!("{notice} (+{count} more in --output ndjson)")),
+        count => (
+            WARNING,
+            format!("{notice} (+{count} more in --output ndjson)"),
+        ),
     }));
-    lines.into_iter().map(|(style, line)| format!("{}\n", terminal.paint(style, line))).collect()
+    lines
+        .into_iter()
+        .map(|(style, line)| format!("{}\n", terminal.paint(style, line)))
+        .collect()
 }
 
 fn describe_steps(request: &Request, summary: &Summary) -> Vec<String> {
-    let Operation::Traces { pattern, .. } = &request.operation else { return Vec::new() };
-    let steps =
-        parse_pattern(pattern).into_iter().flat_map(|pattern| pattern.steps).zip(&summary.step_counts);
+    let Operation::Traces { pattern, .. } = &request.operation else {
+        return Vec::new();
+    };
+    let steps = parse_pattern(pattern)
+        .into_iter()
+        .flat_map(|pattern| pattern.steps)
+        .zip(&summary.step_counts);
     let lines = steps.enumerate().map(|(index, (step, count))| {
-        format!("step {} {{{}}}: {}", index + 1, escape_text(&step.text), format_quantity(*count, "event"))
+        format!(
+            "step {} {{{}}}: {}",
+            index + 1,
+            escape_text(&step.text),
+            format_quantity(*count, "event")
+        )
     });
     lines.collect()
 }
@@ -62,7 +95,9 @@ fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> 
     let qualifier = if count.exact { "" } else { " found" };
     let matches = match &request.operation {
         Operation::Status | Operation::ListQueries => return format!("answered in {elapsed}"),
-        Operation::Cancel { query_id } => return format!("asked every node to cancel query {query_id:016x}"),
+        Operation::Cancel { query_id } => {
+            return format!("asked every node to cancel query {query_id:016x}");
+        }
         Operation::Context { .. } => format_quantity(summary.returned, "event"),
         Operation::Stats { aggregate, .. } if aggregate.by == GroupBy::FieldName => {
             format!(
@@ -75,7 +110,11 @@ fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> 
         operation => {
             let total = format_quantity(
                 count.total,
-                if matches!(operation, Operation::Search { .. }) { "event" } else { "trace" },
+                if matches!(operation, Operation::Search { .. }) {
+                    "event"
+                } else {
+                    "trace"
+                },
             );
             if request.options.limit == Some(0) {
                 total
@@ -87,16 +126,26 @@ fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> 
     let certainty = match count.possible {
         0 => String::new(),
         possible => {
-            format!(" ({} certain, {} possible)", format_count(count.certain), format_count(possible))
+            format!(
+                " ({} certain, {} possible)",
+                format_count(count.certain),
+                format_count(possible)
+            )
         }
     };
-    format!("{matches}{qualifier}{certainty}, {}, in {elapsed}", describe_window(terminal, &summary.coverage))
+    format!(
+        "{matches}{qualifier}{certainty}, {}, in {elapsed}",
+        describe_window(terminal, &summary.coverage)
+    )
 }
 
 fn describe_window(terminal: &Terminal, coverage: &Coverage) -> String {
     let since = coverage.window.since;
-    let start =
-        if since == Micros::MIN { "the oldest log".to_owned() } else { terminal.format_time(since, 0) };
+    let start = if since == Micros::MIN {
+        "the oldest log".to_owned()
+    } else {
+        terminal.format_time(since, 0)
+    };
     match coverage.get_end() {
         Some(until) => {
             let (start_zone, zone) = (terminal.format_zone(since), terminal.format_zone(until));
@@ -118,33 +167,62 @@ fn describe_window(terminal: &Terminal, coverage: &Coverage) -> String {
 fn list_names(names: impl Iterator<Item = String>, total: usize) -> String {
     let mut names: Vec<String> = names.take(NAMED_NODE_COUNT).collect();
     if total > names.len() {
-        names.push(format!("+{} more", format_count((total - names.len()) as u64)));
+        names.push(format!(
+            "+{} more",
+            format_count((total - names.len()) as u64)
+        ));
     }
     names.join(", ")
 }
 
 fn describe_failure(node: &NodeCoverage) -> String {
-    let gap = node.gaps.iter().find(|gap| gap.reason != GapReason::BeforeOldestLog);
-    let reason = node.reason.or(gap.map(|gap| gap.reason)).unwrap_or(GapReason::Failed);
-    let path = gap.and_then(|gap| gap.path.as_ref()).map(|path| format!(" {}", escape_text(path)));
-    format!("{} ({}{})", escape_text(&node.node), format_variant(reason), path.unwrap_or_default())
+    let gap = node
+        .gaps
+        .iter()
+        .find(|gap| gap.reason != GapReason::BeforeOldestLog);
+    let reason = node
+        .reason
+        .or(gap.map(|gap| gap.reason))
+        .unwrap_or(GapReason::Failed);
+    let path = gap
+        .and_then(|gap| gap.path.as_ref())
+        .map(|path| format!(" {}", escape_text(path)));
+    format!(
+        "{} ({}{})",
+        escape_text(&node.node),
+        format_variant(reason),
+        path.unwrap_or_default()
+    )
 }
 
 fn describe_coverage(coverage: &Coverage) -> String {
-    let select_nodes = |status| coverage.nodes.iter().filter(move |node| node.status == status);
+    let select_nodes = |status| {
+        coverage
+            .nodes
+            .iter()
+            .filter(move |node| node.status == status)
+    };
     let count_nodes = |status| select_nodes(status).count();
     let searched_count = coverage.nodes.len() - count_nodes(NodeStatus::Excluded);
     let complete_count = count_nodes(NodeStatus::Complete);
-    let mut text =
-        format!("{}/{} nodes", format_count(complete_count as u64), format_count(searched_count as u64));
-    for status in
-        [NodeStatus::Missing, NodeStatus::Partial].into_iter().filter(|status| count_nodes(*status) > 0)
+    let mut text = format!(
+        "{}/{} nodes",
+        format_count(complete_count as u64),
+        format_count(searched_count as u64)
+    );
+    for status in [NodeStatus::Missing, NodeStatus::Partial]
+        .into_iter()
+        .filter(|status| count_nodes(*status) > 0)
     {
-        let names = list_names(select_nodes(status).map(describe_failure), count_nodes(status));
+        let names = list_names(
+            select_nodes(status).map(describe_failure),
+            count_nodes(status),
+        );
         text += &format!("; {} {names}", format_variant(status));
     }
     // A node that was retired before the window is no longer part of the cluster.
-    let excluded = select_nodes(NodeStatus::Excluded).filter(|node| node.reason != Some(GapReason::Retired));
+    let excluded =
+        select_nodes(NodeStatus::Excluded).filter(|node| node.reason != Some(GapReason::Retired));
     if let excluded_count @ 1.. = excluded.count() {
         text += &format!("; {} excluded", format_count(excluded_count as u64));
     }
@@ -158,13 +236,20 @@ fn describe_retention(terminal: &Terminal, coverage: &Coverage) -> Option<String
     let threshold = since + (end.saturating_sub(since) / 100).clamp(0, MINUTE);
     let mut starts = Vec::new();
     for node in &coverage.nodes {
-        let gaps = node.gaps.iter().filter(|gap| gap.reason == GapReason::BeforeOldestLog);
+        let gaps = node
+            .gaps
+            .iter()
+            .filter(|gap| gap.reason == GapReason::BeforeOldestLog);
         starts.extend(
-            gaps.map(|gap| (gap.window.until.min(end), &node.node)).filter(|(start, _)| *start > threshold),
+            gaps.map(|gap| (gap.window.until.min(end), &node.node))
+                .filter(|(start, _)| *start > threshold),
         );
     }
     let (earliest, latest) = (starts.iter().min()?.0, starts.iter().max()?.0);
-    let (first, last) = (terminal.format_time(earliest, 0), terminal.format_time(latest, 0));
+    let (first, last) = (
+        terminal.format_time(earliest, 0),
+        terminal.format_time(latest, 0),
+    );
     if since == Micros::MIN {
         return Some(format!("; logs reach back to {first}"));
     }
@@ -181,8 +266,16 @@ fn describe_retention(terminal: &Terminal, coverage: &Coverage) -> Option<String
 }
 
 fn list_awaited_nodes(progress: &Progress) -> String {
-    let names = progress.waiting_for.iter().map(|node| escape_text(node).into_owned());
-    list_names(names, progress.node_count.saturating_sub(progress.finished_node_count) as usize)
+    let names = progress
+        .waiting_for
+        .iter()
+        .map(|node| escape_text(node).into_owned());
+    list_names(
+        names,
+        progress
+            .node_count
+            .saturating_sub(progress.finished_node_count) as usize,
+    )
 }
 
 /// Fits one line of the terminal, so that it can be erased.
@@ -192,24 +285,40 @@ pub fn describe_progress(terminal: &Terminal, request: &Request, progress: &Prog
     } else {
         format_variant(progress.round)
     };
-    let (finished, total) =
-        (format_count(progress.finished_node_count.into()), format_count(progress.node_count.into()));
+    let (finished, total) = (
+        format_count(progress.finished_node_count.into()),
+        format_count(progress.node_count.into()),
+    );
     let mut text = format!("{activity}: {finished}/{total} nodes done");
     if !progress.waiting_for.is_empty() {
         text += &format!("; waiting for {}", list_awaited_nodes(progress));
     }
     terminal
-        .paint(DIM, truncate_text(&text, terminal.width.unwrap_or(usize::MAX).saturating_sub(1)))
+        .paint(
+            DIM,
+            truncate_text(
+                &text,
+                terminal.width.unwrap_or(usize::MAX).saturating_sub(1),
+            ),
+        )
         .to_string()
 }
 
 /// Reports a change in the nodes that `--follow` cannot reach.
 pub fn describe_outage(terminal: &Terminal, progress: &Progress) -> String {
     if progress.waiting_for.is_empty() {
-        return terminal.paint(DIM, "complete again: every node answers").to_string();
+        return terminal
+            .paint(DIM, "complete again: every node answers")
+            .to_string();
     }
     terminal
-        .paint(ERROR, format!("PARTIAL: lines are delayed from {}", list_awaited_nodes(progress)))
+        .paint(
+            ERROR,
+            format!(
+                "PARTIAL: lines are delayed from {}",
+                list_awaited_nodes(progress)
+            ),
+        )
         .to_string()
 }
 

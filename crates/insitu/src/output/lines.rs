@@ -1,7 +1,9 @@
 //! Search results as text.
 
 use super::folding::extract_template;
-use super::style::{ACCENT, BOLD, DIM, HIGHLIGHT, PLAIN, Terminal, WARNING, escape_lines, escape_text};
+use super::style::{
+    ACCENT, BOLD, DIM, HIGHLIGHT, PLAIN, Terminal, WARNING, escape_lines, escape_text,
+};
 use anstyle::Style;
 use insitu_query::display::EventParser;
 use insitu_query::filter::{RequiredWord, Test};
@@ -28,9 +30,18 @@ pub struct LineWriter {
 
 /// The node, preceded by the service unless the node is named after it.
 pub fn format_source(line: &Line) -> String {
-    let (service, node) = (escape_text(line.content.get_service()), escape_text(&line.key.node));
-    let is_replica = node.strip_prefix(&*service).is_some_and(|suffix| !suffix.contains(char::is_alphabetic));
-    if is_replica { node.into_owned() } else { [&*service, "@", &*node].concat() }
+    let (service, node) = (
+        escape_text(line.content.get_service()),
+        escape_text(&line.key.node),
+    );
+    let is_replica = node
+        .strip_prefix(&*service)
+        .is_some_and(|suffix| !suffix.contains(char::is_alphabetic));
+    if is_replica {
+        node.into_owned()
+    } else {
+        [&*service, "@", &*node].concat()
+    }
 }
 
 impl LineWriter {
@@ -39,18 +50,31 @@ impl LineWriter {
         if let Operation::Search { filter, .. } = &request.operation
             && let Ok(filter) = parse_filter(filter)
         {
-            let tests = filter.get_predicates().into_iter().map(|predicate| &predicate.test);
+            let tests = filter
+                .get_predicates()
+                .into_iter()
+                .map(|predicate| &predicate.test);
             searched_words.extend(
-                tests.filter(|test| matches!(test, Test::Phrase(_))).flat_map(Test::get_required_words),
+                tests
+                    .filter(|test| matches!(test, Test::Phrase(_)))
+                    .flat_map(Test::get_required_words),
             );
         }
-        LineWriter { searched_words, parser: EventParser::default(), source_width: 0 }
+        LineWriter {
+            searched_words,
+            parser: EventParser::default(),
+            source_width: 0,
+        }
     }
 
     /// Widens the source column in advance, so that the first batch of `records` is aligned.
     pub fn fit_sources(&mut self, records: &[Record]) {
         let measure_source = |record: &Record| {
-            if let Record::Line(line) = record { format_source(line).chars().count() } else { 0 }
+            if let Record::Line(line) = record {
+                format_source(line).chars().count()
+            } else {
+                0
+            }
         };
         if self.source_width == 0 {
             self.source_width = records.iter().map(measure_source).max().unwrap_or(0);
@@ -71,10 +95,17 @@ impl LineWriter {
             for range in find_words(text.as_bytes()) {
                 let word = &text[range.clone()];
                 if with_folded_case(word.as_bytes(), |word| {
-                    self.searched_words.iter().any(|searched| searched.matches(word))
+                    self.searched_words
+                        .iter()
+                        .any(|searched| searched.matches(word))
                 }) {
                     let before = &text[written_length..range.start];
-                    write!(output, "{}{}", terminal.paint(style, before), terminal.paint(HIGHLIGHT, word))?;
+                    write!(
+                        output,
+                        "{}{}",
+                        terminal.paint(style, before),
+                        terminal.paint(HIGHLIGHT, word)
+                    )?;
                     written_length = range.end;
                 }
             }
@@ -91,7 +122,10 @@ impl LineWriter {
     ) -> io::Result<()> {
         let text = self.parser.parse_line(line);
         let source = format_source(line);
-        self.source_width = self.source_width.max(source.chars().count()).min(MAX_SOURCE_WIDTH);
+        self.source_width = self
+            .source_width
+            .max(source.chars().count())
+            .min(MAX_SOURCE_WIDTH);
         let mut lines = text.message.lines();
         let first_line = lines.next().unwrap_or_default();
         write!(
@@ -105,13 +139,25 @@ impl LineWriter {
         let message_style = if marker.starts_with('>') { BOLD } else { PLAIN };
         let fields = escape_text(&text.fields);
         let header = escape_text(&text.header);
-        let parts = [(DIM, &*header), (message_style, first_line), (DIM, &*fields)];
+        let parts = [
+            (DIM, &*header),
+            (message_style, first_line),
+            (DIM, &*fields),
+        ];
         for (style, part) in parts.into_iter().filter(|(_, part)| !part.is_empty()) {
             output.write_all(b" ")?;
             self.write_text(output, terminal, style, part)?;
         }
-        if let Some(id) = line.content.get_trace_id().filter(|id| !first_line.contains(*id)) {
-            write!(output, " {}", terminal.paint(DIM, format_args!("trace_id={}", escape_text(id))))?;
+        if let Some(id) = line
+            .content
+            .get_trace_id()
+            .filter(|id| !first_line.contains(*id))
+        {
+            write!(
+                output,
+                " {}",
+                terminal.paint(DIM, format_args!("trace_id={}", escape_text(id)))
+            )?;
         }
         for continuation in lines {
             output.write_all(b"\n    ")?;
@@ -131,7 +177,9 @@ impl LineWriter {
             (&left.key.node, left.key.id).cmp(&(&right.key.node, right.key.id))
         });
         let mut blocks: Vec<&[Line]> = lines.chunk_by(is_adjacent).collect();
-        blocks.sort_by_cached_key(|block| std::cmp::Reverse(block.iter().map(|line| &line.key).max()));
+        blocks.sort_by_cached_key(|block| {
+            std::cmp::Reverse(block.iter().map(|line| &line.key).max())
+        });
         for block in blocks {
             let heading = format!(
                 "-- {} {}",
@@ -140,7 +188,12 @@ impl LineWriter {
             );
             writeln!(output, "{}", terminal.paint(ACCENT, heading))?;
             for line in block {
-                self.write_line(output, terminal, line, if line.is_context { "  " } else { "> " })?;
+                self.write_line(
+                    output,
+                    terminal,
+                    line,
+                    if line.is_context { "  " } else { "> " },
+                )?;
             }
         }
         Ok(())
@@ -155,11 +208,18 @@ impl LineWriter {
         lines: &[Line],
         is_folded: bool,
     ) -> io::Result<()> {
-        let texts: Vec<_> = lines.iter().map(|line| self.parser.parse_line(line)).collect();
+        let texts: Vec<_> = lines
+            .iter()
+            .map(|line| self.parser.parse_line(line))
+            .collect();
         let mut indexes = foldhash::HashMap::default();
         let mut rows: Vec<(&Line, u64)> = Vec::new();
         for (line, text) in lines.iter().zip(&texts).rev() {
-            let kind = (line.content.get_service(), line.level, extract_template(&text.message));
+            let kind = (
+                line.content.get_service(),
+                line.level,
+                extract_template(&text.message),
+            );
             let index = *indexes.entry(kind).or_insert(rows.len());
             match rows.get_mut(index).filter(|_| is_folded) {
                 Some((_, count)) => *count += 1,
@@ -167,17 +227,34 @@ impl LineWriter {
             }
         }
         if !rows.is_empty() {
-            writeln!(output, "{}", terminal.paint(BOLD, "nearby events without a trace ID"))?;
+            writeln!(
+                output,
+                "{}",
+                terminal.paint(BOLD, "nearby events without a trace ID")
+            )?;
         }
         rows.into_iter().try_for_each(|(line, count)| {
-            let repeats = if count > 1 { format!("×{count}") } else { String::new() };
-            self.write_line(output, terminal, line, &format!("{:>5} ", terminal.paint(WARNING, repeats)))
+            let repeats = if count > 1 {
+                format!("×{count}")
+            } else {
+                String::new()
+            };
+            self.write_line(
+                output,
+                terminal,
+                line,
+                &format!("{:>5} ", terminal.paint(WARNING, repeats)),
+            )
         })
     }
 }
 
 fn is_adjacent(previous: &Line, next: &Line) -> bool {
-    let previous_end = previous.key.id.offset.saturating_add(previous.content.get_text().len() as u64);
+    let previous_end = previous
+        .key
+        .id
+        .offset
+        .saturating_add(previous.content.get_text().len() as u64);
     (&previous.key.node, previous.key.id.generation) == (&next.key.node, next.key.id.generation)
         && next.key.id.offset.saturating_sub(previous_end) <= MAX_BLOCK_GAP_BYTES
 }

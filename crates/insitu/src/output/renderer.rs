@@ -67,8 +67,12 @@ impl Renderer {
 
     /// Starts the next chunk with the query, for a saved result.
     pub fn add_query_heading(&mut self) {
-        if let Some(query) = footer::describe_query(&self.request).filter(|_| self.format == Format::Text) {
-            self.chunk.stdout.extend(format!("{}\n\n", self.terminal.paint(BOLD, query)).bytes());
+        if let Some(query) =
+            footer::describe_query(&self.request).filter(|_| self.format == Format::Text)
+        {
+            self.chunk
+                .stdout
+                .extend(format!("{}\n\n", self.terminal.paint(BOLD, query)).bytes());
         }
     }
 
@@ -94,19 +98,32 @@ impl Renderer {
                 }
                 Record::Line(line) => self.render_line(line)?,
                 Record::Trace(trace) if self.format == Format::Raw => {
-                    trace.events.into_iter().try_for_each(|line| self.render_line(line))?;
+                    trace
+                        .events
+                        .into_iter()
+                        .try_for_each(|line| self.render_line(line))?;
                 }
                 Record::Trace(trace) => {
                     let (output, parser) = (&mut self.chunk.stdout, &mut self.line_writer.parser);
-                    timeline::write_timeline(output, &self.terminal, parser, &trace, self.max_timeline_rows)?;
-                    self.max_timeline_rows = self.max_timeline_rows.and(Some(folding::MAX_LISTED_ROWS));
+                    timeline::write_timeline(
+                        output,
+                        &self.terminal,
+                        parser,
+                        &trace,
+                        self.max_timeline_rows,
+                    )?;
+                    self.max_timeline_rows =
+                        self.max_timeline_rows.and(Some(folding::MAX_LISTED_ROWS));
                 }
                 Record::Row(row) => self.rows.push(row),
                 Record::Node(node) => self.nodes.push(node),
                 Record::Query(query) => self.queries.push(query),
             }
         }
-        let next = Chunk { stdout: Vec::with_capacity(self.chunk.stdout.len()), ..Chunk::default() };
+        let next = Chunk {
+            stdout: Vec::with_capacity(self.chunk.stdout.len()),
+            ..Chunk::default()
+        };
         Ok(std::mem::replace(&mut self.chunk, next))
     }
 
@@ -116,23 +133,36 @@ impl Renderer {
             (Format::Raw, _) if self.terminal.width.is_some() => {
                 writeln!(output, "{}", escape_lines(line.content.get_text()))
             }
-            (Format::Raw, _) => {
-                output.write_all(line.content.get_text()).and_then(|()| output.write_all(b"\n"))
-            }
+            (Format::Raw, _) => output
+                .write_all(line.content.get_text())
+                .and_then(|()| output.write_all(b"\n")),
             (_, Operation::Search { context: 0, .. }) => {
-                self.line_writer.write_line(output, &self.terminal, &line, "")
+                self.line_writer
+                    .write_line(output, &self.terminal, &line, "")
             }
             _ => {
                 self.context_lines.push(line);
-                if self.context_lines.len() < MAX_CONTEXT_LINES { Ok(()) } else { self.render_context() }
+                if self.context_lines.len() < MAX_CONTEXT_LINES {
+                    Ok(())
+                } else {
+                    self.render_context()
+                }
             }
         }
     }
 
     fn render_context(&mut self) -> io::Result<()> {
-        let (output, lines) = (&mut self.chunk.stdout, std::mem::take(&mut self.context_lines));
+        let (output, lines) = (
+            &mut self.chunk.stdout,
+            std::mem::take(&mut self.context_lines),
+        );
         if matches!(self.request.operation, Operation::Trace { .. }) {
-            self.line_writer.write_nearby(output, &self.terminal, &lines, self.max_timeline_rows.is_some())
+            self.line_writer.write_nearby(
+                output,
+                &self.terminal,
+                &lines,
+                self.max_timeline_rows.is_some(),
+            )
         } else {
             self.line_writer.write_blocks(output, &self.terminal, lines)
         }
@@ -142,7 +172,9 @@ impl Renderer {
         self.status = Some(summary.status);
         let footer = footer::build_footer(&self.error_terminal, &self.request, &summary);
         if self.format == Format::Ndjson {
-            self.chunk.stderr.extend((summary.status != Status::Complete).then_some(footer));
+            self.chunk
+                .stderr
+                .extend((summary.status != Status::Complete).then_some(footer));
             return ndjson::write_record(
                 Record::Summary(summary),
                 &self.request,
@@ -153,7 +185,11 @@ impl Renderer {
         self.render_context()?;
         let tables = self.format_tables(&summary);
         self.chunk.stdout.extend(tables.bytes());
-        let plan = summary.plan.as_ref().map(reports::format_plan).unwrap_or_default();
+        let plan = summary
+            .plan
+            .as_ref()
+            .map(reports::format_plan)
+            .unwrap_or_default();
         if self.format == Format::Text {
             self.chunk.stdout.extend(plan.bytes());
         } else {
@@ -176,7 +212,9 @@ impl Renderer {
             (Operation::Stats { .. }, _) if is_count_only => format!("{}\n", summary.count.total),
             (_, Some(_)) if self.format == Format::Raw => rows::format_tsv(&self.rows),
             (_, Some(_)) => rows::format_rows(terminal, request, &self.rows, summary),
-            _ if is_count_only && self.format == Format::Text => format!("{}\n", summary.count.total),
+            _ if is_count_only && self.format == Format::Text => {
+                format!("{}\n", summary.count.total)
+            }
             _ => String::new(),
         }
     }
@@ -187,7 +225,8 @@ impl Renderer {
             self.missing_nodes.clone_from(&progress.waiting_for);
             self.chunk.stderr += &(footer::describe_outage(terminal, progress) + "\n");
         } else if !self.is_following && terminal.width.is_some() {
-            self.chunk.progress = Some(footer::describe_progress(terminal, &self.request, progress));
+            self.chunk.progress =
+                Some(footer::describe_progress(terminal, &self.request, progress));
         }
     }
 }

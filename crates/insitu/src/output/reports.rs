@@ -1,7 +1,8 @@
 //! The tables of `status`, `queries` and `--explain`.
 
 use super::style::{
-    ERROR, Terminal, escape_lines, escape_text, format_bytes, format_count, format_elapsed, format_variant,
+    ERROR, Terminal, escape_lines, escape_text, format_bytes, format_count, format_elapsed,
+    format_variant,
 };
 use super::table::Align::{Left, Right};
 use super::table::Table;
@@ -34,8 +35,11 @@ pub fn format_nodes(terminal: &Terminal, nodes: &[NodeReport]) -> String {
     ]);
     let format_time =
         |time: Option<Micros>| time.map_or("-".to_owned(), |time| terminal.format_time(time, 0));
-    let newest_serial =
-        nodes.iter().flat_map(|node| &node.health).map(|health| health.inventory_serial).max();
+    let newest_serial = nodes
+        .iter()
+        .flat_map(|node| &node.health)
+        .map(|health| health.inventory_serial)
+        .max();
     let mut notices = String::new();
     for NodeReport { node, health } in nodes {
         let node = escape_text(node).into_owned();
@@ -62,17 +66,22 @@ pub fn format_nodes(terminal: &Terminal, nodes: &[NodeReport]) -> String {
             format_bytes(health.store.index_lag_bytes),
             format_time(health.store.oldest_time),
             format_time(health.store.newest_time),
-            health
-                .clock_offset
-                .map_or("-".to_owned(), |offset| format!("{:+.1} ms", (offset / 100) as f64 / 10.0)),
+            health.clock_offset.map_or("-".to_owned(), |offset| {
+                format!("{:+.1} ms", (offset / 100) as f64 / 10.0)
+            }),
         ]);
     }
     table.format(terminal) + &notices
 }
 
 pub fn format_queries(terminal: &Terminal, queries: &[RunningQuery]) -> String {
-    let mut table =
-        Table::new([("id", Left), ("user", Left), ("coordinator", Left), ("started", Left), ("query", Left)]);
+    let mut table = Table::new([
+        ("id", Left),
+        ("user", Left),
+        ("coordinator", Left),
+        ("started", Left),
+        ("query", Left),
+    ]);
     for query in queries {
         table.add_row([
             format!("{:016x}", query.query_id),
@@ -86,8 +95,19 @@ pub fn format_queries(terminal: &Terminal, queries: &[RunningQuery]) -> String {
 }
 
 pub fn format_plan(plan: &Plan) -> String {
-    let columns = ["time", "network", "into coordinator", "into busiest node", "logs read", "index read"];
-    let mut table = Table::new([("round", Left)].into_iter().chain(columns.map(|name| (name, Right))));
+    let columns = [
+        "time",
+        "network",
+        "into coordinator",
+        "into busiest node",
+        "logs read",
+        "index read",
+    ];
+    let mut table = Table::new(
+        [("round", Left)]
+            .into_iter()
+            .chain(columns.map(|name| (name, Right))),
+    );
     for round in &plan.rounds {
         let stats = &round.stats;
         let mut cells = vec![
@@ -104,6 +124,14 @@ pub fn format_plan(plan: &Plan) -> String {
         cells.extend(byte_counts.map(format_bytes));
         table.add_row(cells);
     }
-    let plain = Terminal { has_color: false, width: None, zone: TimeZone::UTC };
-    format!("plan: {}\n{}", escape_lines(plan.description.as_bytes()), table.format(&plain))
+    let plain = Terminal {
+        has_color: false,
+        width: None,
+        zone: TimeZone::UTC,
+    };
+    format!(
+        "plan: {}\n{}",
+        escape_lines(plan.description.as_bytes()),
+        table.format(&plain)
+    )
 }

@@ -17,19 +17,38 @@ const MAX_FILLED_ROWS: usize = 2_000;
 const VALUE_COLUMNS: [&str; 7] = ["min", "p50", "p90", "p95", "p99", "max", "sum"];
 
 fn list_values(value: &ValueSummary) -> [f64; VALUE_COLUMNS.len()] {
-    [value.min, value.p50, value.p90, value.p95, value.p99, value.max, value.sum]
+    [
+        value.min, value.p50, value.p90, value.p95, value.p99, value.max, value.sum,
+    ]
 }
 
 fn format_group(row: &Row) -> Vec<String> {
-    let format_value = |value: &str| truncate_text(&escape_text(value), MAX_VALUE_WIDTH).into_owned();
-    row.group.iter().map(|value| value.as_deref().map_or("(absent)".to_owned(), format_value)).collect()
+    let format_value =
+        |value: &str| truncate_text(&escape_text(value), MAX_VALUE_WIDTH).into_owned();
+    row.group
+        .iter()
+        .map(|value| value.as_deref().map_or("(absent)".to_owned(), format_value))
+        .collect()
 }
 
-pub fn format_rows(terminal: &Terminal, request: &Request, rows: &[Row], summary: &Summary) -> String {
-    let Some(spec) = request.operation.get_aggregate() else { return String::new() };
-    let names: Vec<String> =
-        request.operation.get_group_names().iter().map(|name| escape_text(name).into()).collect();
-    let axis = spec.step.and_then(|step| Axis::new(step, rows, summary, 200));
+pub fn format_rows(
+    terminal: &Terminal,
+    request: &Request,
+    rows: &[Row],
+    summary: &Summary,
+) -> String {
+    let Some(spec) = request.operation.get_aggregate() else {
+        return String::new();
+    };
+    let names: Vec<String> = request
+        .operation
+        .get_group_names()
+        .iter()
+        .map(|name| escape_text(name).into())
+        .collect();
+    let axis = spec
+        .step
+        .and_then(|step| Axis::new(step, rows, summary, 200));
     let mut text = match axis {
         Some(axis) if !names.is_empty() && spec.value.is_none() => {
             format_sparklines(terminal, &names, rows, axis)
@@ -38,18 +57,36 @@ pub fn format_rows(terminal: &Terminal, request: &Request, rows: &[Row], summary
             format_table(terminal, &names, &fill_buckets(rows, axis), spec.step, None)
         }
         _ => {
-            let has_shares = spec.step.is_none() && spec.value.is_none() && spec.by != GroupBy::Nothing;
-            format_table(terminal, &names, rows, spec.step, has_shares.then_some(summary.count.total))
+            let has_shares =
+                spec.step.is_none() && spec.value.is_none() && spec.by != GroupBy::Nothing;
+            format_table(
+                terminal,
+                &names,
+                rows,
+                spec.step,
+                has_shares.then_some(summary.count.total),
+            )
         }
     };
-    let legend = rows.iter().any(|row| row.is_partial).then(|| PARTIAL_LEGEND.to_owned());
+    let legend = rows
+        .iter()
+        .any(|row| row.is_partial)
+        .then(|| PARTIAL_LEGEND.to_owned());
     let has_values = rows.iter().any(|row| row.value.is_some());
-    let missing_value = spec.value.as_ref().filter(|_| summary.count.total > 0 && !has_values);
-    let warning =
-        missing_value.map(|name| format!("no matching event has a number in `{}`", escape_text(name)));
+    let missing_value = spec
+        .value
+        .as_ref()
+        .filter(|_| summary.count.total > 0 && !has_values);
+    let warning = missing_value
+        .map(|name| format!("no matching event has a number in `{}`", escape_text(name)));
     let is_pattern = matches!(request.operation, Operation::Traces { .. });
     let first_seen = describe_first_seen(terminal, summary).filter(|_| is_pattern);
-    text.extend([legend, warning, first_seen].into_iter().flatten().map(|line| line + "\n"));
+    text.extend(
+        [legend, warning, first_seen]
+            .into_iter()
+            .flatten()
+            .map(|line| line + "\n"),
+    );
     text
 }
 
@@ -57,8 +94,16 @@ fn fill_buckets(rows: &[Row], axis: Axis) -> Vec<Row> {
     let mut rows = rows.iter().peekable();
     let find_row = |bucket| {
         let time = Some(axis.get_time(bucket));
-        let empty = Row { time, group: Vec::new(), count: 0, value: None, is_partial: false };
-        rows.next_if(|row| row.time == time).cloned().unwrap_or(empty)
+        let empty = Row {
+            time,
+            group: Vec::new(),
+            count: 0,
+            value: None,
+            is_partial: false,
+        };
+        rows.next_if(|row| row.time == time)
+            .cloned()
+            .unwrap_or(empty)
     };
     (0..axis.bucket_count).map(find_row).collect()
 }
@@ -72,23 +117,44 @@ fn format_table(
     total: Option<u64>,
 ) -> String {
     let has_values = rows.iter().any(|row| row.value.is_some());
-    let mut columns: Vec<_> = names.iter().map(|name| (name.as_str(), Align::Left)).collect();
+    let mut columns: Vec<_> = names
+        .iter()
+        .map(|name| (name.as_str(), Align::Left))
+        .collect();
     columns.extend(step.map(|_| ("time", Align::Left)));
     columns.push(("count", Align::Right));
     columns.extend(total.map(|_| ("share", Align::Right)));
     let count_values = |row: &Row| row.value.as_ref().map_or(0, |value| value.count);
     let has_value_counts = has_values && rows.iter().any(|row| count_values(row) != row.count);
     columns.extend(has_value_counts.then_some(("with value", Align::Right)));
-    columns.extend(VALUE_COLUMNS.iter().filter(|_| has_values).map(|name| (*name, Align::Right)));
+    columns.extend(
+        VALUE_COLUMNS
+            .iter()
+            .filter(|_| has_values)
+            .map(|name| (*name, Align::Right)),
+    );
     columns.push(("", Align::Left));
     let mut table = Table::new(columns);
     let max_count = rows.iter().map(|row| row.count).max().unwrap_or(0).max(1);
-    let decimal_count = if step.is_some_and(|step| step % SECOND != 0) { 3 } else { 0 };
+    let decimal_count = if step.is_some_and(|step| step % SECOND != 0) {
+        3
+    } else {
+        0
+    };
     for row in rows {
         let mut cells = format_group(row);
-        cells.extend(row.time.map(|time| terminal.format_time(time, decimal_count)));
-        cells.push(format!("{}{}", if row.is_partial { "? " } else { "" }, format_count(row.count)));
-        cells.extend(total.map(|total| format!("{:.1}%", 100.0 * row.count as f64 / total.max(1) as f64)));
+        cells.extend(
+            row.time
+                .map(|time| terminal.format_time(time, decimal_count)),
+        );
+        cells.push(format!(
+            "{}{}",
+            if row.is_partial { "? " } else { "" },
+            format_count(row.count)
+        ));
+        cells.extend(
+            total.map(|total| format!("{:.1}%", 100.0 * row.count as f64 / total.max(1) as f64)),
+        );
         cells.extend(has_value_counts.then(|| format_count(count_values(row))));
         if has_values {
             cells.extend(row.value.iter().flat_map(list_values).map(format_number));
@@ -104,8 +170,17 @@ fn format_table(
 fn format_sparklines(terminal: &Terminal, names: &[String], rows: &[Row], axis: Axis) -> String {
     let axis = axis.fit_columns();
     let heading = axis.describe(terminal);
-    let columns = [("count", Align::Right), ("peak", Align::Right), (heading.as_str(), Align::Left)];
-    let mut table = Table::new(names.iter().map(|name| (name.as_str(), Align::Left)).chain(columns));
+    let columns = [
+        ("count", Align::Right),
+        ("peak", Align::Right),
+        (heading.as_str(), Align::Left),
+    ];
+    let mut table = Table::new(
+        names
+            .iter()
+            .map(|name| (name.as_str(), Align::Left))
+            .chain(columns),
+    );
     for group in rows.chunk_by(|left, right| left.group == right.group) {
         let buckets = axis.sum_rows(group);
         let counts = || buckets.iter().map(|(count, _)| *count);
@@ -120,7 +195,10 @@ fn format_sparklines(terminal: &Terminal, names: &[String], rows: &[Row], axis: 
     }
     if rows.iter().any(|row| row.is_partial) {
         let mut cells = vec![String::new(); names.len() + 2];
-        cells.push(format!(" {}", draw_partial_marks(&axis.sum_rows(rows), ' ')));
+        cells.push(format!(
+            " {}",
+            draw_partial_marks(&axis.sum_rows(rows), ' ')
+        ));
         table.add_row(cells);
     }
     table.format(terminal)
@@ -129,11 +207,19 @@ fn format_sparklines(terminal: &Terminal, names: &[String], rows: &[Row], axis: 
 /// Tab-separated values without a header: the group, the time, the count, and the statistics of a value.
 pub fn format_tsv(rows: &[Row]) -> String {
     let format_row = |row: &Row| {
-        let mut cells: Vec<String> =
-            row.group.iter().map(|value| escape_text(value.as_deref().unwrap_or("")).into()).collect();
+        let mut cells: Vec<String> = row
+            .group
+            .iter()
+            .map(|value| escape_text(value.as_deref().unwrap_or("")).into())
+            .collect();
         cells.extend(row.time.map(|time| format_utc(time).to_string()));
         cells.push(row.count.to_string());
-        cells.extend(row.value.iter().flat_map(list_values).map(|value| value.to_string()));
+        cells.extend(
+            row.value
+                .iter()
+                .flat_map(list_values)
+                .map(|value| value.to_string()),
+        );
         cells.join("\t") + "\n"
     };
     rows.iter().map(format_row).collect()

@@ -29,9 +29,14 @@ pub struct Terminal {
 }
 
 impl Terminal {
-    pub fn detect(stream: impl IsTerminal + AsFd, color: clap::ColorChoice, zone: TimeZone) -> Terminal {
-        let get_width =
-            || terminal_size::terminal_size_of(&stream).map_or(DEFAULT_WIDTH, |size| size.0.0.into());
+    pub fn detect(
+        stream: impl IsTerminal + AsFd,
+        color: clap::ColorChoice,
+        zone: TimeZone,
+    ) -> Terminal {
+        let get_width = || {
+            terminal_size::terminal_size_of(&stream).map_or(DEFAULT_WIDTH, |size| size.0.0.into())
+        };
         let width = stream.is_terminal().then(get_width);
         let has_color = match color {
             clap::ColorChoice::Auto => {
@@ -39,7 +44,11 @@ impl Terminal {
             }
             choice => choice == clap::ColorChoice::Always,
         };
-        Terminal { has_color, width, zone }
+        Terminal {
+            has_color,
+            width,
+            zone,
+        }
     }
 
     /// `text` in `style`. A width in the format string applies to `text`.
@@ -70,12 +79,19 @@ impl Terminal {
 
     /// `2027-01-07 10:00:00`, with `decimal_count` decimals, in the client's zone.
     pub fn format_time(&self, time: Micros, decimal_count: usize) -> String {
-        format!("{:.decimal_count$}", self.zone.to_datetime(to_timestamp(time))).replacen('T', " ", 1)
+        format!(
+            "{:.decimal_count$}",
+            self.zone.to_datetime(to_timestamp(time))
+        )
+        .replacen('T', " ", 1)
     }
 
     /// The zone's abbreviation at `time`.
     pub fn format_zone(&self, time: Micros) -> String {
-        self.zone.to_offset_info(to_timestamp(time)).abbreviation().to_owned()
+        self.zone
+            .to_offset_info(to_timestamp(time))
+            .abbreviation()
+            .to_owned()
     }
 }
 
@@ -85,7 +101,9 @@ fn is_unsafe(character: char) -> bool {
 }
 
 fn escape_except<'a>(bytes: &'a [u8], kept: &str) -> Cow<'a, str> {
-    let is_printable_ascii = bytes.iter().fold(true, |all, byte| all & matches!(byte, b' '..=b'~'));
+    let is_printable_ascii = bytes
+        .iter()
+        .fold(true, |all, byte| all & matches!(byte, b' '..=b'~'));
     if is_printable_ascii && let Ok(text) = str::from_utf8(bytes) {
         return Cow::Borrowed(text);
     }
@@ -118,7 +136,12 @@ pub fn truncate_text(text: &str, width: usize) -> Cow<'_, str> {
     if text.chars().nth(width).is_none() {
         return Cow::Borrowed(text);
     }
-    Cow::Owned(text.chars().take(width.saturating_sub(1)).chain((width > 0).then_some('…')).collect())
+    Cow::Owned(
+        text.chars()
+            .take(width.saturating_sub(1))
+            .chain((width > 0).then_some('…'))
+            .collect(),
+    )
 }
 
 /// `7,112`.
@@ -132,7 +155,11 @@ pub fn format_count(count: u64) -> String {
 /// `1 node` or `2,000 nodes`.
 pub fn format_quantity(count: impl TryInto<u64>, noun: &str) -> String {
     let count = count.try_into().unwrap_or(u64::MAX);
-    format!("{} {noun}{}", format_count(count), if count == 1 { "" } else { "s" })
+    format!(
+        "{} {noun}{}",
+        format_count(count),
+        if count == 1 { "" } else { "s" }
+    )
 }
 
 /// Three significant digits, or all the digits before the decimal point.
@@ -152,8 +179,10 @@ pub fn format_number(number: f64) -> String {
 /// A rounded duration, such as `41.2 ms`.
 pub fn format_elapsed(duration: Micros) -> String {
     let units = [(HOUR, "h"), (MINUTE, "min"), (SECOND, "s")];
-    let (unit, name) =
-        units.into_iter().find(|(unit, _)| duration.abs() >= *unit).unwrap_or((MILLISECOND, "ms"));
+    let (unit, name) = units
+        .into_iter()
+        .find(|(unit, _)| duration.abs() >= *unit)
+        .unwrap_or((MILLISECOND, "ms"));
     format!("{} {name}", format_number(duration as f64 / unit as f64))
 }
 
@@ -163,7 +192,10 @@ pub fn format_bytes(byte_count: u64) -> String {
 
 /// The name of an enum's variant in NDJSON, such as `stalled`.
 pub fn format_variant(variant: impl serde::Serialize) -> String {
-    serde_json::to_string(&variant).unwrap_or_default().trim_matches('"').to_owned()
+    serde_json::to_string(&variant)
+        .unwrap_or_default()
+        .trim_matches('"')
+        .to_owned()
 }
 
 #[cfg(test)]
@@ -180,6 +212,9 @@ mod tests {
     #[test]
     fn rounds_numbers_for_reading() {
         let numbers = [0.0, 5.0, 0.01234, 41.26, -1234.5678, 7_112_000.0];
-        assert_eq!(numbers.map(format_number), ["0", "5", "0.0123", "41.3", "-1,235", "7,112,000"]);
+        assert_eq!(
+            numbers.map(format_number),
+            ["0", "5", "0.0123", "41.3", "-1,235", "7,112,000"]
+        );
     }
 }

@@ -18,9 +18,14 @@ pub struct Table {
 
 impl Table {
     pub fn new<'a>(columns: impl IntoIterator<Item = (&'a str, Align)>) -> Table {
-        let (names, alignments): (Vec<String>, _) =
-            columns.into_iter().map(|(name, align)| (name.to_owned(), align)).unzip();
-        Table { alignments, rows: vec![(BOLD, names)] }
+        let (names, alignments): (Vec<String>, _) = columns
+            .into_iter()
+            .map(|(name, align)| (name.to_owned(), align))
+            .unzip();
+        Table {
+            alignments,
+            rows: vec![(BOLD, names)],
+        }
     }
 
     /// `cells` is already escaped, and may be shorter than the header.
@@ -36,7 +41,10 @@ impl Table {
     pub fn format(&self, terminal: &Terminal) -> String {
         let mut widths = vec![0; self.alignments.len()];
         for (_, cells) in &self.rows {
-            widths.iter_mut().zip(cells).for_each(|(width, cell)| *width = cell.chars().count().max(*width));
+            widths
+                .iter_mut()
+                .zip(cells)
+                .for_each(|(width, cell)| *width = cell.chars().count().max(*width));
         }
         let mut text = String::new();
         for (style, cells) in self.rows.iter().filter(|_| self.rows.len() > 1) {

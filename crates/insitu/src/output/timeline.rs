@@ -3,7 +3,9 @@
 use super::folding::{Candidate, Entry, fold_events};
 use super::lines::{MAX_SOURCE_WIDTH, format_source};
 use super::style::{ACCENT, BOLD, DIM, ERROR, PLAIN, Terminal, WARNING};
-use super::style::{escape_lines, escape_text, format_count, format_elapsed, format_quantity, truncate_text};
+use super::style::{
+    escape_lines, escape_text, format_count, format_elapsed, format_quantity, truncate_text,
+};
 use foldhash::{HashMap, HashSet};
 use insitu_query::display::{EventParser, EventText};
 use insitu_query::record::{Certainty, Line, Span, Trace};
@@ -61,8 +63,15 @@ pub fn write_timeline(
     trace: &Trace,
     max_rows: Option<usize>,
 ) -> io::Result<()> {
-    let spans: HashMap<_, _> = trace.spans.iter().map(|span| (SpanKey::from_span(span), span)).collect();
-    let errors = trace.events.iter().filter(|line| line.level >= Some(Level::Error));
+    let spans: HashMap<_, _> = trace
+        .spans
+        .iter()
+        .map(|span| (SpanKey::from_span(span), span))
+        .collect();
+    let errors = trace
+        .events
+        .iter()
+        .filter(|line| line.level >= Some(Level::Error));
     let first_error = errors.map(|line| &line.key).min();
     let mut parse_text = |line| {
         let mut text = parser.parse_line(line);
@@ -82,22 +91,46 @@ pub fn write_timeline(
     let is_full = max_rows.is_none();
     let entries = match max_rows {
         Some(max_rows) => fold_timeline(&events, max_rows),
-        None => (0..events.len()).map(|index| Entry::Shown(vec![index])).collect(),
+        None => (0..events.len())
+            .map(|index| Entry::Shown(vec![index]))
+            .collect(),
     };
-    let shown = entries
-        .iter()
-        .filter_map(|entry| if let Entry::Shown(group) = entry { Some(group[0]) } else { None });
-    let source_width = shown.map(|index| events[index].format_source().chars().count()).max().unwrap_or(0);
+    let shown = entries.iter().filter_map(|entry| {
+        if let Entry::Shown(group) = entry {
+            Some(group[0])
+        } else {
+            None
+        }
+    });
+    let source_width = shown
+        .map(|index| events[index].format_source().chars().count())
+        .max()
+        .unwrap_or(0);
     let source_width = source_width.min(MAX_SOURCE_WIDTH);
-    let waterfall = Waterfall { terminal, events, time_range: trace.get_time_range(), source_width, is_full };
+    let waterfall = Waterfall {
+        terminal,
+        events,
+        time_range: trace.get_time_range(),
+        source_width,
+        is_full,
+    };
 
     write_heading(output, terminal, trace, entries.len() < trace.events.len())?;
     for entry in &entries {
         match entry {
             Entry::Shown(group) => waterfall.write_row(output, group)?,
             Entry::Omitted(group) => {
-                let text = format!("… {}", describe_events(group.iter().map(|index| &trace.events[*index])));
-                writeln!(output, "{:indent$}{}", "", terminal.paint(DIM, text), indent = FIXED_WIDTH - 7)?;
+                let text = format!(
+                    "… {}",
+                    describe_events(group.iter().map(|index| &trace.events[*index]))
+                );
+                writeln!(
+                    output,
+                    "{:indent$}{}",
+                    "",
+                    terminal.paint(DIM, text),
+                    indent = FIXED_WIDTH - 7
+                )?;
             }
         }
     }
@@ -106,11 +139,18 @@ pub fn write_timeline(
 
 fn fold_timeline(events: &[Event<'_>], max_rows: usize) -> Vec<Entry> {
     let pinned_events = events.iter().filter(|event| event.is_pinned());
-    let pinned_spans: HashSet<_> = pinned_events.map(|event| SpanKey::from_line(event.line)).collect();
+    let pinned_spans: HashSet<_> = pinned_events
+        .map(|event| SpanKey::from_line(event.line))
+        .collect();
     let candidates = events.iter().map(|event| Candidate {
         service: event.line.content.get_service(),
         level: event.line.level,
-        message: event.text.message.lines().next().unwrap_or(&event.text.fields),
+        message: event
+            .text
+            .message
+            .lines()
+            .next()
+            .unwrap_or(&event.text.fields),
         depth: event.get_depth(),
         is_pinned: event.is_pinned(),
         is_in_pinned_span: pinned_spans.contains(&SpanKey::from_line(event.line)),
@@ -119,18 +159,27 @@ fn fold_timeline(events: &[Event<'_>], max_rows: usize) -> Vec<Entry> {
 }
 
 fn count_nodes<'a>(lines: impl Iterator<Item = &'a Line>) -> usize {
-    lines.map(|line| &line.key.node).collect::<HashSet<_>>().len()
+    lines
+        .map(|line| &line.key.node)
+        .collect::<HashSet<_>>()
+        .len()
 }
 
 /// `86 events from 13 services on 7 nodes`.
 fn describe_events<'a>(lines: impl ExactSizeIterator<Item = &'a Line> + Clone) -> String {
-    let services: BTreeSet<&str> = lines.clone().map(|line| line.content.get_service()).collect();
+    let services: BTreeSet<&str> = lines
+        .clone()
+        .map(|line| line.content.get_service())
+        .collect();
     let services = match services.len() {
         ..=MAX_NAMED_SERVICES => escape_text(&Vec::from_iter(services).join(", ")).into_owned(),
         count => format_quantity(count, "service"),
     };
     let events = format_quantity(lines.len(), "event");
-    format!("{events} from {services} on {}", format_quantity(count_nodes(lines), "node"))
+    format!(
+        "{events} from {services} on {}",
+        format_quantity(count_nodes(lines), "node")
+    )
 }
 
 /// `×40 in 3 services on 12 nodes `, without the counts that are 1.
@@ -138,14 +187,20 @@ fn describe_repeats(lines: &[&Line]) -> String {
     if lines.len() == 1 {
         return String::new();
     }
-    let service_count = lines.iter().map(|line| line.content.get_service()).collect::<HashSet<_>>().len();
+    let service_count = lines
+        .iter()
+        .map(|line| line.content.get_service())
+        .collect::<HashSet<_>>()
+        .len();
     let parts = [
         ("×", lines.len(), ""),
         ("in ", service_count, " services"),
         ("on ", count_nodes(lines.iter().copied()), " nodes"),
     ];
     let parts = parts.into_iter().filter(|(_, count, _)| *count > 1);
-    parts.map(|(prefix, count, noun)| format!("{prefix}{}{noun} ", format_count(count as u64))).collect()
+    parts
+        .map(|(prefix, count, noun)| format!("{prefix}{}{noun} ", format_count(count as u64)))
+        .collect()
 }
 
 fn write_heading(
@@ -164,29 +219,61 @@ fn write_heading(
         describe_events(trace.events.iter()),
     )?;
     if trace.certainty == Certainty::Possible {
-        let reason = trace.reason.as_deref().unwrap_or("the order of its events is not proven");
+        let reason = trace
+            .reason
+            .as_deref()
+            .unwrap_or("the order of its events is not proven");
         writeln!(
             output,
             "{}",
-            terminal.paint(WARNING, format_args!("possible match: {}", escape_text(reason)))
+            terminal.paint(
+                WARNING,
+                format_args!("possible match: {}", escape_text(reason))
+            )
         )?;
     }
     if trace.is_truncated {
-        writeln!(output, "{}", terminal.paint(WARNING, "TRUNCATED: the trace has more events"))?;
+        writeln!(
+            output,
+            "{}",
+            terminal.paint(WARNING, "TRUNCATED: the trace has more events")
+        )?;
     }
     let is_clock_step =
         |pair: &[Line]| pair[1].key.time < pair[0].key.time && pair[1].key.node != pair[0].key.node;
     let has_match = trace.events.iter().any(|line| line.is_matched);
     let notes = [
-        (has_match && trace.certainty == Certainty::Certain, "certain match"),
+        (
+            has_match && trace.certainty == Certainty::Certain,
+            "certain match",
+        ),
         (has_match, "* matched"),
-        (trace.events.iter().any(|line| line.level >= Some(Level::Error)), "! first error"),
-        (trace.spans.iter().any(|span| span.is_inferred), "nesting inferred from timestamps"),
-        (trace.events.windows(2).any(is_clock_step), "offsets by each node's own clock"),
+        (
+            trace
+                .events
+                .iter()
+                .any(|line| line.level >= Some(Level::Error)),
+            "! first error",
+        ),
+        (
+            trace.spans.iter().any(|span| span.is_inferred),
+            "nesting inferred from timestamps",
+        ),
+        (
+            trace.events.windows(2).any(is_clock_step),
+            "offsets by each node's own clock",
+        ),
         (is_folded, "folded: --full shows all"),
     ];
-    let notes: Vec<&str> = notes.into_iter().filter_map(|(applies, note)| applies.then_some(note)).collect();
-    writeln!(output, "{}", terminal.paint(DIM, format!("{:>11} {}", "ms", notes.join(", ")).trim_end()))
+    let notes: Vec<&str> = notes
+        .into_iter()
+        .filter_map(|(applies, note)| applies.then_some(note))
+        .collect();
+    writeln!(
+        output,
+        "{}",
+        terminal.paint(DIM, format!("{:>11} {}", "ms", notes.join(", ")).trim_end())
+    )
 }
 
 impl Waterfall<'_> {
@@ -208,19 +295,42 @@ impl Waterfall<'_> {
 
     fn get_message_width(&self) -> usize {
         let (piped_width, least_width) = MESSAGE_WIDTHS;
-        let fit_terminal =
-            |width: usize| width.saturating_sub(FIXED_WIDTH + self.source_width).max(least_width);
-        if self.is_full { usize::MAX } else { self.terminal.width.map_or(piped_width, fit_terminal) }
+        let fit_terminal = |width: usize| {
+            width
+                .saturating_sub(FIXED_WIDTH + self.source_width)
+                .max(least_width)
+        };
+        if self.is_full {
+            usize::MAX
+        } else {
+            self.terminal.width.map_or(piped_width, fit_terminal)
+        }
     }
 
     fn write_row(&self, output: &mut impl Write, group: &[usize]) -> io::Result<()> {
         let (terminal, event) = (self.terminal, &self.events[group[0]]);
-        let repeats =
-            describe_repeats(&group.iter().map(|index| self.events[*index].line).collect::<Vec<_>>());
+        let repeats = describe_repeats(
+            &group
+                .iter()
+                .map(|index| self.events[*index].line)
+                .collect::<Vec<_>>(),
+        );
         // The events that matter most are worth a wrapped line.
-        let width = self.get_message_width().max(if event.is_pinned() { MESSAGE_WIDTHS.0 } else { 0 });
+        let width = self.get_message_width().max(if event.is_pinned() {
+            MESSAGE_WIDTHS.0
+        } else {
+            0
+        });
         let width = width.saturating_sub(repeats.chars().count());
-        let message = escape_lines(event.text.message.lines().next().unwrap_or_default().as_bytes());
+        let message = escape_lines(
+            event
+                .text
+                .message
+                .lines()
+                .next()
+                .unwrap_or_default()
+                .as_bytes(),
+        );
         let fields = escape_text(&event.text.fields);
         let message = truncate_text(&message, width);
         let fields = truncate_text(&fields, width.saturating_sub(message.chars().count() + 1));
@@ -235,7 +345,11 @@ impl Waterfall<'_> {
             terminal.format_level(event.line.level),
             terminal.paint(WARNING, repeats),
             terminal.paint(if event.line.is_matched { BOLD } else { PLAIN }, &message),
-            if fields.is_empty() || message.is_empty() { "" } else { " " },
+            if fields.is_empty() || message.is_empty() {
+                ""
+            } else {
+                " "
+            },
             terminal.paint(DIM, fields),
             source_width = self.source_width,
         )?;
@@ -243,7 +357,12 @@ impl Waterfall<'_> {
     }
 
     /// Shows the start and the end of a pinned event's stack trace, since languages differ on where the cause is.
-    fn write_continuation(&self, output: &mut impl Write, event: &Event<'_>, width: usize) -> io::Result<()> {
+    fn write_continuation(
+        &self,
+        output: &mut impl Write,
+        event: &Event<'_>,
+        width: usize,
+    ) -> io::Result<()> {
         let lines: Vec<&str> = event.text.message.lines().skip(1).collect();
         let (head_count, tail_count) = match event.is_pinned() {
             _ if self.is_full => (lines.len(), 0),
@@ -252,12 +371,17 @@ impl Waterfall<'_> {
             false => (0, 0),
         };
         let omitted_count = lines.len() - head_count - tail_count;
-        let omission =
-            (omitted_count > 0).then(|| format!("… {}", format_quantity(omitted_count, "more line")));
+        let omission = (omitted_count > 0)
+            .then(|| format!("… {}", format_quantity(omitted_count, "more line")));
         let (head, tail) = (&lines[..head_count], &lines[lines.len() - tail_count..]);
         for line in head.iter().chain(&omission.as_deref()).chain(tail) {
             let line = escape_lines(line.as_bytes());
-            writeln!(output, "{:FIXED_WIDTH$}{}", "", self.terminal.paint(DIM, truncate_text(&line, width)))?;
+            writeln!(
+                output,
+                "{:FIXED_WIDTH$}{}",
+                "",
+                self.terminal.paint(DIM, truncate_text(&line, width))
+            )?;
         }
         Ok(())
     }

@@ -12,12 +12,24 @@ fn run_check(files: &[(&str, &str)], arguments: &[&str]) -> (i32, String) {
     for (name, content) in files {
         std::fs::write(directory.path().join(name), content).unwrap();
     }
-    let output = Command::new(BINARY).arg("check").args(arguments).current_dir(&directory).output().unwrap();
-    (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    let output = Command::new(BINARY)
+        .arg("check")
+        .args(arguments)
+        .current_dir(&directory)
+        .output()
+        .unwrap();
+    (
+        output.status.code().unwrap(),
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
+    )
 }
 
 #[track_caller]
-fn assert_output((exit_code, output): (i32, String), expected_exit_code: i32, expected_parts: &[&str]) {
+fn assert_output(
+    (exit_code, output): (i32, String),
+    expected_exit_code: i32,
+    expected_parts: &[&str],
+) {
     assert_eq!(exit_code, expected_exit_code, "{output}");
     for part in expected_parts {
         assert!(output.contains(part), "{part:?} is not in\n{output}");
@@ -47,9 +59,22 @@ fn a_config_applies_its_options_and_one_unsearchable_source_fails_it() {
     let source = "[[source]]\npaths = ['*.log']\nservice = 'pay'\nfields = { trace_id = 'flow' }\n";
     let with_missing = format!("{source}[[source]]\npaths = ['missing/*.log']\n");
     for name in ["agent.toml", "insitu.toml"] {
-        let run = |config| run_check(&[("app.log", JSON_LINE), (name, config)], &["--config", name]);
-        assert_output(run(source), 0, &["service  pay", "trace ID 100%", "trace_id=f1"]);
-        assert_output(run(&with_missing), 1, &["trace_id=f1", "not searchable: no readable log file"]);
+        let run = |config| {
+            run_check(
+                &[("app.log", JSON_LINE), (name, config)],
+                &["--config", name],
+            )
+        };
+        assert_output(
+            run(source),
+            0,
+            &["service  pay", "trace ID 100%", "trace_id=f1"],
+        );
+        assert_output(
+            run(&with_missing),
+            1,
+            &["trace_id=f1", "not searchable: no readable log file"],
+        );
     }
 }
 
@@ -57,8 +82,16 @@ fn a_config_applies_its_options_and_one_unsearchable_source_fails_it() {
 fn an_ambiguous_date_gets_a_warning_unless_its_order_is_set() {
     let log = ("app.log", "03/04/2024 10:00:00 INFO started\n");
     assert_output(run_check(&[log], &["app.log"]), 0, &["set `date_order`"]);
-    let result =
-        run_check(&[log, ("insitu.toml", "[[source]]\ndate_order = 'mdy'\ntimezone = 'UTC'\n")], &["."]);
+    let result = run_check(
+        &[
+            log,
+            (
+                "insitu.toml",
+                "[[source]]\ndate_order = 'mdy'\ntimezone = 'UTC'\n",
+            ),
+        ],
+        &["."],
+    );
     assert!(!result.1.contains("date_order"));
     assert_output(result, 0, &["2024-03-04T10:00:00Z"]);
 }
@@ -66,13 +99,21 @@ fn an_ambiguous_date_gets_a_warning_unless_its_order_is_set() {
 #[test]
 fn each_cause_of_an_unsearchable_source_is_named() {
     let files = [("app.log", JSON_LINE), ("plain.log", "no timestamp\n")];
-    assert_output(run_check(&files, &["plain.log"]), 1, &["no event has a timestamp"]);
+    assert_output(
+        run_check(&files, &["plain.log"]),
+        1,
+        &["no event has a timestamp"],
+    );
     assert_output(
         run_check(&files, &["app.log", "--pattern", "^(?<level>INFO)"]),
         1,
         &["the pattern matches no line"],
     );
-    assert_output(run_check(&files, &["app.log", "--timezone", "Mars"]), 1, &["unknown time zone"]);
+    assert_output(
+        run_check(&files, &["app.log", "--timezone", "Mars"]),
+        1,
+        &["unknown time zone"],
+    );
     assert_output(run_check(&files, &["."]), 0, &["app.log", "plain.log"]);
     assert_output(run_check(&files, &[]), 2, &["PATH"]);
 }
@@ -80,5 +121,9 @@ fn each_cause_of_an_unsearchable_source_is_named() {
 #[test]
 fn lines_that_end_in_a_lone_carriage_return_are_counted() {
     let log = JSON_LINE.replace('\n', "\r").repeat(3);
-    assert_output(run_check(&[("app.log", &log)], &["app.log"]), 0, &["3 events: timestamp 100%"]);
+    assert_output(
+        run_check(&[("app.log", &log)], &["app.log"]),
+        0,
+        &["3 events: timestamp 100%"],
+    );
 }

@@ -30,13 +30,29 @@ fn killed_node_is_named_until_it_restarts() {
 
     fixture.cluster.kill_agent("beta").unwrap();
     for query in &queries {
-        let answer =
-            check_query(&fixture.cluster.client, &fixture.reference.with_missing_nodes(&["beta"]), query);
-        let beta = answer.summary.coverage.nodes.iter().find(|node| node.node == "beta").unwrap();
-        assert_eq!((beta.status, beta.reason.as_deref()), (NodeStatus::Missing, Some("unreachable")));
+        let answer = check_query(
+            &fixture.cluster.client,
+            &fixture.reference.with_missing_nodes(&["beta"]),
+            query,
+        );
+        let beta = answer
+            .summary
+            .coverage
+            .nodes
+            .iter()
+            .find(|node| node.node == "beta")
+            .unwrap();
+        assert_eq!(
+            (beta.status, beta.reason.as_deref()),
+            (NodeStatus::Missing, Some("unreachable"))
+        );
         let text = fixture.cluster.client.run(&query.to_arguments()).unwrap();
         assert_eq!(text.exit_code, 3);
-        assert!(text.stderr.contains("PARTIAL 2/3") && text.stderr.contains("beta"), "{}", text.stderr);
+        assert!(
+            text.stderr.contains("PARTIAL 2/3") && text.stderr.contains("beta"),
+            "{}",
+            text.stderr
+        );
     }
 
     fixture.cluster.restart_agent("beta").unwrap();
@@ -53,7 +69,12 @@ fn syntax_error_shows_the_position_and_the_cause() {
     write_logs(logs.path());
     let fixture = Fixture::start(logs.path());
     for (command, text, token, cause) in [
-        ("traces", "{level:error} then within 2s", "within", "expected"),
+        (
+            "traces",
+            "{level:error} then within 2s",
+            "within",
+            "expected",
+        ),
         ("traces", "{retrying} times two", "two", "number"),
         ("traces", "{a} then {b} within soon", "soon", "duration"),
         ("search", "status>=high", "high", "number"),
@@ -62,8 +83,16 @@ fn syntax_error_shows_the_position_and_the_cause() {
         let output = fixture.cluster.client.run(&[command, text]).unwrap();
         assert_eq!(output.exit_code, 2, "{text}: {}", output.stderr);
         let lines: Vec<&str> = output.stderr.lines().collect();
-        let index = lines.iter().position(|line| line.contains(text)).expect(&output.stderr);
-        assert_eq!(lines[index + 1].find('^'), lines[index].find(token), "{}", output.stderr);
+        let index = lines
+            .iter()
+            .position(|line| line.contains(text))
+            .expect(&output.stderr);
+        assert_eq!(
+            lines[index + 1].find('^'),
+            lines[index].find(token),
+            "{}",
+            output.stderr
+        );
         assert!(output.stderr.contains(cause), "{}", output.stderr);
     }
 }
@@ -72,17 +101,38 @@ fn syntax_error_shows_the_position_and_the_cause() {
 fn bad_config_names_the_file_the_line_and_the_cause() {
     // A value that is valid TOML but has no meaning is reported at its table.
     for (settings, line, cause) in [
-        ("[[source]]\npaths = [\"app.log\"]\nservise = \"x\"\n", 3, "servise"),
-        ("[[source]]\npaths = [\"app.log\"]\nservice = payment\n", 3, "quote"),
-        ("[[source]]\npaths = [\"app.log\"]\ntimezone = \"Europe/Atlantis\"\n", 1, "Europe/Atlantis"),
-        ("[[source]]\npaths = [\"app.log\"]\npath_pattern = \"(?<service>\"\n", 1, "unclosed"),
+        (
+            "[[source]]\npaths = [\"app.log\"]\nservise = \"x\"\n",
+            3,
+            "servise",
+        ),
+        (
+            "[[source]]\npaths = [\"app.log\"]\nservice = payment\n",
+            3,
+            "quote",
+        ),
+        (
+            "[[source]]\npaths = [\"app.log\"]\ntimezone = \"Europe/Atlantis\"\n",
+            1,
+            "Europe/Atlantis",
+        ),
+        (
+            "[[source]]\npaths = [\"app.log\"]\npath_pattern = \"(?<service>\"\n",
+            1,
+            "unclosed",
+        ),
     ] {
         let (logs, state) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         write_logs(logs.path());
         fs::write(logs.path().join("beta/insitu.toml"), settings).unwrap();
         let client = Client::new(BINARY, state.path().join("client.toml"));
-        let arguments =
-            [Path::new("local"), Path::new("--logs"), logs.path(), Path::new("--state"), state.path()];
+        let arguments = [
+            Path::new("local"),
+            Path::new("--logs"),
+            logs.path(),
+            Path::new("--state"),
+            state.path(),
+        ];
         let output = client.run(&arguments).unwrap();
         assert_ne!(output.exit_code, 0);
         let has_line = output.stderr.contains(&format!("line {line},"));

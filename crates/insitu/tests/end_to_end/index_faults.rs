@@ -32,12 +32,21 @@ impl Fleet {
             ..FleetConfig::default()
         };
         let window = write_fleet(logs.path(), config, 15 * SECOND);
-        run_command(Command::new("gzip").arg("--recursive").arg(logs.path().join(NODE)));
+        run_command(
+            Command::new("gzip")
+                .arg("--recursive")
+                .arg(logs.path().join(NODE)),
+        );
         let cluster = start_cluster(logs.path());
         let queries = [
-            Query::traces(FLAGSHIP_PATTERN, window.clone()).with_clock_skew(SECOND / 2).with_limit(Some(5)),
+            Query::traces(FLAGSHIP_PATTERN, window.clone())
+                .with_clock_skew(SECOND / 2)
+                .with_limit(Some(5)),
             Query::search("service:payment duration_ms>100", window.clone()),
-            Query::search("retrying", window.start + 5 * SECOND..window.start + 9 * SECOND),
+            Query::search(
+                "retrying",
+                window.start + 5 * SECOND..window.start + 9 * SECOND,
+            ),
         ];
         let index_directory = cluster.get_node_directory(NODE).join("index");
         Fleet {
@@ -57,7 +66,11 @@ impl Fleet {
     fn check_queries(&self) {
         for query in &self.queries {
             assert!(
-                check_query(&self.cluster.client, &self.reference, query).summary.count.total > 0,
+                check_query(&self.cluster.client, &self.reference, query)
+                    .summary
+                    .count
+                    .total
+                    > 0,
                 "{query}"
             );
         }
@@ -68,9 +81,11 @@ impl Fleet {
         self.check_queries();
         self.cluster.client.wait_until_indexed().unwrap();
         self.check_queries();
-        let query =
-            Query::search("service:payment level:warn", self.queries[0].window.clone()).with_limit(Some(0));
-        let stats = check_query(&self.cluster.client, &self.reference, &query).summary.stats;
+        let query = Query::search("service:payment level:warn", self.queries[0].window.clone())
+            .with_limit(Some(0));
+        let stats = check_query(&self.cluster.client, &self.reference, &query)
+            .summary
+            .stats;
         assert!(stats.log_bytes_read < 1 << 20, "{stats:?}");
     }
 }
@@ -88,11 +103,17 @@ impl Tmpfs {
             .args(["-t", "tmpfs", "-o", &format!("size={size}"), "tmpfs"])
             .arg(path)
             .output();
-        output.is_ok_and(|output| output.status.success()).then(|| Tmpfs(path.to_owned()))
+        output
+            .is_ok_and(|output| output.status.success())
+            .then(|| Tmpfs(path.to_owned()))
     }
 
     fn resize(&self, size: &str) {
-        run_command(Command::new("mount").args(["-o", &format!("remount,size={size}")]).arg(&self.0));
+        run_command(
+            Command::new("mount")
+                .args(["-o", &format!("remount,size={size}")])
+                .arg(&self.0),
+        );
     }
 }
 
@@ -112,9 +133,16 @@ fn index_survives_kills_while_it_is_built() {
         fs::remove_dir_all(&fleet.index_directory).unwrap();
         for _ in 0..6 {
             fleet.cluster.restart_agent(NODE).unwrap();
-            let has_started =
-                || Ok(fs::read_dir(&fleet.index_directory).is_ok_and(|mut entries| entries.next().is_some()));
-            wait_until("the index directory has an entry", Duration::from_secs(60), has_started).unwrap();
+            let has_started = || {
+                Ok(fs::read_dir(&fleet.index_directory)
+                    .is_ok_and(|mut entries| entries.next().is_some()))
+            };
+            wait_until(
+                "the index directory has an entry",
+                Duration::from_secs(60),
+                has_started,
+            )
+            .unwrap();
             std::thread::sleep(Duration::from_millis(random.random_range(0..150)));
             fleet.cluster.kill_agent(NODE).unwrap();
         }
@@ -153,16 +181,28 @@ fn full_disk_only_delays_the_index() {
     // Without a floor, the writes themselves fail.
     let config_path = fleet.cluster.get_node_directory(NODE).join("agent.toml");
     let mut config: toml::Table = fs::read_to_string(&config_path).unwrap().parse().unwrap();
-    config.insert("index".to_owned(), toml::toml! { min_free_space = "0B" }.into());
+    config.insert(
+        "index".to_owned(),
+        toml::toml! { min_free_space = "0B" }.into(),
+    );
     fs::write(config_path, config.to_string()).unwrap();
     fleet.restart_agent();
     for _ in 0..5 {
         fleet.check_queries();
         std::thread::sleep(Duration::from_millis(200));
     }
-    let has_notice =
-        || Ok(String::from_utf8(fleet.cluster.client.run(&["status"])?.stdout)?.contains("No space left"));
-    wait_until("status names the full disk", Duration::from_secs(60), has_notice).unwrap();
+    let has_notice = || {
+        Ok(
+            String::from_utf8(fleet.cluster.client.run(&["status"])?.stdout)?
+                .contains("No space left"),
+        )
+    };
+    wait_until(
+        "status names the full disk",
+        Duration::from_secs(60),
+        has_notice,
+    )
+    .unwrap();
     disk.resize("64m");
     let has_resumed = || Ok(!has_notice()?);
     wait_until("indexing resumes", Duration::from_secs(60), has_resumed).unwrap();

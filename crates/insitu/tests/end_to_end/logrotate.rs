@@ -31,13 +31,22 @@ const MODES: [(&str, &str); 11] = [
     ("create", "create"),
     ("compress", "create\ncompress"),
     ("delaycompress", "nocreate\ncompress\ndelaycompress"),
-    ("dateext", "create\ndateext\ndateformat -%Y%m%d-%s\ncompress\ndelaycompress"),
-    ("extension-zstd", "create\nextension .log\ncompress\ncompresscmd /usr/bin/zstd\ncompressext .zst"),
+    (
+        "dateext",
+        "create\ndateext\ndateformat -%Y%m%d-%s\ncompress\ndelaycompress",
+    ),
+    (
+        "extension-zstd",
+        "create\nextension .log\ncompress\ncompresscmd /usr/bin/zstd\ncompressext .zst",
+    ),
     ("olddir", "create\nolddir archive\ncompress\ndelaycompress"),
     ("renamecopy", "renamecopy\ncompress"),
     ("copy", "copy\nrotate 2"),
     ("copytruncate", "copytruncate\ncompress"),
-    ("copytruncate-olddir", "copytruncate\nolddir previous\ncompress\ndelaycompress"),
+    (
+        "copytruncate-olddir",
+        "copytruncate\nolddir previous\ncompress\ndelaycompress",
+    ),
     // Its writer does not append, so each truncation leaves a hole.
     ("copytruncate-hole", "copytruncate"),
 ];
@@ -47,16 +56,26 @@ fn get_line_time(number: u64) -> Micros {
 }
 
 fn format_line(number: u64) -> String {
-    let message = if number.is_multiple_of(SAMPLE_STRIDE) { "request sampled" } else { "request done" };
-    let (time, trace_id) =
-        (format_time(get_line_time(number)), (number / 3 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let message = if number.is_multiple_of(SAMPLE_STRIDE) {
+        "request sampled"
+    } else {
+        "request done"
+    };
+    let (time, trace_id) = (
+        format_time(get_line_time(number)),
+        (number / 3 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15),
+    );
     format!(
         r#"{{"time":"{time}","level":"info","msg":"{message}","trace_id":"{trace_id:016x}","route":"/v2/checkout","number":{number}}}"#
     )
 }
 
 fn parse_number(line: &str) -> Option<u64> {
-    line.strip_suffix('}')?.rsplit_once("\"number\":")?.1.parse().ok()
+    line.strip_suffix('}')?
+        .rsplit_once("\"number\":")?
+        .1
+        .parse()
+        .ok()
 }
 
 /// What the answers of one client lacked, which only lines that copytruncate destroyed can explain.
@@ -79,20 +98,31 @@ struct RotatedNode {
 
 impl RotatedNode {
     fn new(root: &Path, name: &'static str, directives: &str) -> RotatedNode {
-        let (log_directory, control_directory) =
-            (root.join("logs").join(name), root.join("control").join(name));
+        let (log_directory, control_directory) = (
+            root.join("logs").join(name),
+            root.join("control").join(name),
+        );
         for name in ["archive", "previous"] {
             fs::create_dir_all(log_directory.join(name)).unwrap();
         }
         fs::create_dir_all(&control_directory).unwrap();
-        let (log, request) = (log_directory.join("app.log"), control_directory.join("reopen"));
+        let (log, request) = (
+            log_directory.join("app.log"),
+            control_directory.join("reopen"),
+        );
         File::create(&log).unwrap();
         let (log, request) = (log.display(), request.display());
         let postrotate = format!("touch {request}; while [ -e {request} ]; do sleep 0.01; done");
-        let config =
-            format!("{log} {{\nrotate 2000\n{directives}\npostrotate\n{postrotate}\nendscript\n}}\n");
+        let config = format!(
+            "{log} {{\nrotate 2000\n{directives}\npostrotate\n{postrotate}\nendscript\n}}\n"
+        );
         fs::write(control_directory.join("config"), config).unwrap();
-        RotatedNode { name, log_directory, control_directory, written_count: AtomicU64::new(0) }
+        RotatedNode {
+            name,
+            log_directory,
+            control_directory,
+            written_count: AtomicU64::new(0),
+        }
     }
 
     fn can_destroy_lines(&self) -> bool {
@@ -103,15 +133,22 @@ impl RotatedNode {
         let appends = self.name != "copytruncate-hole";
         let open_log = || {
             let path = self.log_directory.join("app.log");
-            File::options().create(true).truncate(false).write(true).append(appends).open(path).unwrap()
+            File::options()
+                .create(true)
+                .truncate(false)
+                .write(true)
+                .append(appends)
+                .open(path)
+                .unwrap()
         };
         let (mut file, request) = (open_log(), self.control_directory.join("reopen"));
         // `copy` never empties the file, so each rotation copies all that was ever written.
         let pause = Duration::from_millis(if self.name == "copy" { 10 } else { 1 });
         while !is_done() {
             let first = self.written_count.load(SeqCst);
-            let text: String =
-                (first..first + LINES_PER_WRITE).map(|number| format_line(number) + "\n").collect();
+            let text: String = (first..first + LINES_PER_WRITE)
+                .map(|number| format_line(number) + "\n")
+                .collect();
             file.write_all(text.as_bytes()).unwrap();
             self.written_count.store(first + LINES_PER_WRITE, SeqCst);
             if request.exists() {
@@ -135,7 +172,12 @@ impl RotatedNode {
                 .args(["--force", "--state=state", "config"])
                 .output()
                 .unwrap();
-            assert!(output.status.success(), "{}: {}", self.name, String::from_utf8_lossy(&output.stderr));
+            assert!(
+                output.status.success(),
+                "{}: {}",
+                self.name,
+                String::from_utf8_lossy(&output.stderr)
+            );
             rotation_count += 1;
         }
         rotation_count
@@ -145,8 +187,10 @@ impl RotatedNode {
         let (mut random, mut shortfall) = (SmallRng::seed_from_u64(seed), Shortfall::default());
         while Instant::now() < deadline {
             let written_count = self.written_count.load(SeqCst);
-            let (old_start, recent_start) =
-                (random.random_range(0..=written_count), written_count.saturating_sub(4000));
+            let (old_start, recent_start) = (
+                random.random_range(0..=written_count),
+                written_count.saturating_sub(4000),
+            );
             let (filter, numbers, stride) = match random.random_range(0..4) {
                 0 => ("*", recent_start..written_count + 1000, 1),
                 1 => ("*", old_start..old_start + 4000, 1),
@@ -160,15 +204,24 @@ impl RotatedNode {
                         self.name,
                         answer.summary
                     );
-                    shortfall.counts.push((written_count, answer.summary.count.total));
+                    shortfall
+                        .counts
+                        .push((written_count, answer.summary.count.total));
                     continue;
                 }
             };
             let window = get_line_time(numbers.start)..get_line_time(numbers.end);
-            let returned = self.check_lines(&self.run_search(client, filter, window, None, &mut shortfall));
-            assert!(returned.iter().all(|number| numbers.contains(number) && number.is_multiple_of(stride)));
+            let returned =
+                self.check_lines(&self.run_search(client, filter, window, None, &mut shortfall));
+            assert!(
+                returned
+                    .iter()
+                    .all(|number| numbers.contains(number) && number.is_multiple_of(stride))
+            );
             let expected = (numbers.start..numbers.end.min(written_count)).step_by(stride as usize);
-            shortfall.missing_numbers.extend(expected.filter(|number| !returned.contains(number)));
+            shortfall
+                .missing_numbers
+                .extend(expected.filter(|number| !returned.contains(number)));
         }
         shortfall
     }
@@ -181,14 +234,22 @@ impl RotatedNode {
         limit: Option<usize>,
         shortfall: &mut Shortfall,
     ) -> Answer {
-        let query = Query::search(&format!("node:{} {filter}", self.name), window).with_limit(limit);
+        let query =
+            Query::search(&format!("node:{} {filter}", self.name), window).with_limit(limit);
         // Load may stall a node, which is not what this test is about.
         let answer = client.run_query(&query).unwrap();
         shortfall.query_count += 1;
         if answer.summary.status != Status::Complete {
-            let mut gaps = answer.summary.coverage.nodes.iter().flat_map(|node| &node.gaps);
-            let is_gone = gaps.all(|gap| matches!(gap.reason.as_deref(), Some("gone" | "before_oldest_log")));
-            let is_allowed = self.can_destroy_lines() && answer.summary.status == Status::Partial && is_gone;
+            let mut gaps = answer
+                .summary
+                .coverage
+                .nodes
+                .iter()
+                .flat_map(|node| &node.gaps);
+            let is_gone =
+                gaps.all(|gap| matches!(gap.reason.as_deref(), Some("gone" | "before_oldest_log")));
+            let is_allowed =
+                self.can_destroy_lines() && answer.summary.status == Status::Partial && is_gone;
             assert!(is_allowed, "{}: {:?}", self.name, answer.summary);
             shortfall.partial_count += 1;
         }
@@ -217,7 +278,10 @@ impl RotatedNode {
             return Vec::new();
         }
         let mut is_on_disk = vec![false; self.written_count.load(SeqCst) as usize];
-        let directories = [self.log_directory.clone(), self.log_directory.join("previous")];
+        let directories = [
+            self.log_directory.clone(),
+            self.log_directory.join("previous"),
+        ];
         for path in directories
             .iter()
             .flat_map(|directory| fs::read_dir(directory).unwrap())
@@ -226,7 +290,9 @@ impl RotatedNode {
         {
             let (mut file, mut content) = (File::open(&path).unwrap(), String::new());
             if path.extension().unwrap() == "gz" {
-                flate2::read::GzDecoder::new(file).read_to_string(&mut content).unwrap();
+                flate2::read::GzDecoder::new(file)
+                    .read_to_string(&mut content)
+                    .unwrap();
             } else if rustix::fs::seek(&file, rustix::fs::SeekFrom::Data(0)).is_ok() {
                 file.read_to_string(&mut content).unwrap();
             }
@@ -234,7 +300,11 @@ impl RotatedNode {
                 is_on_disk[number as usize] = true;
             }
         }
-        (0..).zip(is_on_disk).filter(|(_, is_on_disk)| !is_on_disk).map(|(number, _)| number).collect()
+        (0..)
+            .zip(is_on_disk)
+            .filter(|(_, is_on_disk)| !is_on_disk)
+            .map(|(number, _)| number)
+            .collect()
     }
 
     fn run(&self, client: &Client, deadline: Instant) {
@@ -245,7 +315,10 @@ impl RotatedNode {
             self.write_lines(|| rotator.is_finished());
             (
                 rotator.join().unwrap(),
-                clients.into_iter().map(|client| client.join().unwrap()).collect::<Vec<_>>(),
+                clients
+                    .into_iter()
+                    .map(|client| client.join().unwrap())
+                    .collect::<Vec<_>>(),
             )
         });
         let destroyed = self.list_destroyed_numbers();
@@ -255,9 +328,16 @@ impl RotatedNode {
                 .iter()
                 .filter(|number| destroyed.binary_search(number).is_err())
                 .collect();
-            assert!(lost.is_empty(), "{}: {} lines were left out, from {}", self.name, lost.len(), lost[0]);
+            assert!(
+                lost.is_empty(),
+                "{}: {} lines were left out, from {}",
+                self.name,
+                lost.len(),
+                lost[0]
+            );
             for &(written_count, count) in &shortfall.counts {
-                let destroyed_count = destroyed.partition_point(|&number| number < written_count) as u64;
+                let destroyed_count =
+                    destroyed.partition_point(|&number| number < written_count) as u64;
                 assert!(
                     count + destroyed_count >= written_count,
                     "{}: counted {count} of {written_count}",
@@ -265,8 +345,14 @@ impl RotatedNode {
                 );
             }
         }
-        let query_count: u64 = shortfalls.iter().map(|shortfall| shortfall.query_count).sum();
-        let partial_count: u64 = shortfalls.iter().map(|shortfall| shortfall.partial_count).sum();
+        let query_count: u64 = shortfalls
+            .iter()
+            .map(|shortfall| shortfall.query_count)
+            .sum();
+        let partial_count: u64 = shortfalls
+            .iter()
+            .map(|shortfall| shortfall.partial_count)
+            .sum();
         assert!(rotation_count > 0 && query_count > 0);
         assert!(
             partial_count == 0 || !destroyed.is_empty(),
@@ -289,14 +375,18 @@ fn queries_return_each_line_once_while_logrotate_runs() {
     }
     let _machine = reserve_machine();
     let root = tempfile::tempdir().unwrap();
-    let modes =
-        MODES.iter().filter(|(name, _)| !name.ends_with("zstd") || Path::new("/usr/bin/zstd").exists());
-    let nodes: Vec<_> =
-        modes.map(|(name, directives)| RotatedNode::new(root.path(), name, directives)).collect();
+    let modes = MODES
+        .iter()
+        .filter(|(name, _)| !name.ends_with("zstd") || Path::new("/usr/bin/zstd").exists());
+    let nodes: Vec<_> = modes
+        .map(|(name, directives)| RotatedNode::new(root.path(), name, directives))
+        .collect();
     let cluster = start_cluster(&root.path().join("logs"));
-    let deadline =
-        Instant::now() + Duration::from_secs(read_variable("INSITU_LOGROTATE_SECONDS").unwrap_or(6));
+    let deadline = Instant::now()
+        + Duration::from_secs(read_variable("INSITU_LOGROTATE_SECONDS").unwrap_or(6));
     thread::scope(|scope| {
-        nodes.iter().for_each(|node| drop(scope.spawn(|| node.run(&cluster.client, deadline))))
+        nodes
+            .iter()
+            .for_each(|node| drop(scope.spawn(|| node.run(&cluster.client, deadline))))
     });
 }

@@ -8,8 +8,10 @@ use insitu_testkit::Query;
 fn a_cut_line_and_an_ambiguous_date_have_a_notice() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
-    let long_line =
-        format!("2024-03-05 10:00:00 INFO first {}last\n", "padding ".repeat(MAX_FRAME_BYTES / 8));
+    let long_line = format!(
+        "2024-03-05 10:00:00 INFO first {}last\n",
+        "padding ".repeat(MAX_FRAME_BYTES / 8)
+    );
     let log = long_line + "2024-03-05 10:00:01 INFO neighbour\n03/05/2024 10:00:02 INFO slashes\n";
     std::fs::create_dir(logs.path().join("node")).unwrap();
     std::fs::write(logs.path().join("node/app.log"), log).unwrap();
@@ -20,9 +22,24 @@ fn a_cut_line_and_an_ambiguous_date_have_a_notice() {
         ("neighbour", None),
         ("slashes", Some("date_order")),
     ] {
-        let summary = cluster.client.run_query(&Query::search(word, ALL_TIME)).unwrap().summary;
+        let summary = cluster
+            .client
+            .run_query(&Query::search(word, ALL_TIME))
+            .unwrap()
+            .summary;
         assert_eq!(summary.count.total, 1, "{word}");
-        assert_eq!(summary.notices.len(), usize::from(expected.is_some()), "{:?}", summary.notices);
-        assert!(summary.notices.iter().zip(expected).all(|(notice, text)| notice.contains(text)));
+        assert_eq!(
+            summary.notices.len(),
+            usize::from(expected.is_some()),
+            "{:?}",
+            summary.notices
+        );
+        assert!(
+            summary
+                .notices
+                .iter()
+                .zip(expected)
+                .all(|(notice, text)| notice.contains(text))
+        );
     }
 }

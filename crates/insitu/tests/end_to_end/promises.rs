@@ -10,10 +10,12 @@ use anyhow::Result;
 use insitu_testkit::LocalCluster;
 use insitu_testkit::answer::Status;
 use insitu_testkit::checker::{
-    Evidence, LoadOptions, Probe, Record, Report, Request, Schedule, WriterOptions, read_records, run_load,
-    run_writer,
+    Evidence, LoadOptions, Probe, Record, Report, Request, Schedule, WriterOptions, read_records,
+    run_load, run_writer,
 };
-use insitu_testkit::time::{MILLISECOND, Micros, SECOND, format_duration, get_current_time, sleep_until};
+use insitu_testkit::time::{
+    MILLISECOND, Micros, SECOND, format_duration, get_current_time, sleep_until,
+};
 use rand::prelude::*;
 use std::time::Duration;
 use std::{fs, thread};
@@ -30,7 +32,13 @@ impl Run {
     /// `limits` is the content of each agent's `[limits]` table.
     fn start(seed: u64, duration: Micros, limits: &str) -> Run {
         let directory = tempfile::tempdir().unwrap();
-        let schedule = Schedule { seed, start: 0, duration, node_count: 9, traces_per_second: 200 };
+        let schedule = Schedule {
+            seed,
+            start: 0,
+            duration,
+            node_count: 9,
+            traces_per_second: 200,
+        };
         for node in 0..schedule.node_count {
             let logs = directory.path().join(Schedule::get_node_name(node));
             let offset = format_duration(schedule.get_clock_offset(node));
@@ -42,7 +50,14 @@ impl Run {
             .unwrap();
         }
         let cluster = LocalCluster::start(BINARY, directory.path()).unwrap();
-        Run { cluster, schedule: Schedule { start: get_current_time() + SECOND, ..schedule }, directory }
+        Run {
+            cluster,
+            schedule: Schedule {
+                start: get_current_time() + SECOND,
+                ..schedule
+            },
+            directory,
+        }
     }
 
     /// Runs the writers, the load and `inject_fault` until the schedule ends, and checks the records.
@@ -51,8 +66,11 @@ impl Run {
         user_count: u64,
         mut inject_fault: impl FnMut(&mut LocalCluster) -> Result<()>,
     ) -> Report {
-        let (schedule, directory, client) =
-            (&self.schedule, self.directory.path(), self.cluster.client.clone());
+        let (schedule, directory, client) = (
+            &self.schedule,
+            self.directory.path(),
+            self.cluster.client.clone(),
+        );
         let load = LoadOptions {
             records: directory.join("records"),
             user_count,
@@ -76,11 +94,17 @@ impl Run {
                 inject_fault(&mut self.cluster).unwrap();
             }
         });
-        let report = self.load_evidence().check_records(read_records(&load.records).unwrap().1).unwrap();
+        let report = self
+            .load_evidence()
+            .check_records(read_records(&load.records).unwrap().1)
+            .unwrap();
         println!("{report}");
         if !report.violations.is_empty() {
             self.directory.disable_cleanup(true);
-            panic!("a promise is broken; logs and records are in {}", self.directory.path().display());
+            panic!(
+                "a promise is broken; logs and records are in {}",
+                self.directory.path().display()
+            );
         }
         report
     }
@@ -96,7 +120,11 @@ fn inject_random_fault(cluster: &mut LocalCluster, rng: &mut StdRng) -> Result<(
     let nodes = cluster.get_node_names().into_iter().sample(rng, node_count);
     let faults: Vec<(String, bool)> = nodes.into_iter().map(|node| (node, rng.random())).collect();
     for (node, is_killed) in &faults {
-        if *is_killed { cluster.kill_agent(node)? } else { cluster.pause_agent(node)? }
+        if *is_killed {
+            cluster.kill_agent(node)?
+        } else {
+            cluster.pause_agent(node)?
+        }
     }
     thread::sleep(Duration::from_millis(rng.random_range(50..2_000)));
     for (node, is_killed) in &faults {
@@ -104,7 +132,11 @@ fn inject_random_fault(cluster: &mut LocalCluster, rng: &mut StdRng) -> Result<(
         if *is_killed && rng.random_bool(0.3) && index.exists() {
             fs::remove_dir_all(index)?;
         }
-        if *is_killed { cluster.restart_agent(node)? } else { cluster.resume_agent(node)? }
+        if *is_killed {
+            cluster.restart_agent(node)?
+        } else {
+            cluster.resume_agent(node)?
+        }
     }
     Ok(())
 }
@@ -114,7 +146,11 @@ fn promises_hold_under_kills_pauses_and_rotation() {
     let _machine = share_machine();
     let seed = read_variable("INSITU_TEST_SEED").unwrap_or(1);
     let rng = &mut StdRng::seed_from_u64(seed);
-    let mut run = Run::start(seed, read_variable("INSITU_TEST_SECONDS").unwrap_or(20) * SECOND, "");
+    let mut run = Run::start(
+        seed,
+        read_variable("INSITU_TEST_SECONDS").unwrap_or(20) * SECOND,
+        "",
+    );
     let report = run.run_under_faults(3, |cluster| inject_random_fault(cluster, rng));
     assert!(
         report.status_counts.contains_key(&Status::Complete)
@@ -128,7 +164,10 @@ fn promises_hold_under_kills_pauses_and_rotation() {
 fn measured_offsets_make_true_matches_certain() {
     let _machine = share_machine();
     let report = Run::start(2, 15 * SECOND, "").run_under_faults(3, |_| Ok(()));
-    assert_eq!(report.status_counts.keys().collect::<Vec<_>>(), [&Status::Complete]);
+    assert_eq!(
+        report.status_counts.keys().collect::<Vec<_>>(),
+        [&Status::Complete]
+    );
     assert!(report.true_flagship_count > 0);
     assert!(report.certain_flagship_count * 100 >= report.true_flagship_count * 95);
 }
@@ -136,10 +175,14 @@ fn measured_offsets_make_true_matches_certain() {
 #[test]
 fn overload_is_flagged_and_gives_no_wrong_answer() {
     let _machine = share_machine();
-    let limits = "max_queries = 1\nmax_queued_queries = 1\nqueue_timeout = \"5ms\"\nmax_join_tuples = 500";
+    let limits =
+        "max_queries = 1\nmax_queued_queries = 1\nqueue_timeout = \"5ms\"\nmax_join_tuples = 500";
     let report = Run::start(4, 12 * SECOND, limits).run_under_faults(12, |_| Ok(()));
     for status in [Status::Complete, Status::Truncated, Status::Refused] {
-        assert!(report.status_counts.contains_key(&status), "no answer is {status:?}");
+        assert!(
+            report.status_counts.contains_key(&status),
+            "no answer is {status:?}"
+        );
     }
 }
 
@@ -150,14 +193,26 @@ fn matches_stay_when_their_nodes_are_lost_during_the_fetch() {
     let mut run = Run::start(5, 3 * SECOND, "");
     run.schedule.traces_per_second = 8_000;
     run.run_under_faults(0, |_| Ok(()));
-    let (evidence, schedule, nodes) = (run.load_evidence(), &run.schedule, run.cluster.get_node_names());
+    let (evidence, schedule, nodes) = (
+        run.load_evidence(),
+        &run.schedule,
+        run.cluster.get_node_names(),
+    );
     let mut client = run.cluster.client.with_coordinators(&nodes[..1]).unwrap();
     client.stall_timeout = Some(LONG_STALL_TIMEOUT);
     let start = get_current_time();
     let (probe, window) = (Probe::COMPLETED_REQUESTS, schedule.start..start);
-    let request = Request { probe, window, limit: None, clock_skew: None, plan: Vec::new() };
+    let request = Request {
+        probe,
+        window,
+        limit: None,
+        clock_skew: None,
+        plan: Vec::new(),
+    };
     let answer = run_export(&client, &request.to_query(schedule), || {
-        nodes[3..].iter().for_each(|node| run.cluster.kill_agent(node).unwrap());
+        nodes[3..]
+            .iter()
+            .for_each(|node| run.cluster.kill_agent(node).unwrap());
     });
     let record = Record::new(schedule, request, start..get_current_time(), Ok(answer));
     assert!(evidence.check_record(&record).unwrap().placeholder_count > 0);

@@ -19,7 +19,9 @@ const QUERIES_PER_CHECK: usize = 15;
 
 fn get_seeds() -> Range<u64> {
     let text = read_variable("INSITU_TEST_SEEDS").unwrap_or_else(|| String::from("0..4"));
-    let (start, end) = text.split_once("..").expect("INSITU_TEST_SEEDS is START..END");
+    let (start, end) = text
+        .split_once("..")
+        .expect("INSITU_TEST_SEEDS is START..END");
     start.parse().unwrap()..end.parse().unwrap()
 }
 
@@ -41,9 +43,10 @@ fn check_seeds(check_seed: fn(u64, &Path) -> Result<u64>) {
         let directory = tempfile::tempdir().unwrap();
         match check_seed(seed, directory.path()) {
             Ok(count) => result_count += count,
-            Err(error) => {
-                failures.push(format!("seed {seed}, logs kept in {}: {error:#}", directory.keep().display()))
-            }
+            Err(error) => failures.push(format!(
+                "seed {seed}, logs kept in {}: {error:#}",
+                directory.keep().display()
+            )),
         }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
@@ -54,8 +57,9 @@ fn check_seeds(check_seed: fn(u64, &Path) -> Result<u64>) {
 fn create_logs(rng: &mut StdRng, directory: &Path) -> Result<RandomLogs> {
     let logs = RandomLogs::create(rng, directory)?;
     for node in logs.node_names.iter().filter(|_| rng.random_bool(0.2)) {
-        let mut settings =
-            std::fs::File::options().append(true).open(directory.join(node).join("insitu.toml"))?;
+        let mut settings = std::fs::File::options()
+            .append(true)
+            .open(directory.join(node).join("insitu.toml"))?;
         writeln!(settings, "\n[index]\nenabled = false")?;
     }
     Ok(logs)
@@ -65,8 +69,9 @@ fn create_logs(rng: &mut StdRng, directory: &Path) -> Result<RandomLogs> {
 fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut logs = create_logs(rng, directory)?;
-    let mut stage_ends: Vec<Micros> =
-        (1..STAGE_COUNT).map(|_| rng.random_range(logs.window.clone())).collect();
+    let mut stage_ends: Vec<Micros> = (1..STAGE_COUNT)
+        .map(|_| rng.random_range(logs.window.clone()))
+        .collect();
     stage_ends.sort_unstable();
     stage_ends.push(Micros::MAX);
     logs.write_until(stage_ends[0])?;
@@ -85,7 +90,8 @@ fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
     if let [dead_node, _, ..] = logs.node_names.as_slice() {
         cluster.kill_agent(dead_node)?;
         let reference = Reference::open(directory)?.with_missing_nodes(&[dead_node]);
-        result_count += check_queries(rng, &logs, &client, &reference).context("with a dead node")?;
+        result_count +=
+            check_queries(rng, &logs, &client, &reference).context("with a dead node")?;
     }
     Ok(result_count)
 }
@@ -95,7 +101,10 @@ fn check_many_stages(seed: u64, directory: &Path) -> Result<u64> {
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut logs = create_logs(rng, directory)?;
     let cluster = start_cluster(directory);
-    let queries = [Query::search("*", ALL_TIME), Query::traces("{not alice} times 2", ALL_TIME)];
+    let queries = [
+        Query::search("*", ALL_TIME),
+        Query::traces("{not alice} times 2", ALL_TIME),
+    ];
     let (mut result_count, mut time) = (0, logs.window.start);
     while time < logs.window.end {
         time += (logs.window.end - logs.window.start) / rng.random_range(2..30);
@@ -119,15 +128,25 @@ fn check_many_stages(seed: u64, directory: &Path) -> Result<u64> {
     Ok(result_count)
 }
 
-fn check_queries(rng: &mut StdRng, logs: &RandomLogs, client: &Client, reference: &Reference) -> Result<u64> {
+fn check_queries(
+    rng: &mut StdRng,
+    logs: &RandomLogs,
+    client: &Client,
+    reference: &Reference,
+) -> Result<u64> {
     let mut result_count = 0;
     for _ in 0..QUERIES_PER_CHECK {
         let query = draw_query(rng, logs);
         let answer = client.run_query(&query)?;
         // A dead node that the filter excludes is not missing. The reference then reads it, and must find no match.
-        let excluded_nodes =
-            answer.summary.coverage.nodes.iter().filter(|node| node.status == NodeStatus::Excluded);
-        let reference = &reference.with_restored_nodes(excluded_nodes.map(|node| node.node.as_str()));
+        let excluded_nodes = answer
+            .summary
+            .coverage
+            .nodes
+            .iter()
+            .filter(|node| node.status == NodeStatus::Excluded);
+        let reference =
+            &reference.with_restored_nodes(excluded_nodes.map(|node| node.node.as_str()));
         reference.evaluate(&query)?.check(&answer)?;
         result_count += answer.summary.returned;
         if answer.lines.len() == 7 {
@@ -135,36 +154,66 @@ fn check_queries(rng: &mut StdRng, logs: &RandomLogs, client: &Client, reference
         }
         if query.limit == Some(7) && !answer.lines.is_empty() {
             // The reference leaves the order of equal timestamps open, but it must not depend on the limit or plan.
-            let export =
-                client.run_query(&Query { limit: None, extra_arguments: Vec::new(), ..query.clone() })?;
-            ensure!(export.lines.starts_with(&answer.lines), "{query} is no prefix of its export");
+            let export = client.run_query(&Query {
+                limit: None,
+                extra_arguments: Vec::new(),
+                ..query.clone()
+            })?;
+            ensure!(
+                export.lines.starts_with(&answer.lines),
+                "{query} is no prefix of its export"
+            );
         }
     }
     Ok(result_count)
 }
 
 /// `search -C` returns the same matches, and exactly their neighbours in file order.
-fn check_context(client: &Client, reference: &Reference, query: &Query, distance: usize) -> Result<()> {
-    let query = query.clone().with_arguments(&[&format!("--context={distance}")]);
+fn check_context(
+    client: &Client,
+    reference: &Reference,
+    query: &Query,
+    distance: usize,
+) -> Result<()> {
+    let query = query
+        .clone()
+        .with_arguments(&[&format!("--context={distance}")]);
     let answer = client.run_query(&query)?;
     reference.evaluate(&query)?.check(&answer)?;
 
     let get_key = |line: &Line| (line.path.clone(), line.offset, line.text.clone(), line.time);
     let matches: BTreeSet<_> = answer.lines.iter().map(get_key).collect();
-    let mut events = reference.evaluate(&Query::search("*", ALL_TIME).with_limit(None))?.lines;
+    let mut events = reference
+        .evaluate(&Query::search("*", ALL_TIME).with_limit(None))?
+        .lines;
     events.sort_by_key(|event| (event.occurrence.stream, event.occurrence.position));
     let mut expected = BTreeSet::new();
     for stream in events.chunk_by(|left, right| left.occurrence.stream == right.occurrence.stream) {
-        for index in (0..stream.len()).filter(|&index| matches.contains(&get_key(&stream[index].line))) {
-            let neighbours = &stream[index.saturating_sub(distance)..stream.len().min(index + distance + 1)];
+        for index in
+            (0..stream.len()).filter(|&index| matches.contains(&get_key(&stream[index].line)))
+        {
+            let neighbours =
+                &stream[index.saturating_sub(distance)..stream.len().min(index + distance + 1)];
             expected.extend(
-                neighbours.iter().map(|event| get_key(&event.line)).filter(|key| !matches.contains(key)),
+                neighbours
+                    .iter()
+                    .map(|event| get_key(&event.line))
+                    .filter(|key| !matches.contains(key)),
             );
         }
     }
     let actual: BTreeSet<_> = answer.context_lines.iter().map(get_key).collect();
-    ensure!(actual.len() == answer.context_lines.len(), "{query} repeats a context line");
-    let (absent, unexpected) = (expected.difference(&actual).next(), actual.difference(&expected).next());
-    ensure!(actual == expected, "{query}: absent context {absent:?}, unexpected context {unexpected:?}");
+    ensure!(
+        actual.len() == answer.context_lines.len(),
+        "{query} repeats a context line"
+    );
+    let (absent, unexpected) = (
+        expected.difference(&actual).next(),
+        actual.difference(&expected).next(),
+    );
+    ensure!(
+        actual == expected,
+        "{query}: absent context {absent:?}, unexpected context {unexpected:?}"
+    );
     Ok(())
 }

@@ -16,30 +16,58 @@ fn is_full_size() -> bool {
 }
 
 fn measure_directory(path: &Path) -> u64 {
-    let measure_entry =
-        |path: &Path| if path.is_dir() { measure_directory(path) } else { path.metadata().unwrap().len() };
-    path.read_dir().unwrap().map(|entry| measure_entry(&entry.unwrap().path())).sum()
+    let measure_entry = |path: &Path| {
+        if path.is_dir() {
+            measure_directory(path)
+        } else {
+            path.metadata().unwrap().len()
+        }
+    };
+    path.read_dir()
+        .unwrap()
+        .map(|entry| measure_entry(&entry.unwrap().path()))
+        .sum()
 }
 
 #[test]
 fn flagship_counts_and_joins_from_the_index() {
     let _machine = reserve_machine();
     let logs = tempfile::tempdir().unwrap();
-    let config = FleetConfig { node_count: 8, ..FleetConfig::default() };
-    let window = write_fleet(logs.path(), config, if is_full_size() { HOUR } else { MINUTE });
+    let config = FleetConfig {
+        node_count: 8,
+        ..FleetConfig::default()
+    };
+    let window = write_fleet(
+        logs.path(),
+        config,
+        if is_full_size() { HOUR } else { MINUTE },
+    );
     let fixture = Fixture::start(logs.path());
     fixture.cluster.client.wait_until_indexed().unwrap();
 
-    let query =
-        Query::traces(FLAGSHIP_PATTERN, window).with_clock_skew(SECOND / 2).with_arguments(&["--explain"]);
+    let query = Query::traces(FLAGSHIP_PATTERN, window)
+        .with_clock_skew(SECOND / 2)
+        .with_arguments(&["--explain"]);
     let summary = fixture.check_query(&query).summary;
-    assert!(summary.count.certain > 0 && summary.count.possible > 0, "{:?}", summary.count);
+    assert!(
+        summary.count.certain > 0 && summary.count.possible > 0,
+        "{:?}",
+        summary.count
+    );
     let plan = summary.plan.expect("--explain adds a plan");
-    let rounds = plan["rounds"].as_array().unwrap().iter().filter(|round| round["round"] != "fetch");
-    let bytes_read: Vec<u64> =
-        rounds.map(|round| round["stats"]["log_bytes_read"].as_u64().unwrap()).collect();
+    let rounds = plan["rounds"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .filter(|round| round["round"] != "fetch");
+    let bytes_read: Vec<u64> = rounds
+        .map(|round| round["stats"]["log_bytes_read"].as_u64().unwrap())
+        .collect();
     let log_bytes = measure_directory(logs.path());
-    println!("{:?}; {bytes_read:?} of {log_bytes} log bytes read before the fetch; {plan}", summary.count);
+    println!(
+        "{:?}; {bytes_read:?} of {log_bytes} log bytes read before the fetch; {plan}",
+        summary.count
+    );
     assert!(!bytes_read.is_empty() && bytes_read.iter().sum::<u64>() < log_bytes / 100);
 }
 
@@ -48,9 +76,16 @@ fn write_two_line_traces(directory: &Path, node_count: usize, trace_count: i64) 
     let rng = &mut StdRng::seed_from_u64(1);
     let mut logs = vec![String::new(); node_count];
     for number in 0..trace_count {
-        let (time, id) = (format_time(FLEET_START + number * MILLISECOND + 1), rng.random::<u128>());
-        for message in ["received", "completed"].iter().take(if number % 10 == 0 { 1 } else { 2 }) {
-            logs[rng.random_range(0..node_count)] += &format!("ts={time} trace_id={id:032x} msg={message}\n");
+        let (time, id) = (
+            format_time(FLEET_START + number * MILLISECOND + 1),
+            rng.random::<u128>(),
+        );
+        for message in ["received", "completed"]
+            .iter()
+            .take(if number % 10 == 0 { 1 } else { 2 })
+        {
+            logs[rng.random_range(0..node_count)] +=
+                &format!("ts={time} trace_id={id:032x} msg={message}\n");
         }
     }
     for (index, log) in logs.iter().enumerate() {
@@ -63,16 +98,24 @@ fn write_two_line_traces(directory: &Path, node_count: usize, trace_count: i64) 
 #[test]
 fn no_agent_receives_all_trace_ids() {
     let _machine = reserve_machine();
-    let (node_count, trace_count) = if is_full_size() { (200, 1_200_000) } else { (25, 300_000) };
+    let (node_count, trace_count) = if is_full_size() {
+        (200, 1_200_000)
+    } else {
+        (25, 300_000)
+    };
     let logs = tempfile::tempdir().unwrap();
     write_two_line_traces(logs.path(), node_count, trace_count);
     let fixture = Fixture::start(logs.path());
     fixture.cluster.client.wait_until_indexed().unwrap();
 
-    for (pattern, tenths) in
-        [("{received}", 10), ("{received} then {completed}", 9), ("{received} and not {completed}", 1)]
-    {
-        let summary = fixture.check_query(&Query::traces(pattern, ALL_TIME)).summary;
+    for (pattern, tenths) in [
+        ("{received}", 10),
+        ("{received} then {completed}", 9),
+        ("{received} and not {completed}", 1),
+    ] {
+        let summary = fixture
+            .check_query(&Query::traces(pattern, ALL_TIME))
+            .summary;
         println!("{pattern}: {:?}, {:?}", summary.count, summary.stats);
         assert_eq!(summary.count.total, trace_count as u64 / 10 * tenths);
         // No encoding holds this many random 64-bit fingerprints in fewer than 5 bytes each.

@@ -15,8 +15,12 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 fn write_logs(directory: &Path, node_count: usize) -> Range<Micros> {
-    let config =
-        FleetConfig { node_count, gigabytes_per_day: 1.0, failure_scale: 100.0, ..FleetConfig::default() };
+    let config = FleetConfig {
+        node_count,
+        gigabytes_per_day: 1.0,
+        failure_scale: 100.0,
+        ..FleetConfig::default()
+    };
     write_fleet(directory, config, 20 * SECOND)
 }
 
@@ -24,18 +28,27 @@ fn write_logs(directory: &Path, node_count: usize) -> Range<Micros> {
 /// cluster this small would not do by itself.
 fn build_queries(window: &Range<Micros>, node_count: usize) -> Vec<Query> {
     let owners = format!("--plan-owner-count={node_count}");
-    let plan = [owners.as_str(), "--plan-flat-fan-out=false", "--plan-direct-shuffle=false"];
-    let flagship =
-        Query::traces(FLAGSHIP_PATTERN, window.clone()).with_limit(Some(10)).with_clock_skew(SECOND / 2);
+    let plan = [
+        owners.as_str(),
+        "--plan-flat-fan-out=false",
+        "--plan-direct-shuffle=false",
+    ];
+    let flagship = Query::traces(FLAGSHIP_PATTERN, window.clone())
+        .with_limit(Some(10))
+        .with_clock_skew(SECOND / 2);
     vec![
         flagship.clone(),
-        flagship.with_arguments(&plan).with_arguments(&["--plan-semi-join=sorted-set"]),
+        flagship
+            .with_arguments(&plan)
+            .with_arguments(&["--plan-semi-join=sorted-set"]),
         Query::traces("{level:info} times 2", window.clone())
             .with_limit(Some(10))
             .with_clock_skew(0)
             .with_arguments(&plan),
         Query::search("level>=info", window.clone()).with_arguments(&plan),
-        Query::search("level>=warn", window.clone()).with_limit(None).with_arguments(&plan),
+        Query::search("level>=warn", window.clone())
+            .with_limit(None)
+            .with_arguments(&plan),
     ]
 }
 
@@ -43,8 +56,14 @@ fn build_queries(window: &Range<Micros>, node_count: usize) -> Vec<Query> {
 fn check_queries(client: &Client, reference: &Reference, queries: &[Query]) -> Duration {
     let start = Instant::now();
     let answers: Vec<_> = thread::scope(|scope| {
-        let threads: Vec<_> = queries.iter().map(|query| scope.spawn(|| client.run_query(query))).collect();
-        threads.into_iter().map(|thread| thread.join().unwrap().unwrap()).collect()
+        let threads: Vec<_> = queries
+            .iter()
+            .map(|query| scope.spawn(|| client.run_query(query)))
+            .collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().unwrap().unwrap())
+            .collect()
     });
     let elapsed = start.elapsed();
     for (query, answer) in queries.iter().zip(&answers) {
@@ -68,8 +87,18 @@ fn check_stall(
     let second = check_queries(client, &without_nodes, queries);
     set_stalled(false);
     let start = Instant::now();
-    let is_recovered = || Ok(client.run_query(&queries[0])?.get_uncovered_nodes().is_empty());
-    wait_until("the nodes are included again", Duration::from_secs(30), is_recovered).unwrap();
+    let is_recovered = || {
+        Ok(client
+            .run_query(&queries[0])?
+            .get_uncovered_nodes()
+            .is_empty())
+    };
+    wait_until(
+        "the nodes are included again",
+        Duration::from_secs(30),
+        is_recovered,
+    )
+    .unwrap();
     let recovery = start.elapsed();
     check_queries(client, reference, queries);
     println!(
@@ -80,8 +109,12 @@ fn check_stall(
 fn check_pause(fixture: &Fixture, client: &Client, queries: &[Query], nodes: &[String]) {
     check_stall(client, &fixture.reference, queries, nodes, |is_stalled| {
         for node in nodes {
-            if is_stalled { fixture.cluster.pause_agent(node) } else { fixture.cluster.resume_agent(node) }
-                .unwrap();
+            if is_stalled {
+                fixture.cluster.pause_agent(node)
+            } else {
+                fixture.cluster.resume_agent(node)
+            }
+            .unwrap();
         }
     });
 }
@@ -94,12 +127,20 @@ fn paused_node_in_any_role_is_named() {
     let fixture = Fixture::start_for_stalls(logs.path());
     let nodes = fixture.cluster.get_node_names();
     // With a fixed coordinator, pausing every other node in turn reaches each relay and each leaf.
-    let client = fixture.cluster.client.with_coordinators(&nodes[..1]).unwrap();
+    let client = fixture
+        .cluster
+        .client
+        .with_coordinators(&nodes[..1])
+        .unwrap();
     for node in nodes[1..].chunks(1) {
         check_pause(&fixture, &client, &queries, node);
     }
     // Whichever of two coordinators the client prefers, one of these pauses hits it.
-    let client = fixture.cluster.client.with_coordinators(&nodes[..2]).unwrap();
+    let client = fixture
+        .cluster
+        .client
+        .with_coordinators(&nodes[..2])
+        .unwrap();
     for node in nodes[..2].chunks(1) {
         check_pause(&fixture, &client, &queries, node);
     }
@@ -126,9 +167,21 @@ struct FuseMirror {
 
 impl FuseMirror {
     fn mount(source: &Path, mount_point: &Path) -> anyhow::Result<FuseMirror> {
-        let options = ["-f", "--no-allow-other", "-o", "attr_timeout=0,entry_timeout=0"];
-        let process = Command::new("bindfs").args(options).arg(source).arg(mount_point).spawn()?;
-        let mut mirror = FuseMirror { process, mount_point: mount_point.into() };
+        let options = [
+            "-f",
+            "--no-allow-other",
+            "-o",
+            "attr_timeout=0,entry_timeout=0",
+        ];
+        let process = Command::new("bindfs")
+            .args(options)
+            .arg(source)
+            .arg(mount_point)
+            .spawn()?;
+        let mut mirror = FuseMirror {
+            process,
+            mount_point: mount_point.into(),
+        };
         wait_until("bindfs has mounted", Duration::from_secs(30), || {
             anyhow::ensure!(mirror.process.try_wait()?.is_none(), "bindfs has exited");
             Ok(mount_point.read_dir()?.next().is_some())
@@ -137,8 +190,11 @@ impl FuseMirror {
     }
 
     fn set_hung(&self, is_hung: bool) {
-        kill_process(Pid::from_child(&self.process), if is_hung { Signal::STOP } else { Signal::CONT })
-            .unwrap();
+        kill_process(
+            Pid::from_child(&self.process),
+            if is_hung { Signal::STOP } else { Signal::CONT },
+        )
+        .unwrap();
     }
 }
 
@@ -146,7 +202,10 @@ impl Drop for FuseMirror {
     fn drop(&mut self) {
         let _ = self.process.kill();
         let _ = self.process.wait();
-        let _ = Command::new("fusermount").arg("-uqz").arg(&self.mount_point).status();
+        let _ = Command::new("fusermount")
+            .arg("-uqz")
+            .arg(&self.mount_point)
+            .status();
     }
 }
 
@@ -169,7 +228,9 @@ fn hung_disk_under_a_live_agent_is_named() {
     let others = ["gateway-1".to_string()];
     for coordinators in [&others, &nodes] {
         let client = cluster.client.with_coordinators(coordinators).unwrap();
-        check_stall(&client, &reference, &queries, &nodes, |is_stalled| mirror.set_hung(is_stalled));
+        check_stall(&client, &reference, &queries, &nodes, |is_stalled| {
+            mirror.set_hung(is_stalled)
+        });
     }
 }
 
@@ -185,7 +246,10 @@ fn busy_cores_make_no_node_missing() {
     let _machine = reserve_machine();
     let logs = tempfile::tempdir().unwrap();
     let mut queries = build_queries(&write_logs(logs.path(), 16), 16);
-    queries.push(Query::search(r#"~"\d{3}[a-f]{5}""#, queries[0].window.clone()));
+    queries.push(Query::search(
+        r#"~"\d{3}[a-f]{5}""#,
+        queries[0].window.clone(),
+    ));
     let fixture = Fixture::start_for_stalls(logs.path());
     let is_stopped = AtomicBool::new(false);
     thread::scope(|scope| {

@@ -24,7 +24,11 @@ fn find_traces(files: &[(&str, &[Event])], pattern: &str) -> Vec<Trace> {
         .unwrap();
     }
     let cluster = start_cluster(logs.path());
-    cluster.client.run_query(&Query::traces(pattern, ALL_TIME)).unwrap().traces
+    cluster
+        .client
+        .run_query(&Query::traces(pattern, ALL_TIME))
+        .unwrap()
+        .traces
 }
 
 #[test]
@@ -45,12 +49,24 @@ fn consecutive_numbered_files_are_ordered_by_position_only_beside_a_live_file() 
     let files = [("worker.1.log", started), ("worker.2.log", finished)];
     assert_eq!(find_traces(&files, "{finished} then {started}").len(), 1);
     let rotated_files = [files[0], files[1], ("worker.log", &[])];
-    assert_eq!(find_traces(&rotated_files, "{started} then {finished}").len(), 1);
-    assert_eq!(find_traces(&rotated_files, "{finished} then {started}").len(), 0);
+    assert_eq!(
+        find_traces(&rotated_files, "{started} then {finished}").len(),
+        1
+    );
+    assert_eq!(
+        find_traces(&rotated_files, "{finished} then {started}").len(),
+        0
+    );
 }
 
 #[test]
 fn a_timeline_has_the_w3c_spelling_of_its_id() {
-    let events = [(1, "a", "4bf92f35-77b3-4da6-a3ce-929d0e0e4736"), (2, "a", TRACE_ID)];
-    assert_eq!(find_traces(&[("app.log", &events)], "{a} times 2")[0].trace_id, TRACE_ID);
+    let events = [
+        (1, "a", "4bf92f35-77b3-4da6-a3ce-929d0e0e4736"),
+        (2, "a", TRACE_ID),
+    ];
+    assert_eq!(
+        find_traces(&[("app.log", &events)], "{a} times 2")[0].trace_id,
+        TRACE_ID
+    );
 }

@@ -19,28 +19,41 @@ pub const FLEET_START: Micros = 1_780_315_200 * SECOND;
 static MACHINE: RwLock<()> = RwLock::new(());
 
 pub fn share_machine() -> RwLockReadGuard<'static, ()> {
-    MACHINE.read().unwrap_or_else(|poisoned| poisoned.into_inner())
+    MACHINE
+        .read()
+        .unwrap_or_else(|poisoned| poisoned.into_inner())
 }
 
 pub fn reserve_machine() -> RwLockWriteGuard<'static, ()> {
-    MACHINE.write().unwrap_or_else(|poisoned| poisoned.into_inner())
+    MACHINE
+        .write()
+        .unwrap_or_else(|poisoned| poisoned.into_inner())
 }
 
 pub fn read_variable<T: FromStr>(name: &str) -> Option<T> {
     let text = std::env::var(name).ok()?;
-    Some(text.parse().unwrap_or_else(|_| panic!("{name} has the invalid value {text:?}")))
+    Some(
+        text.parse()
+            .unwrap_or_else(|_| panic!("{name} has the invalid value {text:?}")),
+    )
 }
 
 /// Returns `None`, with a message, if the samples are absent.
 pub fn find_sample(name: &str) -> Option<PathBuf> {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/samples").join(name);
-    path.canonicalize().inspect_err(|_| eprintln!("skipped: {} is absent", path.display())).ok()
+    let path = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../../shared/samples")
+        .join(name);
+    path.canonicalize()
+        .inspect_err(|_| eprintln!("skipped: {} is absent", path.display()))
+        .ok()
 }
 
 /// Writes `duration` of the generated fleet's logs and returns their window.
 pub fn write_fleet(directory: &Path, config: FleetConfig, duration: Micros) -> Range<Micros> {
     let window = FLEET_START..FLEET_START + duration;
-    LogWriter::new(&Fleet::new(config).unwrap(), directory).write_history(window.clone()).unwrap();
+    LogWriter::new(&Fleet::new(config).unwrap(), directory)
+        .write_history(window.clone())
+        .unwrap();
     window
 }
 

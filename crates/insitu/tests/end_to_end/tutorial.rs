@@ -35,20 +35,38 @@ impl Drop for Demo {
 }
 
 fn find_trace_id(output: &str) -> Option<&str> {
-    output.lines().find_map(|line| line.strip_prefix("trace ")?.split(' ').next())
+    output
+        .lines()
+        .find_map(|line| line.strip_prefix("trace ")?.split(' ').next())
 }
 
 #[test]
 fn each_incident_leads_to_its_cause() {
     let _machine = reserve_machine();
-    let mut demo = Demo(Command::new(BINARY).arg("demo").stdout(Stdio::piped()).spawn().unwrap());
-    let mut demo_lines = BufReader::new(demo.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-    let export = demo_lines.find(|line| line.contains("export INSITU_CONFIG=")).unwrap();
+    let mut demo = Demo(
+        Command::new(BINARY)
+            .arg("demo")
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap(),
+    );
+    let mut demo_lines = BufReader::new(demo.0.stdout.as_mut().unwrap())
+        .lines()
+        .map(Result::unwrap);
+    let export = demo_lines
+        .find(|line| line.contains("export INSITU_CONFIG="))
+        .unwrap();
     let directory = tempfile::tempdir().unwrap();
-    let path =
-        format!("{}:{}", Path::new(BINARY).parent().unwrap().display(), std::env::var("PATH").unwrap());
+    let path = format!(
+        "{}:{}",
+        Path::new(BINARY).parent().unwrap().display(),
+        std::env::var("PATH").unwrap()
+    );
 
-    let commands: Vec<&str> = TUTORIAL.lines().filter_map(|line| line.strip_prefix("$ ")).collect();
+    let commands: Vec<&str> = TUTORIAL
+        .lines()
+        .filter_map(|line| line.strip_prefix("$ "))
+        .collect();
     assert_eq!(commands.len(), EXPECTED_OUTPUTS.len());
     let example_id = find_trace_id(TUTORIAL).unwrap();
     let mut trace_id = None;
@@ -62,7 +80,10 @@ fn each_incident_leads_to_its_cause() {
             .output()
             .unwrap();
         let text = String::from_utf8(output.stdout).unwrap();
-        assert!(output.status.success() && text.contains(expected), "$ {command}\n{text}");
+        assert!(
+            output.status.success() && text.contains(expected),
+            "$ {command}\n{text}"
+        );
         trace_id = trace_id.or(find_trace_id(&text).map(str::to_owned));
     }
 }

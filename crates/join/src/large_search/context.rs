@@ -55,22 +55,42 @@ impl<'a> Search<'a> {
         let inner_limits =
             limits.filter(|(_, limit)| (limit.first_group, limit.last_group) == (group, group));
         let (index, limit) = inner_limits.min_by_key(|(_, limit)| limit.duration)?;
-        Some((limit.duration, self.slack.get_near(self.sequence, index, self.get_time(event)).distance))
+        Some((
+            limit.duration,
+            self.slack
+                .get_near(self.sequence, index, self.get_time(event))
+                .distance,
+        ))
     }
 
     /// The range of `first_events`, which are in time order, that pass `test` with `second` under any error.
-    pub fn find_certain_range(&self, test: PairTest, first_events: &[u32], second: u32) -> Range<usize> {
+    pub fn find_certain_range(
+        &self,
+        test: PairTest,
+        first_events: &[u32],
+        second: u32,
+    ) -> Range<usize> {
         let (time, slack) = (self.get_time(second), self.slack.across_nodes);
         let reach = test.max_distance.saturating_sub(slack.distance);
-        let end_time =
-            if test.is_ordered { time.saturating_sub(slack.order) } else { time.saturating_add(reach) };
-        let start = first_events.partition_point(|&first| self.get_time(first) <= time.saturating_sub(reach));
-        start..start + first_events[start..].partition_point(|&first| self.get_time(first) < end_time)
+        let end_time = if test.is_ordered {
+            time.saturating_sub(slack.order)
+        } else {
+            time.saturating_add(reach)
+        };
+        let start = first_events
+            .partition_point(|&first| self.get_time(first) <= time.saturating_sub(reach));
+        start
+            ..start
+                + first_events[start..].partition_point(|&first| self.get_time(first) < end_time)
     }
 
     pub fn test_pair(&self, test: PairTest, first: u32, second: u32) -> Option<Certainty> {
         self.clocks
-            .test_pair(test, &self.events[first as usize], &self.events[second as usize])
+            .test_pair(
+                test,
+                &self.events[first as usize],
+                &self.events[second as usize],
+            )
             .get_certainty()
     }
 }

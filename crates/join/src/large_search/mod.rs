@@ -40,7 +40,9 @@ pub(crate) fn find(
     }
     let (found, witness_start) = (burst_searcher.as_ref().unwrap_or(&searcher), witness.len());
     witness.extend(&found.chosen);
-    let Some((first, second)) = found.find_uncertain_pair(search) else { return Some(Outcome::Certain) };
+    let Some((first, second)) = found.find_uncertain_pair(search) else {
+        return Some(Outcome::Certain);
+    };
     search.required = Certainty::Certain;
     if !searcher.run(search) {
         return Some(Outcome::UncertainPair(first, second));
@@ -50,11 +52,17 @@ pub(crate) fn find(
 }
 
 /// By group, the events of its step that have a successor. `None` if a group has too few.
-fn list_candidates(sequence: &Sequence, events: &[TraceEvent], max_skew: Micros) -> Option<Vec<Vec<u32>>> {
+fn list_candidates(
+    sequence: &Sequence,
+    events: &[TraceEvent],
+    max_skew: Micros,
+) -> Option<Vec<Vec<u32>>> {
     let mut lists: Vec<Vec<u32>> = Vec::new();
     for group in sequence.groups.iter().rev() {
         let indexes = 0..events.len() as u32;
-        let mut candidates = indexes.filter(|&index| events[index as usize].has_step(group.step)).collect();
+        let mut candidates = indexes
+            .filter(|&index| events[index as usize].has_step(group.step))
+            .collect();
         if let Some(successors) = lists.last() {
             pruning::retain_predecessors(events, &mut candidates, successors, max_skew);
         }
@@ -75,13 +83,26 @@ fn narrow_to_bursts(
     max_skew: Micros,
 ) -> Option<Vec<Vec<u32>>> {
     let narrow_group = |(group, candidates): (usize, &Vec<u32>)| {
-        let limits =
-            sequence.limits.iter().filter(|limit| (limit.first_group, limit.last_group) == (group, group));
+        let limits = sequence
+            .limits
+            .iter()
+            .filter(|limit| (limit.first_group, limit.last_group) == (group, group));
         let Some(duration) = limits.map(|limit| limit.duration).min() else {
             return Some(candidates.clone());
         };
-        let preference = if group == 0 { Preference::Earliest } else { Preference::Latest };
-        find_burst(events, candidates, sequence.groups[group].count, duration, max_skew, preference)
+        let preference = if group == 0 {
+            Preference::Earliest
+        } else {
+            Preference::Latest
+        };
+        find_burst(
+            events,
+            candidates,
+            sequence.groups[group].count,
+            duration,
+            max_skew,
+            preference,
+        )
     };
     candidates.iter().enumerate().map(narrow_group).collect()
 }

@@ -18,7 +18,10 @@ impl LatestTwo {
     }
 
     fn has_end_from(&self, time: Micros, excluded_owner: u32) -> bool {
-        self.0.iter().flatten().any(|&(end, owner)| owner != excluded_owner && end >= time)
+        self.0
+            .iter()
+            .flatten()
+            .any(|&(end, owner)| owner != excluded_owner && end >= time)
     }
 }
 
@@ -33,9 +36,14 @@ pub(super) fn retain_predecessors(
     let mut streams_by_node: HashMap<u32, LatestTwo> = HashMap::default();
     let mut nodes = LatestTwo::default();
     for event in later.iter().map(|&index| &events[index as usize]) {
-        let last_position = last_position_by_stream.entry((event.node, event.stream)).or_default();
+        let last_position = last_position_by_stream
+            .entry((event.node, event.stream))
+            .or_default();
         *last_position = event.position.max(*last_position);
-        streams_by_node.entry(event.node).or_default().add(event.get_end(), event.stream);
+        streams_by_node
+            .entry(event.node)
+            .or_default()
+            .add(event.get_end(), event.stream);
         nodes.add(event.get_end(), event.node);
     }
     earlier.retain(|&index| {
@@ -58,7 +66,9 @@ pub(super) fn retain_followed_candidates(
     successors: &[u32],
     needed_count: usize,
 ) {
-    let Some(&last_needed) = successors.iter().rev().nth(needed_count - 1) else { return candidates.clear() };
+    let Some(&last_needed) = successors.iter().rev().nth(needed_count - 1) else {
+        return candidates.clear();
+    };
     let slack = search.slack.across_nodes.order;
     candidates.retain(|&event| {
         let time = search.get_time(event);
@@ -73,8 +83,9 @@ pub(super) fn retain_followed_candidates(
             {
                 break;
             }
-            missing_count -=
-                usize::from(search.test_pair(PairTest::ORDER, event, next) >= Some(search.required));
+            missing_count -= usize::from(
+                search.test_pair(PairTest::ORDER, event, next) >= Some(search.required),
+            );
         }
         missing_count == 0
     });

@@ -45,10 +45,19 @@ impl Searcher {
     /// `candidates` has each group's events in time order.
     pub fn new(search: &Search<'_>, candidates: Vec<Vec<u32>>) -> Searcher {
         let mut chosen_end = 0;
-        let groups = search.sequence.groups.iter().zip(candidates).map(|(group, candidates)| {
-            chosen_end += group.count;
-            GroupState { candidates, chosen: chosen_end - group.count..chosen_end, failed_from: usize::MAX }
-        });
+        let groups = search
+            .sequence
+            .groups
+            .iter()
+            .zip(candidates)
+            .map(|(group, candidates)| {
+                chosen_end += group.count;
+                GroupState {
+                    candidates,
+                    chosen: chosen_end - group.count..chosen_end,
+                    failed_from: usize::MAX,
+                }
+            });
         let is_chosen = vec![false; search.events.len()];
         Searcher {
             groups: groups.collect(),
@@ -65,7 +74,9 @@ impl Searcher {
         self.slots.clear();
         self.chosen.clear();
         self.is_chosen.fill(false);
-        self.groups.iter_mut().for_each(|group| group.failed_from = usize::MAX);
+        self.groups
+            .iter_mut()
+            .for_each(|group| group.failed_from = usize::MAX);
         if search.sequence.groups.iter().any(|group| group.count > 1) {
             for index in (1..self.groups.len()).rev() {
                 let (earlier, later) = self.groups.split_at_mut(index);
@@ -91,7 +102,8 @@ impl Searcher {
             }
             let event = self.lists[slot.options.start];
             slot.options.start += 1;
-            let (group, needed_count, rest) = (slot.group, slot.needed_count - 1, slot.options.clone());
+            let (group, needed_count, rest) =
+                (slot.group, slot.needed_count - 1, slot.options.clone());
             self.lists.truncate(slot.list_length);
             if !self.may_reach_limit_ends(search, group, event) {
                 continue;
@@ -100,7 +112,12 @@ impl Searcher {
             self.is_chosen[event as usize] = true;
             if needed_count > 0 {
                 let options = self.narrow_options(search, group, event, rest);
-                self.slots.push(Slot { group, needed_count, options, list_length: self.lists.len() });
+                self.slots.push(Slot {
+                    group,
+                    needed_count,
+                    options,
+                    list_length: self.lists.len(),
+                });
             } else if group + 1 == search.sequence.groups.len() {
                 return true;
             } else {
@@ -114,11 +131,18 @@ impl Searcher {
     /// find that out once for every choice of the events in between.
     fn may_reach_limit_ends(&self, search: &Search<'_>, group: usize, event: u32) -> bool {
         let time = search.get_time(event);
-        search.sequence.limits.iter().filter(|it| it.first_group == group && it.last_group > group).all(
-            |limit| {
-                let reach = limit.duration.saturating_add(search.slack.across_nodes.distance);
+        search
+            .sequence
+            .limits
+            .iter()
+            .filter(|it| it.first_group == group && it.last_group > group)
+            .all(|limit| {
+                let reach = limit
+                    .duration
+                    .saturating_add(search.slack.across_nodes.distance);
                 let ends = &self.groups[limit.last_group].candidates;
-                let start = ends.partition_point(|&end| search.get_time(end) < time.saturating_sub(reach));
+                let start =
+                    ends.partition_point(|&end| search.get_time(end) < time.saturating_sub(reach));
                 let near_ends = ends[start..]
                     .iter()
                     .take_while(|&&end| search.get_time(end) <= time.saturating_add(reach));
@@ -127,8 +151,7 @@ impl Searcher {
                         || search.test_pair(PairTest::from_distance(limit.duration), event, end)
                             >= Some(search.required)
                 })
-            },
-        )
+            })
     }
 
     /// Pushes the first slot of `group`, whose options pass every test with the earlier groups.
@@ -175,30 +198,39 @@ impl Searcher {
     fn is_independent_of_earlier_groups(&self, search: &Search<'_>, group: usize) -> bool {
         let Sequence { groups, limits } = search.sequence;
         let is_needed_later = |&event: &u32| {
-            groups[group + 1..].iter().any(|later| search.events[event as usize].has_step(later.step))
+            groups[group + 1..]
+                .iter()
+                .any(|later| search.events[event as usize].has_step(later.step))
         };
-        !limits.iter().any(|limit| limit.first_group < group && group <= limit.last_group)
+        !limits
+            .iter()
+            .any(|limit| limit.first_group < group && group <= limit.last_group)
             && !self.chosen.iter().any(is_needed_later)
     }
 
     /// The indexes of the candidates of `group` whose timestamps the chosen events allow.
     fn find_open_range(&self, search: &Search<'_>, group: usize) -> Range<usize> {
         let candidates = &self.groups[group].candidates;
-        let Some(&previous) = self.chosen.last() else { return 0..candidates.len() };
+        let Some(&previous) = self.chosen.last() else {
+            return 0..candidates.len();
+        };
         let (mut order_slack, mut latest) = (search.slack.across_nodes.order, Micros::MAX);
         for (index, limit) in search.sequence.limits.iter().enumerate() {
             if limit.first_group < group && group <= limit.last_group {
-                let first_time = search.get_time(self.chosen[self.groups[limit.first_group].chosen.start]);
+                let first_time =
+                    search.get_time(self.chosen[self.groups[limit.first_group].chosen.start]);
                 let slack = search.slack.get_near(search.sequence, index, first_time);
                 order_slack = order_slack.min(slack.order);
                 latest = latest.min(
-                    first_time.saturating_add(slack.get_reach(limit.duration, limit.last_group - group)),
+                    first_time
+                        .saturating_add(slack.get_reach(limit.duration, limit.last_group - group)),
                 );
             }
         }
         let earliest = search.get_time(previous).saturating_sub(order_slack);
         let start = candidates.partition_point(|&event| search.get_time(event) < earliest);
-        start..start + candidates[start..].partition_point(|&event| search.get_time(event) <= latest)
+        start
+            ..start + candidates[start..].partition_point(|&event| search.get_time(event) <= latest)
     }
 
     /// Runs the tests between `event` of `group` and the events chosen for earlier groups, while `accept`,
@@ -211,16 +243,19 @@ impl Searcher {
         event: u32,
         mut accept: impl FnMut(u32, Option<Certainty>) -> bool,
     ) -> bool {
-        iterate_constraints(search.sequence, group).filter(|&(first_group, _)| first_group < group).all(
-            |(first_group, test)| {
+        iterate_constraints(search.sequence, group)
+            .filter(|&(first_group, _)| first_group < group)
+            .all(|(first_group, test)| {
                 let first_events = self.get_chosen(first_group);
                 let certain = search.find_certain_range(test, first_events, event);
                 // The events that are most likely to fail come first.
-                let uncertain =
-                    first_events[..certain.start].iter().chain(first_events[certain.end..].iter().rev());
-                uncertain.copied().all(|first| accept(first, search.test_pair(test, first, event)))
-            },
-        )
+                let uncertain = first_events[..certain.start]
+                    .iter()
+                    .chain(first_events[certain.end..].iter().rev());
+                uncertain
+                    .copied()
+                    .all(|first| accept(first, search.test_pair(test, first, event)))
+            })
     }
 
     /// The events of `options` that are near enough to `event`, which precedes them in the same group.
@@ -231,10 +266,16 @@ impl Searcher {
         event: u32,
         options: Range<usize>,
     ) -> Range<usize> {
-        let Some((duration, slack)) = search.get_inner_limit(group, event) else { return options };
+        let Some((duration, slack)) = search.get_inner_limit(group, event) else {
+            return options;
+        };
         let time = search.get_time(event);
         let last_time = search.get_time(self.lists[options.end - 1]);
-        let error = if search.required == Certainty::Certain { slack } else { 0 };
+        let error = if search.required == Certainty::Certain {
+            slack
+        } else {
+            0
+        };
         if last_time.saturating_sub(time) <= duration - error {
             return options;
         }
@@ -245,7 +286,9 @@ impl Searcher {
             if search.get_time(option) > latest || !search.consume_steps(1) {
                 break;
             }
-            if search.test_pair(PairTest::from_distance(duration), event, option) >= Some(search.required) {
+            if search.test_pair(PairTest::from_distance(duration), event, option)
+                >= Some(search.required)
+            {
                 self.lists.push(option);
             }
         }
@@ -265,13 +308,19 @@ impl Searcher {
                 if self.test_earlier_groups(search, group, event, &mut accept)
                     && let Some((duration, slack)) = search.get_inner_limit(group, event)
                 {
-                    let get_distance =
-                        |earlier| search.get_time(event).saturating_sub(search.get_time(earlier));
+                    let get_distance = |earlier| {
+                        search
+                            .get_time(event)
+                            .saturating_sub(search.get_time(earlier))
+                    };
                     let mut farthest = events[..index]
                         .iter()
                         .take_while(|&&earlier| get_distance(earlier) > duration - slack);
                     farthest.all(|&earlier| {
-                        accept(earlier, search.test_pair(PairTest::from_distance(duration), earlier, event))
+                        accept(
+                            earlier,
+                            search.test_pair(PairTest::from_distance(duration), earlier, event),
+                        )
                     });
                 }
                 if let Some(earlier) = uncertain {

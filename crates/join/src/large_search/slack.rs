@@ -16,7 +16,10 @@ pub(super) struct Slack {
 impl Slack {
     /// The most that an event can lie after the first one of a `within`, with `then_count` steps to its end.
     pub fn get_reach(self, duration: Micros, then_count: usize) -> Micros {
-        self.order.saturating_mul(then_count as Micros).saturating_add(self.distance).saturating_add(duration)
+        self.order
+            .saturating_mul(then_count as Micros)
+            .saturating_add(self.distance)
+            .saturating_add(duration)
     }
 }
 
@@ -31,12 +34,21 @@ pub(super) struct TraceSlack {
 impl TraceSlack {
     /// `events` are in time order.
     pub fn new(sequence: &Sequence, events: &[TraceEvent], max_skew: Micros) -> TraceSlack {
-        let resolution = events.iter().map(|event| event.resolution.as_micros()).max().unwrap_or(0);
+        let resolution = events
+            .iter()
+            .map(|event| event.resolution.as_micros())
+            .max()
+            .unwrap_or(0);
         let disorder = measure_disorder(events);
-        let create_slack = |distance: Micros| Slack { distance, order: distance.max(disorder) };
+        let create_slack = |distance: Micros| Slack {
+            distance,
+            order: distance.max(disorder),
+        };
         let node_changes = sequence.limits.iter().map(|limit| {
             let groups = &sequence.groups[limit.first_group..=limit.last_group];
-            let events = events.iter().filter(|event| groups.iter().any(|group| event.has_step(group.step)));
+            let events = events
+                .iter()
+                .filter(|event| groups.iter().any(|group| event.has_step(group.step)));
             let pairs = events.clone().zip(events.skip(1));
             pairs
                 .filter(|(previous, event)| previous.node != event.node)
@@ -54,9 +66,12 @@ impl TraceSlack {
     /// has an event within reach.
     pub fn get_near(&self, sequence: &Sequence, limit_index: usize, time: Micros) -> Slack {
         let limit = sequence.limits[limit_index];
-        let reach = self.across_nodes.get_reach(limit.duration, limit.last_group - limit.first_group);
+        let reach = self
+            .across_nodes
+            .get_reach(limit.duration, limit.last_group - limit.first_group);
         let changes = &self.node_changes[limit_index];
-        let next_change = changes.get(changes.partition_point(|&change| change < time.saturating_sub(reach)));
+        let next_change =
+            changes.get(changes.partition_point(|&change| change < time.saturating_sub(reach)));
         match next_change {
             Some(&change) if change <= time.saturating_add(reach) => self.across_nodes,
             _ => self.within_node,
@@ -66,8 +81,10 @@ impl TraceSlack {
 
 /// The most by which an event's timestamp is below that of an earlier event of its stream.
 fn measure_disorder(events: &[TraceEvent]) -> Micros {
-    let mut in_file_order: Vec<_> =
-        events.iter().map(|event| ((event.node, event.stream), event.position, event.time)).collect();
+    let mut in_file_order: Vec<_> = events
+        .iter()
+        .map(|event| ((event.node, event.stream), event.position, event.time))
+        .collect();
     in_file_order.sort_unstable();
     let mut disorder = 0;
     for stream in in_file_order.chunk_by(|left, right| left.0 == right.0) {

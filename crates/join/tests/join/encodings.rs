@@ -26,7 +26,9 @@ fn generate_runs(
         let (node, stream) = (random.random_range(0..3), random.random_range(0..2));
         let max_length = *[10, 1_000, 2_000].choose(random).unwrap();
         // The times of the last kind leave no room for the other fields in a record.
-        let time_step = *[SECOND / 4, SECOND / 4, 333_333, (1 << 55) + 1].choose(random).unwrap();
+        let time_step = *[SECOND / 4, SECOND / 4, 333_333, (1 << 55) + 1]
+            .choose(random)
+            .unwrap();
         let tuples = (0..random.random_range(0..max_length)).map(|_| Tuple {
             fingerprint: *fingerprints.choose(random).unwrap(),
             time: random.random_range(-20..20) * time_step,
@@ -34,9 +36,21 @@ fn generate_runs(
                 true => 1 << random.random_range(0..step_count),
                 false => random.random_range(1..1 << step_count),
             },
-            resolution: if random.random_bool(0.1) { Resolution::Second } else { Resolution::Microsecond },
+            resolution: if random.random_bool(0.1) {
+                Resolution::Second
+            } else {
+                Resolution::Microsecond
+            },
         });
-        (node, TupleRun { stream, position: index << 20, tuples: tuples.collect(), groups: Vec::new() })
+        (
+            node,
+            TupleRun {
+                stream,
+                position: index << 20,
+                tuples: tuples.collect(),
+                groups: Vec::new(),
+            },
+        )
     };
     (0..run_count).map(generate_run).collect()
 }
@@ -54,7 +68,10 @@ fn encode_runs(
         node_runs.shuffle(random);
         let emit = |partition: usize, batch| partitions.lock()[partition].push((node, batch));
         let middle = random.random_range(0..partition_count);
-        for range in [0..middle, middle..partition_count].into_iter().filter(|range| !range.is_empty()) {
+        for range in [0..middle, middle..partition_count]
+            .into_iter()
+            .filter(|range| !range.is_empty())
+        {
             let writer = BatchWriter::new(partition_count, range, existence_steps, &emit);
             node_runs.iter().for_each(|(_, run)| writer.push_run(run));
             writer.finish();
@@ -70,25 +87,68 @@ fn check_join(
     limit: usize,
     random: &mut StdRng,
 ) {
-    let (pattern, clocks) = (parse_pattern(text).unwrap(), Clocks { skew: SKEW, offsets: Vec::new() });
+    let (pattern, clocks) = (
+        parse_pattern(text).unwrap(),
+        Clocks {
+            skew: SKEW,
+            offsets: Vec::new(),
+        },
+    );
     let context = create_context(&pattern, &clocks);
     let has_groups = runs.iter().any(|(_, run)| !run.groups.is_empty());
-    let by = if has_groups { GroupBy::Fields(vec!["tenant".into()]) } else { GroupBy::Nothing };
-    let spec = AggregateSpec { by, step: Some(SECOND), ..AggregateSpec::default() };
-    let positive_steps: u16 =
-        (0..).zip(&pattern.steps).map(|(index, step)| u16::from(!step.is_negated) << index).sum();
+    let by = if has_groups {
+        GroupBy::Fields(vec!["tenant".into()])
+    } else {
+        GroupBy::Nothing
+    };
+    let spec = AggregateSpec {
+        by,
+        step: Some(SECOND),
+        ..AggregateSpec::default()
+    };
+    let positive_steps: u16 = (0..)
+        .zip(&pattern.steps)
+        .map(|(index, step)| u16::from(!step.is_negated) << index)
+        .sum();
     let mut traces: BTreeMap<u64, Vec<TraceEvent>> = BTreeMap::new();
     let mut latest_groups: BTreeMap<u64, Option<(TraceEvent, &[u8])>> = BTreeMap::new();
     for &(node, ref run) in runs {
-        for (position, &Tuple { fingerprint, time, steps, resolution }) in (run.position..).zip(&run.tuples) {
-            let event = TraceEvent { time, node, stream: run.stream, position, steps, resolution };
+        for (
+            position,
+            &Tuple {
+                fingerprint,
+                time,
+                steps,
+                resolution,
+            },
+        ) in (run.position..).zip(&run.tuples)
+        {
+            let event = TraceEvent {
+                time,
+                node,
+                stream: run.stream,
+                position,
+                steps,
+                resolution,
+            };
             traces.entry(fingerprint).or_default().push(event);
-            let group = run.groups.get((position - run.position) as usize).and_then(Option::as_deref);
+            let group = run
+                .groups
+                .get((position - run.position) as usize)
+                .and_then(Option::as_deref);
             let latest = latest_groups.entry(fingerprint).or_default();
-            *latest = group.filter(|_| steps & positive_steps != 0).map(|group| (event, group)).max(*latest);
+            *latest = group
+                .filter(|_| steps & positive_steps != 0)
+                .map(|group| (event, group))
+                .max(*latest);
         }
     }
-    let mut partitions = encode_runs(runs, partition_count, get_existence_steps(&pattern.root), random);
+    let mut partitions = encode_runs(
+        runs,
+        partition_count,
+        get_existence_steps(&pattern.root),
+        random,
+    );
 
     let request = JoinRequest {
         context,
@@ -100,17 +160,26 @@ fn check_join(
     let mut actual = JoinResult::default();
     for partition in &mut partitions {
         partition.shuffle(random);
-        let batches: Vec<_> = partition.iter().map(|(node, batch)| (*node, &batch[..])).collect();
+        let batches: Vec<_> = partition
+            .iter()
+            .map(|(node, batch)| (*node, &batch[..]))
+            .collect();
         let next_pass = AtomicUsize::new(0);
         std::thread::scope(|scope| {
-            let spawn_join = |_| scope.spawn(|| join_passes(&request, &batches, &next_pass).unwrap());
-            let threads: Vec<_> = (0..1 + runs[0].1.tuples.len() % 3).map(spawn_join).collect();
-            threads.into_iter().for_each(|thread| actual.merge(thread.join().unwrap(), limit));
+            let spawn_join =
+                |_| scope.spawn(|| join_passes(&request, &batches, &next_pass).unwrap());
+            let threads: Vec<_> = (0..1 + runs[0].1.tuples.len() % 3)
+                .map(spawn_join)
+                .collect();
+            threads
+                .into_iter()
+                .for_each(|thread| actual.merge(thread.join().unwrap(), limit));
         });
     }
 
-    let matches =
-        traces.iter().filter_map(|(&fingerprint, events)| Some((fingerprint, find_match(context, events)?)));
+    let matches = traces
+        .iter()
+        .filter_map(|(&fingerprint, events)| Some((fingerprint, find_match(context, events)?)));
     let mut expected: Vec<_> = matches
         .map(|(fingerprint, found)| Winner {
             match_time: found.match_time,
@@ -119,15 +188,33 @@ fn check_join(
         })
         .collect();
     expected.sort_by(|left, right| right.cmp(left));
-    assert_eq!(actual.get_count(true).total, expected.len() as u64, "{text}");
-    assert_eq!(actual.first_match_time, expected.last().map(|winner| winner.match_time), "{text}");
+    assert_eq!(
+        actual.get_count(true).total,
+        expected.len() as u64,
+        "{text}"
+    );
+    assert_eq!(
+        actual.first_match_time,
+        expected.last().map(|winner| winner.match_time),
+        "{text}"
+    );
     let mut expected_aggregate = Aggregate::default();
     for winner in &expected {
         let group = [latest_groups[&winner.fingerprint].map(|(_, group)| group)];
-        expected_aggregate.add(&spec, winner.match_time, &group[..usize::from(has_groups)], 1, None);
+        expected_aggregate.add(
+            &spec,
+            winner.match_time,
+            &group[..usize::from(has_groups)],
+            1,
+            None,
+        );
     }
     assert_eq!(actual.aggregate, expected_aggregate, "{text}");
-    let min_match_time = expected.iter().take(limit).next_back().map_or(i64::MAX, |winner| winner.match_time);
+    let min_match_time = expected
+        .iter()
+        .take(limit)
+        .next_back()
+        .map_or(i64::MAX, |winner| winner.match_time);
     expected.retain(|winner| winner.match_time >= min_match_time);
     assert_eq!(actual.winners, expected, "{text}");
 }
@@ -147,12 +234,27 @@ fn partitioned_joins_equal_evaluating_each_trace() {
         let trace_count = *[50, 3_000].choose(random).unwrap();
         let mut runs = generate_runs(random, trace_count, 12, pattern.matches('{').count());
         for (_, run) in runs.iter_mut().filter(|_| seed % 3 == 0) {
-            let choose_group =
-                |_| [None, Some(""), Some("t-1"), Some("t-2")].choose(random).unwrap().map(str::as_bytes);
-            run.groups = run.tuples.iter().map(choose_group).map(|group| group.map(Into::into)).collect();
+            let choose_group = |_| {
+                [None, Some(""), Some("t-1"), Some("t-2")]
+                    .choose(random)
+                    .unwrap()
+                    .map(str::as_bytes)
+            };
+            run.groups = run
+                .tuples
+                .iter()
+                .map(choose_group)
+                .map(|group| group.map(Into::into))
+                .collect();
         }
         let limit = *[0, 1, 100, usize::MAX].choose(random).unwrap();
-        check_join(pattern, &runs, *[1, 2, 3, 8, 48].choose(random).unwrap(), limit, random);
+        check_join(
+            pattern,
+            &runs,
+            *[1, 2, 3, 8, 48].choose(random).unwrap(),
+            limit,
+            random,
+        );
     }
 }
 
@@ -168,12 +270,22 @@ fn id_filters_keep_every_key_and_reject_most_others() {
     let random = &mut StdRng::seed_from_u64(2);
     for key_count in [0, 1, 2, 1_000, 50_000] {
         // Keys of one partition share their high bits.
-        let keys: Vec<u64> = (0..key_count).map(|_| random.random::<u64>() >> 6).collect();
-        for bytes in [IdFilter::encode_sorted_set(&keys), IdFilter::encode_bloom(&keys)] {
+        let keys: Vec<u64> = (0..key_count)
+            .map(|_| random.random::<u64>() >> 6)
+            .collect();
+        for bytes in [
+            IdFilter::encode_sorted_set(&keys),
+            IdFilter::encode_bloom(&keys),
+        ] {
             assert!(bytes.len() <= 16 + key_count * 3 / 2);
             let filter = IdFilter::decode(&bytes).unwrap();
             assert!(keys.iter().all(|&key| filter.contains(key)));
-            assert!((0..100_000).filter(|_| filter.contains(random.random::<u64>() >> 6)).count() < 1_500);
+            assert!(
+                (0..100_000)
+                    .filter(|_| filter.contains(random.random::<u64>() >> 6))
+                    .count()
+                    < 1_500
+            );
         }
     }
 }
@@ -181,29 +293,52 @@ fn id_filters_keep_every_key_and_reject_most_others() {
 #[test]
 fn damaged_encodings_are_rejected_or_decoded_without_a_panic() {
     let random = &mut StdRng::seed_from_u64(3);
-    let mut runs = generate_runs(random, 20, 10, 2).into_iter().map(|(_, run)| run);
+    let mut runs = generate_runs(random, 20, 10, 2)
+        .into_iter()
+        .map(|(_, run)| run);
     let mut run = runs.find(|run| run.tuples.len() > 200).unwrap();
     run.tuples.truncate(200);
     run.tuples.iter_mut().for_each(|tuple| tuple.time %= SECOND);
-    run.groups = run.tuples.iter().map(|tuple| (tuple.steps == 1).then(|| b"value"[..].into())).collect();
+    run.groups = run
+        .tuples
+        .iter()
+        .map(|tuple| (tuple.steps == 1).then(|| b"value"[..].into()))
+        .collect();
     let batch = encode_runs(&[(0, run)], 1, 0, random).remove(0).remove(0).1;
     let keys = read_fingerprints(&[(0, &batch)], 1).unwrap();
     assert_eq!(BTreeSet::from_iter(&keys).len(), 20);
-    let (pattern, clocks) = (parse_pattern("{a} times 2 within 1s then {b}").unwrap(), Clocks::default());
+    let (pattern, clocks) = (
+        parse_pattern("{a} times 2 within 1s then {b}").unwrap(),
+        Clocks::default(),
+    );
     let context = create_context(&pattern, &clocks);
-    let request =
-        JoinRequest { context, limit: 1, max_match_time: 0, aggregate: None, work: &Work::default() };
+    let request = JoinRequest {
+        context,
+        limit: 1,
+        max_match_time: 0,
+        aggregate: None,
+        work: &Work::default(),
+    };
     let mut rejected_count = 0;
-    for original in [batch, IdFilter::encode_sorted_set(&keys), IdFilter::encode_bloom(&keys)] {
+    for original in [
+        batch,
+        IdFilter::encode_sorted_set(&keys),
+        IdFilter::encode_bloom(&keys),
+    ] {
         for _ in 0..2_000 {
-            let length = *[original.len(), random.random_range(1..=original.len())].choose(random).unwrap();
+            let length = *[original.len(), random.random_range(1..=original.len())]
+                .choose(random)
+                .unwrap();
             let mut bytes = original[..length].to_vec();
             let max_index = *[length.min(40), length].choose(random).unwrap();
             let index = random.random_range(0..max_index);
             bytes[index] = random.random();
             rejected_count += usize::from(join_batches(&request, &[(0, &bytes)]).is_err());
-            rejected_count +=
-                usize::from(IdFilter::decode(&bytes).map(|filter| filter.contains(random.random())).is_err());
+            rejected_count += usize::from(
+                IdFilter::decode(&bytes)
+                    .map(|filter| filter.contains(random.random()))
+                    .is_err(),
+            );
         }
     }
     assert!(rejected_count > 6_000);

@@ -9,14 +9,30 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 /// The range of the true time from `first` to `second`: under the worst error, or under the best.
-fn get_elapsed(clocks: &Clocks, first: &TraceEvent, second: &TraceEvent, is_worst: bool) -> (i64, i64) {
-    let (mut low_error, mut high_error) =
-        if first.node == second.node { (0, 0) } else { (-clocks.skew, clocks.skew) };
-    let get_offset = |event: &TraceEvent| clocks.offsets.get(event.node as usize).cloned().flatten();
-    if let (true, Some(from), Some(to)) = (first.node != second.node, get_offset(first), get_offset(second)) {
+fn get_elapsed(
+    clocks: &Clocks,
+    first: &TraceEvent,
+    second: &TraceEvent,
+    is_worst: bool,
+) -> (i64, i64) {
+    let (mut low_error, mut high_error) = if first.node == second.node {
+        (0, 0)
+    } else {
+        (-clocks.skew, clocks.skew)
+    };
+    let get_offset =
+        |event: &TraceEvent| clocks.offsets.get(event.node as usize).cloned().flatten();
+    if let (true, Some(from), Some(to)) = (
+        first.node != second.node,
+        get_offset(first),
+        get_offset(second),
+    ) {
         let measured = (from.low - to.high, from.high - to.low);
-        (low_error, high_error) =
-            if is_worst { measured } else { (low_error.min(measured.0), high_error.max(measured.1)) };
+        (low_error, high_error) = if is_worst {
+            measured
+        } else {
+            (low_error.min(measured.0), high_error.max(measured.1))
+        };
     }
     let logged = second.time - first.time;
     (
@@ -33,8 +49,14 @@ fn has_match(
     is_worst: bool,
     chosen: &[(usize, usize)],
 ) -> bool {
-    let mut slots = sequence.groups.iter().enumerate().flat_map(|(index, group)| vec![index; group.count]);
-    let Some(group) = slots.nth(chosen.len()) else { return true };
+    let mut slots = sequence
+        .groups
+        .iter()
+        .enumerate()
+        .flat_map(|(index, group)| vec![index; group.count]);
+    let Some(group) = slots.nth(chosen.len()) else {
+        return true;
+    };
     events.iter().enumerate().any(|(index, event)| {
         let passes_tests = |&(earlier_group, earlier_index): &(usize, usize)| {
             let earlier = &events[earlier_index];
@@ -56,7 +78,13 @@ fn has_match(
         };
         event.steps >> sequence.groups[group].step & 1 == 1
             && chosen.iter().all(passes_tests)
-            && has_match(sequence, events, clocks, is_worst, &[chosen, &[(group, index)]].concat())
+            && has_match(
+                sequence,
+                events,
+                clocks,
+                is_worst,
+                &[chosen, &[(group, index)]].concat(),
+            )
     })
 }
 
@@ -65,12 +93,17 @@ fn generate_sequence(random: &mut StdRng, group_count: usize) -> String {
         format!("{{a}} times {}", [1, 1, 2, 3].choose(random).unwrap())
     } else {
         let left_count = random.random_range(1..group_count);
-        let (left, right) =
-            (generate_sequence(random, left_count), generate_sequence(random, group_count - left_count));
+        let (left, right) = (
+            generate_sequence(random, left_count),
+            generate_sequence(random, group_count - left_count),
+        );
         format!("({left}) then ({right})")
     };
     match random.random_bool(0.4) {
-        true => format!("{text} within {}ms", [0, 100, 500, 1000, 3000].choose(random).unwrap()),
+        true => format!(
+            "{text} within {}ms",
+            [0, 100, 500, 1000, 3000].choose(random).unwrap()
+        ),
         false => text,
     }
 }
@@ -79,7 +112,11 @@ fn generate_events(random: &mut StdRng) -> Vec<TraceEvent> {
     let node_count = random.random_range(1..4);
     let spacing = *[1, 50, 250, 1000].choose(random).unwrap() * MILLISECOND;
     let jitter = *[1, 3, 20].choose(random).unwrap();
-    let resolutions = [Resolution::Microsecond, Resolution::Millisecond, Resolution::Second];
+    let resolutions = [
+        Resolution::Microsecond,
+        Resolution::Millisecond,
+        Resolution::Second,
+    ];
     let resolutions = &resolutions[..random.random_range(1..=3)];
     (0..random.random_range(1..16))
         .map(|position| TraceEvent {
@@ -101,7 +138,9 @@ fn sequences_equal_an_exhaustive_search() {
         let group_count = random.random_range(1..4);
         let text = generate_sequence(random, group_count);
         let pattern = parse_pattern(&text).unwrap();
-        let Expression::Sequence(sequence) = &pattern.root else { panic!("{text} is not a sequence") };
+        let Expression::Sequence(sequence) = &pattern.root else {
+            panic!("{text} is not a sequence")
+        };
         let events = generate_events(random);
         let offsets = (0..random.random_range(0..4)).map(|_| {
             let low = random.random_range(-8..8) * 50 * MILLISECOND;
@@ -112,7 +151,10 @@ fn sequences_equal_an_exhaustive_search() {
                 window: Window::ALL,
             })
         });
-        let clocks = Clocks { offsets: offsets.collect(), skew: *[0, SKEW].choose(random).unwrap() };
+        let clocks = Clocks {
+            offsets: offsets.collect(),
+            skew: *[0, SKEW].choose(random).unwrap(),
+        };
 
         let expected = [(true, Verdict::Certain), (false, Verdict::Possible)]
             .into_iter()
@@ -127,55 +169,101 @@ fn sequences_equal_an_exhaustive_search() {
             let witness: Vec<_> = actual.events.iter().map(|&index| events[index]).collect();
             assert_eq!(
                 witness.len(),
-                sequence.groups.iter().map(|group| group.count).sum::<usize>(),
+                sequence
+                    .groups
+                    .iter()
+                    .map(|group| group.count)
+                    .sum::<usize>(),
                 "seed {seed}"
             );
-            assert!(has_match(sequence, &witness, &clocks, is_worst, &[]), "seed {seed}: {text}");
+            assert!(
+                has_match(sequence, &witness, &clocks, is_worst, &[]),
+                "seed {seed}: {text}"
+            );
         }
         verdict_counts[expected.map_or(0, |(is_worst, _)| 1 + usize::from(is_worst))] += 1;
     }
-    assert!(verdict_counts.iter().all(|&count| count > 2_000), "{verdict_counts:?}");
+    assert!(
+        verdict_counts.iter().all(|&count| count > 2_000),
+        "{verdict_counts:?}"
+    );
 }
 
 #[test]
 fn a_possible_match_names_its_uncertain_pair() {
-    let events = [create_event(0, 0, 0, 1), create_event(1, 0, 5 * MILLISECOND, 2)];
+    let events = [
+        create_event(0, 0, 0, 1),
+        create_event(1, 0, 5 * MILLISECOND, 2),
+    ];
     let found = evaluate("{a} then {b}", &events).unwrap();
-    assert_eq!(found.reason.as_deref(), Some("5 ms apart on two nodes, clocks within 500 ms"));
+    assert_eq!(
+        found.reason.as_deref(),
+        Some("5 ms apart on two nodes, clocks within 500 ms")
+    );
 }
 
 #[test]
 fn equal_microsecond_timestamps_on_two_streams_have_no_certain_order() {
     let first = create_event(0, 0, 0, 1);
     for (time, expected) in [(0, Verdict::Possible), (1, Verdict::Certain)] {
-        let second = TraceEvent { stream: 1, ..create_event(0, 1, time, 2) };
-        assert_eq!(evaluate("{a} then {b}", &[first, second]).unwrap().verdict, expected);
+        let second = TraceEvent {
+            stream: 1,
+            ..create_event(0, 1, time, 2)
+        };
+        assert_eq!(
+            evaluate("{a} then {b}", &[first, second]).unwrap().verdict,
+            expected
+        );
     }
 }
 
 #[test]
 fn boolean_operators_combine_certainty() {
-    let events = [create_event(0, 0, 0, 0b0011), create_event(1, 0, 5 * MILLISECOND, 0b0100)];
+    let events = [
+        create_event(0, 0, 0, 0b0011),
+        create_event(1, 0, 5 * MILLISECOND, 0b0100),
+    ];
     let check = |pattern, expected: Option<(Verdict, &[usize])>| {
         let actual = evaluate(pattern, &events);
-        assert_eq!(actual.as_ref().map(|found| (found.verdict, &found.events[..])), expected, "{pattern}");
+        assert_eq!(
+            actual
+                .as_ref()
+                .map(|found| (found.verdict, &found.events[..])),
+            expected,
+            "{pattern}"
+        );
     };
     check("{a} and {b}", Some((Verdict::Certain, &[0])));
     check("{a} and not {b}", None);
-    check("{a} and not ({b} then {c})", Some((Verdict::Possible, &[0])));
-    check("{a} and {b} and {c} and not {d}", Some((Verdict::CertainIfCovered, &[0, 1])));
+    check(
+        "{a} and not ({b} then {c})",
+        Some((Verdict::Possible, &[0])),
+    );
+    check(
+        "{a} and {b} and {c} and not {d}",
+        Some((Verdict::CertainIfCovered, &[0, 1])),
+    );
     check("({a} then {b}) or {c}", Some((Verdict::Certain, &[1])));
-    check("{a} and ({b} then {c}) or {d}", Some((Verdict::Possible, &[0, 1])));
+    check(
+        "{a} and ({b} then {c}) or {d}",
+        Some((Verdict::Possible, &[0, 1])),
+    );
 }
 
 #[test]
 fn an_absence_does_not_exclude_a_trace_while_a_node_is_missing() {
-    let (pattern, clocks) = (parse_pattern("{a} and not ({b} and not {c})").unwrap(), Clocks::default());
+    let (pattern, clocks) = (
+        parse_pattern("{a} and not ({b} and not {c})").unwrap(),
+        Clocks::default(),
+    );
     let events = [create_event(0, 0, 0, 0b011)];
     let mut context = create_context(&pattern, &clocks);
     assert_eq!(find_match(context, &events), None);
     context.has_gaps = true;
-    assert_eq!(find_match(context, &events).unwrap().verdict, Verdict::Possible);
+    assert_eq!(
+        find_match(context, &events).unwrap().verdict,
+        Verdict::Possible
+    );
 }
 
 #[test]
@@ -184,7 +272,10 @@ fn the_match_time_decides_the_window_and_whether_an_absence_is_settled() {
     let events = [create_event(0, 0, 0, 1), create_event(0, 1, 10 * SECOND, 1)];
     let mut context = create_context(&pattern, &clocks);
     context.settled_until = 5 * SECOND;
-    assert_eq!(find_match(context, &events).unwrap().verdict, Verdict::Possible);
+    assert_eq!(
+        find_match(context, &events).unwrap().verdict,
+        Verdict::Possible
+    );
     context.window.since = 11 * SECOND;
     assert_eq!(find_match(context, &events), None);
 }

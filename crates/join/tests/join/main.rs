@@ -13,14 +13,33 @@ use insitu_query::{Micros, Resolution};
 const SKEW: Micros = 500 * MILLISECOND;
 
 fn create_event(node: u32, position: u64, time: Micros, steps: StepMask) -> TraceEvent {
-    TraceEvent { time, node, stream: 0, position, steps, resolution: Resolution::Microsecond }
+    TraceEvent {
+        time,
+        node,
+        stream: 0,
+        position,
+        steps,
+        resolution: Resolution::Microsecond,
+    }
 }
 
 fn create_context<'a>(pattern: &'a Pattern, clocks: &'a Clocks) -> MatchContext<'a> {
-    MatchContext { pattern, window: Window::ALL, settled_until: Micros::MAX, has_gaps: false, clocks }
+    MatchContext {
+        pattern,
+        window: Window::ALL,
+        settled_until: Micros::MAX,
+        has_gaps: false,
+        clocks,
+    }
 }
 
 fn evaluate(pattern: &str, events: &[TraceEvent]) -> Option<Match> {
-    let clocks = Clocks { skew: SKEW, offsets: Vec::new() };
-    find_match(create_context(&parse_pattern(pattern).unwrap(), &clocks), events)
+    let clocks = Clocks {
+        skew: SKEW,
+        offsets: Vec::new(),
+    };
+    find_match(
+        create_context(&parse_pattern(pattern).unwrap(), &clocks),
+        events,
+    )
 }

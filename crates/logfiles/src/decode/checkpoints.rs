@@ -63,31 +63,52 @@ impl CheckpointFile {
         floor: u64,
         content_length: u64,
     ) -> io::Result<Option<Checkpoint>> {
-        let Some(first_index) = (offset / SPACING).checked_sub(1) else { return Ok(None) };
+        let Some(first_index) = (offset / SPACING).checked_sub(1) else {
+            return Ok(None);
+        };
         let file = File::open(&self.path)?;
         let distance_from_end = (content_length / SPACING + 1 - first_index) * SLOT_LENGTH as u64;
-        let position =
-            file.metadata()?.len().checked_sub(distance_from_end).ok_or(io::ErrorKind::InvalidData)?;
+        let position = file
+            .metadata()?
+            .len()
+            .checked_sub(distance_from_end)
+            .ok_or(io::ErrorKind::InvalidData)?;
         let mut slots = [[0; SLOT_LENGTH]; 2];
         file.read_exact_at(slots.as_flattened_mut(), position)?;
-        let slot = slots.iter().map(|bytes| decode_integers(bytes)).rfind(|slot| slot[0] <= offset);
-        let [content_offset, record_position, record_length] = slot.ok_or(io::ErrorKind::InvalidData)?;
+        let slot = slots
+            .iter()
+            .map(|bytes| decode_integers(bytes))
+            .rfind(|slot| slot[0] <= offset);
+        let [content_offset, record_position, record_length] =
+            slot.ok_or(io::ErrorKind::InvalidData)?;
         if content_offset <= floor {
             return Ok(None);
         }
-        let checkpoint = self.read_record(&file, Slot { content_offset, record_position, record_length })?;
+        let checkpoint = self.read_record(
+            &file,
+            Slot {
+                content_offset,
+                record_position,
+                record_length,
+            },
+        )?;
         Ok(Some(checkpoint))
     }
 
     fn read_record(&self, file: &File, slot: Slot) -> io::Result<Checkpoint> {
-        let mut record = vec![0; (slot.record_length as usize).clamp(HEADER_LENGTH, 2 * WINDOW_LENGTH)];
+        let mut record =
+            vec![0; (slot.record_length as usize).clamp(HEADER_LENGTH, 2 * WINDOW_LENGTH)];
         file.read_exact_at(&mut record, slot.record_position)?;
         let [checksum, content_offset, bit_offset] = decode_integers(&record);
         if checksum != self.compute_checksum(&record) || content_offset != slot.content_offset {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let window = zstd::bulk::decompress(&record[HEADER_LENGTH..], WINDOW_LENGTH)?;
-        Ok(Checkpoint { content_offset, bit_offset, window })
+        Ok(Checkpoint {
+            content_offset,
+            bit_offset,
+            window,
+        })
     }
 
     fn compute_checksum(&self, record: &[u8]) -> u64 {
@@ -107,7 +128,12 @@ pub(super) struct CheckpointWriter {
 
 impl CheckpointWriter {
     pub fn new(target: CheckpointFile) -> CheckpointWriter {
-        CheckpointWriter { target, output: None, result: Ok(()), slots: vec![Slot::default()] }
+        CheckpointWriter {
+            target,
+            output: None,
+            result: Ok(()),
+            slots: vec![Slot::default()],
+        }
     }
 
     pub fn is_due(&self, content_offset: u64) -> bool {
@@ -135,7 +161,10 @@ impl CheckpointWriter {
 
     fn write_record(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
         let mut record = encode_integers([0, checkpoint.content_offset, checkpoint.bit_offset]);
-        record.extend(zstd::bulk::compress(&checkpoint.window, WINDOW_COMPRESSION_LEVEL)?);
+        record.extend(zstd::bulk::compress(
+            &checkpoint.window,
+            WINDOW_COMPRESSION_LEVEL,
+        )?);
         let checksum = self.target.compute_checksum(&record);
         record[..size_of::<u64>()].copy_from_slice(&checksum.to_le_bytes());
         self.target.quota.take(record.len() + SLOT_LENGTH)?;
@@ -151,7 +180,10 @@ impl CheckpointWriter {
     }
 
     fn take_output(&mut self) -> io::Result<BufWriter<NamedTempFile>> {
-        self.output.take().map_or_else(|| create_temporary_file(&self.target.path).map(BufWriter::new), Ok)
+        self.output.take().map_or_else(
+            || create_temporary_file(&self.target.path).map(BufWriter::new),
+            Ok,
+        )
     }
 
     /// Fills the slots that a long block spans, up to `slot_count`, and returns the repeated slot.

@@ -28,7 +28,10 @@ enum State {
 }
 
 impl GzipDecoder {
-    pub fn new(input: FileRange, checkpoint_writer: Option<CheckpointWriter>) -> io::Result<GzipDecoder> {
+    pub fn new(
+        input: FileRange,
+        checkpoint_writer: Option<CheckpointWriter>,
+    ) -> io::Result<GzipDecoder> {
         Ok(GzipDecoder {
             input: BufReader::with_capacity(INPUT_BUFFER_LENGTH, input),
             inflater: Inflater::new()?,
@@ -39,10 +42,20 @@ impl GzipDecoder {
     }
 
     pub fn resume(input: FileRange, checkpoint: &Checkpoint) -> io::Result<GzipDecoder> {
-        let mut decoder = GzipDecoder::new(FileRange { position: checkpoint.bit_offset / 8, ..input }, None)?;
+        let mut decoder = GzipDecoder::new(
+            FileRange {
+                position: checkpoint.bit_offset / 8,
+                ..input
+            },
+            None,
+        )?;
         let mut first_byte = [0];
         decoder.input.read_exact(&mut first_byte)?;
-        decoder.inflater.resume(first_byte[0], (checkpoint.bit_offset % 8) as u32, &checkpoint.window);
+        decoder.inflater.resume(
+            first_byte[0],
+            (checkpoint.bit_offset % 8) as u32,
+            &checkpoint.window,
+        );
         decoder.state = State::InResumedMember;
         decoder.content_offset = checkpoint.content_offset;
         Ok(decoder)
@@ -51,11 +64,15 @@ impl GzipDecoder {
     fn inflate_member(&mut self, output: &mut [u8]) -> io::Result<usize> {
         let input = self.input.fill_buf()?;
         let is_input_finished = input.is_empty();
-        let progress = self.inflater.inflate(input, output, self.checkpoint_writer.is_some());
+        let progress = self
+            .inflater
+            .inflate(input, output, self.checkpoint_writer.is_some());
         self.input.consume(progress.consumed);
         self.content_offset += progress.produced as u64;
         match progress.stop {
-            Stop::End if matches!(self.state, State::InResumedMember) => self.state = State::BeforeTrailer,
+            Stop::End if matches!(self.state, State::InResumedMember) => {
+                self.state = State::BeforeTrailer
+            }
             Stop::End => self.state = State::BetweenMembers,
             Stop::Invalid(cause) => self.state = State::Invalid(cause),
             Stop::Block { unused_bit_count } => self.record_checkpoint(unused_bit_count)?,
@@ -80,7 +97,10 @@ impl GzipDecoder {
 
     fn record_checkpoint(&mut self, unused_bit_count: u64) -> io::Result<()> {
         let content_offset = self.content_offset;
-        let Some(writer) = self.checkpoint_writer.as_mut().filter(|writer| writer.is_due(content_offset))
+        let Some(writer) = self
+            .checkpoint_writer
+            .as_mut()
+            .filter(|writer| writer.is_due(content_offset))
         else {
             return Ok(());
         };
@@ -90,8 +110,16 @@ impl GzipDecoder {
         let mut following = vec![0; 2 * WINDOW_LENGTH];
         let following_length = range.file.read_at(bit_offset / 8, &mut following)?;
         let mut window = self.inflater.get_window();
-        clear_unreferenced(&mut window, &following[..following_length], (bit_offset % 8) as u32)?;
-        writer.append(&Checkpoint { content_offset, bit_offset, window });
+        clear_unreferenced(
+            &mut window,
+            &following[..following_length],
+            (bit_offset % 8) as u32,
+        )?;
+        writer.append(&Checkpoint {
+            content_offset,
+            bit_offset,
+            window,
+        });
         Ok(())
     }
 }
@@ -131,9 +159,14 @@ impl Read for GzipDecoder {
 fn clear_unreferenced(window: &mut Vec<u8>, following: &[u8], bit_index: u32) -> io::Result<()> {
     static MARKER_WINDOWS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
         let encode_high = |index: usize| (index >> 8) as u8 | (!(index as u8) & 0x80);
-        [(0..WINDOW_LENGTH).map(|index| index as u8).collect(), (0..WINDOW_LENGTH).map(encode_high).collect()]
+        [
+            (0..WINDOW_LENGTH).map(|index| index as u8).collect(),
+            (0..WINDOW_LENGTH).map(encode_high).collect(),
+        ]
     });
-    let Some((&first_byte, input)) = following.split_first() else { return Ok(()) };
+    let Some((&first_byte, input)) = following.split_first() else {
+        return Ok(());
+    };
     let mut inflater = Inflater::new()?;
     let [low_bytes, high_bytes] = MARKER_WINDOWS.each_ref().map(|marker_window| {
         inflater.resume(first_byte, bit_index, &marker_window[..window.len()]);
@@ -143,7 +176,11 @@ fn clear_unreferenced(window: &mut Vec<u8>, following: &[u8], bit_index: u32) ->
     });
     if let (Some(low_bytes), Some(high_bytes)) = (low_bytes, high_bytes) {
         let mut sparse_window = vec![0; window.len()];
-        for (low, high) in low_bytes.into_iter().zip(high_bytes).filter(|(low, high)| low != high) {
+        for (low, high) in low_bytes
+            .into_iter()
+            .zip(high_bytes)
+            .filter(|(low, high)| low != high)
+        {
             let index = usize::from(high & 0x7f) << 8 | usize::from(low);
             sparse_window[index] = window[index];
         }

@@ -43,7 +43,9 @@ impl Inflater {
         let mut stream = Box::<zlib::z_stream>::default();
         let size = size_of::<zlib::z_stream>() as c_int;
         // SAFETY: the stream is valid, has the default allocator, and keeps its address in the box.
-        match unsafe { zlib::inflateInit2_(&mut *stream, GZIP_WINDOW_BITS, zlib::zlibVersion(), size) } {
+        match unsafe {
+            zlib::inflateInit2_(&mut *stream, GZIP_WINDOW_BITS, zlib::zlibVersion(), size)
+        } {
             zlib::Z_OK => Ok(Inflater(stream)),
             _ => Err(rustix::io::Errno::NOMEM.into()),
         }
@@ -59,7 +61,11 @@ impl Inflater {
         // SAFETY: the stream is initialised, and `window` is valid for its length and is copied.
         unsafe {
             zlib::inflateReset2(&mut *self.0, RAW_WINDOW_BITS);
-            zlib::inflatePrime(&mut *self.0, 8 - bit_index as c_int, c_int::from(first_byte >> bit_index));
+            zlib::inflatePrime(
+                &mut *self.0,
+                8 - bit_index as c_int,
+                c_int::from(first_byte >> bit_index),
+            );
             zlib::inflateSetDictionary(&mut *self.0, window.as_ptr(), window.len() as c_uint);
         }
     }
@@ -78,23 +84,40 @@ impl Inflater {
         const AT_BLOCK_BOUNDARY: c_int = 128;
         const IN_LAST_BLOCK: c_int = 64;
         let stream = &mut *self.0;
-        let [input_length, output_length] = [input.len(), output.len()].map(|length| length.min(1 << 30));
+        let [input_length, output_length] =
+            [input.len(), output.len()].map(|length| length.min(1 << 30));
         (stream.next_in, stream.avail_in) = (input.as_ptr(), input_length as c_uint);
         (stream.next_out, stream.avail_out) = (output.as_mut_ptr(), output_length as c_uint);
-        let flush = if stops_at_blocks { zlib::Z_BLOCK } else { zlib::Z_NO_FLUSH };
+        let flush = if stops_at_blocks {
+            zlib::Z_BLOCK
+        } else {
+            zlib::Z_NO_FLUSH
+        };
         // SAFETY: the stream is initialised, and both buffers are valid for the lengths that were just set.
         let stop = match unsafe { zlib::inflate(stream, flush) } {
             zlib::Z_STREAM_END => Stop::End,
-            zlib::Z_OK if stream.data_type & (AT_BLOCK_BOUNDARY | IN_LAST_BLOCK) == AT_BLOCK_BOUNDARY => {
-                Stop::Block { unused_bit_count: (stream.data_type & 63) as u64 }
+            zlib::Z_OK
+                if stream.data_type & (AT_BLOCK_BOUNDARY | IN_LAST_BLOCK) == AT_BLOCK_BOUNDARY =>
+            {
+                Stop::Block {
+                    unused_bit_count: (stream.data_type & 63) as u64,
+                }
             }
             zlib::Z_OK | zlib::Z_BUF_ERROR => Stop::Buffer,
             code if stream.msg.is_null() => Stop::Invalid(format!("zlib error {code}")),
             // SAFETY: a message that is not null is a static C string.
-            _ => Stop::Invalid(unsafe { CStr::from_ptr(stream.msg) }.to_string_lossy().into_owned()),
+            _ => Stop::Invalid(
+                unsafe { CStr::from_ptr(stream.msg) }
+                    .to_string_lossy()
+                    .into_owned(),
+            ),
         };
         let consumed = input_length - stream.avail_in as usize;
-        Progress { consumed, produced: output_length - stream.avail_out as usize, stop }
+        Progress {
+            consumed,
+            produced: output_length - stream.avail_out as usize,
+            stop,
+        }
     }
 }
 

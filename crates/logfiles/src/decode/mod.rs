@@ -43,7 +43,9 @@ impl Compression {
     pub fn detect(first_bytes: &[u8]) -> Result<Option<Compression>, &'static str> {
         match first_bytes {
             [0x1f, 0x8b, ..] => Ok(Some(Compression::Gzip)),
-            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Ok(Some(Compression::Zstd)),
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+                Ok(Some(Compression::Zstd))
+            }
             [0xfd, b'7', b'z', b'X', b'Z', ..] => Ok(Some(Compression::Xz)),
             [b'B', b'Z', b'h', b'1'..=b'9', 0x31 | 0x17, ..] => Ok(Some(Compression::Bzip2)),
             [0x04, 0x22, 0x4d, 0x18, ..] => Err("lz4"),
@@ -95,20 +97,36 @@ pub(crate) struct Decompressor {
 
 impl Decompressor {
     pub fn new(archive: Archive) -> Decompressor {
-        Decompressor { archive, decoder: None, position: 0, history: VecDeque::new(), reached_end: None }
+        Decompressor {
+            archive,
+            decoder: None,
+            position: 0,
+            history: VecDeque::new(),
+            reached_end: None,
+        }
     }
 
     /// Fills `buffer`, and returns less only at the end of the content or before damage.
     pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
         let known_end = self.archive.end.lock().clone();
-        if let Some(end) = known_end.as_ref().filter(|end| end.is_verified && offset >= end.mark.offset) {
-            return end.damage.clone().map_or(Ok(0), |cause| Err(ReadError::Damaged(cause)));
+        if let Some(end) = known_end
+            .as_ref()
+            .filter(|end| end.is_verified && offset >= end.mark.offset)
+        {
+            return end
+                .damage
+                .clone()
+                .map_or(Ok(0), |cause| Err(ReadError::Damaged(cause)));
         }
         let has_checkpoints = known_end.as_ref().is_some_and(|end| end.has_checkpoints);
         let mut filled = self.copy_history(offset, buffer);
         if filled < buffer.len() {
             self.seek(offset + filled as u64, known_end.as_ref())?;
-            let kept_length = if has_checkpoints { 0 } else { buffer.len().min(MAX_HISTORY_LENGTH) };
+            let kept_length = if has_checkpoints {
+                0
+            } else {
+                buffer.len().min(MAX_HISTORY_LENGTH)
+            };
             filled += self.decode(&mut buffer[filled..], HISTORY_LENGTH + kept_length)?;
         }
         if !has_checkpoints && known_end.is_some_and(|end| end.mark.offset == self.position) {
@@ -124,28 +142,39 @@ impl Decompressor {
     /// An offset on the way to `offset`, if reading there would have to decode more than one step's content.
     pub fn find_step_toward(&self, offset: u64) -> Option<u64> {
         let known_end = self.archive.end.lock();
-        let is_direct = known_end
-            .as_ref()
-            .is_some_and(|end| end.has_checkpoints || (end.is_verified && offset >= end.mark.offset));
+        let is_direct = known_end.as_ref().is_some_and(|end| {
+            end.has_checkpoints || (end.is_verified && offset >= end.mark.offset)
+        });
         let is_ahead = offset >= self.position - self.history.len() as u64;
-        let step = if is_ahead { self.position + STEP_LENGTH } else { STEP_LENGTH };
+        let step = if is_ahead {
+            self.position + STEP_LENGTH
+        } else {
+            STEP_LENGTH
+        };
         (step < offset && !is_direct && !(is_ahead && self.reached_end.is_some())).then_some(step)
     }
 
     /// Shares the end and the checkpoints, if the decoder has reached the end, and returns whether they are
     /// new. The caller has verified that the file did not change while it was decoded.
     pub fn publish_end(&mut self) -> bool {
-        let (Some(end), Some(decoder)) = (&self.reached_end, &mut self.decoder) else { return false };
+        let (Some(end), Some(decoder)) = (&self.reached_end, &mut self.decoder) else {
+            return false;
+        };
         let mut end = end.clone();
         if let Decoder::Gzip(decoder) = decoder
-            && let Some(writer) = decoder.checkpoint_writer.take().filter(|_| end.mark.offset > SPACING)
+            && let Some(writer) = decoder
+                .checkpoint_writer
+                .take()
+                .filter(|_| end.mark.offset > SPACING)
         {
             let result = writer.finish(end.mark.offset);
-            end.has_checkpoints =
-                result.inspect_err(|error| tracing::warn!(%error, "cannot store gzip checkpoints")).is_ok();
+            end.has_checkpoints = result
+                .inspect_err(|error| tracing::warn!(%error, "cannot store gzip checkpoints"))
+                .is_ok();
         }
         let mut known_end = self.archive.end.lock();
-        let is_new = known_end.as_ref().is_none_or(|known| !known.is_verified) || end.has_checkpoints;
+        let is_new =
+            known_end.as_ref().is_none_or(|known| !known.is_verified) || end.has_checkpoints;
         if is_new {
             *known_end = Some(end);
         }
@@ -153,10 +182,15 @@ impl Decompressor {
     }
 
     fn copy_history(&self, offset: u64, buffer: &mut [u8]) -> usize {
-        let Some(skipped) = offset.checked_sub(self.position - self.history.len() as u64) else { return 0 };
+        let Some(skipped) = offset.checked_sub(self.position - self.history.len() as u64) else {
+            return 0;
+        };
         let buffer = clip_buffer(buffer, offset, self.position);
         let kept = self.history.iter().skip(skipped as usize);
-        buffer.iter_mut().zip(kept).for_each(|(target, byte)| *target = *byte);
+        buffer
+            .iter_mut()
+            .zip(kept)
+            .for_each(|(target, byte)| *target = *byte);
         buffer.len()
     }
 
@@ -164,8 +198,11 @@ impl Decompressor {
     fn seek(&mut self, offset: u64, known_end: Option<&DecodedEnd>) -> io::Result<()> {
         let can_continue = self.decoder.is_some() && self.position <= offset;
         if !can_continue || offset / SPACING != self.position / SPACING {
-            let checkpoint =
-                self.find_checkpoint(offset, if can_continue { self.position } else { 0 }, known_end);
+            let checkpoint = self.find_checkpoint(
+                offset,
+                if can_continue { self.position } else { 0 },
+                known_end,
+            );
             if checkpoint.is_some() || !can_continue {
                 self.decoder = Some(self.create_decoder(checkpoint.as_ref())?);
                 self.position = checkpoint.map_or(0, |checkpoint| checkpoint.content_offset);
@@ -175,12 +212,20 @@ impl Decompressor {
         }
         let mut skipped = vec![0; (offset - self.position).min(SKIP_BUFFER_LENGTH as u64) as usize];
         while self.position < offset && self.reached_end.is_none() {
-            self.decode(clip_buffer(&mut skipped, self.position, offset), MARK_LENGTH)?;
+            self.decode(
+                clip_buffer(&mut skipped, self.position, offset),
+                MARK_LENGTH,
+            )?;
         }
         Ok(())
     }
 
-    fn find_checkpoint(&self, offset: u64, floor: u64, known_end: Option<&DecodedEnd>) -> Option<Checkpoint> {
+    fn find_checkpoint(
+        &self,
+        offset: u64,
+        floor: u64,
+        known_end: Option<&DecodedEnd>,
+    ) -> Option<Checkpoint> {
         let length = known_end.filter(|end| end.has_checkpoints)?.mark.offset;
         let checkpoint_file = self.archive.checkpoint_file.as_ref()?;
         checkpoint_file.find(offset.min(length), floor, length).unwrap_or_else(|error| {
@@ -191,8 +236,18 @@ impl Decompressor {
     }
 
     fn create_decoder(&self, checkpoint: Option<&Checkpoint>) -> io::Result<Decoder> {
-        let Archive { file, file_size, compression, checkpoint_file, end } = &self.archive;
-        let input = FileRange { file: file.clone(), position: 0, end: *file_size };
+        let Archive {
+            file,
+            file_size,
+            compression,
+            checkpoint_file,
+            end,
+        } = &self.archive;
+        let input = FileRange {
+            file: file.clone(),
+            position: 0,
+            end: *file_size,
+        };
         let buffer = |input| BufReader::with_capacity(INPUT_BUFFER_LENGTH, input);
         Ok(match (compression, checkpoint) {
             (Compression::Gzip, Some(checkpoint)) => {
@@ -200,7 +255,10 @@ impl Decompressor {
             }
             (Compression::Gzip, None) => {
                 let has_checkpoints = end.lock().as_ref().is_some_and(|end| end.has_checkpoints);
-                let writer = checkpoint_file.clone().filter(|_| !has_checkpoints).map(CheckpointWriter::new);
+                let writer = checkpoint_file
+                    .clone()
+                    .filter(|_| !has_checkpoints)
+                    .map(CheckpointWriter::new);
                 Decoder::Gzip(GzipDecoder::new(input, writer)?.into())
             }
             (Compression::Zstd, _) => {
@@ -212,7 +270,10 @@ impl Decompressor {
             (Compression::Xz, _) => {
                 use liblzma::stream::{CONCATENATED, Stream};
                 let stream = Stream::new_stream_decoder(MAX_DECODER_MEMORY, CONCATENATED)?;
-                Decoder::Sequential(Box::new(liblzma::bufread::XzDecoder::new_stream(buffer(input), stream)))
+                Decoder::Sequential(Box::new(liblzma::bufread::XzDecoder::new_stream(
+                    buffer(input),
+                    stream,
+                )))
             }
         })
     }
@@ -238,7 +299,8 @@ impl Decompressor {
         }
         self.position += filled as u64;
         let added = &buffer[filled.saturating_sub(history_length)..filled];
-        self.history.drain(..(self.history.len() + added.len()).saturating_sub(history_length));
+        self.history
+            .drain(..(self.history.len() + added.len()).saturating_sub(history_length));
         self.history.extend(added);
         if filled < buffer.len() {
             self.reached_end = Some(DecodedEnd {

@@ -15,20 +15,34 @@ fn check_random_reads(generation: &Arc<Generation>, content: &[u8], read_count: 
         let offset = random.random_range(0..content.len());
         let mut buffer = vec![0; 1 << random.random_range(0..19)];
         let expected = &content[offset..content.len().min(offset + buffer.len())];
-        assert_eq!(reader.read_at(offset as u64, &mut buffer), Ok(expected.len()));
-        assert!(buffer[..expected.len()] == *expected, "other bytes at offset {offset}");
+        assert_eq!(
+            reader.read_at(offset as u64, &mut buffer),
+            Ok(expected.len())
+        );
+        assert!(
+            buffer[..expected.len()] == *expected,
+            "other bytes at offset {offset}"
+        );
     }
 }
 
 fn list_checkpoint_files(logs: &LogDirectory) -> Vec<PathBuf> {
-    let paths = fs::read_dir(logs.get_cache_path()).unwrap().map(|entry| entry.unwrap().path());
-    paths.filter(|path| path.extension().unwrap() != "state").collect()
+    let paths = fs::read_dir(logs.get_cache_path())
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    paths
+        .filter(|path| path.extension().unwrap() != "state")
+        .collect()
 }
 
 fn compress_with_each_format(content: &[u8]) -> [(&'static str, Vec<u8>); 4] {
     let (mut xz, mut bzip2) = (Vec::new(), Vec::new());
-    liblzma::read::XzEncoder::new(content, 1).read_to_end(&mut xz).unwrap();
-    bzip2::read::BzEncoder::new(content, bzip2::Compression::fast()).read_to_end(&mut bzip2).unwrap();
+    liblzma::read::XzEncoder::new(content, 1)
+        .read_to_end(&mut xz)
+        .unwrap();
+    bzip2::read::BzEncoder::new(content, bzip2::Compression::fast())
+        .read_to_end(&mut bzip2)
+        .unwrap();
     [
         ("gz", compress_gzip(content)),
         ("zst", zstd::encode_all(content, 1).unwrap()),
@@ -45,15 +59,18 @@ fn compression_keeps_id_marks_and_late_lines() {
         logs.write("a.log", generate_lines(0..3000));
         let catalog = logs.open_catalog();
         let plain = list_generations(&catalog).remove(0);
-        let marks =
-            [1, 70_000, plain.length.unwrap()].map(|offset| plain.open_reader().create_mark(offset).unwrap());
+        let marks = [1, 70_000, plain.length.unwrap()]
+            .map(|offset| plain.open_reader().create_mark(offset).unwrap());
         logs.write(&format!("a.log.1.{extension}"), archive);
         logs.remove("a.log");
         let compressed = list_generations(&catalog).remove(0);
         assert_eq!((compressed.id, compressed.is_compressed), (plain.id, true));
         assert!(marks.iter().all(|mark| compressed.has_mark(mark)));
         assert_content(&catalog, &content);
-        assert_eq!(list_generations(&catalog)[0].length, Some(content.len() as u64));
+        assert_eq!(
+            list_generations(&catalog)[0].length,
+            Some(content.len() as u64)
+        );
         assert_eq!(read_generation(&plain), generate_lines(0..3000));
         check_random_reads(&compressed, content.as_bytes(), 10);
     }
@@ -66,7 +83,10 @@ fn compressing_a_known_file_needs_no_pass_until_checkpoints_verify_it() {
         let logs = LogDirectory::new();
         logs.write("a.log.1", &content);
         let catalog = logs.open_catalog();
-        let mark = list_generations(&catalog)[0].open_reader().create_mark(9_000_000).unwrap();
+        let mark = list_generations(&catalog)[0]
+            .open_reader()
+            .create_mark(9_000_000)
+            .unwrap();
         let mut archive = compress_gzip_at(content.as_bytes(), 1);
         let checksum_index = archive.len() - 8;
         archive[checksum_index] ^= u8::from(is_damaged);
@@ -79,7 +99,10 @@ fn compressing_a_known_file_needs_no_pass_until_checkpoints_verify_it() {
         assert!(count_bytes_read(check_listing) < 200_000);
         list_generations(&catalog)[0].build_checkpoints().unwrap();
         let generation = list_generations(&catalog).remove(0);
-        assert_eq!((generation.is_seekable(), generation.length.is_none()), (true, is_damaged));
+        assert_eq!(
+            (generation.is_seekable(), generation.length.is_none()),
+            (true, is_damaged)
+        );
     }
 }
 
@@ -87,15 +110,29 @@ fn compressing_a_known_file_needs_no_pass_until_checkpoints_verify_it() {
 fn far_offset_of_a_sequential_archive_is_reached_in_steps() {
     let logs = LogDirectory::new();
     let content = generate_lines(0..1000).repeat(300);
-    logs.write("a.log.1.zst", zstd::encode_all(content.as_bytes(), 1).unwrap());
+    logs.write(
+        "a.log.1.zst",
+        zstd::encode_all(content.as_bytes(), 1).unwrap(),
+    );
     let mut reader = list_generations(&logs.open_catalog())[0].open_reader();
-    for (offset, expected_step_count) in [(20_000_000, 2), (20_000_050, 0), (9_000_000, 1), (1 << 40, 1)] {
+    for (offset, expected_step_count) in [
+        (20_000_000, 2),
+        (20_000_050, 0),
+        (9_000_000, 1),
+        (1 << 40, 1),
+    ] {
         let step_count =
             std::iter::from_fn(|| reader.step_toward(offset as u64).unwrap().then_some(())).count();
         let mut buffer = [0; 100];
         let length = reader.read_at(offset as u64, &mut buffer).unwrap();
         assert_eq!(step_count, expected_step_count, "offset {offset}");
-        assert_eq!(&buffer[..length], content.as_bytes().get(offset..offset + 100).unwrap_or_default());
+        assert_eq!(
+            &buffer[..length],
+            content
+                .as_bytes()
+                .get(offset..offset + 100)
+                .unwrap_or_default()
+        );
     }
 }
 
@@ -106,9 +143,22 @@ fn unfinished_archive_adds_nothing_while_its_source_exists() {
         let logs = LogDirectory::new();
         logs.write("a.log.1", &content);
         let catalog = logs.open_catalog();
-        for length in [0, 1, 2, 9, 300, archive.len() / 2, archive.len() - 1, archive.len()] {
+        for length in [
+            0,
+            1,
+            2,
+            9,
+            300,
+            archive.len() / 2,
+            archive.len() - 1,
+            archive.len(),
+        ] {
             logs.write(&format!("a.log.1.{extension}"), &archive[..length]);
-            assert_eq!(list_names(&catalog), ["a.log.1"], "{extension} cut at {length}");
+            assert_eq!(
+                list_names(&catalog),
+                ["a.log.1"],
+                "{extension} cut at {length}"
+            );
         }
     }
 }
@@ -119,7 +169,10 @@ fn new_file_with_only_the_banner_does_not_hide_its_archive() {
     let content = "# banner\n".to_owned() + &generate_lines(0..9000);
     logs.write("a.log.gz", compress_gzip(&content));
     logs.write("a.log", "# banner\n");
-    assert_eq!(read_generation(&list_generations(&logs.open_catalog())[0]), content);
+    assert_eq!(
+        read_generation(&list_generations(&logs.open_catalog())[0]),
+        content
+    );
 }
 
 #[test]
@@ -127,13 +180,22 @@ fn truncated_archive_gives_its_start_and_then_damage() {
     let content = generate_lines(0..8000);
     for (extension, archive) in compress_with_each_format(content.as_bytes()) {
         let logs = LogDirectory::new();
-        logs.write(&format!("a.log.1.{extension}"), &archive[..archive.len() * 3 / 4]);
+        logs.write(
+            &format!("a.log.1.{extension}"),
+            &archive[..archive.len() * 3 / 4],
+        );
         let catalog = logs.open_catalog();
         for _ in 0..2 {
             let generation = list_generations(&catalog).remove(0);
             let (start, error) = read_until_error(&generation);
-            assert!(start.len() > content.len() / 2 && content.as_bytes().starts_with(&start), "{extension}");
-            assert!(matches!(error, Some(ReadError::Damaged(_))), "{extension}: {error:?}");
+            assert!(
+                start.len() > content.len() / 2 && content.as_bytes().starts_with(&start),
+                "{extension}"
+            );
+            assert!(
+                matches!(error, Some(ReadError::Damaged(_))),
+                "{extension}: {error:?}"
+            );
             assert_eq!(generation.length, None);
         }
     }
@@ -145,15 +207,23 @@ fn wrong_checksum_and_trailing_garbage_are_damage() {
     let archive = compress_gzip(&content);
     let mut wrong_checksum = archive.clone();
     wrong_checksum[archive.len() - 6] ^= 1;
-    for damaged in [wrong_checksum, [&archive[..], b"appended as text\n"].concat()] {
+    for damaged in [
+        wrong_checksum,
+        [&archive[..], b"appended as text\n"].concat(),
+    ] {
         let logs = LogDirectory::new();
         logs.write("a.log.1.gz", damaged);
         for _ in 0..2 {
             let catalog = logs.open_catalog();
             let generation = list_generations(&catalog).remove(0);
             let (start, error) = read_until_error(&generation);
-            assert!(start == content.as_bytes() && matches!(error, Some(ReadError::Damaged(_))), "{error:?}");
-            let result = generation.open_reader().read_at(content.len() as u64, &mut [0]);
+            assert!(
+                start == content.as_bytes() && matches!(error, Some(ReadError::Damaged(_))),
+                "{error:?}"
+            );
+            let result = generation
+                .open_reader()
+                .read_at(content.len() as u64, &mut [0]);
             assert!(matches!(result, Err(ReadError::Damaged(_))));
         }
     }
@@ -180,8 +250,17 @@ fn every_member_is_read_also_one_appended_later() {
 #[test]
 fn checkpoints_give_the_same_bytes_for_each_kind_of_deflate_data() {
     let text = generate_lines(0..50_000).into_bytes();
-    let repetitive = [generate_lines(0..1).repeat(150_000).as_bytes(), &text[..2 << 20]].concat();
-    let in_members = |length| text.chunks(length).flat_map(compress_gzip).chain([0; 512]).collect();
+    let repetitive = [
+        generate_lines(0..1).repeat(150_000).as_bytes(),
+        &text[..2 << 20],
+    ]
+    .concat();
+    let in_members = |length| {
+        text.chunks(length)
+            .flat_map(compress_gzip)
+            .chain([0; 512])
+            .collect()
+    };
     for (content, archive) in [
         (&text, compress_gzip_at(&text, 0)),
         (&text, compress_gzip_at(&text, 1)),
@@ -214,7 +293,10 @@ fn restart_needs_no_read_to_list_and_one_short_read_to_fetch() {
     generation.build_checkpoints().unwrap();
     let mark = generation.open_reader().create_mark(5_000_000).unwrap();
     let cache_size = catalog.prune_cache(&catalog.list());
-    assert!(cache_size < content.len() as u64 / 300, "the cache has {cache_size} bytes");
+    assert!(
+        cache_size < content.len() as u64 / 300,
+        "the cache has {cache_size} bytes"
+    );
     drop(catalog);
 
     let catalog = logs.open_catalog();
@@ -224,8 +306,14 @@ fn restart_needs_no_read_to_list_and_one_short_read_to_fetch() {
         assert_eq!(generation.length, Some(content.len() as u64));
     };
     assert_eq!(count_bytes_read(check_listing), 0);
-    let fetch =
-        || assert_eq!(list_generations(&catalog)[0].open_reader().read_at(8_000_000, &mut [0; 99]), Ok(99));
+    let fetch = || {
+        assert_eq!(
+            list_generations(&catalog)[0]
+                .open_reader()
+                .read_at(8_000_000, &mut [0; 99]),
+            Ok(99)
+        )
+    };
     assert!(count_bytes_read(fetch) < 400_000);
 
     logs.remove("a.log.1.gz");
@@ -249,7 +337,11 @@ fn damaged_cache_files_count_as_absent() {
         assert_eq!([generation.id], *ids);
         drop(catalog);
         let state_path = logs.get_cache_path().join("files.state");
-        let path = if round % 4 == 0 { state_path } else { list_checkpoint_files(&logs).remove(0) };
+        let path = if round % 4 == 0 {
+            state_path
+        } else {
+            list_checkpoint_files(&logs).remove(0)
+        };
         let mut bytes = fs::read(&path).unwrap();
         let distance_from_end =
             random.random_range(1..=bytes.len().min(if round % 2 == 0 { 1 << 20 } else { 96 }));
@@ -268,7 +360,11 @@ fn unwritable_cache_directory_costs_only_time() {
     let logs = LogDirectory::new();
     let content = generate_lines(0..30_000);
     logs.write("a.log.1.gz", compress_gzip(&content));
-    fs::write(logs.get_cache_path(), "a file where the directory should be").unwrap();
+    fs::write(
+        logs.get_cache_path(),
+        "a file where the directory should be",
+    )
+    .unwrap();
     let catalog = logs.open_catalog();
     assert_content(&catalog, &content);
     assert!(!list_generations(&catalog)[0].is_seekable());

@@ -23,14 +23,25 @@ enum Rotation {
 
 fn write_in_pieces(logs: &LogDirectory, name: &str, content: &[u8]) {
     logs.write(name, "");
-    content.chunks(content.len() / 4 + 1).for_each(|piece| logs.append(name, piece));
+    content
+        .chunks(content.len() / 4 + 1)
+        .for_each(|piece| logs.append(name, piece));
 }
 
 /// The rotated files are `base` with a number.
-fn rotate(logs: &LogDirectory, base: &str, rotation: Rotation, suffixes: &mut Vec<&str>, compresses: bool) {
+fn rotate(
+    logs: &LogDirectory,
+    base: &str,
+    rotation: Rotation,
+    suffixes: &mut Vec<&str>,
+    compresses: bool,
+) {
     let read = |name| std::fs::read(logs.get_path(name)).unwrap();
     for (index, suffix) in suffixes.iter().enumerate().rev() {
-        logs.rename(&format!("{base}.{}{suffix}", index + 1), &format!("{base}.{}{suffix}", index + 2));
+        logs.rename(
+            &format!("{base}.{}{suffix}", index + 1),
+            &format!("{base}.{}{suffix}", index + 2),
+        );
     }
     let first = &format!("{base}.1");
     match rotation {
@@ -46,7 +57,11 @@ fn rotate(logs: &LogDirectory, base: &str, rotation: Rotation, suffixes: &mut Ve
         logs.write("a.log", "");
     }
     if compresses {
-        write_in_pieces(logs, &format!("{first}.gz"), &compress_gzip_at(&read(first), 1));
+        write_in_pieces(
+            logs,
+            &format!("{first}.gz"),
+            &compress_gzip_at(&read(first), 1),
+        );
         logs.remove(first);
     }
     suffixes.insert(0, if compresses { ".gz" } else { "" });
@@ -62,10 +77,19 @@ fn check_listing(catalog: &Catalog, content: &str, written_length: &AtomicU64) {
         contents.sort();
     }
     let actual = contents.concat();
-    let summary: Vec<_> =
-        generations.iter().map(|file| (file.path.file_name().unwrap(), file.length)).collect();
-    assert!(actual.len() >= length_before, "{} of {length_before} bytes in {summary:?}", actual.len());
-    assert!(content.starts_with(&actual), "lines are lost or repeated in {summary:?}");
+    let summary: Vec<_> = generations
+        .iter()
+        .map(|file| (file.path.file_name().unwrap(), file.length))
+        .collect();
+    assert!(
+        actual.len() >= length_before,
+        "{} of {length_before} bytes in {summary:?}",
+        actual.len()
+    );
+    assert!(
+        content.starts_with(&actual),
+        "lines are lost or repeated in {summary:?}"
+    );
 }
 
 fn run_rotations(base: &str, rotations: &[Rotation]) {
@@ -81,14 +105,25 @@ fn run_rotations(base: &str, rotations: &[Rotation]) {
         let writer = scope.spawn(|| {
             let mut suffixes = Vec::new();
             for _ in 0..ROTATION_COUNT {
-                let max_line_count = *[2, 20, MAX_LINES_PER_APPEND as usize].choose(&mut random).unwrap();
+                let max_line_count = *[2, 20, MAX_LINES_PER_APPEND as usize]
+                    .choose(&mut random)
+                    .unwrap();
                 for _ in 0..3 {
-                    let batch: String = lines.by_ref().take(random.random_range(1..max_line_count)).collect();
+                    let batch: String = lines
+                        .by_ref()
+                        .take(random.random_range(1..max_line_count))
+                        .collect();
                     logs.append("a.log", &batch);
                     written_length.fetch_add(batch.len() as u64, SeqCst);
                     thread::sleep(Duration::from_micros(random.random_range(0..5000)));
                 }
-                rotate(&logs, base, *rotations.choose(&mut random).unwrap(), &mut suffixes, random.random());
+                rotate(
+                    &logs,
+                    base,
+                    *rotations.choose(&mut random).unwrap(),
+                    &mut suffixes,
+                    random.random(),
+                );
             }
         });
         let writer = std::sync::Arc::new(writer);
@@ -111,7 +146,10 @@ fn append_in_progress_is_not_taken_for_an_edit() {
     let batch = generate_lines(0..30);
     logs.write("a.log", &batch);
     let catalog = logs.open_catalog();
-    let mark = list_generations(&catalog)[0].open_reader().create_mark(100).unwrap();
+    let mark = list_generations(&catalog)[0]
+        .open_reader()
+        .create_mark(100)
+        .unwrap();
     thread::scope(|scope| {
         let writer = scope.spawn(|| {
             for _ in 0..3000 {
@@ -137,10 +175,20 @@ fn copytruncate_loses_and_repeats_nothing() {
 
 #[test]
 fn mixed_rotation_loses_and_repeats_nothing() {
-    run_rotations("a.log", &[Rotation::Rename, Rotation::CopyTruncate, Rotation::Copy]);
+    run_rotations(
+        "a.log",
+        &[Rotation::Rename, Rotation::CopyTruncate, Rotation::Copy],
+    );
 }
 
 #[test]
 fn rotation_into_another_directory_loses_and_repeats_nothing() {
-    run_rotations("history/a.log", &[Rotation::CopyTruncate, Rotation::CopyTruncate, Rotation::Rename]);
+    run_rotations(
+        "history/a.log",
+        &[
+            Rotation::CopyTruncate,
+            Rotation::CopyTruncate,
+            Rotation::Rename,
+        ],
+    );
 }

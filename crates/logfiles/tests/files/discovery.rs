@@ -11,7 +11,13 @@ use std::path::Path;
 fn list_problems(catalog: &Catalog) -> Vec<String> {
     let problems = catalog.list().problems.into_iter();
     problems
-        .map(|problem| format!("{}: {}", problem.path.file_name().unwrap().display(), problem.error))
+        .map(|problem| {
+            format!(
+                "{}: {}",
+                problem.path.file_name().unwrap().display(),
+                problem.error
+            )
+        })
         .collect()
 }
 
@@ -34,9 +40,19 @@ fn directory_source_takes_logs_and_nothing_else() {
     for (index, name) in expected.split(' ').chain(others.split(' ')).enumerate() {
         logs.write(name, generate_lines(index as u64 * 9..index as u64 * 9 + 9));
     }
-    logs.write("accounting", [7, 0, 0, 0, 0x21, 4, 0, 0, b'p', b't', b's', 0, 0].repeat(100));
+    logs.write(
+        "accounting",
+        [7, 0, 0, 0, 0x21, 4, 0, 0, b'p', b't', b's', 0, 0].repeat(100),
+    );
     logs.write("empty.log", "");
-    rustix::fs::mknodat(CWD, logs.get_path("fifo.log"), FileType::Fifo, Mode::RWXU, 0).unwrap();
+    rustix::fs::mknodat(
+        CWD,
+        logs.get_path("fifo.log"),
+        FileType::Fifo,
+        Mode::RWXU,
+        0,
+    )
+    .unwrap();
     let _socket = UnixListener::bind(logs.get_path("socket.log")).unwrap();
     logs.create_symlink("fifo-link.log", "fifo.log");
     logs.create_symlink("dangling.log", "absent");
@@ -76,21 +92,39 @@ fn text_with_isolated_nul_bytes_is_a_log() {
 fn symlink_and_target_are_one_stream_with_the_rotated_files() {
     let logs = LogDirectory::new();
     let pod = "pods/shop_cart-9cdb6588f-554sm_0b1e/app";
-    let link = format!("containers/cart-9cdb6588f-554sm_shop_app-{}.log", "ab".repeat(32));
-    logs.write(&format!("{pod}/0.log.20270107-090000.gz"), compress_gzip(generate_lines(0..10)));
-    logs.write(&format!("{pod}/0.log.20270107-100000"), generate_lines(10..20));
+    let link = format!(
+        "containers/cart-9cdb6588f-554sm_shop_app-{}.log",
+        "ab".repeat(32)
+    );
+    logs.write(
+        &format!("{pod}/0.log.20270107-090000.gz"),
+        compress_gzip(generate_lines(0..10)),
+    );
+    logs.write(
+        &format!("{pod}/0.log.20270107-100000"),
+        generate_lines(10..20),
+    );
     logs.write(&format!("{pod}/0.log"), generate_lines(20..30));
     logs.create_symlink(&link, &format!("../{pod}/0.log"));
     let linked = logs.open_glob_catalog(&["containers/*.log"]);
-    for catalog in
-        [&linked, &logs.open_glob_catalog(&["pods/*/*/*.log", "containers/*"]), &logs.open_catalog()]
-    {
+    for catalog in [
+        &linked,
+        &logs.open_glob_catalog(&["pods/*/*/*.log", "containers/*"]),
+        &logs.open_catalog(),
+    ] {
         assert_content(catalog, &generate_lines(0..30));
-        let services: Vec<_> =
-            catalog.list().streams.iter().map(|stream| stream.get_default_service()).collect();
+        let services: Vec<_> = catalog
+            .list()
+            .streams
+            .iter()
+            .map(|stream| stream.get_default_service())
+            .collect();
         assert_eq!(services, ["cart"]);
     }
-    logs.rename(&format!("{pod}/0.log"), &format!("{pod}/0.log.20270107-110000"));
+    logs.rename(
+        &format!("{pod}/0.log"),
+        &format!("{pod}/0.log.20270107-110000"),
+    );
     assert_content(&linked, &generate_lines(0..30));
 }
 
@@ -107,16 +141,33 @@ fn another_users_symlink_reaches_only_that_users_files() {
         ("own.log", "../own/app.log"),
         ("sibling.log", "../private/key.log.1"),
     ];
-    links.iter().for_each(|(name, target)| logs.create_symlink(name, target));
+    links
+        .iter()
+        .for_each(|(name, target)| logs.create_symlink(name, target));
     let change_owner = |name| std::os::unix::fs::lchown(logs.get_path(name), WRITER_UID, None);
-    if links.iter().map(|(name, _)| *name).chain(["../own/app.log"]).try_for_each(change_owner).is_err() {
+    if links
+        .iter()
+        .map(|(name, _)| *name)
+        .chain(["../own/app.log"])
+        .try_for_each(change_owner)
+        .is_err()
+    {
         return eprintln!("skipped: this user cannot change the owner of a file");
     }
     let catalog = logs.open_catalog();
     let streams = catalog.list().streams;
-    assert_eq!(Vec::from_iter(streams.iter().map(|stream| &stream.path)), [&logs.get_path("own.log")]);
+    assert_eq!(
+        Vec::from_iter(streams.iter().map(|stream| &stream.path)),
+        [&logs.get_path("own.log")]
+    );
     let problems = list_problems(&catalog);
-    assert_eq!(problems.iter().filter(|problem| problem.contains("does not own its target")).count(), 3);
+    assert_eq!(
+        problems
+            .iter()
+            .filter(|problem| problem.contains("does not own its target"))
+            .count(),
+        3
+    );
 }
 
 #[test]
@@ -127,9 +178,15 @@ fn changes_after_an_idle_period_are_seen_at_once() {
         (&|| logs.write("v1/a.log", generate_lines(0..1)), 0..0),
         (&|| logs.create_symlink("current", "v1"), 0..1),
         (&|| logs.append("v1/a.log", generate_lines(1..2)), 0..2),
-        (&|| logs.write("v1/deep/er/b.out", generate_lines(2..3)), 0..3),
+        (
+            &|| logs.write("v1/deep/er/b.out", generate_lines(2..3)),
+            0..3,
+        ),
         (&|| logs.write("v2/a.log", generate_lines(3..4)), 0..3),
-        (&|| (logs.remove("current"), logs.create_symlink("current", "v2")).1, 3..4),
+        (
+            &|| (logs.remove("current"), logs.create_symlink("current", "v2")).1,
+            3..4,
+        ),
     ];
     for (change, expected) in steps {
         wait_for_settled_stamps();
@@ -145,20 +202,33 @@ fn each_file_belongs_to_the_first_source_that_names_it() {
     for (index, name) in (0..).zip(["worker.1.log", "worker.2.log.1", "worker.2.log", "z.log"]) {
         logs.write(name, generate_lines(index..index + 1));
     }
-    let to_source = |glob| SourcePaths::Globs(vec![logs.get_path(glob).to_str().unwrap().to_owned()]);
-    let catalog =
-        Catalog::new(["worker.1.log", "worker.2.log", "*.log"].map(to_source).into(), None).unwrap();
+    let to_source =
+        |glob| SourcePaths::Globs(vec![logs.get_path(glob).to_str().unwrap().to_owned()]);
+    let catalog = Catalog::new(
+        ["worker.1.log", "worker.2.log", "*.log"]
+            .map(to_source)
+            .into(),
+        None,
+    )
+    .unwrap();
     let streams = catalog.list().streams;
-    let summary: Vec<_> =
-        streams.iter().map(|stream| (stream.source_index, stream.generations.len())).collect();
+    let summary: Vec<_> = streams
+        .iter()
+        .map(|stream| (stream.source_index, stream.generations.len()))
+        .collect();
     assert_eq!(summary, [(0, 1), (1, 2), (2, 1)]);
 }
 
 #[test]
 fn invalid_glob_is_named() {
-    for (glob, cause) in [("logs/a.log", "not absolute"), ("/logs/[a.log", "unclosed character class")] {
-        let error =
-            Catalog::new(vec![SourcePaths::Globs(vec![glob.to_owned()])], None).err().unwrap().to_string();
+    for (glob, cause) in [
+        ("logs/a.log", "not absolute"),
+        ("/logs/[a.log", "unclosed character class"),
+    ] {
+        let error = Catalog::new(vec![SourcePaths::Globs(vec![glob.to_owned()])], None)
+            .err()
+            .unwrap()
+            .to_string();
         assert!(error.contains(glob) && error.contains(cause), "{error}");
     }
 }
@@ -183,7 +253,10 @@ fn undecodable_files_are_named_problems() {
             "windows.log: unreadable: the UTF-16 encoding is not supported",
         ]
     );
-    assert_eq!(read_generation(&catalog.list().streams[0].generations[0]), generate_lines(0..5));
+    assert_eq!(
+        read_generation(&catalog.list().streams[0].generations[0]),
+        generate_lines(0..5)
+    );
 }
 
 #[test]
@@ -202,7 +275,10 @@ fn permission_errors_are_problems_until_they_are_fixed() {
         let ids = list_ids(&catalog);
         set_modes(0o000);
         let denied = "unreadable: Permission denied (os error 13)";
-        assert_eq!(list_problems(&catalog), [format!("private: {denied}"), format!("a.log.1: {denied}")]);
+        assert_eq!(
+            list_problems(&catalog),
+            [format!("private: {denied}"), format!("a.log.1: {denied}")]
+        );
         set_modes(0o700);
         assert_content(&catalog, &generate_lines(0..3));
         assert_eq!(list_ids(&catalog), ids);
@@ -213,13 +289,21 @@ fn permission_errors_are_problems_until_they_are_fixed() {
 fn files_past_the_limit_are_a_problem_and_none_stays_open() {
     let logs = LogDirectory::new();
     for index in 0..=MAX_FILE_COUNT {
-        logs.write(&format!("job-{index}.log"), if index % 10 == 0 { "done\n" } else { "" });
+        logs.write(
+            &format!("job-{index}.log"),
+            if index % 10 == 0 { "done\n" } else { "" },
+        );
     }
     let catalog = logs.open_catalog();
     let listing = catalog.list();
     assert_eq!(count_descriptors(&logs), 0);
     assert!(listing.streams.len() >= MAX_FILE_COUNT / 10);
-    assert!(listing.problems[0].error.to_string().contains("more than 20000 files"));
+    assert!(
+        listing.problems[0]
+            .error
+            .to_string()
+            .contains("more than 20000 files")
+    );
 }
 
 #[test]
@@ -235,9 +319,19 @@ fn real_samples_are_read_in_full() {
         ("small-formats", 13, 107),
         ("syslog-time/small_dec_jan", 1, 766 + 287),
     ] {
-        let listing = Catalog::new(vec![SourcePaths::Directory(samples.join(name))], None).unwrap().list();
-        let count_lines = |file| read_until_error(file).0.split_inclusive(|&byte| byte == b'\n').count();
-        let actual = (listing.streams.len(), get_generations(&listing).iter().map(count_lines).sum());
+        let listing = Catalog::new(vec![SourcePaths::Directory(samples.join(name))], None)
+            .unwrap()
+            .list();
+        let count_lines = |file| {
+            read_until_error(file)
+                .0
+                .split_inclusive(|&byte| byte == b'\n')
+                .count()
+        };
+        let actual = (
+            listing.streams.len(),
+            get_generations(&listing).iter().map(count_lines).sum(),
+        );
         assert_eq!(actual, (stream_count, line_count), "{name}");
     }
 }

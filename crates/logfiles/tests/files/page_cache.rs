@@ -13,9 +13,13 @@ fn scan_of_a_cold_file_leaves_it_cold() {
     file.sync_all().unwrap();
     fadvise(&file, 0, None, Advice::DontNeed).unwrap();
     let catalog = logs.open_catalog();
-    let [first, second] = [0; 2].map(|_| measure_io("read_bytes", || assert_content(&catalog, &content)).0);
+    let [first, second] =
+        [0; 2].map(|_| measure_io("read_bytes", || assert_content(&catalog, &content)).0);
     if first == 0 {
         return eprintln!("skipped: the temporary directory is not on a block device");
     }
-    assert!(second > first / 2, "the first scan read {first} bytes from the disk, and the second {second}");
+    assert!(
+        second > first / 2,
+        "the first scan read {first} bytes from the disk, and the second {second}"
+    );
 }

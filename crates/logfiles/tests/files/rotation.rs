@@ -29,7 +29,14 @@ fn copytruncate_gives_each_line_once_at_every_stage() {
         logs.write("a.log", &content);
         let catalog = logs.open_catalog();
         let listed = list_generations(&catalog).remove(0);
-        for copied_length in [0, 1, 40, content.len() / 2, content.len() - 1, content.len()] {
+        for copied_length in [
+            0,
+            1,
+            40,
+            content.len() / 2,
+            content.len() - 1,
+            content.len(),
+        ] {
             logs.write("a.log.1", &content[..copied_length]);
             assert_content(&catalog, &content);
             assert_eq!(list_names(&logs.open_catalog()), ["a.log"]);
@@ -76,13 +83,21 @@ fn lines_that_copytruncate_destroys_are_gone() {
     let catalog = logs.open_catalog();
     let listed = list_generations(&catalog).remove(0);
     logs.write("a.log", generate_lines(110..400));
-    assert_eq!(read_until_error(&listed), (generate_lines(0..100).into_bytes(), Some(ReadError::Gone)));
+    assert_eq!(
+        read_until_error(&listed),
+        (generate_lines(0..100).into_bytes(), Some(ReadError::Gone))
+    );
 }
 
 #[test]
 fn regrown_file_is_other_content() {
     let long_banner = BANNER.repeat(50);
-    for (banner, regrown_end) in [("", 1500), (BANNER, 1500), (&long_banner, 1500), (&long_banner, 1020)] {
+    for (banner, regrown_end) in [
+        ("", 1500),
+        (BANNER, 1500),
+        (&long_banner, 1500),
+        (&long_banner, 1020),
+    ] {
         let logs = LogDirectory::new();
         logs.write("a.log", banner.to_owned() + &generate_lines(0..100));
         let catalog = logs.open_catalog();
@@ -107,10 +122,19 @@ fn overwrite_with_equal_size_and_mtime_is_noticed() {
     wait_for_settled_stamps();
     let catalog = logs.open_catalog();
     let listed = list_generations(&catalog).remove(0);
-    let modified = fs::metadata(logs.get_path("a.log")).unwrap().modified().unwrap();
+    let modified = fs::metadata(logs.get_path("a.log"))
+        .unwrap()
+        .modified()
+        .unwrap();
     logs.write("a.log", content.replace("INFO", "WARN"));
-    File::open(logs.get_path("a.log")).unwrap().set_modified(modified).unwrap();
-    assert_eq!(read_until_error(&listed), (Vec::new(), Some(ReadError::Gone)));
+    File::open(logs.get_path("a.log"))
+        .unwrap()
+        .set_modified(modified)
+        .unwrap();
+    assert_eq!(
+        read_until_error(&listed),
+        (Vec::new(), Some(ReadError::Gone))
+    );
     assert_content(&catalog, &content.replace("INFO", "WARN"));
 }
 
@@ -122,14 +146,21 @@ fn edit_between_the_samples_invalidates_the_marks_and_keeps_the_id() {
         logs.write("a.log", &content);
         wait_for_settled_stamps();
         let listed = list_generations(&logs.open_catalog()).remove(0);
-        let mark = listed.open_reader().create_mark(content.len() as u64).unwrap();
+        let mark = listed
+            .open_reader()
+            .create_mark(content.len() as u64)
+            .unwrap();
         let redacted = content.replace("line=1500 ", "line=XXXX ");
         logs.write(if keeps_inode { "a.log" } else { ".edited" }, &redacted);
         if !keeps_inode {
             logs.rename(".edited", "a.log");
         }
         let edited = list_generations(&logs.open_catalog()).remove(0);
-        assert!(edited.id == listed.id && !edited.has_mark(&mark) && !edited.open_reader().has_mark(&mark));
+        assert!(
+            edited.id == listed.id
+                && !edited.has_mark(&mark)
+                && !edited.open_reader().has_mark(&mark)
+        );
         let new_mark = edited.open_reader().create_mark(mark.offset).unwrap();
         logs.compress("a.log", "a.log.1.gz");
         let compressed = list_generations(&logs.open_catalog()).remove(0);
@@ -140,12 +171,18 @@ fn edit_between_the_samples_invalidates_the_marks_and_keeps_the_id() {
 #[test]
 fn leading_hole_is_skipped_and_is_no_identity() {
     let logs = LogDirectory::new();
-    for (name, hole_length, numbers) in
-        [("a.log.2", 70_001, 0..5), ("a.log.1", 70_001, 5..9), ("a.log", 50 << 30, 9..40)]
-    {
+    for (name, hole_length, numbers) in [
+        ("a.log.2", 70_001, 0..5),
+        ("a.log.1", 70_001, 5..9),
+        ("a.log", 50 << 30, 9..40),
+    ] {
         logs.write(name, "");
-        let file = File::options().write(true).open(logs.get_path(name)).unwrap();
-        file.write_all_at(generate_lines(numbers).as_bytes(), hole_length).unwrap();
+        let file = File::options()
+            .write(true)
+            .open(logs.get_path(name))
+            .unwrap();
+        file.write_all_at(generate_lines(numbers).as_bytes(), hole_length)
+            .unwrap();
     }
     logs.write("only-hole.log", [0; 5000]);
     let catalog = logs.open_catalog();
@@ -153,7 +190,10 @@ fn leading_hole_is_skipped_and_is_no_identity() {
     logs.compress("a.log.2", "a.log.2.gz");
     assert_content(&catalog, &generate_lines(0..40));
     assert_eq!(list_ids(&catalog), ids);
-    let starts: Vec<_> = list_generations(&catalog).iter().map(|generation| generation.start).collect();
+    let starts: Vec<_> = list_generations(&catalog)
+        .iter()
+        .map(|generation| generation.start)
+        .collect();
     assert_eq!(starts, [70_001, 70_001, 50 << 30]);
 }
 
@@ -183,16 +223,27 @@ fn recreated_file_is_a_new_generation() {
     let recreated = list_generations(&catalog).remove(0);
     assert_ne!(recreated.id, listed.id);
     assert!(!recreated.has_mark(&mark));
-    assert_eq!(read_until_error(&listed), (Vec::new(), Some(ReadError::Gone)));
+    assert_eq!(
+        read_until_error(&listed),
+        (Vec::new(), Some(ReadError::Gone))
+    );
 }
 
 #[test]
 fn files_with_one_banner_are_distinct_and_keep_their_ids() {
-    for banner in [generate_lines(0..1), BANNER.to_owned(), BANNER.repeat(40), BANNER.repeat(2000)] {
+    for banner in [
+        generate_lines(0..1),
+        BANNER.to_owned(),
+        BANNER.repeat(40),
+        BANNER.repeat(2000),
+    ] {
         let logs = LogDirectory::new();
-        let contents =
-            [10..20, 20..50, 50..55, 55..60].map(|numbers| banner.clone() + &generate_lines(numbers));
-        for (name, content) in ["a.log.2", "a.log.1", "a.log", "b.log"].iter().zip(&contents) {
+        let contents = [10..20, 20..50, 50..55, 55..60]
+            .map(|numbers| banner.clone() + &generate_lines(numbers));
+        for (name, content) in ["a.log.2", "a.log.1", "a.log", "b.log"]
+            .iter()
+            .zip(&contents)
+        {
             logs.write(name, content);
         }
         let catalog = logs.open_catalog();
@@ -213,7 +264,11 @@ fn files_with_one_banner_are_distinct_and_keep_their_ids() {
 #[test]
 fn file_with_only_the_banner_is_no_copy() {
     let logs = LogDirectory::new();
-    let contents = [BANNER.to_owned(), BANNER.to_owned() + &generate_lines(0..9), BANNER.to_owned()];
+    let contents = [
+        BANNER.to_owned(),
+        BANNER.to_owned() + &generate_lines(0..9),
+        BANNER.to_owned(),
+    ];
     for (name, content) in ["a.log.2", "a.log.1", "a.log"].iter().zip(&contents) {
         logs.write(name, content);
         wait_for_settled_stamps();
@@ -228,7 +283,13 @@ fn short_file_keeps_its_id_as_it_grows() {
     logs.write("a.log", &content[..3]);
     let catalog = logs.open_catalog();
     let ids = list_ids(&catalog);
-    for range in [3..40, 40..1000, 1000..1100, 1100..70_000, 70_000..content.len()] {
+    for range in [
+        3..40,
+        40..1000,
+        1000..1100,
+        1100..70_000,
+        70_000..content.len(),
+    ] {
         logs.append("a.log", &content[range.clone()]);
         assert_content(&catalog, &content[..range.end]);
         assert_eq!(list_ids(&catalog), ids);
@@ -250,13 +311,30 @@ fn id_does_not_depend_on_the_cache_or_on_the_length() {
 fn generations_are_oldest_first_under_each_naming_scheme() {
     for names in [
         ["a.log.10.gz", "a.log.9", "a.log.1", "a.log"],
-        ["a.log-20150815.gz", "a.log-20150816", "a.log-20150901", "a.log"],
-        ["a-2027-01-07-9.log.gz", "a-2027-01-07-10.log", "a-2027-01-08-1.log", "a.log"],
+        [
+            "a.log-20150815.gz",
+            "a.log-20150816",
+            "a.log-20150901",
+            "a.log",
+        ],
+        [
+            "a-2027-01-07-9.log.gz",
+            "a-2027-01-07-10.log",
+            "a-2027-01-08-1.log",
+            "a.log",
+        ],
     ] {
         let logs = LogDirectory::new();
         for (index, name) in names.into_iter().enumerate().rev() {
             let content = generate_lines(index as u64 * 10..index as u64 * 10 + 10);
-            logs.write(name, if name.ends_with(".gz") { compress_gzip(content) } else { content.into() });
+            logs.write(
+                name,
+                if name.ends_with(".gz") {
+                    compress_gzip(content)
+                } else {
+                    content.into()
+                },
+            );
         }
         assert_content(&logs.open_glob_catalog(&["a.log"]), &generate_lines(0..40));
     }
@@ -292,7 +370,10 @@ fn reader_follows_its_content_into_another_stream() {
 fn copies_in_an_archive_directory_belong_to_the_stream() {
     let logs = LogDirectory::new();
     for number in 2..6 {
-        logs.write(&format!("old/a.log.{number}"), generate_lines(5 - number..6 - number));
+        logs.write(
+            &format!("old/a.log.{number}"),
+            generate_lines(5 - number..6 - number),
+        );
     }
     logs.write("a.log", generate_lines(4..100));
     let catalog = logs.open_catalog();
@@ -324,7 +405,8 @@ fn a_copy_in_any_other_directory_adds_nothing() {
 #[test]
 fn files_of_two_directories_that_only_start_alike_are_both_read() {
     let logs = LogDirectory::new();
-    let contents = [100..110, 200..205].map(|numbers| generate_lines(0..50) + &generate_lines(numbers));
+    let contents =
+        [100..110, 200..205].map(|numbers| generate_lines(0..50) + &generate_lines(numbers));
     logs.write("first/a.log", &contents[0]);
     logs.write("second/a.log.1", &contents[1]);
     assert_content(&logs.open_catalog(), &contents.concat());
@@ -342,26 +424,37 @@ fn rotated_files_with_an_added_extension_belong_to_their_stream() {
         assert_content(&catalog, &generate_lines(0..30));
     }
     logs.write("syslog.log", generate_lines(30..40));
-    assert_content(&logs.open_glob_catalog(&["syslog"]), &generate_lines(20..30));
+    assert_content(
+        &logs.open_glob_catalog(&["syslog"]),
+        &generate_lines(20..30),
+    );
 }
 
 #[test]
 fn preallocated_file_ends_where_its_padding_starts() {
     let logs = LogDirectory::new();
     logs.write("a.log", vec![0; 1 << 20]);
-    let file = File::options().write(true).open(logs.get_path("a.log")).unwrap();
+    let file = File::options()
+        .write(true)
+        .open(logs.get_path("a.log"))
+        .unwrap();
     let catalog = logs.open_catalog();
     assert_content(&catalog, "");
     let content = generate_lines(0..3000);
     let mut listed = Vec::new();
     for range in [0..200, 200..300, 300..200_000, 200_000..content.len()] {
-        file.write_all_at(content[range.clone()].as_bytes(), range.start as u64).unwrap();
+        file.write_all_at(content[range.clone()].as_bytes(), range.start as u64)
+            .unwrap();
         assert_content(&catalog, &content[..range.end]);
         listed.extend(list_generations(&catalog));
     }
     file.set_len(content.len() as u64).unwrap();
     assert_content(&catalog, &content);
-    assert!(listed.iter().all(|generation| [generation.id] == *list_ids(&catalog)));
+    assert!(
+        listed
+            .iter()
+            .all(|generation| [generation.id] == *list_ids(&catalog))
+    );
     assert_eq!(read_generation(&listed[1]), content[..300]);
 }
 
@@ -393,17 +486,26 @@ fn generation_keeps_its_id_in_an_olddir_of_any_name() {
             logs.write("a.log", "");
         },
     ];
-    for (rotate, is_listed_between) in
-        rotations.into_iter().flat_map(|rotate| [(rotate, false), (rotate, true)])
+    for (rotate, is_listed_between) in rotations
+        .into_iter()
+        .flat_map(|rotate| [(rotate, false), (rotate, true)])
     {
         let logs = LogDirectory::new();
         logs.write("past/a.log.2", generate_lines(0..5));
         logs.write("a.log", generate_lines(5..50));
         let list_ids = |catalog: &Catalog| -> Vec<u64> {
-            catalog.list().streams.iter().flat_map(|stream| &stream.generations).map(|file| file.id).collect()
+            catalog
+                .list()
+                .streams
+                .iter()
+                .flat_map(|stream| &stream.generations)
+                .map(|file| file.id)
+                .collect()
         };
         let catalog = logs.open_catalog();
-        let [live_id, old_id] = list_ids(&catalog)[..] else { panic!("expected two generations") };
+        let [live_id, old_id] = list_ids(&catalog)[..] else {
+            panic!("expected two generations")
+        };
         rotate(&logs, &catalog);
         if is_listed_between {
             assert_eq!(list_ids(&catalog), [old_id, live_id]);
@@ -411,7 +513,10 @@ fn generation_keeps_its_id_in_an_olddir_of_any_name() {
         // The new file starts with the line that the moved generation's ID was derived from.
         logs.write("a.log", generate_lines(5..6) + &generate_lines(60..70));
         let ids = list_ids(&catalog);
-        assert!(ids[0] != live_id && ids[1..] == [old_id, live_id], "{ids:?}, {live_id}");
+        assert!(
+            ids[0] != live_id && ids[1..] == [old_id, live_id],
+            "{ids:?}, {live_id}"
+        );
         drop(catalog);
         assert_eq!(list_ids(&logs.open_catalog()), ids);
     }

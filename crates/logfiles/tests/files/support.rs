@@ -27,11 +27,18 @@ impl LogDirectory {
 
     /// A catalog of every log file in the directory.
     pub fn open_catalog(&self) -> Catalog {
-        Catalog::new(vec![SourcePaths::Directory(self.get_path(""))], Some(self.get_cache_path())).unwrap()
+        Catalog::new(
+            vec![SourcePaths::Directory(self.get_path(""))],
+            Some(self.get_cache_path()),
+        )
+        .unwrap()
     }
 
     pub fn open_glob_catalog(&self, globs: &[&str]) -> Catalog {
-        let globs = globs.iter().map(|glob| self.get_path(glob).to_str().unwrap().to_owned()).collect();
+        let globs = globs
+            .iter()
+            .map(|glob| self.get_path(glob).to_str().unwrap().to_owned())
+            .collect();
         Catalog::new(vec![SourcePaths::Globs(globs)], Some(self.get_cache_path())).unwrap()
     }
 
@@ -43,7 +50,10 @@ impl LogDirectory {
     }
 
     pub fn append(&self, name: &str, content: impl AsRef<[u8]>) {
-        let mut file = OpenOptions::new().append(true).open(self.get_path(name)).unwrap();
+        let mut file = OpenOptions::new()
+            .append(true)
+            .open(self.get_path(name))
+            .unwrap();
         file.write_all(content.as_ref()).unwrap();
     }
 
@@ -76,8 +86,15 @@ pub fn generate_lines(numbers: Range<u64>) -> String {
     let format_line = |number: u64| {
         let mut random = SmallRng::seed_from_u64(number);
         let (trace_id, duration) = (random.random::<u64>(), random.random_range(1..5000));
-        let route = ["/v1/quote", "/v2/checkout", "/health"].choose(&mut random).unwrap();
-        let time = format!("{:02}:{:02}:{:02}", number / 3600 % 24, number / 60 % 60, number % 60);
+        let route = ["/v1/quote", "/v2/checkout", "/health"]
+            .choose(&mut random)
+            .unwrap();
+        let time = format!(
+            "{:02}:{:02}:{:02}",
+            number / 3600 % 24,
+            number / 60 % 60,
+            number % 60
+        );
         format!(
             "2027-01-07T{time}Z INFO line={number} trace_id={trace_id:016x} route={route} ms={duration}\n"
         )
@@ -117,7 +134,11 @@ pub fn read_generation(generation: &Arc<Generation>) -> String {
 /// The generations of all streams. The listing must have no problem.
 pub fn get_generations(listing: &Listing) -> Vec<Arc<Generation>> {
     assert!(listing.problems.is_empty(), "{:?}", listing.problems);
-    listing.streams.iter().flat_map(|stream| stream.generations.clone()).collect()
+    listing
+        .streams
+        .iter()
+        .flat_map(|stream| stream.generations.clone())
+        .collect()
 }
 
 pub fn list_generations(catalog: &Catalog) -> Vec<Arc<Generation>> {
@@ -125,33 +146,54 @@ pub fn list_generations(catalog: &Catalog) -> Vec<Arc<Generation>> {
 }
 
 pub fn list_ids(catalog: &Catalog) -> Vec<u64> {
-    list_generations(catalog).iter().map(|generation| generation.id).collect()
+    list_generations(catalog)
+        .iter()
+        .map(|generation| generation.id)
+        .collect()
 }
 
 pub fn list_names(catalog: &Catalog) -> Vec<String> {
-    let get_name = |file: &Arc<Generation>| file.path.file_name().unwrap().to_string_lossy().into_owned();
+    let get_name = |file: &Arc<Generation>| {
+        file.path
+            .file_name()
+            .unwrap()
+            .to_string_lossy()
+            .into_owned()
+    };
     list_generations(catalog).iter().map(get_name).collect()
 }
 
 #[track_caller]
 pub fn assert_content(catalog: &Catalog, expected: &str) {
-    let actual: String = list_generations(catalog).iter().map(read_generation).collect();
+    let actual: String = list_generations(catalog)
+        .iter()
+        .map(read_generation)
+        .collect();
     assert_eq!(actual.len(), expected.len());
-    assert!(actual == expected, "the content has the expected length but other bytes");
+    assert!(
+        actual == expected,
+        "the content has the expected length but other bytes"
+    );
 }
 
 /// The number of this process's descriptors that refer to files in `directory`.
 pub fn count_descriptors(directory: &LogDirectory) -> usize {
-    let targets =
-        fs::read_dir("/proc/self/fd").unwrap().filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
-    targets.filter(|target| target.starts_with(directory.0.path())).count()
+    let targets = fs::read_dir("/proc/self/fd")
+        .unwrap()
+        .filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
+    targets
+        .filter(|target| target.starts_with(directory.0.path()))
+        .count()
 }
 
 /// The increase of a counter of proc_pid_io(5) while this thread runs `action`, with the length of that file.
 pub fn measure_io(counter: &str, action: impl FnOnce()) -> (u64, u64) {
     let read_counter = || {
         let text = fs::read_to_string("/proc/thread-self/io").unwrap();
-        let value = text.lines().find_map(|line| line.strip_prefix(counter)?.strip_prefix(": ")).unwrap();
+        let value = text
+            .lines()
+            .find_map(|line| line.strip_prefix(counter)?.strip_prefix(": "))
+            .unwrap();
         (value.parse::<u64>().unwrap(), text.len() as u64)
     };
     let (before, own_length) = read_counter();

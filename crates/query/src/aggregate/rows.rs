@@ -40,13 +40,20 @@ fn split_values(mut key: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
 }
 
 /// The first `limit` buckets, newest first, that one of the ascending `gaps` overlaps within `window`.
-fn list_gap_buckets(spec: &AggregateSpec, gaps: &[Window], window: Window, limit: usize) -> Vec<Micros> {
+fn list_gap_buckets(
+    spec: &AggregateSpec,
+    gaps: &[Window],
+    window: Window,
+    limit: usize,
+) -> Vec<Micros> {
     let buckets = gaps.iter().rev().flat_map(|gap| {
         let since = gap.since.max(window.since);
-        let find_bucket_before = move |end: Micros| (end > since).then(|| spec.get_bucket(end - 1)).flatten();
-        std::iter::successors(find_bucket_before(gap.until.min(window.until)), move |end| {
-            find_bucket_before(*end)
-        })
+        let find_bucket_before =
+            move |end: Micros| (end > since).then(|| spec.get_bucket(end - 1)).flatten();
+        std::iter::successors(
+            find_bucket_before(gap.until.min(window.until)),
+            move |end| find_bucket_before(*end),
+        )
     });
     buckets.take(limit).collect()
 }
@@ -72,9 +79,16 @@ impl Aggregate {
         });
         let mut groups: Vec<Group<'_>> = groups.collect();
         let compare_groups = |left: &Group<'_>, right: &Group<'_>| {
-            right.total.cmp(&left.total).then_with(|| split_values(left.key).cmp(split_values(right.key)))
+            right
+                .total
+                .cmp(&left.total)
+                .then_with(|| split_values(left.key).cmp(split_values(right.key)))
         };
-        if let Some(top) = spec.top.map(|top| top as usize).filter(|top| *top < groups.len()) {
+        if let Some(top) = spec
+            .top
+            .map(|top| top as usize)
+            .filter(|top| *top < groups.len())
+        {
             groups.select_nth_unstable_by(top, compare_groups);
             groups.truncate(top);
         }
@@ -87,9 +101,12 @@ impl Aggregate {
     pub fn into_rows(self, spec: &AggregateSpec, coverage: &Coverage) -> Vec<Row> {
         let groups = self.list_top_groups(spec);
         let gaps = coverage.get_uncovered_windows();
-        let window =
-            Window { since: coverage.window.since, until: coverage.get_end().unwrap_or(Micros::MIN) };
-        let gap_buckets = list_gap_buckets(spec, &gaps, window, MAX_EMPTY_ROWS / groups.len().max(1));
+        let window = Window {
+            since: coverage.window.since,
+            until: coverage.get_end().unwrap_or(Micros::MIN),
+        };
+        let gap_buckets =
+            list_gap_buckets(spec, &gaps, window, MAX_EMPTY_ROWS / groups.len().max(1));
         let empty_cell = Cell::default();
         let mut rows = Vec::new();
         for Group { key, mut cells, .. } in groups {
@@ -100,8 +117,10 @@ impl Aggregate {
             cells.sort_by_key(|(bucket, _)| *bucket);
             cells.dedup_by_key(|(bucket, _)| *bucket);
             rows.extend(cells.into_iter().map(|(bucket, cell)| {
-                let range =
-                    spec.step.map(|step| Window { since: bucket, until: bucket.saturating_add(step) });
+                let range = spec.step.map(|step| Window {
+                    since: bucket,
+                    until: bucket.saturating_add(step),
+                });
                 Row {
                     time: range.map(|range| range.since),
                     group: split_values(key)
@@ -109,7 +128,9 @@ impl Aggregate {
                         .collect(),
                     count: cell.count,
                     value: cell.sketch.as_ref().map(|sketch| sketch.summarize()),
-                    is_partial: gaps.iter().any(|gap| gap.overlaps(range.unwrap_or(Window::ALL))),
+                    is_partial: gaps
+                        .iter()
+                        .any(|gap| gap.overlaps(range.unwrap_or(Window::ALL))),
                 }
             }));
         }

@@ -52,8 +52,12 @@ impl Sketch {
         let magnitude = ((value.abs().ln() / BIN_RATIO.ln()).ceil() + UNIT_BIN).max(0.0) as i16;
         self.add_to_bin(if value < 0.0 { -magnitude } else { magnitude }, count);
         let fraction = i128::from((value.fract() * SUM_SCALE as f64).round() as i64);
-        let scaled = (value as i128).saturating_mul(SUM_SCALE).saturating_add(fraction);
-        self.scaled_sum = self.scaled_sum.saturating_add(scaled.saturating_mul(count.into()));
+        let scaled = (value as i128)
+            .saturating_mul(SUM_SCALE)
+            .saturating_add(fraction);
+        self.scaled_sum = self
+            .scaled_sum
+            .saturating_add(scaled.saturating_mul(count.into()));
         self.has_fraction |= value.fract() != 0.0;
         self.min = self.min.min(value);
         self.max = self.max.max(value);
@@ -67,7 +71,10 @@ impl Sketch {
     }
 
     pub fn merge(&mut self, other: &Sketch) {
-        other.bins.iter().for_each(|&(bin, count)| self.add_to_bin(bin, count));
+        other
+            .bins
+            .iter()
+            .for_each(|&(bin, count)| self.add_to_bin(bin, count));
         self.scaled_sum = self.scaled_sum.saturating_add(other.scaled_sum);
         self.has_fraction |= other.has_fraction;
         self.min = self.min.min(other.min);
@@ -79,8 +86,12 @@ impl Sketch {
     }
 
     pub fn summarize(&self) -> ValueSummary {
-        let count = self.bins.iter().fold(0, |total: u64, (_, count)| total.saturating_add(*count));
-        let get_percentile = |percent: u128| self.estimate_value((u128::from(count) * percent).div_ceil(100));
+        let count = self
+            .bins
+            .iter()
+            .fold(0, |total: u64, (_, count)| total.saturating_add(*count));
+        let get_percentile =
+            |percent: u128| self.estimate_value((u128::from(count) * percent).div_ceil(100));
         let fraction = (self.scaled_sum % SUM_SCALE) as f64 / SUM_SCALE as f64;
         ValueSummary {
             count,
@@ -104,8 +115,15 @@ impl Sketch {
         let bin = bin.map_or(0, |(bin, _)| *bin);
         let upper_bound = BIN_RATIO.powf(f64::from(bin).abs() - UNIT_BIN);
         // The bin of a small integer holds no other, so that value is known exactly.
-        let is_exact = !self.has_fraction && upper_bound.floor() - (upper_bound / BIN_RATIO).floor() == 1.0;
-        let magnitude = if is_exact { upper_bound.floor() } else { upper_bound * (1.0 - PERCENTILE_ERROR) };
-        (f64::from(bin.signum()) * magnitude).max(self.min).min(self.max)
+        let is_exact =
+            !self.has_fraction && upper_bound.floor() - (upper_bound / BIN_RATIO).floor() == 1.0;
+        let magnitude = if is_exact {
+            upper_bound.floor()
+        } else {
+            upper_bound * (1.0 - PERCENTILE_ERROR)
+        };
+        (f64::from(bin.signum()) * magnitude)
+            .max(self.min)
+            .min(self.max)
     }
 }

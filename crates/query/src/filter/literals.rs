@@ -17,12 +17,15 @@ impl Filter {
     /// or that a container runtime split into pieces.
     pub fn get_required_literals(&self, source: &SourceFields) -> Vec<Alternatives> {
         let conditions = match self {
-            Filter::And(operands) => {
-                operands.iter().flat_map(|operand| operand.get_required_literals(source)).collect()
-            }
-            Filter::Or(operands) => {
-                unite_conditions(operands.iter().map(|operand| operand.get_required_literals(source)))
-            }
+            Filter::And(operands) => operands
+                .iter()
+                .flat_map(|operand| operand.get_required_literals(source))
+                .collect(),
+            Filter::Or(operands) => unite_conditions(
+                operands
+                    .iter()
+                    .map(|operand| operand.get_required_literals(source)),
+            ),
             Filter::Not(_) => Vec::new(),
             Filter::Predicate(predicate) => get_predicate_literals(predicate, source),
         };
@@ -37,19 +40,29 @@ fn sort_by_selectivity(mut conditions: Vec<Alternatives>) -> Vec<Alternatives> {
 
 /// The condition that holds if any of `branches` holds.
 fn unite_conditions(branches: impl Iterator<Item = Vec<Alternatives>>) -> Vec<Alternatives> {
-    let best: Option<Vec<Alternatives>> =
-        branches.map(|conditions| sort_by_selectivity(conditions).into_iter().next()).collect();
+    let best: Option<Vec<Alternatives>> = branches
+        .map(|conditions| sort_by_selectivity(conditions).into_iter().next())
+        .collect();
     let union = best.map(|best| best.concat());
-    union.filter(|union| (1..=MAX_ALTERNATIVES).contains(&union.len())).into_iter().collect()
+    union
+        .filter(|union| (1..=MAX_ALTERNATIVES).contains(&union.len()))
+        .into_iter()
+        .collect()
 }
 
 fn get_predicate_literals(
     Predicate { target, test }: &Predicate,
     source: &SourceFields,
 ) -> Vec<Alternatives> {
-    let is_rewritten =
-        matches!(target, Target::Time | Target::Level | Target::TraceId | Target::Node | Target::Path);
-    if is_rewritten || target.get_source_value(source).is_some_and(|value| test.matches(value)) {
+    let is_rewritten = matches!(
+        target,
+        Target::Time | Target::Level | Target::TraceId | Target::Node | Target::Path
+    );
+    if is_rewritten
+        || target
+            .get_source_value(source)
+            .is_some_and(|value| test.matches(value))
+    {
         return Vec::new();
     }
     if *target == Target::SpanId {
@@ -58,10 +71,16 @@ fn get_predicate_literals(
     let is_raw = *target == Target::Raw;
     match test {
         Test::Phrase(super::Phrase { segments }) | Test::Equals(super::Equals { segments, .. }) => {
-            segments.iter().flat_map(|segment| split_verbatim(segment, is_raw)).collect()
+            segments
+                .iter()
+                .flat_map(|segment| split_verbatim(segment, is_raw))
+                .collect()
         }
         Test::Regex(regex) => {
-            let hir = regex_syntax::ParserBuilder::new().utf8(false).build().parse(regex.as_str());
+            let hir = regex_syntax::ParserBuilder::new()
+                .utf8(false)
+                .build()
+                .parse(regex.as_str());
             hir.map_or(Vec::new(), |hir| get_regex_literals(&hir, is_raw))
         }
         Test::Present | Test::Compare(_) | Test::SameTraceId(_) => Vec::new(),
@@ -70,10 +89,18 @@ fn get_predicate_literals(
 
 /// A span ID in hex may be logged in decimal, as Datadog does. So only a whole ID has known spellings.
 fn list_span_id_spellings(test: &Test) -> Option<Alternatives> {
-    let Test::Equals(equals) = test else { return None };
-    let id = equals.as_exact().filter(|id| !id.is_empty() && id.iter().all(u8::is_ascii_alphanumeric))?;
+    let Test::Equals(equals) = test else {
+        return None;
+    };
+    let id = equals
+        .as_exact()
+        .filter(|id| !id.is_empty() && id.iter().all(u8::is_ascii_alphanumeric))?;
     let number = u64::from_str_radix(str::from_utf8(id).ok()?, 16).ok();
-    Some(std::iter::once(id.to_vec()).chain(number.map(|number| number.to_string().into_bytes())).collect())
+    Some(
+        std::iter::once(id.to_vec())
+            .chain(number.map(|number| number.to_string().into_bytes()))
+            .collect(),
+    )
 }
 
 /// One condition for each run of `text` that no log format escapes.
@@ -94,14 +121,18 @@ fn get_fixed_text(hir: &Hir) -> Option<Vec<u8>> {
     };
     let mut bytes = class.iter().flat_map(|range| range.start()..=range.end());
     let first = bytes.next()?;
-    bytes.all(|byte| byte.eq_ignore_ascii_case(&first)).then(|| vec![first])
+    bytes
+        .all(|byte| byte.eq_ignore_ascii_case(&first))
+        .then(|| vec![first])
 }
 
 /// The regex parser's nesting limit bounds the recursion.
 fn get_regex_literals(hir: &Hir, is_raw: bool) -> Vec<Alternatives> {
     match hir.kind() {
         HirKind::Capture(capture) => get_regex_literals(&capture.sub, is_raw),
-        HirKind::Repetition(repetition) if repetition.min > 0 => get_regex_literals(&repetition.sub, is_raw),
+        HirKind::Repetition(repetition) if repetition.min > 0 => {
+            get_regex_literals(&repetition.sub, is_raw)
+        }
         HirKind::Alternation(branches) => {
             unite_conditions(branches.iter().map(|hir| get_regex_literals(hir, is_raw)))
         }

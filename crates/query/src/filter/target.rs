@@ -50,7 +50,10 @@ impl Target {
     /// The target of a field name in a query. A leading dot selects the logged field that a canonical name
     /// hides: `.path` is the event's own `path`.
     pub fn from_name(name: &str) -> Target {
-        match CANONICAL_FIELDS.into_iter().find(|(canonical, _)| *canonical == name) {
+        match CANONICAL_FIELDS
+            .into_iter()
+            .find(|(canonical, _)| *canonical == name)
+        {
             Some((_, target)) => target,
             None => Target::Named(name.strip_prefix('.').unwrap_or(name).to_owned()),
         }
@@ -81,14 +84,20 @@ impl Target {
                 return fields.map(|field| field.value).find(|value| accept(value));
             }
             Target::Named(name) => {
-                let mut fields = event.fields().filter(|field| field.name == name.as_bytes()).peekable();
+                let mut fields = event
+                    .fields()
+                    .filter(|field| field.name == name.as_bytes())
+                    .peekable();
                 if fields.peek().is_some() {
                     return fields.map(|field| field.value).find(|value| accept(value));
                 }
                 None
             }
             Target::Raw => Some(event.raw),
-            Target::Time => event.fields().find(|field| field.role == Role::Time).map(|field| field.value),
+            Target::Time => event
+                .fields()
+                .find(|field| field.role == Role::Time)
+                .map(|field| field.value),
             Target::Level => event.level.map(|level| level.as_str().as_bytes()),
             Target::Message => Some(event.message).filter(|message| !message.is_empty()),
             Target::Service => event.service,
@@ -97,7 +106,9 @@ impl Target {
             Target::ParentSpanId => event.parent_span_id,
             Target::Node | Target::Path => None,
         };
-        own_value.or_else(|| self.get_source_value(source)).filter(|value| accept(value))
+        own_value
+            .or_else(|| self.get_source_value(source))
+            .filter(|value| accept(value))
     }
 
     /// The first value of the target, which is the one that aggregates use.

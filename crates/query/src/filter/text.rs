@@ -50,7 +50,12 @@ pub(super) struct Segments(Vec<Finder<'static>>);
 
 impl Segments {
     fn new(segments: &[String]) -> Segments {
-        Segments(segments.iter().map(|text| Finder::new(&fold_case(text.as_bytes())).into_owned()).collect())
+        Segments(
+            segments
+                .iter()
+                .map(|text| Finder::new(&fold_case(text.as_bytes())).into_owned())
+                .collect(),
+        )
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &[u8]> {
@@ -64,7 +69,10 @@ impl Segments {
                 let has_start = index == 0 || range.start > 0;
                 let has_end = index + 1 == self.0.len() || range.end < segment.len();
                 let kind = WordKind::from_boundaries(has_start, has_end);
-                words.push(RequiredWord { text: segment[range].to_vec(), kind });
+                words.push(RequiredWord {
+                    text: segment[range].to_vec(),
+                    kind,
+                });
             }
         }
         words
@@ -80,7 +88,9 @@ pub struct Phrase {
 impl Phrase {
     /// `segments` is the text between wildcards, and is not empty.
     pub(crate) fn new(segments: &[String]) -> Phrase {
-        Phrase { segments: Segments::new(segments) }
+        Phrase {
+            segments: Segments::new(segments),
+        }
     }
 
     pub fn matches(&self, value: &[u8]) -> bool {
@@ -121,7 +131,10 @@ pub struct Equals {
 impl Equals {
     /// `segments` is the text between wildcards, and is not empty.
     pub(crate) fn new(segments: &[String]) -> Equals {
-        Equals { segments: Segments::new(segments), is_integer: false }
+        Equals {
+            segments: Segments::new(segments),
+            is_integer: false,
+        }
     }
 
     /// Matches `500` and `500.0` if `text` is either. `None` unless `text` is such a number: other fractions are
@@ -130,8 +143,10 @@ impl Equals {
         let integer = text.split_once('.').map_or(text, |(integer, _)| integer);
         let digits = integer.strip_prefix('-').unwrap_or(integer);
         let is_integer = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
-        (is_integer && is_zero_fraction(&text.as_bytes()[integer.len()..]))
-            .then(|| Equals { is_integer, ..Equals::new(&[integer.to_owned()]) })
+        (is_integer && is_zero_fraction(&text.as_bytes()[integer.len()..])).then(|| Equals {
+            is_integer,
+            ..Equals::new(&[integer.to_owned()])
+        })
     }
 
     /// The case-folded value, unless it has a wildcard.
@@ -145,13 +160,17 @@ impl Equals {
     pub fn matches(&self, value: &[u8]) -> bool {
         match self.segments.0.as_slice() {
             [first, middle @ .., last] => with_folded_case(value, |value| {
-                let inner = value.strip_prefix(first.needle())?.strip_suffix(last.needle())?;
+                let inner = value
+                    .strip_prefix(first.needle())?
+                    .strip_suffix(last.needle())?;
                 middle.iter().try_fold(0, |offset, finder| {
                     Some(offset + finder.find(&inner[offset..])? + finder.needle().len())
                 })
             })
             .is_some(),
-            [only] if self.is_integer => value.strip_prefix(only.needle()).is_some_and(is_zero_fraction),
+            [only] if self.is_integer => value
+                .strip_prefix(only.needle())
+                .is_some_and(is_zero_fraction),
             [only] if only.needle().is_ascii() => value.eq_ignore_ascii_case(only.needle()),
             _ => with_folded_case(value, |value| Some(value) == self.as_exact()),
         }

@@ -13,7 +13,13 @@ use std::fmt::Display;
 
 /// The `id` of a line. It sorts like `(node, id)`, since the comma sorts before every character of a node name.
 pub fn format_line_id(node: &str, id: EventId) -> impl Display {
-    std::fmt::from_fn(move |formatter| write!(formatter, "{node},{:016x},{:016x}", id.generation, id.offset))
+    std::fmt::from_fn(move |formatter| {
+        write!(
+            formatter,
+            "{node},{:016x},{:016x}",
+            id.generation, id.offset
+        )
+    })
 }
 
 pub fn parse_line_id(text: &str) -> Option<(String, EventId)> {
@@ -34,7 +40,8 @@ impl Serialize for JsonLineId {
 impl<'de> Deserialize<'de> for JsonLineId {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<JsonLineId, D::Error> {
         let id = parse_line_id(&String::deserialize(deserializer)?);
-        id.map(|(node, id)| JsonLineId(node, id)).ok_or(serde::de::Error::custom("invalid line id"))
+        id.map(|(node, id)| JsonLineId(node, id))
+            .ok_or(serde::de::Error::custom("invalid line id"))
     }
 }
 
@@ -92,10 +99,18 @@ pub(super) struct JsonLine {
 
 impl JsonLine {
     pub fn new(line: Line, parser: Option<&mut EventParser>) -> JsonLine {
-        let (message, fields) =
-            parser.map(|parser| parser.parse_line(&line)).map(|text| (text.message, text.fields)).unzip();
-        let ContentFields { span_id, parent_span_id, trace_id, service, path, text } =
-            line.content.get_fields();
+        let (message, fields) = parser
+            .map(|parser| parser.parse_line(&line))
+            .map(|text| (text.message, text.fields))
+            .unzip();
+        let ContentFields {
+            span_id,
+            parent_span_id,
+            trace_id,
+            service,
+            path,
+            text,
+        } = line.content.get_fields();
         let (text, text_base64) = match String::from_utf8(text.to_vec()) {
             Ok(text) => (Some(text), None),
             Err(error) => (None, Some(Base64(error.into_bytes()))),
@@ -119,7 +134,9 @@ impl JsonLine {
             message,
             fields,
             matched: None,
-            steps: (0..MAX_STEPS).filter(|step| line.steps >> step & 1 == 1).collect(),
+            steps: (0..MAX_STEPS)
+                .filter(|step| line.steps >> step & 1 == 1)
+                .collect(),
         }
     }
 }
@@ -127,7 +144,10 @@ impl JsonLine {
 impl From<JsonLine> for Line {
     fn from(line: JsonLine) -> Line {
         let steps = (0..MAX_STEPS).filter(|step| line.steps.contains(step));
-        let text = line.text.map(String::into_bytes).or(line.text_base64.map(|text| text.0));
+        let text = line
+            .text
+            .map(String::into_bytes)
+            .or(line.text_base64.map(|text| text.0));
         let content = ContentFields {
             span_id: line.span_id.as_deref(),
             parent_span_id: line.parent_span_id.as_deref(),
@@ -137,7 +157,11 @@ impl From<JsonLine> for Line {
             text: &text.unwrap_or_default(),
         };
         Line {
-            key: LineKey { time: line.time.0, node: line.id.0.into(), id: line.id.1 },
+            key: LineKey {
+                time: line.time.0,
+                node: line.id.0.into(),
+                id: line.id.1,
+            },
             stream: 0,
             position: 0,
             resolution: Resolution::default(),
@@ -167,16 +191,43 @@ struct JsonSpan {
 
 impl From<Span> for JsonSpan {
     fn from(
-        Span { span_id, parent_span_id, service, node, depth, start, end, is_inferred }: Span,
+        Span {
+            span_id,
+            parent_span_id,
+            service,
+            node,
+            depth,
+            start,
+            end,
+            is_inferred,
+        }: Span,
     ) -> JsonSpan {
         let (start, end) = (JsonTime(start), JsonTime(end));
-        JsonSpan { span_id, parent_span_id, service, node, depth, start, end, inferred: is_inferred }
+        JsonSpan {
+            span_id,
+            parent_span_id,
+            service,
+            node,
+            depth,
+            start,
+            end,
+            inferred: is_inferred,
+        }
     }
 }
 
 impl From<JsonSpan> for Span {
     fn from(
-        JsonSpan { span_id, parent_span_id, service, node, depth, start, end, inferred }: JsonSpan,
+        JsonSpan {
+            span_id,
+            parent_span_id,
+            service,
+            node,
+            depth,
+            start,
+            end,
+            inferred,
+        }: JsonSpan,
     ) -> Span {
         Span {
             span_id,

@@ -24,7 +24,12 @@ pub(super) struct JsonRow {
 
 impl JsonRow {
     pub fn new(row: Row, request: &Request) -> JsonRow {
-        let group = request.operation.get_group_names().into_iter().zip(row.group).collect();
+        let group = request
+            .operation
+            .get_group_names()
+            .into_iter()
+            .zip(row.group)
+            .collect();
         JsonRow {
             time: row.time.map(JsonTime),
             group,
@@ -36,9 +41,18 @@ impl JsonRow {
 
     pub fn into_row(self, request: &Request) -> Row {
         let names = request.operation.get_group_names();
-        let group = names.iter().map(|name| self.group.get(name).cloned().flatten()).collect();
+        let group = names
+            .iter()
+            .map(|name| self.group.get(name).cloned().flatten())
+            .collect();
         let time = self.time.map(|time| time.0);
-        Row { time, group, count: self.count, value: self.value, is_partial: self.partial }
+        Row {
+            time,
+            group,
+            count: self.count,
+            value: self.value,
+            is_partial: self.partial,
+        }
     }
 }
 
@@ -74,7 +88,9 @@ impl From<NodeReport> for JsonNode {
             version: health.version,
             inventory_serial: health.inventory_serial,
             certificate_expiry: JsonTime(health.certificate_expiry),
-            clock_offset_ms: health.clock_offset.map(|offset| offset as f64 / MILLISECOND as f64),
+            clock_offset_ms: health
+                .clock_offset
+                .map(|offset| offset as f64 / MILLISECOND as f64),
             file_count: health.store.file_count,
             index_lag_bytes: health.store.index_lag_bytes,
             log_bytes: health.store.log_bytes,
@@ -83,7 +99,12 @@ impl From<NodeReport> for JsonNode {
             newest_time: health.store.newest_time.map(JsonTime),
             notices: health.store.notices,
         });
-        JsonNode { node: report.node, reachable: health.is_some(), reason, health }
+        JsonNode {
+            node: report.node,
+            reachable: health.is_some(),
+            reason,
+            health,
+        }
     }
 }
 
@@ -106,7 +127,10 @@ impl From<JsonNode> for NodeReport {
                 notices: health.notices,
             },
         });
-        NodeReport { node: node.node, health: health.ok_or(node.reason.unwrap_or(GapReason::Unreachable)) }
+        NodeReport {
+            node: node.node,
+            health: health.ok_or(node.reason.unwrap_or(GapReason::Unreachable)),
+        }
     }
 }
 
@@ -121,7 +145,15 @@ pub(super) struct JsonRunningQuery {
 }
 
 impl From<RunningQuery> for JsonRunningQuery {
-    fn from(RunningQuery { query_id, user, coordinator, started, text }: RunningQuery) -> JsonRunningQuery {
+    fn from(
+        RunningQuery {
+            query_id,
+            user,
+            coordinator,
+            started,
+            text,
+        }: RunningQuery,
+    ) -> JsonRunningQuery {
         JsonRunningQuery {
             query_id: format!("{query_id:016x}"),
             user,
@@ -134,9 +166,21 @@ impl From<RunningQuery> for JsonRunningQuery {
 
 impl From<JsonRunningQuery> for RunningQuery {
     fn from(
-        JsonRunningQuery { query_id, user, coordinator, started, text }: JsonRunningQuery,
+        JsonRunningQuery {
+            query_id,
+            user,
+            coordinator,
+            started,
+            text,
+        }: JsonRunningQuery,
     ) -> RunningQuery {
         let query_id = u64::from_str_radix(&query_id, 16).unwrap_or_default();
-        RunningQuery { query_id, user, coordinator, started: started.0, text }
+        RunningQuery {
+            query_id,
+            user,
+            coordinator,
+            started: started.0,
+            text,
+        }
     }
 }

@@ -71,20 +71,44 @@ struct JsonGap {
 impl JsonRange {
     /// An absent lower bound becomes the Unix epoch, and an absent upper bound becomes `end`.
     fn new(window: Window, end: Micros) -> JsonRange {
-        let from = if window.since == Micros::MIN { window.until.min(0) } else { window.since };
-        let to = if window.until == Micros::MAX { end.max(from) } else { window.until };
-        JsonRange { from: JsonTime(from), to: JsonTime(to) }
+        let from = if window.since == Micros::MIN {
+            window.until.min(0)
+        } else {
+            window.since
+        };
+        let to = if window.until == Micros::MAX {
+            end.max(from)
+        } else {
+            window.until
+        };
+        JsonRange {
+            from: JsonTime(from),
+            to: JsonTime(to),
+        }
     }
 
     fn into_window(self) -> Window {
-        Window { since: if self.from.0 == 0 { Micros::MIN } else { self.from.0 }, until: self.to.0 }
+        Window {
+            since: if self.from.0 == 0 {
+                Micros::MIN
+            } else {
+                self.from.0
+            },
+            until: self.to.0,
+        }
     }
 }
 
 impl JsonCoverage {
     fn new(coverage: Coverage) -> JsonCoverage {
         let end = coverage.get_end().unwrap_or_else(get_current_time);
-        let convert_gap = |Gap { window, reason, path, round, detail }| JsonGap {
+        let convert_gap = |Gap {
+                               window,
+                               reason,
+                               path,
+                               round,
+                               detail,
+                           }| JsonGap {
             range: JsonRange::new(window, end),
             reason,
             path,
@@ -95,16 +119,36 @@ impl JsonCoverage {
             node: node.node,
             status: node.status,
             reason: node.reason,
-            ranges: node.ranges.into_iter().map(|range| JsonRange::new(range, end)).collect(),
+            ranges: node
+                .ranges
+                .into_iter()
+                .map(|range| JsonRange::new(range, end))
+                .collect(),
             gaps: node.gaps.into_iter().map(convert_gap).collect(),
         });
-        let JsonRange { from: since, to: until } = JsonRange::new(coverage.window, end);
-        let timelines = coverage.timeline_window.map(|window| JsonRange::new(window, end));
-        JsonCoverage { since, until, timelines, nodes: nodes.collect() }
+        let JsonRange {
+            from: since,
+            to: until,
+        } = JsonRange::new(coverage.window, end);
+        let timelines = coverage
+            .timeline_window
+            .map(|window| JsonRange::new(window, end));
+        JsonCoverage {
+            since,
+            until,
+            timelines,
+            nodes: nodes.collect(),
+        }
     }
 
     fn into_coverage(self) -> Coverage {
-        let convert_gap = |JsonGap { range, reason, path, round, detail }| Gap {
+        let convert_gap = |JsonGap {
+                               range,
+                               reason,
+                               path,
+                               round,
+                               detail,
+                           }| Gap {
             window: range.into_window(),
             reason,
             path,
@@ -115,11 +159,19 @@ impl JsonCoverage {
             node: node.node,
             status: node.status,
             reason: node.reason,
-            ranges: node.ranges.into_iter().map(JsonRange::into_window).collect(),
+            ranges: node
+                .ranges
+                .into_iter()
+                .map(JsonRange::into_window)
+                .collect(),
             gaps: node.gaps.into_iter().map(convert_gap).collect(),
         });
         Coverage {
-            window: JsonRange { from: self.since, to: self.until }.into_window(),
+            window: JsonRange {
+                from: self.since,
+                to: self.until,
+            }
+            .into_window(),
             timeline_window: self.timelines.map(JsonRange::into_window),
             nodes: nodes.collect(),
         }
@@ -167,7 +219,13 @@ struct JsonQuery {
 }
 
 impl JsonQuery {
-    fn new(Request { operation, window, options }: &Request) -> JsonQuery {
+    fn new(
+        Request {
+            operation,
+            window,
+            options,
+        }: &Request,
+    ) -> JsonQuery {
         let spec = operation.get_aggregate().cloned().unwrap_or_default();
         let (command, text, context) = match operation.clone() {
             Operation::Search { filter, context } => (JsonCommand::Search, filter, context),
@@ -177,16 +235,21 @@ impl JsonQuery {
                 (JsonCommand::Fields, filter, 0)
             }
             Operation::Stats { filter, .. } => (JsonCommand::Stats, filter, 0),
-            Operation::Context { key, count } => {
-                (JsonCommand::Context, format_line_id(&key.node, key.id).to_string(), count)
-            }
+            Operation::Context { key, count } => (
+                JsonCommand::Context,
+                format_line_id(&key.node, key.id).to_string(),
+                count,
+            ),
             Operation::Status => (JsonCommand::Status, String::new(), 0),
             Operation::ListQueries => (JsonCommand::Queries, String::new(), 0),
             Operation::Cancel { query_id } => (JsonCommand::Cancel, format!("{query_id:016x}"), 0),
         };
         let is_pattern = matches!(command, JsonCommand::Traces);
-        let margin =
-            if options.margin == Micros::MAX { "all".into() } else { format_duration(options.margin) };
+        let margin = if options.margin == Micros::MAX {
+            "all".into()
+        } else {
+            format_duration(options.margin)
+        };
         JsonQuery {
             command,
             text,
@@ -211,31 +274,62 @@ impl JsonQuery {
             _ if self.by.is_empty() => GroupBy::Nothing,
             _ => GroupBy::Fields(self.by),
         };
-        let step = self.step.and_then(|step| parse_duration(&step).ok()).filter(|step| *step > 0);
-        let aggregate = AggregateSpec { by, step, value: self.value, top: self.top };
+        let step = self
+            .step
+            .and_then(|step| parse_duration(&step).ok())
+            .filter(|step| *step > 0);
+        let aggregate = AggregateSpec {
+            by,
+            step,
+            value: self.value,
+            top: self.top,
+        };
         let (text, context) = (self.text, self.context.unwrap_or(0));
         let operation = match self.command {
             JsonCommand::Context if let Some((node, id)) = parse_line_id(&text) => {
-                Operation::Context { key: LineKey { time: 0, node: node.into(), id }, count: context }
+                Operation::Context {
+                    key: LineKey {
+                        time: 0,
+                        node: node.into(),
+                        id,
+                    },
+                    count: context,
+                }
             }
-            JsonCommand::Search | JsonCommand::Context => Operation::Search { filter: text, context },
+            JsonCommand::Search | JsonCommand::Context => Operation::Search {
+                filter: text,
+                context,
+            },
             JsonCommand::Traces => {
                 let aggregate = Some(aggregate).filter(|spec| *spec != AggregateSpec::default());
-                Operation::Traces { pattern: text, aggregate }
+                Operation::Traces {
+                    pattern: text,
+                    aggregate,
+                }
             }
             JsonCommand::Trace => Operation::Trace { trace_id: text },
-            JsonCommand::Stats | JsonCommand::Fields => Operation::Stats { filter: text, aggregate },
+            JsonCommand::Stats | JsonCommand::Fields => Operation::Stats {
+                filter: text,
+                aggregate,
+            },
             JsonCommand::Status => Operation::Status,
             JsonCommand::Queries => Operation::ListQueries,
-            JsonCommand::Cancel => {
-                Operation::Cancel { query_id: u64::from_str_radix(&text, 16).unwrap_or(0) }
-            }
+            JsonCommand::Cancel => Operation::Cancel {
+                query_id: u64::from_str_radix(&text, 16).unwrap_or(0),
+            },
         };
         let window = Window {
             since: self.since.map_or(Micros::MIN, |time| time.0),
             until: self.until.map_or(Micros::MAX, |time| time.0),
         };
-        Request { operation, window, options: Options { limit: self.limit, ..Options::default() } }
+        Request {
+            operation,
+            window,
+            options: Options {
+                limit: self.limit,
+                ..Options::default()
+            },
+        }
     }
 }
 

@@ -29,7 +29,13 @@ const USUAL_STRING_BYTES: usize = 192;
 
 impl<'a> ContentFields<'a> {
     fn list_strings(&self) -> [Option<&'a str>; STRING_COUNT] {
-        [self.span_id, self.parent_span_id, self.trace_id, Some(self.service), Some(self.path)]
+        [
+            self.span_id,
+            self.parent_span_id,
+            self.trace_id,
+            Some(self.service),
+            Some(self.path),
+        ]
     }
 }
 
@@ -43,9 +49,15 @@ impl From<ContentFields<'_>> for LineContent {
             };
             let (range, text_range) = (string.as_ptr_range(), fields.text.as_ptr_range());
             let is_in_text = text_range.start <= range.start && range.end <= text_range.end;
-            write_varint(&mut strings, 2 * string.len() as u64 + 1 + u64::from(is_in_text));
+            write_varint(
+                &mut strings,
+                2 * string.len() as u64 + 1 + u64::from(is_in_text),
+            );
             match is_in_text {
-                true => write_varint(&mut strings, (text_range.end.addr() - range.start.addr()) as u64),
+                true => write_varint(
+                    &mut strings,
+                    (text_range.end.addr() - range.start.addr()) as u64,
+                ),
                 false => strings.extend_from_slice(string),
             }
         }
@@ -137,7 +149,11 @@ mod tests {
     fn fields_round_trip() {
         let long_path = "/directory".repeat(100);
         let absent = ContentFields::default();
-        let empty = ContentFields { span_id: Some(""), trace_id: Some(""), ..absent };
+        let empty = ContentFields {
+            span_id: Some(""),
+            trace_id: Some(""),
+            ..absent
+        };
         let full = ContentFields {
             span_id: Some("a"),
             parent_span_id: Some("b"),

@@ -20,10 +20,18 @@ pub(super) fn is_delimiter(character: char) -> bool {
 impl<'a> Cursor<'a> {
     pub fn new(text: &'a str) -> Parsed<Cursor<'a>> {
         if text.len() > MAX_QUERY_BYTES {
-            let message = format!("the query has {} bytes, and the limit is {MAX_QUERY_BYTES}", text.len());
+            let message = format!(
+                "the query has {} bytes, and the limit is {MAX_QUERY_BYTES}",
+                text.len()
+            );
             return Err(SyntaxError::new(MAX_QUERY_BYTES, message));
         }
-        let mut cursor = Cursor { text, position: 0, regex_count: 0, depth: 0 };
+        let mut cursor = Cursor {
+            text,
+            position: 0,
+            regex_count: 0,
+            depth: 0,
+        };
         cursor.advance(0);
         Ok(cursor)
     }
@@ -40,7 +48,9 @@ impl<'a> Cursor<'a> {
     /// One bracket, or the text up to the next delimiter. Empty at the end of the query.
     pub fn peek_token(&self) -> &'a str {
         let rest = self.get_rest();
-        &rest[..rest.find(is_delimiter).map_or(rest.len(), |length| length.max(1))]
+        &rest[..rest
+            .find(is_delimiter)
+            .map_or(rest.len(), |length| length.max(1))]
     }
 
     /// Whether the next token is one of `tokens`, ignoring letter case.
@@ -59,11 +69,19 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn expect(&mut self, token: &str, expected: &str) -> Parsed<()> {
-        if self.accept(token) { Ok(()) } else { Err(self.fail_expecting(expected)) }
+        if self.accept(token) {
+            Ok(())
+        } else {
+            Err(self.fail_expecting(expected))
+        }
     }
 
     pub fn expect_end(&self, expected: &str) -> Parsed<()> {
-        if self.get_rest().is_empty() { Ok(()) } else { Err(self.fail_expecting(expected)) }
+        if self.get_rest().is_empty() {
+            Ok(())
+        } else {
+            Err(self.fail_expecting(expected))
+        }
     }
 
     pub fn fail(&self, message: impl Into<String>) -> SyntaxError {
@@ -80,7 +98,9 @@ impl<'a> Cursor<'a> {
     /// Runs `parse` one nesting level deeper.
     pub fn nest<T>(&mut self, parse: impl FnOnce(&mut Self) -> Parsed<T>) -> Parsed<T> {
         if self.depth == MAX_DEPTH {
-            return Err(self.fail(format!("the query is nested more than {MAX_DEPTH} levels deep")));
+            return Err(self.fail(format!(
+                "the query is nested more than {MAX_DEPTH} levels deep"
+            )));
         }
         self.depth += 1;
         let result = parse(self);
@@ -95,13 +115,18 @@ impl<'a> Cursor<'a> {
         while let Some((offset, character)) = characters.next() {
             match character {
                 '"' => return Ok((content, start + offset + 1)),
-                '\\' => {
-                    content.push(characters.next_if(|(_, c)| "\"\\".contains(*c)).map_or('\\', |(_, c)| c))
-                }
+                '\\' => content.push(
+                    characters
+                        .next_if(|(_, c)| "\"\\".contains(*c))
+                        .map_or('\\', |(_, c)| c),
+                ),
                 _ => content.push(character),
             }
         }
-        Err(SyntaxError::new(start, "expected a closing quote for the string that starts here"))
+        Err(SyntaxError::new(
+            start,
+            "expected a closing quote for the string that starts here",
+        ))
     }
 
     /// Reads adjacent quoted and unquoted text, split at each unquoted `*`.

@@ -23,7 +23,9 @@ fn parse_conjunction(cursor: &mut Cursor<'_>, field: Option<&Target>) -> Parsed<
 
 pub(super) fn parse_operand(cursor: &mut Cursor<'_>, field: Option<&Target>) -> Parsed<Filter> {
     if cursor.accept("not") {
-        return Ok(Filter::Not(Box::new(cursor.nest(|cursor| parse_operand(cursor, field))?)));
+        return Ok(Filter::Not(Box::new(
+            cursor.nest(|cursor| parse_operand(cursor, field))?,
+        )));
     }
     if cursor.accept("(") {
         let filter = cursor.nest(|cursor| parse_disjunction(cursor, field))?;
@@ -34,7 +36,8 @@ pub(super) fn parse_operand(cursor: &mut Cursor<'_>, field: Option<&Target>) -> 
         return Err(cursor.fail_expecting("`and`, `or`, `not` or text in double quotes"));
     }
     if cursor.is_at(&["{"]) {
-        return Err(cursor.fail("unexpected `{`: close the step before it, or put the text in double quotes"));
+        return Err(cursor
+            .fail("unexpected `{`: close the step before it, or put the text in double quotes"));
     }
     if cursor.is_at(&["", "and", "or", ")", "}"]) {
         return Err(cursor.fail_expecting("a word, a \"phrase\", `field:value` or `*`"));

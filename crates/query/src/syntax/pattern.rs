@@ -25,8 +25,14 @@ fn parse_conjunction(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<E
         let is_negated = cursor.accept("not");
         let first_step = steps.len();
         let right = Box::new(parse_chain(cursor, steps)?);
-        steps[first_step..].iter_mut().for_each(|step| step.is_negated |= is_negated);
-        let operator = if is_negated { Expression::AndNot } else { Expression::And };
+        steps[first_step..]
+            .iter_mut()
+            .for_each(|step| step.is_negated |= is_negated);
+        let operator = if is_negated {
+            Expression::AndNot
+        } else {
+            Expression::And
+        };
         left = operator(Box::new(left), right);
     }
     Ok(left)
@@ -56,11 +62,13 @@ fn parse_chain(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Express
             let next = require_sequence(parse_repetition(cursor, steps)?, start)?;
             let shift = chain.groups.len();
             chain.groups.extend(next.groups);
-            chain.limits.extend(next.limits.into_iter().map(|limit| Within {
-                first_group: limit.first_group + shift,
-                last_group: limit.last_group + shift,
-                ..limit
-            }));
+            chain
+                .limits
+                .extend(next.limits.into_iter().map(|limit| Within {
+                    first_group: limit.first_group + shift,
+                    last_group: limit.last_group + shift,
+                    ..limit
+                }));
         } else if cursor.accept("within") {
             parse_within(cursor, &mut chain)?;
         } else {
@@ -72,14 +80,22 @@ fn parse_chain(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Express
 /// Keeps one limit per range of groups, and none on a single event, where it always holds.
 fn parse_within(cursor: &mut Cursor<'_>, chain: &mut Sequence) -> Parsed<()> {
     let token = cursor.peek_token();
-    let duration =
-        parse_duration(token).map_err(|_| cursor.fail_expecting("a duration such as 2s or 500ms"))?;
+    let duration = parse_duration(token)
+        .map_err(|_| cursor.fail_expecting("a duration such as 2s or 500ms"))?;
     cursor.advance(token.len());
     let last_group = chain.groups.len() - 1;
-    match chain.limits.iter_mut().find(|limit| (limit.first_group, limit.last_group) == (0, last_group)) {
+    match chain
+        .limits
+        .iter_mut()
+        .find(|limit| (limit.first_group, limit.last_group) == (0, last_group))
+    {
         Some(limit) => limit.duration = limit.duration.min(duration),
         None if last_group == 0 && chain.groups[0].count == 1 => {}
-        None => chain.limits.push(Within { first_group: 0, last_group, duration }),
+        None => chain.limits.push(Within {
+            first_group: 0,
+            last_group,
+            duration,
+        }),
     }
     Ok(())
 }
@@ -91,14 +107,25 @@ fn parse_repetition(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Ex
         return Ok(operand);
     }
     let group = match &mut operand {
-        Expression::Sequence(Sequence { groups, .. }) if groups.len() == 1 && groups[0].count == 1 => {
+        Expression::Sequence(Sequence { groups, .. })
+            if groups.len() == 1 && groups[0].count == 1 =>
+        {
             &mut groups[0]
         }
-        _ => return Err(SyntaxError::new(position, "`times` applies to a single step, as in {a} times 2")),
+        _ => {
+            return Err(SyntaxError::new(
+                position,
+                "`times` applies to a single step, as in {a} times 2",
+            ));
+        }
     };
     let token = cursor.peek_token();
-    let count = token.parse().ok().filter(|count| (1..=MAX_TIMES).contains(count));
-    group.count = count.ok_or_else(|| cursor.fail_expecting(&format!("a number from 1 to {MAX_TIMES}")))?;
+    let count = token
+        .parse()
+        .ok()
+        .filter(|count| (1..=MAX_TIMES).contains(count));
+    group.count =
+        count.ok_or_else(|| cursor.fail_expecting(&format!("a number from 1 to {MAX_TIMES}")))?;
     cursor.advance(token.len());
     Ok(operand)
 }
@@ -110,7 +137,9 @@ fn parse_operand(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expre
         return Ok(expression);
     }
     if cursor.is_at(&["not"]) {
-        return Err(cursor.fail("an absence needs a pattern that is present, as in {a} and not {b}"));
+        return Err(
+            cursor.fail("an absence needs a pattern that is present, as in {a} and not {b}")
+        );
     }
     if steps.len() == MAX_STEPS {
         return Err(cursor.fail(format!("a pattern has at most {MAX_STEPS} steps")));
@@ -120,7 +149,17 @@ fn parse_operand(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expre
     let filter = filter::parse_disjunction(cursor, None)?;
     let text = cursor.text[start..cursor.position].trim_end().to_owned();
     cursor.expect("}", "`}`")?;
-    let groups = vec![Group { step: steps.len(), count: 1 }];
-    steps.push(Step { filter, text, is_negated: false });
-    Ok(Expression::Sequence(Sequence { groups, limits: Vec::new() }))
+    let groups = vec![Group {
+        step: steps.len(),
+        count: 1,
+    }];
+    steps.push(Step {
+        filter,
+        text,
+        is_negated: false,
+    });
+    Ok(Expression::Sequence(Sequence {
+        groups,
+        limits: Vec::new(),
+    }))
 }

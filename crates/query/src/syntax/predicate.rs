@@ -5,7 +5,9 @@ use super::filter::parse_operand;
 use super::wildcards::widen_wildcards;
 use super::{MAX_REGEX_BYTES, MAX_REGEX_COUNT, SyntaxError};
 use crate::Level;
-use crate::filter::{Compare, Equals, Filter, Operator, Phrase, Predicate, SameTraceId, Target, Test};
+use crate::filter::{
+    Compare, Equals, Filter, Operator, Phrase, Predicate, SameTraceId, Target, Test,
+};
 use crate::number::Number;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -57,7 +59,11 @@ pub(super) fn parse_predicate(cursor: &mut Cursor<'_>, field: Option<&Target>) -
         Relation::Regex => parse_regex(cursor, target)?,
         Relation::Order(operator) => parse_bound(cursor, target, operator)?,
     };
-    Ok(if spelling.starts_with('!') { Filter::Not(Box::new(filter)) } else { filter })
+    Ok(if spelling.starts_with('!') {
+        Filter::Not(Box::new(filter))
+    } else {
+        filter
+    })
 }
 
 /// Reads a field name and its operator, if both are next. `10:00:01` and `http://host` are phrases.
@@ -67,8 +73,9 @@ fn parse_field(cursor: &mut Cursor<'_>) -> Parsed<Option<(Target, &'static str, 
         let (name, end) = cursor.read_quoted(cursor.position)?;
         (name, end - cursor.position)
     } else if rest.starts_with(|c: char| c.is_alphabetic() || "_@$.".contains(c)) {
-        let length =
-            rest.find(|c: char| !c.is_alphanumeric() && !"_@$.-/[]".contains(c)).unwrap_or(rest.len());
+        let length = rest
+            .find(|c: char| !c.is_alphanumeric() && !"_@$.-/[]".contains(c))
+            .unwrap_or(rest.len());
         (rest[..length].to_owned(), length)
     } else {
         return Ok(None);
@@ -77,7 +84,9 @@ fn parse_field(cursor: &mut Cursor<'_>) -> Parsed<Option<(Target, &'static str, 
     let is_detached = length + tail.len() < rest.len();
     let starts_raw_regex = is_detached && tail.starts_with('~') && !tail.starts_with("~ ");
     let is_phrase = tail.starts_with("://") || tail.starts_with("::");
-    let relation = RELATIONS.into_iter().find(|(spelling, _)| tail.starts_with(spelling));
+    let relation = RELATIONS
+        .into_iter()
+        .find(|(spelling, _)| tail.starts_with(spelling));
     let Some((spelling, relation)) = relation.filter(|_| !starts_raw_regex && !is_phrase) else {
         return Ok(None);
     };
@@ -107,30 +116,45 @@ fn parse_value(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
             let logged = || build_filter(Target::Named("level".to_owned()), equals());
             return Ok(Level::parse(name.as_bytes()).map_or_else(logged, build_level_filter));
         }
-        (Target::Named(_), Some(text)) => Equals::from_integer(text).map_or_else(equals, Test::Equals),
+        (Target::Named(_), Some(text)) => {
+            Equals::from_integer(text).map_or_else(equals, Test::Equals)
+        }
         _ => equals(),
     };
     Ok(build_filter(target, test))
 }
 
 fn build_level_filter(level: Level) -> Filter {
-    build_filter(Target::Level, Test::Equals(Equals::new(&[level.as_str().to_owned()])))
+    build_filter(
+        Target::Level,
+        Test::Equals(Equals::new(&[level.as_str().to_owned()])),
+    )
 }
 
 fn parse_bound(cursor: &mut Cursor<'_>, target: Target, operator: Operator) -> Parsed<Filter> {
     let start = cursor.position;
     let text = cursor.read_segments()?.join("*");
-    let fail = |expected: &str| SyntaxError::new(start, format!("expected {expected}, found `{text:.40}`"));
+    let fail = |expected: &str| {
+        SyntaxError::new(start, format!("expected {expected}, found `{text:.40}`"))
+    };
     if target == Target::Level {
         let bound = Level::parse(text.as_bytes());
         let bound = bound.ok_or_else(|| fail("trace, debug, info, warn, error or fatal"))?;
-        let levels = Level::ALL.into_iter().filter(|level| operator.compare(*level, bound));
+        let levels = Level::ALL
+            .into_iter()
+            .filter(|level| operator.compare(*level, bound));
         return Ok(Filter::Or(levels.map(build_level_filter).collect()));
     }
-    let expected =
-        if target == Target::Time { "a number (--since and --until take times)" } else { "a number" };
+    let expected = if target == Target::Time {
+        "a number (--since and --until take times)"
+    } else {
+        "a number"
+    };
     let bound = Number::parse(text.as_bytes()).ok_or_else(|| fail(expected))?;
-    Ok(build_filter(target, Test::Compare(Compare { operator, bound })))
+    Ok(build_filter(
+        target,
+        Test::Compare(Compare { operator, bound }),
+    ))
 }
 
 fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
@@ -139,7 +163,9 @@ fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
     }
     cursor.regex_count += 1;
     if cursor.regex_count > MAX_REGEX_COUNT {
-        return Err(cursor.fail(format!("a query has at most {MAX_REGEX_COUNT} regexes: join them with `|`")));
+        return Err(cursor.fail(format!(
+            "a query has at most {MAX_REGEX_COUNT} regexes: join them with `|`"
+        )));
     }
     let (text, end) = cursor.read_quoted(cursor.position)?;
     let regex = regex::bytes::RegexBuilder::new(&widen_wildcards(&text))
@@ -148,7 +174,11 @@ fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
         .map_err(|error| {
             // The last line of the library's message has the cause, and the others repeat the regex.
             let message = error.to_string();
-            let cause = message.lines().last().unwrap_or_default().trim_start_matches("error: ");
+            let cause = message
+                .lines()
+                .last()
+                .unwrap_or_default()
+                .trim_start_matches("error: ");
             cursor.fail(format!("invalid regex: {cause}"))
         })?;
     cursor.advance(end - cursor.position);

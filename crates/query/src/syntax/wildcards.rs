@@ -5,8 +5,10 @@ use regex_syntax::ast::{self, Ast, RepetitionKind, Visitor};
 
 /// `pattern` with each unbounded repetition of `.` made a repetition of bytes. An invalid one is unchanged.
 pub(super) fn widen_wildcards(pattern: &str) -> String {
-    let offsets =
-        Parser::new().parse(pattern).ok().and_then(|ast| ast::visit(&ast, DotOffsets(Vec::new())).ok());
+    let offsets = Parser::new()
+        .parse(pattern)
+        .ok()
+        .and_then(|ast| ast::visit(&ast, DotOffsets(Vec::new())).ok());
     let mut widened = pattern.to_owned();
     for offset in offsets.unwrap_or_default().into_iter().rev() {
         widened.replace_range(offset..=offset, "(?-u:.)");
@@ -28,7 +30,10 @@ impl Visitor for DotOffsets {
     fn visit_pre(&mut self, ast: &Ast) -> Result<(), Self::Err> {
         if let Ast::Repetition(repetition) = ast
             && let Ast::Dot(span) = &*repetition.ast
-            && matches!(repetition.op.kind, RepetitionKind::ZeroOrMore | RepetitionKind::OneOrMore)
+            && matches!(
+                repetition.op.kind,
+                RepetitionKind::ZeroOrMore | RepetitionKind::OneOrMore
+            )
         {
             self.0.push(span.start.offset);
         }

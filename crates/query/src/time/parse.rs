@@ -11,13 +11,17 @@ const MAX_DURATION: Micros = 36_500 * DAY;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TimeError {
-    #[error("expected a number and a unit (us, ms, s, m, h, d, w) of at most 100 years, such as 15m")]
+    #[error(
+        "expected a number and a unit (us, ms, s, m, h, d, w) of at most 100 years, such as 15m"
+    )]
     Duration,
     #[error(
         "expected a time such as 15m, 10:00, \"2027-01-07 10:00\", 2027-01-07T10:00:00Z or seconds since the epoch"
     )]
     Time,
-    #[error("a number below 100000000 is not taken as seconds since the epoch: add a unit, as in 15m")]
+    #[error(
+        "a number below 100000000 is not taken as seconds since the epoch: add a unit, as in 15m"
+    )]
     MissingUnit,
 }
 
@@ -30,7 +34,8 @@ pub fn parse_duration(text: &str) -> Result<Micros, TimeError> {
     }
     let mut total = 0.0;
     loop {
-        let (number, tail) = rest.split_at(rest.find(|c| !is_numeric(c)).ok_or(TimeError::Duration)?);
+        let (number, tail) =
+            rest.split_at(rest.find(|c| !is_numeric(c)).ok_or(TimeError::Duration)?);
         let (unit, tail) = tail.split_at(tail.find(is_numeric).unwrap_or(tail.len()));
         let unit = match unit.trim().to_ascii_lowercase().as_str() {
             "us" | "µs" => 1,
@@ -56,7 +61,10 @@ pub fn parse_duration(text: &str) -> Result<Micros, TimeError> {
 /// without a date is its latest occurrence up to `now`.
 pub fn parse_time(text: &str, now: &ZonedDateTime) -> Result<Micros, TimeError> {
     let text = text.trim().to_ascii_uppercase();
-    let relative = text.trim_start_matches("NOW").trim_start_matches('-').trim_end_matches(" AGO");
+    let relative = text
+        .trim_start_matches("NOW")
+        .trim_start_matches('-')
+        .trim_end_matches(" AGO");
     if let Ok(duration) = parse_duration(if text == "NOW" { "0s" } else { relative })
         && text != "0"
     {
@@ -67,16 +75,27 @@ pub fn parse_time(text: &str, now: &ZonedDateTime) -> Result<Micros, TimeError> 
     }
     let timestamp = match text.as_str() {
         "TODAY" => now.start_of_day().ok().map(|start| start.timestamp()),
-        "YESTERDAY" => now.yesterday().and_then(|day| day.start_of_day()).ok().map(|start| start.timestamp()),
+        "YESTERDAY" => now
+            .yesterday()
+            .and_then(|day| day.start_of_day())
+            .ok()
+            .map(|start| start.timestamp()),
         _ => parse_calendar_time(&text.replace('/', "-"), now),
     };
-    timestamp.map(|timestamp| timestamp.as_microsecond()).ok_or(TimeError::Time)
+    timestamp
+        .map(|timestamp| timestamp.as_microsecond())
+        .ok_or(TimeError::Time)
 }
 
 /// Takes the unit (s, ms, µs or ns) from the number of digits. `None` if `text` is not a number.
 fn parse_epoch(text: &str) -> Option<Result<Micros, TimeError>> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-    if whole.is_empty() || !whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit()) {
+    if whole.is_empty()
+        || !whole
+            .bytes()
+            .chain(fraction.bytes())
+            .all(|byte| byte.is_ascii_digit())
+    {
         return None;
     }
     let digits = match whole.len() {
@@ -87,7 +106,13 @@ fn parse_epoch(text: &str) -> Option<Result<Micros, TimeError>> {
         15..=17 => whole.to_owned(),
         length => whole[..length - 3].to_owned(),
     };
-    Some(digits.parse().ok().filter(|time| Timestamp::from_microsecond(*time).is_ok()).ok_or(TimeError::Time))
+    Some(
+        digits
+            .parse()
+            .ok()
+            .filter(|time| Timestamp::from_microsecond(*time).is_ok())
+            .ok_or(TimeError::Time),
+    )
 }
 
 fn parse_calendar_time(text: &str, now: &ZonedDateTime) -> Option<Timestamp> {
@@ -109,6 +134,10 @@ fn parse_calendar_time(text: &str, now: &ZonedDateTime) -> Option<Timestamp> {
     let today = now.with_time_zone(zone.clone()).date();
     let dates = today.series((-1).day()).take(2);
     let occurrences = dates.map(|date| zone.to_ambiguous_timestamp(date.to_datetime(time)));
-    let timestamps = occurrences.flat_map(|occurrence| [occurrence.compatible(), occurrence.later()]);
-    timestamps.flatten().filter(|timestamp| *timestamp <= now.timestamp()).max()
+    let timestamps =
+        occurrences.flat_map(|occurrence| [occurrence.compatible(), occurrence.later()]);
+    timestamps
+        .flatten()
+        .filter(|timestamp| *timestamp <= now.timestamp())
+        .max()
 }

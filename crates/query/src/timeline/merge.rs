@@ -29,7 +29,12 @@ struct Merger<'a> {
 pub(super) fn merge_streams(lines: &[Line], tree: &SpanTree<'_>) -> Vec<usize> {
     let mut merger = Merger::new(lines, tree);
     let mut order = Vec::with_capacity(lines.len());
-    while let Some(stream) = merger.ready.pop().map(|head| head.0.1).or_else(|| merger.break_deadlock()) {
+    while let Some(stream) = merger
+        .ready
+        .pop()
+        .map(|head| head.0.1)
+        .or_else(|| merger.break_deadlock())
+    {
         order.push(merger.take_head(stream));
     }
     order
@@ -39,8 +44,8 @@ impl<'a> Merger<'a> {
     fn new(lines: &'a [Line], tree: &'a SpanTree<'a>) -> Merger<'a> {
         let mut streams: Vec<Range<usize>> = Vec::new();
         let mut spans = vec![SpanState::default(); tree.parents.len()];
-        for chunk in
-            lines.chunk_by(|left, right| left.stream == right.stream && left.key.node == right.key.node)
+        for chunk in lines
+            .chunk_by(|left, right| left.stream == right.stream && left.key.node == right.key.node)
         {
             let start = streams.last().map_or(0, |previous| previous.end);
             for span in &tree.line_spans[start..start + chunk.len()] {
@@ -50,8 +55,14 @@ impl<'a> Merger<'a> {
             }
             streams.push(start..start + chunk.len());
         }
-        let mut merger =
-            Merger { lines, tree, streams, spans, ready: BinaryHeap::new(), blocked: BTreeSet::new() };
+        let mut merger = Merger {
+            lines,
+            tree,
+            streams,
+            spans,
+            ready: BinaryHeap::new(),
+            blocked: BTreeSet::new(),
+        };
         (0..merger.streams.len()).for_each(|stream| merger.schedule_head(stream));
         merger
     }
@@ -64,7 +75,11 @@ impl<'a> Merger<'a> {
         if self.spans[span].has_started || self.spans[parent].has_started {
             return None;
         }
-        self.spans[parent].streams.iter().find(|other| **other != stream).map(|other| (parent, *other))
+        self.spans[parent]
+            .streams
+            .iter()
+            .find(|other| **other != stream)
+            .map(|other| (parent, *other))
     }
 
     fn schedule_head(&mut self, stream: usize) {
@@ -75,7 +90,10 @@ impl<'a> Merger<'a> {
             self.spans[parent].waiting_streams.push(stream);
             self.blocked.insert(stream);
         } else {
-            self.ready.push(Reverse((&self.lines[self.streams[stream].start].key, stream)));
+            self.ready.push(Reverse((
+                &self.lines[self.streams[stream].start].key,
+                stream,
+            )));
         }
     }
 

@@ -17,12 +17,20 @@ pub enum SpanKey<'a> {
 
 impl<'a> SpanKey<'a> {
     pub fn from_line(line: &'a Line) -> SpanKey<'a> {
-        let get_unnamed = || SpanKey::Unnamed { node: &line.key.node, service: line.content.get_service() };
-        line.content.get_span_id().map_or_else(get_unnamed, SpanKey::Logged)
+        let get_unnamed = || SpanKey::Unnamed {
+            node: &line.key.node,
+            service: line.content.get_service(),
+        };
+        line.content
+            .get_span_id()
+            .map_or_else(get_unnamed, SpanKey::Logged)
     }
 
     pub fn from_span(span: &'a Span) -> SpanKey<'a> {
-        let unnamed = SpanKey::Unnamed { node: &span.node, service: &span.service };
+        let unnamed = SpanKey::Unnamed {
+            node: &span.node,
+            service: &span.service,
+        };
         span.span_id.as_deref().map_or(unnamed, SpanKey::Logged)
     }
 }
@@ -45,13 +53,18 @@ impl<'a> SpanTree<'a> {
                 logged_parents.push(None);
                 logged_parents.len() - 1
             });
-            logged_parents[index] = logged_parents[index].or_else(|| line.content.get_parent_span_id());
+            logged_parents[index] =
+                logged_parents[index].or_else(|| line.content.get_parent_span_id());
             line_spans.push(index);
         }
         let find_parent = |id: &Option<&'a str>| indexes.get(&SpanKey::Logged((*id)?)).copied();
         let mut parents: Vec<_> = logged_parents.iter().map(find_parent).collect();
         break_cycles(&mut parents);
-        SpanTree { line_spans, parents, logged_parents }
+        SpanTree {
+            line_spans,
+            parents,
+            logged_parents,
+        }
     }
 
     /// The spans in pre-order, with siblings in the order of their first events and the largest tree first.
@@ -60,9 +73,14 @@ impl<'a> SpanTree<'a> {
         let mut spans: Vec<Option<Span>> = vec![None; self.parents.len()];
         let mut children = vec![Vec::new(); self.parents.len()];
         let mut roots = Vec::new();
-        for (line, index) in order.iter().map(|line| (&lines[*line], self.line_spans[*line])) {
+        for (line, index) in order
+            .iter()
+            .map(|line| (&lines[*line], self.line_spans[*line]))
+        {
             let span = spans[index].get_or_insert_with(|| {
-                self.parents[index].map_or(&mut roots, |parent| &mut children[parent]).push(index);
+                self.parents[index]
+                    .map_or(&mut roots, |parent| &mut children[parent])
+                    .push(index);
                 Span {
                     span_id: line.content.get_span_id().map(Into::into),
                     parent_span_id: self.logged_parents[index].map(Into::into),
@@ -81,7 +99,12 @@ impl<'a> SpanTree<'a> {
         let mut stack: Vec<(usize, u32)> = roots.into_iter().rev().map(|root| (root, 0)).collect();
         while let Some((index, depth)) = stack.pop() {
             listed.extend(spans[index].take().map(|span| Span { depth, ..span }));
-            stack.extend(children[index].iter().rev().map(|child| (*child, depth + 1)));
+            stack.extend(
+                children[index]
+                    .iter()
+                    .rev()
+                    .map(|child| (*child, depth + 1)),
+            );
         }
         if listed.len() > 1 && self.logged_parents.iter().all(Option::is_none) {
             infer_depths(&mut listed);
@@ -111,24 +134,45 @@ fn break_cycles(parents: &mut [Option<usize>]) {
 /// is taken to come from a service that does not log parents, and is nested under it.
 fn nest_orphan_roots(spans: &[Span]) -> Vec<Span> {
     let mut trees: Vec<&[Span]> = spans.chunk_by(|_, next| next.depth > 0).collect();
-    let largest = (0..trees.len()).rev().max_by_key(|index| trees[*index].len());
-    let Some(main) = largest.map(|index| trees.remove(index)).filter(|main| main.len() > 1) else {
+    let largest = (0..trees.len())
+        .rev()
+        .max_by_key(|index| trees[*index].len());
+    let Some(main) = largest
+        .map(|index| trees.remove(index))
+        .filter(|main| main.len() > 1)
+    else {
         return spans.to_vec();
     };
-    let extent = Window { since: main[0].start, until: main[0].end }.widen(CLOCK_TOLERANCE, CLOCK_TOLERANCE);
+    let extent = Window {
+        since: main[0].start,
+        until: main[0].end,
+    }
+    .widen(CLOCK_TOLERANCE, CLOCK_TOLERANCE);
     let is_orphan = |root: &Span| {
         root.parent_span_id.is_none() && extent.contains(root.start) && extent.contains(root.end)
     };
-    let (orphans, others): (Vec<&[Span]>, _) = trees.into_iter().partition(|tree| is_orphan(&tree[0]));
-    let nest_span = |span: Span| Span { depth: span.depth + 1, is_inferred: span.depth == 0, ..span };
-    main.iter().cloned().chain(orphans.concat().into_iter().map(nest_span)).chain(others.concat()).collect()
+    let (orphans, others): (Vec<&[Span]>, _) =
+        trees.into_iter().partition(|tree| is_orphan(&tree[0]));
+    let nest_span = |span: Span| Span {
+        depth: span.depth + 1,
+        is_inferred: span.depth == 0,
+        ..span
+    };
+    main.iter()
+        .cloned()
+        .chain(orphans.concat().into_iter().map(nest_span))
+        .chain(others.concat())
+        .collect()
 }
 
 /// Nests each span under the latest earlier span whose time range contains its own.
 fn infer_depths(spans: &mut [Span]) {
     let mut ancestors = Vec::new();
     for span in spans {
-        while ancestors.pop_if(|(start, end)| span.start < *start || *end <= span.end).is_some() {}
+        while ancestors
+            .pop_if(|(start, end)| span.start < *start || *end <= span.end)
+            .is_some()
+        {}
         span.depth = ancestors.len() as u32;
         span.is_inferred = true;
         ancestors.push((span.start, span.end));

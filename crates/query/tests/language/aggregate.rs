@@ -18,24 +18,38 @@ fn build_coverage(gaps: &[(i64, i64, GapReason)]) -> Coverage {
         ranges: Vec::new(),
         gaps: gaps.collect(),
     };
-    Coverage { window: Window { since: 0, until: 50 }, timeline_window: None, nodes: vec![node] }
+    Coverage {
+        window: Window {
+            since: 0,
+            until: 50,
+        },
+        timeline_window: None,
+        nodes: vec![node],
+    }
 }
 
 fn group_by_key() -> AggregateSpec {
-    AggregateSpec { by: GroupBy::Fields(vec!["key".into()]), ..AggregateSpec::default() }
+    AggregateSpec {
+        by: GroupBy::Fields(vec!["key".into()]),
+        ..AggregateSpec::default()
+    }
 }
 
 #[test]
 fn rows_do_not_depend_on_how_events_are_split_and_percentiles_keep_their_error() {
     let mut random = StdRng::seed_from_u64(4);
-    let mut values: Vec<f64> = (0..10_000).map(|_| random.random_range(-6.0..14.0_f64).exp() - 1.0).collect();
+    let mut values: Vec<f64> = (0..10_000)
+        .map(|_| random.random_range(-6.0..14.0_f64).exp() - 1.0)
+        .collect();
     let spec = AggregateSpec::default();
     let results = [1, 7].map(|part_count| {
         values.shuffle(&mut random);
         let mut total = Aggregate::default();
         for chunk in values.chunks(values.len() / part_count) {
             let mut part = Aggregate::default();
-            chunk.iter().for_each(|value| part.add(&spec, 0, &[], 1, Some(*value)));
+            chunk
+                .iter()
+                .for_each(|value| part.add(&spec, 0, &[], 1, Some(*value)));
             total.merge(postcard::from_bytes(&postcard::to_vec(&part).unwrap()).unwrap());
         }
         total.into_rows(&spec, &build_coverage(&[]))
@@ -43,18 +57,30 @@ fn rows_do_not_depend_on_how_events_are_split_and_percentiles_keep_their_error()
     assert_eq!(results[0], results[1]);
     values.sort_by(f64::total_cmp);
     let summary = results[0][0].value.as_ref().unwrap();
-    for (estimate, rank) in
-        [(summary.p50, 5_000), (summary.p90, 9_000), (summary.p95, 9_500), (summary.p99, 9_900)]
-    {
-        assert!((estimate / values[rank - 1] - 1.0).abs() <= PERCENTILE_ERROR, "rank {rank}");
+    for (estimate, rank) in [
+        (summary.p50, 5_000),
+        (summary.p90, 9_000),
+        (summary.p95, 9_500),
+        (summary.p99, 9_900),
+    ] {
+        assert!(
+            (estimate / values[rank - 1] - 1.0).abs() <= PERCENTILE_ERROR,
+            "rank {rank}"
+        );
     }
-    assert_eq!((summary.count, summary.min, summary.max), (10_000, values[0], values[9_999]));
+    assert_eq!(
+        (summary.count, summary.min, summary.max),
+        (10_000, values[0], values[9_999])
+    );
     assert!((summary.sum - values.iter().sum::<f64>()).abs() < 1e-3);
 }
 
 #[test]
 fn the_largest_groups_come_first_and_absent_differs_from_empty() {
-    let spec = AggregateSpec { top: Some(3), ..group_by_key() };
+    let spec = AggregateSpec {
+        top: Some(3),
+        ..group_by_key()
+    };
     let mut aggregate = Aggregate::default();
     for (key, count) in [(Some("b"), 2), (Some("a"), 2), (None, 1), (Some(""), 5)] {
         aggregate.add(&spec, 0, &[key.map(str::as_bytes)], count, None);
@@ -62,20 +88,37 @@ fn the_largest_groups_come_first_and_absent_differs_from_empty() {
     assert_eq!(aggregate.get_total(), 10);
     let rows = aggregate.into_rows(&spec, &build_coverage(&[]));
     assert_eq!(
-        rows.iter().map(|row| (row.group[0].as_deref(), row.count)).collect::<Vec<_>>(),
+        rows.iter()
+            .map(|row| (row.group[0].as_deref(), row.count))
+            .collect::<Vec<_>>(),
         [(Some(""), 5), (Some("a"), 2), (Some("b"), 2)]
     );
 }
 
 #[test]
 fn an_outage_marks_its_buckets_even_if_they_are_empty() {
-    let spec = AggregateSpec { step: Some(10), ..AggregateSpec::default() };
+    let spec = AggregateSpec {
+        step: Some(10),
+        ..AggregateSpec::default()
+    };
     let mut aggregate = Aggregate::default();
-    [3, 9, 21].into_iter().for_each(|time| aggregate.add(&spec, time, &[], 1, None));
-    let coverage = build_coverage(&[(0, 15, GapReason::BeforeOldestLog), (25, i64::MAX, GapReason::Stalled)]);
+    [3, 9, 21]
+        .into_iter()
+        .for_each(|time| aggregate.add(&spec, time, &[], 1, None));
+    let coverage = build_coverage(&[
+        (0, 15, GapReason::BeforeOldestLog),
+        (25, i64::MAX, GapReason::Stalled),
+    ]);
     let describe_row = |row: &Row| (row.time.unwrap(), row.count, row.is_partial);
-    let rows: Vec<_> = aggregate.into_rows(&spec, &coverage).iter().map(describe_row).collect();
-    assert_eq!(rows, [(0, 2, false), (20, 1, true), (30, 0, true), (40, 0, true)]);
+    let rows: Vec<_> = aggregate
+        .into_rows(&spec, &coverage)
+        .iter()
+        .map(describe_row)
+        .collect();
+    assert_eq!(
+        rows,
+        [(0, 2, false), (20, 1, true), (30, 0, true), (40, 0, true)]
+    );
 }
 
 #[test]
@@ -83,8 +126,11 @@ fn a_capped_aggregate_keeps_a_frequent_group_within_its_stated_error() {
     let spec = group_by_key();
     let mut aggregate = Aggregate::default();
     for index in 0..500_000 {
-        let key =
-            if index > 300_000 && index % 1_000 == 0 { "frequent".to_owned() } else { index.to_string() };
+        let key = if index > 300_000 && index % 1_000 == 0 {
+            "frequent".to_owned()
+        } else {
+            index.to_string()
+        };
         aggregate.add(&spec, 0, &[Some(key.as_bytes())], 1, None);
     }
     assert!(aggregate.is_capped());
@@ -104,7 +150,11 @@ fn percentiles_of_small_integers_are_exact() {
             .into_iter()
             .for_each(|value| aggregate.add(&spec, 0, &[], 1, Some(value.into())));
         assert_eq!(
-            aggregate.into_rows(&spec, &build_coverage(&[]))[0].value.as_ref().unwrap().p50,
+            aggregate.into_rows(&spec, &build_coverage(&[]))[0]
+                .value
+                .as_ref()
+                .unwrap()
+                .p50,
             f64::from(value)
         );
     }

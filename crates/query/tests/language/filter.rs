@@ -9,7 +9,8 @@ use std::sync::Arc;
 const EVENT: &str = r#"{"ts":"2027-01-07T10:00:00Z","severity":"WARNING","msg":"Connection reset by peer_7: \"Größe\" NullPointerException","traceId":"0AF7651916CD43DD8448EB211C80319C","status":"503","http":{"route":"/v2/checkout"},"path":"/cart","tags":["a","b"],"id":9007199254740993,"zone":"own","price":20.00,"version":"1.10"}"#;
 
 fn build_source() -> SourceFields {
-    let labels = [("region", "eu-west"), ("zone", "label")].map(|(name, value)| (name.into(), value.into()));
+    let labels =
+        [("region", "eu-west"), ("zone", "label")].map(|(name, value)| (name.into(), value.into()));
     SourceFields {
         node: "pay-3".into(),
         path: "/var/log/app.log".into(),
@@ -31,10 +32,16 @@ fn evaluate(filter: &Filter, line: impl AsRef<[u8]>) -> bool {
 
 #[track_caller]
 fn check_filters(matching: &[&str], rejecting: &[&str]) {
-    for (text, expected) in
-        matching.iter().map(|text| (text, true)).chain(rejecting.iter().map(|text| (text, false)))
+    for (text, expected) in matching
+        .iter()
+        .map(|text| (text, true))
+        .chain(rejecting.iter().map(|text| (text, false)))
     {
-        assert_eq!(evaluate(&parse_filter(text).unwrap(), EVENT), expected, "{text}");
+        assert_eq!(
+            evaluate(&parse_filter(text).unwrap(), EVENT),
+            expected,
+            "{text}"
+        );
     }
 }
 
@@ -82,15 +89,36 @@ fn fields_compare_whole_values() {
             "status:(200 or 503)",
             "status!=200",
         ],
-        &["service:pay", "node:\"pay-*\"", "http.route:v2", "msg:connection", "absent:*", "status:5*03*3"],
+        &[
+            "service:pay",
+            "node:\"pay-*\"",
+            "http.route:v2",
+            "msg:connection",
+            "absent:*",
+            "status:5*03*3",
+        ],
     );
 }
 
 #[test]
 fn integers_are_equal_with_a_fraction_of_zeros() {
     check_filters(
-        &["price:20", "price:20.0", "price=\"20\"", "status:503.0", "version:1.10"],
-        &["price:2", "price:200", "price:20.", "price:020", "status:50.3", "version:1.1", "version:1"],
+        &[
+            "price:20",
+            "price:20.0",
+            "price=\"20\"",
+            "status:503.0",
+            "version:1.10",
+        ],
+        &[
+            "price:2",
+            "price:200",
+            "price:20.",
+            "price:020",
+            "status:50.3",
+            "version:1.1",
+            "version:1",
+        ],
     );
 }
 
@@ -114,7 +142,12 @@ fn levels_and_trace_ids_match_in_any_spelling() {
             "trace_id:0af76519-16cd-43dd-8448-eb211c80319c",
             "trace_id:0af7*",
         ],
-        &["level>warn", "level>fatal", "level:audit", "trace_id:0af7651916cd43dd8448eb211c80319d"],
+        &[
+            "level>warn",
+            "level>fatal",
+            "level:audit",
+            "trace_id:0af7651916cd43dd8448eb211c80319d",
+        ],
     );
 }
 
@@ -129,18 +162,30 @@ fn numbers_and_regexes() {
             r#"~"\"status\":""#,
             r#"reset ~"tags""#,
         ],
-        &["status>503", "msg>0", "absent<1", r#"message~"^reset""#, r#"message~"connection""#],
+        &[
+            "status>503",
+            "msg>0",
+            "absent<1",
+            r#"message~"^reset""#,
+            r#"message~"connection""#,
+        ],
     );
 }
 
 #[test]
 fn a_regex_wildcard_passes_over_invalid_utf8() {
     let line = b"2027-01-07T10:00:00Z INFO caf\xe9 closed \xc3\xa9";
-    for (regex, expected) in
-        [("caf.*closed", true), ("^c.+?closed .$", true), (r"caf\.*closed", false), ("caf[.]* closed", false)]
-    {
+    for (regex, expected) in [
+        ("caf.*closed", true),
+        ("^c.+?closed .$", true),
+        (r"caf\.*closed", false),
+        ("caf[.]* closed", false),
+    ] {
         assert_eq!(
-            evaluate(&parse_filter(&format!("message~\"{regex}\"")).unwrap(), line),
+            evaluate(
+                &parse_filter(&format!("message~\"{regex}\"")).unwrap(),
+                line
+            ),
             expected,
             "{regex}"
         );
@@ -150,13 +195,21 @@ fn a_regex_wildcard_passes_over_invalid_utf8() {
 #[test]
 fn not_binds_tighter_than_and_and_and_than_or() {
     check_filters(
-        &["*", "not absent:1", "absent reset OR peer", "not reset or peer", "not not reset"],
+        &[
+            "*",
+            "not absent:1",
+            "absent reset OR peer",
+            "not reset or peer",
+            "not not reset",
+        ],
         &["not *", "absent (reset or peer)", "not reset peer"],
     );
 }
 
 fn generate_text(random: &mut StdRng, alphabet: &[&str], max_length: usize) -> String {
-    (0..random.random_range(1..=max_length)).map(|_| *alphabet.choose(random).unwrap()).collect()
+    (0..random.random_range(1..=max_length))
+        .map(|_| *alphabet.choose(random).unwrap())
+        .collect()
 }
 
 /// The index and the scan skip events by these conditions, so each must hold whenever the filter does.
@@ -172,14 +225,23 @@ fn required_words_and_literals_never_reject_a_match() {
             false => quote_value(&generate_text(&mut random, &alphabet, 2)),
         });
         let term: String = pieces.collect();
-        let regex =
-            generate_text(&mut random, &["a", "B", "(?i:b)", "a?", "|", "(a|B-)", "[aA]", ".", "B+"], 4);
-        let text = [term.clone(), format!("key:{term}"), format!("key~\"{regex}\"")]
-            .choose(&mut random)
-            .unwrap()
-            .clone();
+        let regex = generate_text(
+            &mut random,
+            &["a", "B", "(?i:b)", "a?", "|", "(a|B-)", "[aA]", ".", "B+"],
+            4,
+        );
+        let text = [
+            term.clone(),
+            format!("key:{term}"),
+            format!("key~\"{regex}\""),
+        ]
+        .choose(&mut random)
+        .unwrap()
+        .clone();
         let filter = parse_filter(&text).unwrap();
-        let [predicate] = filter.get_predicates()[..] else { continue };
+        let [predicate] = filter.get_predicates()[..] else {
+            continue;
+        };
         let is_match = predicate.test.matches(value.as_bytes());
         let folded = fold_case(value.as_bytes());
         let has_word = |word: &insitu_query::filter::RequiredWord| {
@@ -187,11 +249,18 @@ fn required_words_and_literals_never_reject_a_match() {
         };
         if is_match {
             match_count += 1;
-            assert!(predicate.test.get_required_words().iter().all(has_word), "{text} on {value}");
-            let raw = serde_json::json!({ "key": value }).to_string().to_ascii_lowercase();
+            assert!(
+                predicate.test.get_required_words().iter().all(has_word),
+                "{text} on {value}"
+            );
+            let raw = serde_json::json!({ "key": value })
+                .to_string()
+                .to_ascii_lowercase();
             for literals in filter.get_required_literals(&build_source()) {
                 assert!(
-                    literals.iter().any(|literal| raw.contains(str::from_utf8(literal).unwrap())),
+                    literals
+                        .iter()
+                        .any(|literal| raw.contains(str::from_utf8(literal).unwrap())),
                     "{text} on {value}"
                 );
             }
@@ -203,13 +272,21 @@ fn required_words_and_literals_never_reject_a_match() {
 #[test]
 fn required_literals_come_longest_first_and_skip_what_the_source_supplies() {
     let get_literals = |text| -> Vec<String> {
-        let conditions = parse_filter(text).unwrap().get_required_literals(&build_source());
-        conditions.iter().map(|literals| String::from_utf8(literals.join(&b'|')).unwrap()).collect()
+        let conditions = parse_filter(text)
+            .unwrap()
+            .get_required_literals(&build_source());
+        conditions
+            .iter()
+            .map(|literals| String::from_utf8(literals.join(&b'|')).unwrap())
+            .collect()
     };
     assert_eq!(
         get_literals("service:payment Reset (timeout or refused) not peer"),
         ["timeout|refused", "reset"]
     );
-    assert_eq!(get_literals(r#"~"order \d+ (?i)failed""#), [" failed", "order "]);
+    assert_eq!(
+        get_literals(r#"~"order \d+ (?i)failed""#),
+        [" failed", "order "]
+    );
     assert!(get_literals("timeout or level:error").is_empty());
 }

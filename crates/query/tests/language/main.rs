@@ -21,7 +21,14 @@ const CONTENT: ContentFields<'_> = ContentFields {
 
 fn build_line(node: &str, position: u64, time: i64) -> Line {
     Line {
-        key: LineKey { time, node: node.into(), id: EventId { generation: 7, offset: position } },
+        key: LineKey {
+            time,
+            node: node.into(),
+            id: EventId {
+                generation: 7,
+                offset: position,
+            },
+        },
         stream: 0,
         position,
         resolution: Resolution::default(),

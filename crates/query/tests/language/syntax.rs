@@ -6,14 +6,24 @@ use rand::prelude::*;
 fn describe(expression: &Expression) -> String {
     match expression {
         Expression::Sequence(sequence) => {
-            let groups = sequence.groups.iter().map(|group| format!("{}x{}", group.step, group.count));
+            let groups = sequence
+                .groups
+                .iter()
+                .map(|group| format!("{}x{}", group.step, group.count));
             let limits = sequence.limits.iter().map(|limit| {
-                format!("[{}-{}:{}]", limit.first_group, limit.last_group, limit.duration / 1_000)
+                format!(
+                    "[{}-{}:{}]",
+                    limit.first_group,
+                    limit.last_group,
+                    limit.duration / 1_000
+                )
             });
             groups.chain(limits).collect::<Vec<_>>().join(" ")
         }
         Expression::And(left, right) => format!("({} and {})", describe(left), describe(right)),
-        Expression::AndNot(left, right) => format!("({} and not {})", describe(left), describe(right)),
+        Expression::AndNot(left, right) => {
+            format!("({} and not {})", describe(left), describe(right))
+        }
         Expression::Or(left, right) => format!("({} or {})", describe(left), describe(right)),
     }
 }
@@ -22,20 +32,45 @@ fn describe(expression: &Expression) -> String {
 fn patterns_follow_the_documented_precedence() {
     for (text, expected) in [
         ("({a} times 2 within 2s) then {b}", "0x2 1x1 [0-0:2000]"),
-        ("{a} THEN {b} times 3 within 1.5s then {c}", "0x1 1x3 2x1 [0-1:1500]"),
-        ("{a} then ({b} then {c} within 5ms) within 1m", "0x1 1x1 2x1 [1-2:5] [0-2:60000]"),
+        (
+            "{a} THEN {b} times 3 within 1.5s then {c}",
+            "0x1 1x3 2x1 [0-1:1500]",
+        ),
+        (
+            "{a} then ({b} then {c} within 5ms) within 1m",
+            "0x1 1x1 2x1 [1-2:5] [0-2:60000]",
+        ),
         ("{a} within 1s", "0x1"),
-        ("{a} or {b} then {c} and not {d} and {e}", "(0x1 or ((1x1 2x1 and not 3x1) and 4x1))"),
+        (
+            "{a} or {b} then {c} and not {d} and {e}",
+            "(0x1 or ((1x1 2x1 and not 3x1) and 4x1))",
+        ),
     ] {
-        assert_eq!(describe(&parse_pattern(text).unwrap().root), expected, "{text}");
+        assert_eq!(
+            describe(&parse_pattern(text).unwrap().root),
+            expected,
+            "{text}"
+        );
     }
 }
 
 #[test]
 fn steps_keep_their_text_and_negation() {
     let pattern = parse_pattern(r#"{ route:"/{id}" } and not ({b} or {c}) or {d}"#).unwrap();
-    let steps: Vec<_> = pattern.steps.iter().map(|step| (step.text.as_str(), step.is_negated)).collect();
-    assert_eq!(steps, [(r#"route:"/{id}""#, false), ("b", true), ("c", true), ("d", false)]);
+    let steps: Vec<_> = pattern
+        .steps
+        .iter()
+        .map(|step| (step.text.as_str(), step.is_negated))
+        .collect();
+    assert_eq!(
+        steps,
+        [
+            (r#"route:"/{id}""#, false),
+            ("b", true),
+            ("c", true),
+            ("d", false)
+        ]
+    );
 }
 
 /// `^` in `marked_text` is the expected position.
@@ -75,7 +110,10 @@ fn errors_name_the_position_and_what_was_expected() {
 #[test]
 fn the_caret_counts_characters() {
     let rendered = parse_filter("größe )").unwrap_err().render("größe )");
-    assert!(rendered.starts_with("syntax error at column 7") && rendered.ends_with("\n  größe )\n        ^"));
+    assert!(
+        rendered.starts_with("syntax error at column 7")
+            && rendered.ends_with("\n  größe )\n        ^")
+    );
 }
 
 #[test]
@@ -87,9 +125,17 @@ fn input_past_a_limit_is_refused() {
         (r#"~"\w{1000}{1000}""#.to_owned(), "size limit"),
         ("~\"a\" ".repeat(17), "at most 16 regexes"),
     ] {
-        assert!(parse_filter(&text).unwrap_err().message.contains(expected), "{text:.20}");
+        assert!(
+            parse_filter(&text).unwrap_err().message.contains(expected),
+            "{text:.20}"
+        );
     }
-    assert!(parse_pattern(&["{a}"; 17].join(" or ")).unwrap_err().message.contains("at most 16 steps"));
+    assert!(
+        parse_pattern(&["{a}"; 17].join(" or "))
+            .unwrap_err()
+            .message
+            .contains("at most 16 steps")
+    );
 }
 
 #[test]
@@ -100,9 +146,13 @@ fn any_text_parses_or_fails_at_a_character_boundary() {
             .collect();
     let mut random = StdRng::seed_from_u64(2);
     for _ in 0..50_000 {
-        let text: String =
-            (0..random.random_range(0..12)).map(|_| *tokens.choose(&mut random).unwrap()).collect();
-        for error in [parse_filter(&text).err(), parse_pattern(&text).err()].into_iter().flatten() {
+        let text: String = (0..random.random_range(0..12))
+            .map(|_| *tokens.choose(&mut random).unwrap())
+            .collect();
+        for error in [parse_filter(&text).err(), parse_pattern(&text).err()]
+            .into_iter()
+            .flatten()
+        {
             assert!(text.is_char_boundary(error.position), "{text}");
             assert!(error.render(&text).ends_with('^'));
         }

@@ -3,7 +3,10 @@ use jiff::tz::TimeZone;
 
 fn parse(text: &str) -> Result<String, TimeError> {
     let zone = TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap();
-    let now = "2027-01-08T05:00:00Z".parse::<jiff::Timestamp>().unwrap().to_zoned_datetime(zone);
+    let now = "2027-01-08T05:00:00Z"
+        .parse::<jiff::Timestamp>()
+        .unwrap()
+        .to_zoned_datetime(zone);
     parse_time(text, &now).map(|time| format_utc(time).to_string())
 }
 
@@ -15,14 +18,32 @@ fn every_spelling_of_a_time_gives_the_same_instant() {
         "2027-01-07 04:00:00 -0500",
         "2027-01-07 09:00 UTC",
     ];
-    let local = ["2027-01-07 10:00", "2027/01/07 10:00:00,000", "10:00", "9:00Z"];
-    let epochs = ["1799312400", "@1799312400.0", "1799312400000", "1799312400000000", "1799312400000000000"];
+    let local = [
+        "2027-01-07 10:00",
+        "2027/01/07 10:00:00,000",
+        "10:00",
+        "9:00Z",
+    ];
+    let epochs = [
+        "1799312400",
+        "@1799312400.0",
+        "1799312400000",
+        "1799312400000000",
+        "1799312400000000000",
+    ];
     let relative = ["20h", "-20H", "now-19h60m", "20 hours ago"];
     for text in [&absolute[..], &local, &epochs, &relative].concat() {
-        assert_eq!(parse(text).as_deref(), Ok("2027-01-07T09:00:00.000000Z"), "{text}");
+        assert_eq!(
+            parse(text).as_deref(),
+            Ok("2027-01-07T09:00:00.000000Z"),
+            "{text}"
+        );
     }
     assert_eq!(parse("05:59").as_deref(), Ok("2027-01-08T04:59:00.000000Z"));
-    assert_eq!(parse("2026-07-01").as_deref(), Ok("2026-06-30T22:00:00.000000Z"));
+    assert_eq!(
+        parse("2026-07-01").as_deref(),
+        Ok("2026-06-30T22:00:00.000000Z")
+    );
 }
 
 #[test]
@@ -48,7 +69,16 @@ fn durations_round_trip() {
         assert_eq!(format_duration(parse_duration(text).unwrap()), text);
     }
     assert_eq!(parse_duration("1.5s"), Ok(1_500_000));
-    for text in ["", "5", "s", "-1s", "1.2.3s", "1e9d", "999999999999d", "1h30"] {
+    for text in [
+        "",
+        "5",
+        "s",
+        "-1s",
+        "1.2.3s",
+        "1e9d",
+        "999999999999d",
+        "1h30",
+    ] {
         assert_eq!(parse_duration(text), Err(TimeError::Duration), "{text}");
     }
 }

@@ -6,24 +6,40 @@ use std::collections::HashMap;
 
 /// An empty ID is absent.
 fn build_content(span_id: &str, parent_span_id: &str) -> LineContent {
-    let [span_id, parent_span_id] = [span_id, parent_span_id].map(|id| Some(id).filter(|id| !id.is_empty()));
-    ContentFields { span_id, parent_span_id, ..crate::CONTENT }.into()
+    let [span_id, parent_span_id] =
+        [span_id, parent_span_id].map(|id| Some(id).filter(|id| !id.is_empty()));
+    ContentFields {
+        span_id,
+        parent_span_id,
+        ..crate::CONTENT
+    }
+    .into()
 }
 
 /// `events` holds the node, time, span and parent of each line in file order.
 fn build_lines(events: &[(&str, i64, &str, &str)]) -> Vec<Line> {
-    let lines = events.iter().zip(0..).map(|((node, time, span, parent), position)| Line {
-        content: build_content(span, parent),
-        ..build_line(node, position, *time)
-    });
+    let lines = events
+        .iter()
+        .zip(0..)
+        .map(|((node, time, span, parent), position)| Line {
+            content: build_content(span, parent),
+            ..build_line(node, position, *time)
+        });
     lines.collect::<Vec<_>>().into_iter().rev().collect()
 }
 
 /// The expected order as indexes into `events`, and the expected spans as their ID and depth.
 #[track_caller]
-fn check_timeline(events: &[(&str, i64, &str, &str)], expected_order: &[u64], expected_spans: &str) {
+fn check_timeline(
+    events: &[(&str, i64, &str, &str)],
+    expected_order: &[u64],
+    expected_spans: &str,
+) {
     let (lines, spans) = stitch_timeline(build_lines(events));
-    assert_eq!(lines.iter().map(|line| line.position).collect::<Vec<_>>(), expected_order);
+    assert_eq!(
+        lines.iter().map(|line| line.position).collect::<Vec<_>>(),
+        expected_order
+    );
     let spans = spans.iter().map(|span| {
         format!(
             "{}{}{}",
@@ -37,30 +53,53 @@ fn check_timeline(events: &[(&str, i64, &str, &str)], expected_order: &[u64], ex
 
 #[test]
 fn a_child_with_an_early_clock_waits_for_its_parent() {
-    check_timeline(&[("x", 10, "a", ""), ("x", 30, "a", ""), ("y", 5, "b", "a")], &[0, 2, 1], "a0 b1");
+    check_timeline(
+        &[("x", 10, "a", ""), ("x", 30, "a", ""), ("y", 5, "b", "a")],
+        &[0, 2, 1],
+        "a0 b1",
+    );
 }
 
 #[test]
 fn file_order_wins_over_timestamps_and_parents() {
-    check_timeline(&[("x", 20, "b", "a"), ("x", 10, "a", ""), ("y", 5, "c", "a")], &[0, 1, 2], "a0 b1 c1");
+    check_timeline(
+        &[("x", 20, "b", "a"), ("x", 10, "a", ""), ("y", 5, "c", "a")],
+        &[0, 1, 2],
+        "a0 b1 c1",
+    );
 }
 
 #[test]
 fn a_deadlock_releases_only_a_stream_on_its_cycle() {
-    let events =
-        [("w", 1, "e", "b"), ("x", 5, "c", "b"), ("x", 6, "a", "r"), ("y", 7, "d", "a"), ("y", 8, "b", "r")];
+    let events = [
+        ("w", 1, "e", "b"),
+        ("x", 5, "c", "b"),
+        ("x", 6, "a", "r"),
+        ("y", 7, "d", "a"),
+        ("y", 8, "b", "r"),
+    ];
     check_timeline(&events, &[1, 2, 3, 4, 0], "b0 c1 e1 a0 d1");
 }
 
 #[test]
 fn cycles_of_parents_become_trees() {
-    check_timeline(&[("x", 1, "a", "b"), ("y", 2, "b", "a"), ("z", 3, "c", "c")], &[0, 1, 2], "a0 b1 c0");
+    check_timeline(
+        &[("x", 1, "a", "b"), ("y", 2, "b", "a"), ("z", 3, "c", "c")],
+        &[0, 1, 2],
+        "a0 b1 c0",
+    );
 }
 
 #[test]
 fn nesting_is_inferred_when_no_parent_is_logged() {
     check_timeline(
-        &[("x", 1, "a", ""), ("x", 9, "a", ""), ("y", 2, "", ""), ("y", 4, "", ""), ("z", 5, "c", "")],
+        &[
+            ("x", 1, "a", ""),
+            ("x", 9, "a", ""),
+            ("y", 2, "", ""),
+            ("y", 4, "", ""),
+            ("z", 5, "c", ""),
+        ],
         &[0, 2, 3, 4, 1],
         "a0? -1? c1?",
     );
@@ -68,7 +107,12 @@ fn nesting_is_inferred_when_no_parent_is_logged() {
 
 #[test]
 fn a_span_that_logs_no_parent_nests_under_the_main_root() {
-    let events = [("x", 1, "s", ""), ("y", 5, "a", ""), ("y", 6, "b", "a"), ("z", 9_000_000, "t", "")];
+    let events = [
+        ("x", 1, "s", ""),
+        ("y", 5, "a", ""),
+        ("y", 6, "b", "a"),
+        ("z", 9_000_000, "t", ""),
+    ];
     check_timeline(&events, &[0, 1, 2, 3], "a0 b1 s1? t0");
 }
 
@@ -82,25 +126,45 @@ fn large_and_deep_traces_keep_both_orders() {
             let node = random.random_range(0..offsets.len());
             let parent = span.saturating_sub(random.random_range(1..=max_parent_distance));
             let line = build_line(&node.to_string(), span, span as i64 + offsets[node]);
-            Line { content: build_content(&span.to_string(), &parent.to_string()), ..line }
+            Line {
+                content: build_content(&span.to_string(), &parent.to_string()),
+                ..line
+            }
         });
         let (lines, spans) = stitch_timeline(lines.collect());
         assert_eq!((lines.len(), spans.len()), (100_000, 100_000));
         let mut positions = HashMap::new();
         assert!(
-            lines.iter().all(|line| positions.insert(&line.key.node, line.position) < Some(line.position))
+            lines
+                .iter()
+                .all(|line| positions.insert(&line.key.node, line.position) < Some(line.position))
         );
         let event_ids = lines
             .iter()
-            .map(|line| (line.content.get_span_id(), line.content.get_parent_span_id()))
+            .map(|line| {
+                (
+                    line.content.get_span_id(),
+                    line.content.get_parent_span_id(),
+                )
+            })
             .collect::<Vec<_>>();
         for ids in [
             event_ids,
-            spans.iter().map(|span| (span.span_id.as_deref(), span.parent_span_id.as_deref())).collect(),
+            spans
+                .iter()
+                .map(|span| (span.span_id.as_deref(), span.parent_span_id.as_deref()))
+                .collect(),
         ] {
-            let indexes: HashMap<_, _> =
-                ids.iter().enumerate().map(|(index, (span, _))| (span, index)).collect();
-            assert!(ids.iter().enumerate().all(|(index, (_, parent))| indexes.get(parent) < Some(&index)));
+            let indexes: HashMap<_, _> = ids
+                .iter()
+                .enumerate()
+                .map(|(index, (span, _))| (span, index))
+                .collect();
+            assert!(
+                ids.iter()
+                    .enumerate()
+                    .all(|(index, (_, parent))| indexes.get(parent) < Some(&index))
+            );
         }
     }
 }

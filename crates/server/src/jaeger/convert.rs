@@ -15,19 +15,24 @@ const MAX_NAMED_NODES: usize = 50;
 pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
     let mut events_by_span: HashMap<SpanKey<'_>, Vec<&Line>> = HashMap::new();
     for event in &trace.events {
-        events_by_span.entry(SpanKey::from_line(event)).or_default().push(event);
+        events_by_span
+            .entry(SpanKey::from_line(event))
+            .or_default()
+            .push(event);
     }
     let mut parser = EventParser::default();
     let mut processes = Map::new();
     let mut ancestor_ids: Vec<String> = Vec::new();
     let mut spans = Vec::new();
     for (index, span) in trace.spans.iter().enumerate() {
-        let events = events_by_span.remove(&SpanKey::from_span(span)).unwrap_or_default();
+        let events = events_by_span
+            .remove(&SpanKey::from_span(span))
+            .unwrap_or_default();
         // A generated ID counts down, because loggers that number their spans count up.
-        let span_id = span
-            .span_id
-            .as_ref()
-            .map_or_else(|| format!("{:016x}", u64::MAX - index as u64), ToString::to_string);
+        let span_id = span.span_id.as_ref().map_or_else(
+            || format!("{:016x}", u64::MAX - index as u64),
+            ToString::to_string,
+        );
         let process_id = format!("{}@{}", span.service, span.node);
         processes.insert(
             process_id.clone(),
@@ -42,7 +47,8 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
         if index == 0 {
             tags.push(create_tag("insitu.status", summary.status));
             tags.push(create_tag("insitu.coverage", describe_coverage(summary)));
-            warnings.extend((summary.status != Status::Complete).then(|| describe_coverage(summary)));
+            warnings
+                .extend((summary.status != Status::Complete).then(|| describe_coverage(summary)));
         }
         spans.push(json!({
             "traceID": trace.trace_id,
@@ -62,20 +68,40 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
 }
 
 pub(super) fn describe_coverage(summary: &Summary) -> String {
-    let nodes =
-        Vec::from_iter(summary.coverage.nodes.iter().filter(|node| node.status != NodeStatus::Excluded));
+    let nodes = Vec::from_iter(
+        summary
+            .coverage
+            .nodes
+            .iter()
+            .filter(|node| node.status != NodeStatus::Excluded),
+    );
     let incomplete = nodes.iter().filter(|node| node.status.is_failed());
     let names: Vec<&str> = incomplete.map(|node| node.node.as_str()).collect();
-    let mut description = format!("{} of {} nodes complete", nodes.len() - names.len(), nodes.len());
+    let mut description = format!(
+        "{} of {} nodes complete",
+        nodes.len() - names.len(),
+        nodes.len()
+    );
     if !names.is_empty() {
-        description += &format!("; not covered: {}", names[..names.len().min(MAX_NAMED_NODES)].join(", "));
+        description += &format!(
+            "; not covered: {}",
+            names[..names.len().min(MAX_NAMED_NODES)].join(", ")
+        );
     }
-    summary.reason.iter().fold(description, |description, reason| format!("{description}; {reason}"))
+    summary
+        .reason
+        .iter()
+        .fold(description, |description, reason| {
+            format!("{description}; {reason}")
+        })
 }
 
 fn list_span_tags(span: &Span, events: &[&Line]) -> Vec<Value> {
     let has_error = events.iter().any(|event| event.level >= Some(Level::Error));
-    let flags = [("error", has_error), ("insitu.nesting_inferred", span.is_inferred)];
+    let flags = [
+        ("error", has_error),
+        ("insitu.nesting_inferred", span.is_inferred),
+    ];
     flags
         .into_iter()
         .filter(|flag| flag.1)

@@ -25,17 +25,22 @@ impl Search {
     /// An empty value counts as absent, and an unknown parameter is ignored. Times are in microseconds.
     pub fn parse(parameters: &[(String, String)], now: Micros) -> Result<Search, ApiError> {
         let (mut trace_ids, mut terms, mut limit) = (Vec::new(), vec!["*".to_owned()], 0);
-        let mut window = Window { since: now - DEFAULT_LOOKBACK, until: Micros::MAX };
+        let mut window = Window {
+            since: now - DEFAULT_LOOKBACK,
+            until: Micros::MAX,
+        };
         for (name, value) in parameters.iter().filter(|(_, value)| !value.is_empty()) {
-            let reject =
-                |cause: &dyn std::fmt::Display| ApiError::bad_request(format!("invalid {name}: {cause}"));
+            let reject = |cause: &dyn std::fmt::Display| {
+                ApiError::bad_request(format!("invalid {name}: {cause}"))
+            };
             match name.as_str() {
                 "traceID" => trace_ids.push(value.clone()),
                 "service" => terms.push(format_term("service", value)),
                 "operation" => terms.push(format_term("message", value)),
                 "tag" => {
-                    let (field, value) =
-                        value.split_once(':').ok_or_else(|| reject(&"expected key:value"))?;
+                    let (field, value) = value
+                        .split_once(':')
+                        .ok_or_else(|| reject(&"expected key:value"))?;
                     terms.push(format_term(field, value));
                 }
                 "tags" => {
@@ -46,25 +51,42 @@ impl Search {
                 "start" => window.since = value.parse().map_err(|error| reject(&error))?,
                 // Jaeger's upper bound is inclusive.
                 "end" => {
-                    window.until = value.parse::<Micros>().map_err(|error| reject(&error))?.saturating_add(1)
+                    window.until = value
+                        .parse::<Micros>()
+                        .map_err(|error| reject(&error))?
+                        .saturating_add(1)
                 }
                 "limit" => limit = value.parse().map_err(|error| reject(&error))?,
-                "minDuration" | "maxDuration" => return Err(reject(&"logs state no span durations")),
+                "minDuration" | "maxDuration" => {
+                    return Err(reject(&"logs state no span durations"));
+                }
                 _ => {}
             }
         }
         if limit.max(trace_ids.len() as u64) > MAX_TRACE_COUNT {
-            return Err(ApiError::bad_request(format!("a request returns at most {MAX_TRACE_COUNT} traces")));
+            return Err(ApiError::bad_request(format!(
+                "a request returns at most {MAX_TRACE_COUNT} traces"
+            )));
         }
         if !trace_ids.is_empty() {
             return Ok(Search::ByIds(trace_ids));
         }
         if window.until <= window.since {
-            return Err(ApiError::bad_request("end is before start, which defaults to 2 days ago"));
+            return Err(ApiError::bad_request(
+                "end is before start, which defaults to 2 days ago",
+            ));
         }
         let pattern = format!("{{{}}}", terms.join(" "));
         parse_pattern(&pattern).map_err(|error| ApiError::bad_request(error.render(&pattern)))?;
-        Ok(Search::ByPattern { pattern, window, limit: if limit == 0 { DEFAULT_TRACE_COUNT } else { limit } })
+        Ok(Search::ByPattern {
+            pattern,
+            window,
+            limit: if limit == 0 {
+                DEFAULT_TRACE_COUNT
+            } else {
+                limit
+            },
+        })
     }
 }
 

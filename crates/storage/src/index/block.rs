@@ -29,8 +29,13 @@ pub enum Column {
 }
 
 impl Column {
-    pub const ALL: [Column; 5] =
-        [Column::Numbers, Column::Starts, Column::Shapes, Column::Times, Column::Traces];
+    pub const ALL: [Column; 5] = [
+        Column::Numbers,
+        Column::Starts,
+        Column::Shapes,
+        Column::Times,
+        Column::Traces,
+    ];
 }
 
 /// An entry of a segment's block table.
@@ -65,7 +70,10 @@ impl Block {
         let start = self.column_sizes[..column as usize]
             .iter()
             .fold(self.position, |start, &size| start.wrapping_add(size));
-        Section { start, end: start.wrapping_add(self.column_sizes[column as usize]) }
+        Section {
+            start,
+            end: start.wrapping_add(self.column_sizes[column as usize]),
+        }
     }
 }
 
@@ -112,7 +120,9 @@ impl Rows {
 
     #[inline]
     pub fn get_fingerprint(&self, row: usize) -> u64 {
-        self.traces.get(row).map_or(0, |&index| self.fingerprints[index as usize])
+        self.traces
+            .get(row)
+            .map_or(0, |&index| self.fingerprints[index as usize])
     }
 
     #[inline]
@@ -122,7 +132,11 @@ impl Rows {
 
     #[inline]
     pub fn get_end(&self, row: usize, block: &Block) -> u32 {
-        self.ends.get(row).or(self.starts.get(row + 1)).copied().unwrap_or(block.length)
+        self.ends
+            .get(row)
+            .or(self.starts.get(row + 1))
+            .copied()
+            .unwrap_or(block.length)
     }
 
     /// The range to parse for the event of `row`.
@@ -143,10 +157,16 @@ impl Rows {
 
     /// Gives `modified` to the rows that have no time of their own.
     pub fn set_modified_time(&mut self, block: &Block, shapes: &[Shape], modified: Micros) {
-        for (time, &shape) in
-            self.times.iter_mut().zip(&self.shapes).take_while(|_| block.times.uses_modified)
+        for (time, &shape) in self
+            .times
+            .iter_mut()
+            .zip(&self.shapes)
+            .take_while(|_| block.times.uses_modified)
         {
-            if shapes[shape as usize].attributes.has(Attributes::USES_MODIFIED) {
+            if shapes[shape as usize]
+                .attributes
+                .has(Attributes::USES_MODIFIED)
+            {
                 *time = modified;
             }
         }
@@ -155,12 +175,17 @@ impl Rows {
     /// The template of each number of a whole block's rows, which have their `first_numbers`.
     pub fn list_number_templates(&self, shapes: &[Shape]) -> Vec<u32> {
         let get_templates = |row: usize| &shapes[self.shapes[row] as usize].number_templates;
-        let Some(last_row) = self.shapes.len().checked_sub(1) else { return Vec::new() };
+        let Some(last_row) = self.shapes.len().checked_sub(1) else {
+            return Vec::new();
+        };
         let count = self.first_numbers[last_row] as usize + get_templates(last_row).len();
         // A loop over each row's templates would mispredict its end. So each row marks its first number, and a
         // row without numbers loses its mark to the next.
         let mut entries = vec![0; count + 1];
-        self.first_numbers.iter().zip(0..).for_each(|(&first, row)| entries[first as usize] = row);
+        self.first_numbers
+            .iter()
+            .zip(0..)
+            .for_each(|(&first, row)| entries[first as usize] = row);
         entries.pop();
         let mut row = 0;
         for (index, entry) in entries.iter_mut().enumerate() {
@@ -174,11 +199,15 @@ impl Rows {
     /// count of their numbers.
     pub fn extend_first_numbers(&mut self, shapes: &[Shape]) -> usize {
         let mut count = self.numbers.len();
-        self.first_numbers.extend(self.shapes[self.first_numbers.len()..].iter().map(|&shape| {
-            let first = count;
-            count += shapes[shape as usize].number_templates.len();
-            first as u32
-        }));
+        self.first_numbers.extend(
+            self.shapes[self.first_numbers.len()..]
+                .iter()
+                .map(|&shape| {
+                    let first = count;
+                    count += shapes[shape as usize].number_templates.len();
+                    first as u32
+                }),
+        );
         count - self.numbers.len()
     }
 }

@@ -76,7 +76,10 @@ impl SegmentBuilder {
     }
 
     pub fn get_log_bytes(&self) -> u64 {
-        self.extents.iter().map(|extent| extent.chunk.get_length()).sum()
+        self.extents
+            .iter()
+            .map(|extent| extent.chunk.get_length())
+            .sum()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -91,8 +94,17 @@ impl SegmentBuilder {
 
     /// Adds the events of `stream`, and returns false if the builder filled up before `stop`. After an
     /// error, the builder has the blocks before it.
-    pub fn add_stream(&mut self, stream: &mut EventStream, head: Head, stop: Stop) -> ReadResult<bool> {
-        let last_stage = if stop == Stop::AtBoundary { Stage::Finished } else { Stage::LastFrame };
+    pub fn add_stream(
+        &mut self,
+        stream: &mut EventStream,
+        head: Head,
+        stop: Stop,
+    ) -> ReadResult<bool> {
+        let last_stage = if stop == Stop::AtBoundary {
+            Stage::Finished
+        } else {
+            Stage::LastFrame
+        };
         self.context = StreamContext::default();
         stream.prefer_skeletons();
         self.add_extent(stream, head, last_stage, false)?;
@@ -113,7 +125,8 @@ impl SegmentBuilder {
         last_stage: Stage,
         is_last_frame: bool,
     ) -> ReadResult<()> {
-        let (start, first_block, log_bytes) = (stream.get_cursor(), self.blocks.len(), self.get_log_bytes());
+        let (start, first_block, log_bytes) =
+            (stream.get_cursor(), self.blocks.len(), self.get_log_bytes());
         let (mut end, mut result) = (start.clone(), Ok(()));
         while stream.get_stage() < last_stage
             && (is_last_frame || !self.is_full(log_bytes + end.offset - start.offset))
@@ -127,15 +140,26 @@ impl SegmentBuilder {
         if end.offset == start.offset {
             return result;
         }
-        let mark = stream.reader.create_mark(end.offset).inspect_err(|_| self.discard_blocks(first_block))?;
+        let mark = stream
+            .reader
+            .create_mark(end.offset)
+            .inspect_err(|_| self.discard_blocks(first_block))?;
         let times = self.blocks[first_block..]
             .iter()
-            .fold(TimeRange::default(), |times, block| times.merge(block.times));
+            .fold(TimeRange::default(), |times, block| {
+                times.merge(block.times)
+            });
         let content = &stream.reader.content;
         self.extents.push(Extent {
             generation: content.generation.id,
             format_digest: content.source.format.get_digest(),
-            chunk: Chunk { start, end, times, is_last_frame, mark },
+            chunk: Chunk {
+                start,
+                end,
+                times,
+                is_last_frame,
+                mark,
+            },
             blocks: first_block as u32..self.blocks.len() as u32,
             head,
         });
@@ -144,23 +168,31 @@ impl SegmentBuilder {
 
     /// Adds no block for bytes without events.
     fn add_block(&mut self, stream: &mut EventStream, last_stage: Stage) -> ReadResult<()> {
-        let mut block = Block { start: stream.get_cursor(), ..Block::default() };
+        let mut block = Block {
+            start: stream.get_cursor(),
+            ..Block::default()
+        };
         self.collector.tokens.block = self.blocks.len();
-        while stream.get_stage() < last_stage && stream.get_offset() - block.start.offset < BLOCK_BYTES {
+        while stream.get_stage() < last_stage
+            && stream.get_offset() - block.start.offset < BLOCK_BYTES
+        {
             let result = stream.advance(|located| {
                 block.times.add_event(located.event);
                 block.has_shared_frames |= located.locator.offset != located.locator.frames.start
                     || located.event.index_in_frame > 0;
                 block.row_count += 1;
-                self.collector.add_event(&located, block.start.offset, &mut self.context);
+                self.collector
+                    .add_event(&located, block.start.offset, &mut self.context);
             });
             result.inspect_err(|_| self.discard_blocks(self.blocks.len()))?;
         }
         block.length = (stream.get_offset() - block.start.offset) as u32;
-        self.blocks.extend(Some(block).filter(|block| block.row_count > 0));
+        self.blocks
+            .extend(Some(block).filter(|block| block.row_count > 0));
         if self.blocks.len() == 1 && stream.get_stage() == Stage::Reading {
             let max_block_count = MAX_MEMORY_BYTES / self.collector.get_memory_size();
-            self.collector.reserve(max_block_count.min(USUAL_BLOCK_COUNT));
+            self.collector
+                .reserve(max_block_count.min(USUAL_BLOCK_COUNT));
         }
         Ok(())
     }
@@ -168,7 +200,12 @@ impl SegmentBuilder {
     /// Keeps the first `block_count` blocks and their rows.
     fn discard_blocks(&mut self, block_count: usize) {
         self.blocks.truncate(block_count);
-        self.collector.discard_rows(self.blocks.iter().map(|block| block.row_count as usize).sum());
+        self.collector.discard_rows(
+            self.blocks
+                .iter()
+                .map(|block| block.row_count as usize)
+                .sum(),
+        );
     }
 
     /// The bytes of the segment's file.
@@ -178,7 +215,11 @@ impl SegmentBuilder {
         self.collector.count_values();
         let shapes = Shapes::assign(&self.collector, &budget);
         let mut mappings: Vec<Option<&Mapping>> = vec![None; self.collector.values.len()];
-        for (&id, mapping) in shapes.plans.iter().flat_map(|plan| plan.value_ids.iter().zip(&plan.mappings)) {
+        for (&id, mapping) in shapes
+            .plans
+            .iter()
+            .flat_map(|plan| plan.value_ids.iter().zip(&plan.mappings))
+        {
             mappings[id as usize] = Some(mapping);
         }
         let numbers = apply_mappings(&mut self.collector, &self.blocks, &mappings);
@@ -188,11 +229,14 @@ impl SegmentBuilder {
         let traces = self.write_blocks(&mut writer, shape_ids, &numbers)?;
 
         let tokens = std::mem::take(&mut self.collector.tokens);
-        let (mut words, dropped_lengths) = tokens
-            .finish(self.collector.fields.len(), budget.get_word_bytes(writer.get_size(), traces.len()));
+        let (mut words, dropped_lengths) = tokens.finish(
+            self.collector.fields.len(),
+            budget.get_word_bytes(writer.get_size(), traces.len()),
+        );
         for (value, &template_id) in self.collector.values.iter().zip(&ids.templates) {
             if let Some(template_id) = template_id {
-                writer.dictionary.variables[template_id as usize].unindex(dropped_lengths[value.field]);
+                writer.dictionary.variables[template_id as usize]
+                    .unindex(dropped_lengths[value.field]);
             }
         }
         // A discarded block can leave entries behind.
@@ -210,7 +254,8 @@ impl SegmentBuilder {
         mut shape_ids: impl Iterator<Item = u32>,
         mut numbers: &[Decimal],
     ) -> Result<Vec<Entry>> {
-        let (mut rows, mut entries, mut rest) = (Rows::default(), Vec::new(), self.collector.rows.as_slice());
+        let (mut rows, mut entries, mut rest) =
+            (Rows::default(), Vec::new(), self.collector.rows.as_slice());
         let mut trace_indexes: HashMap<u64, u32> = HashMap::default();
         for (index, block) in self.blocks.iter().enumerate() {
             let collected;
@@ -250,10 +295,20 @@ impl SegmentBuilder {
         let mut template_ids = HashMap::default();
         let add_value =
             |((mapping, &provisional_id), value): ((&Option<&Mapping>, &u32), &collect::Value)| {
-                let Mapping { field, kind, text, variables, .. } = (*mapping)?;
+                let Mapping {
+                    field,
+                    kind,
+                    text,
+                    variables,
+                    ..
+                } = (*mapping)?;
                 let id = *template_ids.entry(provisional_id).or_insert_with(|| {
                     let field = self.collector.fields[*field].key.clone();
-                    builder.add_template(&Template { field, kind: *kind, text: text.as_slice().into() })
+                    builder.add_template(&Template {
+                        field,
+                        kind: *kind,
+                        text: text.as_slice().into(),
+                    })
                 });
                 builder.add_variables(id, *variables);
                 if *kind == Kind::Choice {
@@ -262,8 +317,12 @@ impl SegmentBuilder {
                 }
                 Some(id)
             };
-        let templates =
-            mappings.iter().zip(&shapes.template_ids).zip(&self.collector.values).map(add_value).collect();
+        let templates = mappings
+            .iter()
+            .zip(&shapes.template_ids)
+            .zip(&self.collector.values)
+            .map(add_value)
+            .collect();
         let mut statistics = vec![(0, u32::MAX); shapes.shapes.len()];
         let mut rows = self.collector.rows.iter().zip(&shapes.shape_ids).rev();
         for block in self.blocks.iter().rev() {
@@ -274,20 +333,24 @@ impl SegmentBuilder {
                 *min_length = (*min_length).min(std::mem::replace(&mut end, row.start) - row.start);
             }
         }
-        let ids =
-            shapes.shapes.iter().zip(statistics).map(|((attributes, templates), (row_count, min_length))| {
+        let ids = shapes.shapes.iter().zip(statistics).map(
+            |((attributes, templates), (row_count, min_length))| {
                 builder.add_shape(
                     *attributes,
                     templates.iter().map(|id| template_ids[id]).collect(),
                     row_count,
                     min_length,
                 )
-            });
+            },
+        );
         let ids: Vec<u32> = ids.collect();
         let (dictionary, final_ids) = builder.finish();
         (
             dictionary,
-            DictionaryIds { templates, shapes: ids.into_iter().map(|id| final_ids[id as usize]).collect() },
+            DictionaryIds {
+                templates,
+                shapes: ids.into_iter().map(|id| final_ids[id as usize]).collect(),
+            },
         )
     }
 }
@@ -298,7 +361,9 @@ fn write_directory(
     block_count: usize,
 ) -> Result<Directory> {
     sort_by_directory_key(&mut entries, Entry::get_key);
-    let key_count = entries.chunk_by(|left, right| left.get_key() == right.get_key()).count();
+    let key_count = entries
+        .chunk_by(|left, right| left.get_key() == right.get_key())
+        .count();
     let counts = (key_count as u64, entries.len() as u64, block_count);
     Directory::write(writer, counts, 1, |_| Ok(std::mem::take(&mut entries)))
 }

@@ -21,7 +21,11 @@ pub type Result<T> = std::result::Result<T, IndexError>;
 
 #[inline]
 pub fn ensure(condition: bool, subject: &'static str) -> Result<()> {
-    if condition { Ok(()) } else { Err(IndexError::Corrupt(subject)) }
+    if condition {
+        Ok(())
+    } else {
+        Err(IndexError::Corrupt(subject))
+    }
 }
 
 #[inline]
@@ -31,7 +35,11 @@ pub fn write_signed(output: &mut Vec<u8>, value: i64) {
 
 /// A short column: the number of bytes per value, and then the values.
 pub fn write_fixed_column(output: &mut Vec<u8>, values: impl Iterator<Item = u64> + Clone) {
-    let width = 8 - values.clone().fold(0, |union, value| union | value).leading_zeros() as usize / 8;
+    let width = 8 - values
+        .clone()
+        .fold(0, |union, value| union | value)
+        .leading_zeros() as usize
+        / 8;
     output.push(width as u8);
     values.for_each(|value| output.extend_from_slice(&value.to_le_bytes()[..width]));
 }
@@ -41,7 +49,10 @@ pub fn write_fixed_column(output: &mut Vec<u8>, values: impl Iterator<Item = u64
 fn load_word(bytes: &[u8]) -> u64 {
     match bytes.first_chunk() {
         Some(word) => u64::from_le_bytes(*word),
-        None => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        None => bytes
+            .iter()
+            .rev()
+            .fold(0, |word, &byte| word << 8 | u64::from(byte)),
     }
 }
 
@@ -66,7 +77,9 @@ impl<'a> Decoder<'a> {
     #[inline]
     pub fn read_bytes(&mut self, length: usize) -> Result<&'a [u8]> {
         // `ok_or` would call the destructor of the unused error.
-        let Some(bytes) = self.0.split_off(..length) else { return Err(IndexError::Corrupt("length")) };
+        let Some(bytes) = self.0.split_off(..length) else {
+            return Err(IndexError::Corrupt("length"));
+        };
         Ok(bytes)
     }
 
@@ -74,19 +87,26 @@ impl<'a> Decoder<'a> {
     pub fn read_fixed_column(&mut self, count: usize) -> Result<FixedColumn<'a>> {
         let width = usize::from(self.read_bytes(1)?[0]);
         ensure(width <= 8, "column width")?;
-        let column = FixedColumn { bytes: self.0, width, mask: !u64::MAX.unbounded_shl(8 * width as u32) };
+        let column = FixedColumn {
+            bytes: self.0,
+            width,
+            mask: !u64::MAX.unbounded_shl(8 * width as u32),
+        };
         self.read_bytes(count.saturating_mul(width)).map(|_| column)
     }
 
     #[inline]
     pub fn read_varint(&mut self) -> Result<u64> {
-        let Some(value) = read_varint(&mut self.0) else { return Err(IndexError::Corrupt("integer")) };
+        let Some(value) = read_varint(&mut self.0) else {
+            return Err(IndexError::Corrupt("integer"));
+        };
         Ok(value)
     }
 
     #[inline]
     pub fn read_signed(&mut self) -> Result<i64> {
-        self.read_varint().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+        self.read_varint()
+            .map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
     }
 }
 
@@ -108,8 +128,15 @@ impl BitWriter {
     /// so that no branch depends on `count`.
     #[inline(always)]
     fn write_bits(&mut self, value: u64, count: u32) {
-        let (word, count) = (self.pending | value << self.pending_count, self.pending_count + count);
-        match self.bytes.get_mut(self.length..).and_then(<[u8]>::first_chunk_mut) {
+        let (word, count) = (
+            self.pending | value << self.pending_count,
+            self.pending_count + count,
+        );
+        match self
+            .bytes
+            .get_mut(self.length..)
+            .and_then(<[u8]>::first_chunk_mut)
+        {
             Some(bytes) => *bytes = word.to_le_bytes(),
             None => self.grow(word),
         }
@@ -133,10 +160,19 @@ impl BitWriter {
         let (zero_count, code) = (width - order, u64::from(shifted ^ 1 << width) << 1 | 1);
         let count = zero_count + 1 + width + suffix_width;
         if count <= Self::MAX_BIT_COUNT {
-            self.write_bits((code | u64::from(suffix) << (1 + width)) << zero_count, count);
+            self.write_bits(
+                (code | u64::from(suffix) << (1 + width)) << zero_count,
+                count,
+            );
         } else {
-            let parts = [(0, zero_count), (code, 1 + width), (suffix.into(), suffix_width)];
-            parts.into_iter().for_each(|(part, count)| self.write_bits(part, count));
+            let parts = [
+                (0, zero_count),
+                (code, 1 + width),
+                (suffix.into(), suffix_width),
+            ];
+            parts
+                .into_iter()
+                .for_each(|(part, count)| self.write_bits(part, count));
         }
     }
 
@@ -188,9 +224,18 @@ mod tests {
 
     #[test]
     fn golomb_codes_round_trip_and_end() {
-        let cases = [(0, 0), (1, 0), (5, 3), ((1 << 30) - 1, 0), (7, 30), ((1 << 30) - 1, 30)];
+        let cases = [
+            (0, 0),
+            (1, 0),
+            (5, 3),
+            ((1 << 30) - 1, 0),
+            (7, 30),
+            ((1 << 30) - 1, 30),
+        ];
         let mut writer = BitWriter::default();
-        cases.iter().for_each(|&(value, order)| writer.write_golomb((value, order), (value, 30)));
+        cases
+            .iter()
+            .for_each(|&(value, order)| writer.write_golomb((value, order), (value, 30)));
         let bytes = writer.flush(<[u8]>::to_vec);
         let mut reader = BitReader::new(&bytes);
         for (value, order) in cases {

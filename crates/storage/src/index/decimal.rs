@@ -7,8 +7,9 @@ pub struct Decimal(pub u64);
 pub const FORMAT_BITS: u32 = 5;
 const NEGATIVE: u64 = 1 << 4;
 const MAX_DIGITS: usize = 15;
-const POWERS_OF_TEN: [f64; 16] =
-    [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15];
+const POWERS_OF_TEN: [f64; 16] = [
+    1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15,
+];
 
 pub type DecimalText = [u8; 24];
 
@@ -35,14 +36,21 @@ impl Decimal {
     /// Equals the parsed text: the mantissa and the power of ten are exact, and their quotient is rounded once.
     #[inline]
     pub fn to_f64(self) -> f64 {
-        let magnitude = self.get_mantissa() as i64 as f64 / POWERS_OF_TEN[(self.0 & (NEGATIVE - 1)) as usize];
-        if self.0 & NEGATIVE == 0 { magnitude } else { -magnitude }
+        let magnitude =
+            self.get_mantissa() as i64 as f64 / POWERS_OF_TEN[(self.0 & (NEGATIVE - 1)) as usize];
+        if self.0 & NEGATIVE == 0 {
+            magnitude
+        } else {
+            -magnitude
+        }
     }
 
     /// `None` unless [`Decimal::format`] gives `text` back.
     #[inline]
     pub fn parse(text: &[u8]) -> Option<Decimal> {
-        let (sign, digits) = text.strip_prefix(b"-").map_or((0, text), |digits| (NEGATIVE, digits));
+        let (sign, digits) = text
+            .strip_prefix(b"-")
+            .map_or((0, text), |digits| (NEGATIVE, digits));
         if digits.len() > MAX_DIGITS
             || !digits.first()?.is_ascii_digit()
             || matches!(digits, [b'0', b'0'..=b'9', ..] | [.., b'.'])
@@ -89,12 +97,32 @@ mod tests {
 
     #[test]
     fn accepts_only_text_that_it_restores() {
-        for text in ["0", "-0", "500", "0.050", "-12.5", "100.00", "999999999999999", "0.0000000000001"] {
+        for text in [
+            "0",
+            "-0",
+            "500",
+            "0.050",
+            "-12.5",
+            "100.00",
+            "999999999999999",
+            "0.0000000000001",
+        ] {
             let decimal = Decimal::parse(text.as_bytes()).expect(text);
             assert_eq!(decimal.format(&mut DecimalText::default()), text.as_bytes());
             assert_eq!(Ok(decimal.to_f64()), text.parse());
         }
-        for text in ["", "-", "007", "1.", ".5", "+1", "1e3", "1.2.3", "12ms", "1234567890123456"] {
+        for text in [
+            "",
+            "-",
+            "007",
+            "1.",
+            ".5",
+            "+1",
+            "1e3",
+            "1.2.3",
+            "12ms",
+            "1234567890123456",
+        ] {
             assert_eq!(Decimal::parse(text.as_bytes()), None, "{text}");
         }
     }

@@ -121,33 +121,56 @@ pub struct Dictionary {
 
 impl Dictionary {
     pub fn validate(&self) -> Result<()> {
-        let mut template_ids =
-            self.shapes.iter().flat_map(|shape| shape.templates.iter().chain(&shape.number_templates));
+        let mut template_ids = self
+            .shapes
+            .iter()
+            .flat_map(|shape| shape.templates.iter().chain(&shape.number_templates));
         let is_valid = self.variables.len() == self.templates.len()
             && self.choices.len() == self.templates.len()
-            && self.shapes.iter().all(|shape| shape.stored_list < Some(self.stored_list_count))
+            && self
+                .shapes
+                .iter()
+                .all(|shape| shape.stored_list < Some(self.stored_list_count))
             && template_ids.all(|&id| (id as usize) < self.templates.len());
         ensure(is_valid, "dictionary")
     }
 
     /// The value of a row that has `number` in the column of `template`.
     #[inline]
-    pub fn get_text<'a>(&'a self, template: u32, number: Decimal, buffer: &'a mut DecimalText) -> &'a [u8] {
+    pub fn get_text<'a>(
+        &'a self,
+        template: u32,
+        number: Decimal,
+        buffer: &'a mut DecimalText,
+    ) -> &'a [u8] {
         match self.templates[template as usize].kind {
-            Kind::Choice => {
-                self.choices[template as usize].get(number.get_mantissa() as usize).map_or(&[], |text| text)
-            }
+            Kind::Choice => self.choices[template as usize]
+                .get(number.get_mantissa() as usize)
+                .map_or(&[], |text| text),
             _ => number.format(buffer),
         }
     }
 
     /// Roughly the size of its serialized form.
     pub fn estimate_size(&self) -> usize {
-        let text_size: usize = self.templates.iter().map(|template| 32 + template.text.len()).sum();
-        let choice_size: usize = self.choices.iter().flatten().map(|text| 4 + text.len()).sum();
+        let text_size: usize = self
+            .templates
+            .iter()
+            .map(|template| 32 + template.text.len())
+            .sum();
+        let choice_size: usize = self
+            .choices
+            .iter()
+            .flatten()
+            .map(|text| 4 + text.len())
+            .sum();
         text_size
             + choice_size
-            + self.shapes.iter().map(|shape| 16 + 2 * shape.templates.len()).sum::<usize>()
+            + self
+                .shapes
+                .iter()
+                .map(|shape| 16 + 2 * shape.templates.len())
+                .sum::<usize>()
     }
 
     /// Chooses the rarest messages, warnings and errors first. Counting by message keeps a frequent message
@@ -156,23 +179,29 @@ impl Dictionary {
         let total_count: u64 = self.shapes.iter().map(|shape| shape.row_count).sum();
         let mut groups: HashMap<_, (u64, Vec<usize>)> = HashMap::default();
         for (index, shape) in self.shapes.iter().enumerate() {
-            let is_message = |id: &&u32| self.templates[**id as usize].field.targets & FieldKey::MESSAGE != 0;
+            let is_message =
+                |id: &&u32| self.templates[**id as usize].field.targets & FieldKey::MESSAGE != 0;
             let group = groups
-                .entry((shape.attributes.level, shape.templates.iter().find(is_message).copied()))
+                .entry((
+                    shape.attributes.level,
+                    shape.templates.iter().find(is_message).copied(),
+                ))
                 .or_default();
             group.0 += shape.row_count;
             group.1.push(index);
         }
-        let mut groups: Vec<_> =
-            groups.into_iter().map(|((level, _), group)| (level < Some(Level::Warn), group)).collect();
+        let mut groups: Vec<_> = groups
+            .into_iter()
+            .map(|((level, _), group)| (level < Some(Level::Warn), group))
+            .collect();
         groups.sort_unstable();
         let mut remaining_count = total_count / STORED_ROWS_DIVISOR;
         for (_, (row_count, shape_indexes)) in groups {
             if row_count <= remaining_count.min(total_count / RARE_MESSAGE_DIVISOR) {
                 remaining_count -= row_count;
-                shape_indexes
-                    .into_iter()
-                    .for_each(|index| self.shapes[index].stored_list = Some(self.stored_list_count));
+                shape_indexes.into_iter().for_each(|index| {
+                    self.shapes[index].stored_list = Some(self.stored_list_count)
+                });
                 self.stored_list_count += 1;
             }
         }
@@ -192,7 +221,8 @@ impl DictionaryBuilder {
     pub fn add_template(&mut self, template: &Template) -> u32 {
         let dictionary = &mut self.dictionary;
         self.template_ids.get(template).copied().unwrap_or_else(|| {
-            self.template_ids.insert(template.clone(), dictionary.templates.len() as u32);
+            self.template_ids
+                .insert(template.clone(), dictionary.templates.len() as u32);
             dictionary.templates.push(template.clone());
             dictionary.variables.push(Variables::default());
             dictionary.choices.push(Vec::new());
@@ -207,10 +237,13 @@ impl DictionaryBuilder {
     /// Returns the number that stands for `text` in the template's column.
     pub fn add_choice(&mut self, template_id: u32, text: &[u8]) -> Decimal {
         let choices = &mut self.dictionary.choices[template_id as usize];
-        *self.choice_indexes.entry((template_id, text.into())).or_insert_with(|| {
-            choices.push(text.into());
-            Decimal::from_integer(choices.len() as u64 - 1)
-        })
+        *self
+            .choice_indexes
+            .entry((template_id, text.into()))
+            .or_insert_with(|| {
+                choices.push(text.into());
+                Decimal::from_integer(choices.len() as u64 - 1)
+            })
     }
 
     /// Returns a provisional ID.
@@ -221,21 +254,28 @@ impl DictionaryBuilder {
         row_count: u64,
         min_length: u32,
     ) -> u32 {
-        let Dictionary { shapes, templates: all_templates, .. } = &mut self.dictionary;
-        let id = *self.shape_ids.entry((attributes, templates)).or_insert_with_key(|(_, templates)| {
-            let is_number = |id: &u32| all_templates[*id as usize].kind.has_column();
-            let number_templates = templates.iter().copied().filter(is_number).collect();
-            let templates = templates.clone();
-            shapes.push(Shape {
-                attributes,
-                templates,
-                number_templates,
-                row_count: 0,
-                min_length,
-                stored_list: None,
+        let Dictionary {
+            shapes,
+            templates: all_templates,
+            ..
+        } = &mut self.dictionary;
+        let id = *self
+            .shape_ids
+            .entry((attributes, templates))
+            .or_insert_with_key(|(_, templates)| {
+                let is_number = |id: &u32| all_templates[*id as usize].kind.has_column();
+                let number_templates = templates.iter().copied().filter(is_number).collect();
+                let templates = templates.clone();
+                shapes.push(Shape {
+                    attributes,
+                    templates,
+                    number_templates,
+                    row_count: 0,
+                    min_length,
+                    stored_list: None,
+                });
+                shapes.len() as u32 - 1
             });
-            shapes.len() as u32 - 1
-        });
         let shape = &mut shapes[id as usize];
         shape.row_count += row_count;
         shape.min_length = shape.min_length.min(min_length);

@@ -31,11 +31,15 @@ pub fn sort_by_directory_key<T: Copy + Ord>(items: &mut [T], get_key: impl Fn(T)
     }
     if items.len() > MAX_RADIX_LENGTH {
         let (lower, _, upper) = items.select_nth_unstable(items.len() / 2);
-        return [lower, upper].into_iter().for_each(|half| sort_by_directory_key(half, get_key));
+        return [lower, upper]
+            .into_iter()
+            .for_each(|half| sort_by_directory_key(half, get_key));
     }
     radsort::sort_by_key(items, |&item| get_key(item));
     if !items.is_sorted() {
-        items.chunk_by_mut(|&left, &right| get_key(left) == get_key(right)).for_each(<[T]>::sort_unstable);
+        items
+            .chunk_by_mut(|&left, &right| get_key(left) == get_key(right))
+            .for_each(<[T]>::sort_unstable);
     }
 }
 
@@ -78,12 +82,17 @@ mod ascending {
 
     pub fn serialize<S: Serializer>(values: &[u32], serializer: S) -> Result<S::Ok, S::Error> {
         let mut previous = 0;
-        serializer.collect_seq(values.iter().map(|&value| value - std::mem::replace(&mut previous, value)))
+        serializer.collect_seq(
+            values
+                .iter()
+                .map(|&value| value - std::mem::replace(&mut previous, value)),
+        )
     }
 
     pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<u32>, D::Error> {
         let mut values = Vec::<u32>::deserialize(deserializer)?;
-        (1..values.len()).for_each(|index| values[index] = values[index].wrapping_add(values[index - 1]));
+        (1..values.len())
+            .for_each(|index| values[index] = values[index].wrapping_add(values[index - 1]));
         Ok(values)
     }
 }
@@ -105,18 +114,23 @@ impl Directory {
             start: writer.position,
             ..Directory::default()
         };
-        let (mut bits, mut page, range_length) =
-            (BitWriter::default(), Vec::new(), (1 << KEY_BITS) / range_count);
+        let (mut bits, mut page, range_length) = (
+            BitWriter::default(),
+            Vec::new(),
+            (1 << KEY_BITS) / range_count,
+        );
         for first_key in (0..range_count).map(|index| index * range_length) {
             let mut entries = get_entries(first_key..first_key + range_length)?;
             sort_by_directory_key(&mut entries, Entry::get_key);
             entries.dedup();
             let mut rest = entries.as_slice();
-            for page_key in (first_key..first_key + range_length).step_by(1 << directory.page_shift) {
+            for page_key in (first_key..first_key + range_length).step_by(1 << directory.page_shift)
+            {
                 page.clear();
                 for run_key in directory.list_run_keys(page_key >> directory.page_shift) {
-                    let length =
-                        rest.partition_point(|entry| entry.get_key() < run_key + directory.get_run_length());
+                    let length = rest.partition_point(|entry| {
+                        entry.get_key() < run_key + directory.get_run_length()
+                    });
                     directory.encode_run(run_key, &rest[..length], &mut bits);
                     bits.flush(|bytes| {
                         write_varint(&mut page, bytes.len() as u64);
@@ -135,13 +149,16 @@ impl Directory {
         let mut previous_block = None::<u32>;
         for (index, entry) in entries.iter().enumerate() {
             let (key, block) = (entry.get_key(), entry.get_block());
-            let has_more = entries.get(index + 1).is_some_and(|next| next.get_key() == key);
+            let has_more = entries
+                .get(index + 1)
+                .is_some_and(|next| next.get_key() == key);
             let first = (
                 (key - previous_key, gap_order),
                 (block | u32::from(has_more) << block_bits, block_bits + 1),
             );
-            let (gap, suffix) =
-                previous_block.map_or(first, |previous| ((block - previous - 1, 0), (has_more.into(), 1)));
+            let (gap, suffix) = previous_block.map_or(first, |previous| {
+                ((block - previous - 1, 0), (has_more.into(), 1))
+            });
             bits.write_golomb(gap, suffix);
             (previous_key, previous_block) = (key, has_more.then_some(block));
             key_count += u64::from(!has_more);
@@ -152,7 +169,11 @@ impl Directory {
 
     /// Keeps only the counts, for a segment whose entries are in a shared directory.
     pub fn without_pages(&self) -> Directory {
-        Directory { key_count: self.key_count, entry_count: self.entry_count, ..Directory::default() }
+        Directory {
+            key_count: self.key_count,
+            entry_count: self.entry_count,
+            ..Directory::default()
+        }
     }
 
     pub fn has_pages(&self) -> bool {
@@ -160,7 +181,9 @@ impl Directory {
     }
 
     pub fn get_size(&self) -> u64 {
-        self.page_ends.last().map_or(0, |end| end.saturating_sub(self.start).into())
+        self.page_ends
+            .last()
+            .map_or(0, |end| end.saturating_sub(self.start).into())
     }
 
     pub fn validate(&self) -> Result<()> {
@@ -177,7 +200,8 @@ impl Directory {
 
     /// The least possible key of each run of `page`.
     fn list_run_keys(&self, page: u32) -> impl Iterator<Item = u32> + use<> {
-        (page << self.page_shift..(page + 1) << self.page_shift).step_by(self.get_run_length() as usize)
+        (page << self.page_shift..(page + 1) << self.page_shift)
+            .step_by(self.get_run_length() as usize)
     }
 
     /// Visits each run of `page`, with its least possible key.
@@ -185,13 +209,21 @@ impl Directory {
         let mut decoder = Decoder(bytes);
         self.list_run_keys(page).try_for_each(|run_key| {
             let length = decoder.read_varint()?;
-            decoder.read_bytes(length as usize).map(|run| visit(run_key, run))
+            decoder
+                .read_bytes(length as usize)
+                .map(|run| visit(run_key, run))
         })
     }
 
     /// Visits the entries up to `max_key` of the run that starts at `key`.
     #[inline]
-    fn decode_run(&self, mut key: u32, bytes: &[u8], max_key: u32, mut visit: impl FnMut(u32, u32)) {
+    fn decode_run(
+        &self,
+        mut key: u32,
+        bytes: &[u8],
+        max_key: u32,
+        mut visit: impl FnMut(u32, u32),
+    ) {
         let mut bits = BitReader::new(bytes);
         while let Some(gap) = bits.read_golomb(self.gap_order) {
             key = key.saturating_add(gap);
@@ -199,7 +231,10 @@ impl Directory {
                 break;
             }
             let first = bits.read_bits(self.block_bits + 1);
-            let (mut block, mut has_more) = (first & !(1 << self.block_bits), first >> self.block_bits == 1);
+            let (mut block, mut has_more) = (
+                first & !(1 << self.block_bits),
+                first >> self.block_bits == 1,
+            );
             visit(key, block);
             while has_more && let Some(gap) = bits.read_golomb(0) {
                 block = block.saturating_add(gap).saturating_add(1);
@@ -210,24 +245,39 @@ impl Directory {
     }
 
     fn get_page_section(&self, page: u32) -> Section {
-        let start = page.checked_sub(1).map_or(self.start, |previous| self.page_ends[previous as usize]);
-        Section { start, end: self.page_ends[page as usize] }
+        let start = page
+            .checked_sub(1)
+            .map_or(self.start, |previous| self.page_ends[previous as usize]);
+        Section {
+            start,
+            end: self.page_ends[page as usize],
+        }
     }
 
     /// The entries with one of `keys`, which ascend.
-    pub fn find_entries(&self, reader: &SectionReader, keys: &[u32], work: &Work) -> Result<Vec<Entry>> {
-        let groups: Vec<&[u32]> =
-            keys.chunk_by(|left, right| (left ^ right) >> self.page_shift == 0).collect();
-        let sections: Vec<Section> =
-            groups.iter().map(|keys| self.get_page_section(keys[0] >> self.page_shift)).collect();
+    pub fn find_entries(
+        &self,
+        reader: &SectionReader,
+        keys: &[u32],
+        work: &Work,
+    ) -> Result<Vec<Entry>> {
+        let groups: Vec<&[u32]> = keys
+            .chunk_by(|left, right| (left ^ right) >> self.page_shift == 0)
+            .collect();
+        let sections: Vec<Section> = groups
+            .iter()
+            .map(|keys| self.get_page_section(keys[0] >> self.page_shift))
+            .collect();
         let mut entries = Vec::new();
         reader.read_sections(&sections, work, |index, bytes| {
             let mut rest = groups[index];
             self.split_page(rest[0] >> self.page_shift, bytes, |run_key, run| {
                 let keys;
-                (keys, rest) =
-                    rest.split_at(rest.partition_point(|&key| key < run_key + self.get_run_length()));
-                let (Some(&max_key), mut next) = (keys.last(), 0) else { return };
+                (keys, rest) = rest
+                    .split_at(rest.partition_point(|&key| key < run_key + self.get_run_length()));
+                let (Some(&max_key), mut next) = (keys.last(), 0) else {
+                    return;
+                };
                 self.decode_run(run_key, run, max_key, |key, block| {
                     while keys[next] < key {
                         next += 1;
@@ -249,7 +299,10 @@ impl Directory {
         mut visit: impl FnMut(u32, u32),
     ) -> Result<()> {
         let pages = keys.start >> self.page_shift..=(keys.end - 1) >> self.page_shift;
-        let sections: Vec<Section> = pages.clone().map(|page| self.get_page_section(page)).collect();
+        let sections: Vec<Section> = pages
+            .clone()
+            .map(|page| self.get_page_section(page))
+            .collect();
         reader.read_sections(&sections, &Work::default(), |index, bytes| {
             self.split_page(pages.start() + index as u32, bytes, |run_key, run| {
                 self.decode_run(run_key, run, keys.end - 1, |key, block| {

@@ -33,12 +33,19 @@ pub fn write_shared_directory<W: Write>(uses: &[&SegmentUse], output: W) -> Resu
     for used in uses {
         let blocks = block_count..block_count + used.segment.get_block_count() as u32;
         block_count = blocks.end;
-        members.push(Member { used, block_ids: blocks.clone().map(Some).collect() });
+        members.push(Member {
+            used,
+            block_ids: blocks.clone().map(Some).collect(),
+        });
         ranges.push((used.segment.id, blocks));
     }
-    let mut sections = SectionWriter { output, position: 0 };
+    let mut sections = SectionWriter {
+        output,
+        position: 0,
+    };
     let traces = merge_trace_directories(&mut sections, &members, block_count as usize)?;
-    Header::for_shared_directory(uses[0].segment.header.fingerprint_seed, traces, ranges).write(sections)
+    Header::for_shared_directory(uses[0].segment.header.fingerprint_seed, traces, ranges)
+        .write(sections)
 }
 
 pub fn merge_word_directories(
@@ -52,7 +59,9 @@ pub fn merge_word_directories(
         members: vec![member],
         block_ids: member.block_ids.clone(),
     });
-    merge_directories(writer, &inputs.collect::<Vec<_>>(), block_count, |header| &header.words)
+    merge_directories(writer, &inputs.collect::<Vec<_>>(), block_count, |header| {
+        &header.words
+    })
 }
 
 pub fn merge_trace_directories(
@@ -70,9 +79,16 @@ pub fn merge_trace_directories(
             block_ids[start..end].copy_from_slice(&member.block_ids);
         }
         let file = &members[0].used.get_trace_directory().file;
-        Input { directory: &file.header.traces, reader: &file.reader, members, block_ids }
+        Input {
+            directory: &file.header.traces,
+            reader: &file.reader,
+            members,
+            block_ids,
+        }
     });
-    merge_directories(writer, &inputs.collect::<Vec<_>>(), block_count, |header| &header.traces)
+    merge_directories(writer, &inputs.collect::<Vec<_>>(), block_count, |header| {
+        &header.traces
+    })
 }
 
 /// `get_counts` selects the directory of a member's header that has the member's own counts.
@@ -87,16 +103,33 @@ fn merge_directories(
     let key_count = counts.clone().map(|directory| directory.key_count).sum();
     let entry_count: u64 = counts.map(|directory| directory.entry_count).sum();
     let range_count = (entry_count / RANGE_ENTRIES).next_power_of_two() as u32;
-    Directory::write(writer, (key_count, entry_count, block_count), range_count, |keys| {
-        let mut entries = Vec::new();
-        for Input { directory, reader, members, block_ids } in inputs {
-            let result = directory.read_range(reader, keys.clone(), |key, block| {
-                entries.extend(block_ids.get(block as usize).and_then(|&id| Some(Entry::new(key, id?))));
-            });
-            result.inspect_err(|error| {
-                members.iter().for_each(|member| member.used.segment.mark_damaged(error));
-            })?;
-        }
-        Ok(entries)
-    })
+    Directory::write(
+        writer,
+        (key_count, entry_count, block_count),
+        range_count,
+        |keys| {
+            let mut entries = Vec::new();
+            for Input {
+                directory,
+                reader,
+                members,
+                block_ids,
+            } in inputs
+            {
+                let result = directory.read_range(reader, keys.clone(), |key, block| {
+                    entries.extend(
+                        block_ids
+                            .get(block as usize)
+                            .and_then(|&id| Some(Entry::new(key, id?))),
+                    );
+                });
+                result.inspect_err(|error| {
+                    members
+                        .iter()
+                        .for_each(|member| member.used.segment.mark_damaged(error));
+                })?;
+            }
+            Ok(entries)
+        },
+    )
 }

@@ -24,16 +24,24 @@ struct Input<'a> {
 impl Input<'_> {
     /// Gives `rows` the output's shape IDs and choices.
     fn renumber_rows(&self, rows: &mut Rows) {
-        if self.choice_numbers.iter().any(|numbers| !numbers.is_empty()) {
-            for (template, number) in
-                rows.list_number_templates(&self.dictionary.shapes).into_iter().zip(&mut rows.numbers)
+        if self
+            .choice_numbers
+            .iter()
+            .any(|numbers| !numbers.is_empty())
+        {
+            for (template, number) in rows
+                .list_number_templates(&self.dictionary.shapes)
+                .into_iter()
+                .zip(&mut rows.numbers)
             {
                 *number = *self.choice_numbers[template as usize]
                     .get(number.get_mantissa() as usize)
                     .unwrap_or(number);
             }
         }
-        rows.shapes.iter_mut().for_each(|shape| *shape = self.shape_ids[*shape as usize]);
+        rows.shapes
+            .iter_mut()
+            .for_each(|shape| *shape = self.shape_ids[*shape as usize]);
     }
 }
 
@@ -47,8 +55,9 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], output: W) -> Result<W> {
     let work = Work::default();
     let (dictionary, mut inputs) = merge_dictionaries(uses, &work)?;
     let mut writer = SegmentWriter::new(output, dictionary);
-    let block_tables =
-        inputs.iter().map(|input| mark_if_damaged(input.segment, input.segment.read_block_table(&work)));
+    let block_tables = inputs
+        .iter()
+        .map(|input| mark_if_damaged(input.segment, input.segment.read_block_table(&work)));
     let block_tables = block_tables.collect::<Result<Vec<_>>>()?;
     let mut sources: Vec<(usize, &ExtentRef)> = uses
         .iter()
@@ -81,44 +90,86 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], output: W) -> Result<W> {
         }
         append_extent(
             &mut extents,
-            Extent { blocks: first_block..writer.get_block_count() as u32, ..Extent::clone(extent) },
+            Extent {
+                blocks: first_block..writer.get_block_count() as u32,
+                ..Extent::clone(extent)
+            },
         );
     }
     let block_count = writer.get_block_count();
-    let members: Vec<Member<'_>> =
-        uses.iter().zip(inputs).map(|(used, input)| Member { used, block_ids: input.block_ids }).collect();
+    let members: Vec<Member<'_>> = uses
+        .iter()
+        .zip(inputs)
+        .map(|(used, input)| Member {
+            used,
+            block_ids: input.block_ids,
+        })
+        .collect();
     let words = merge_word_directories(&mut writer.sections, &members, block_count)?;
-    writer.finish(uses[0].segment.header.fingerprint_seed, extents, words, |sections| {
-        merge_trace_directories(sections, &members, block_count)
-    })
+    writer.finish(
+        uses[0].segment.header.fingerprint_seed,
+        extents,
+        words,
+        |sections| merge_trace_directories(sections, &members, block_count),
+    )
 }
 
-fn merge_dictionaries<'a>(uses: &[&'a SegmentUse], work: &Work) -> Result<(Dictionary, Vec<Input<'a>>)> {
+fn merge_dictionaries<'a>(
+    uses: &[&'a SegmentUse],
+    work: &Work,
+) -> Result<(Dictionary, Vec<Input<'a>>)> {
     let mut builder = DictionaryBuilder::default();
     let mut inputs = Vec::new();
     for SegmentUse { segment, .. } in uses {
-        let dictionary = mark_if_damaged(segment, segment.read_shape_table(work))?.0.dictionary;
-        let template_ids: Vec<u32> =
-            dictionary.templates.iter().map(|template| builder.add_template(template)).collect();
+        let dictionary = mark_if_damaged(segment, segment.read_shape_table(work))?
+            .0
+            .dictionary;
+        let template_ids: Vec<u32> = dictionary
+            .templates
+            .iter()
+            .map(|template| builder.add_template(template))
+            .collect();
         for (&id, &variables) in template_ids.iter().zip(&dictionary.variables) {
             builder.add_variables(id, variables);
         }
         let choices = template_ids.iter().zip(&dictionary.choices);
         let choice_numbers = choices
-            .map(|(&id, texts)| texts.iter().map(|text| builder.add_choice(id, text)).collect())
+            .map(|(&id, texts)| {
+                texts
+                    .iter()
+                    .map(|text| builder.add_choice(id, text))
+                    .collect()
+            })
             .collect();
         let shape_ids = dictionary.shapes.iter().map(|shape| {
-            let templates = shape.templates.iter().map(|&id| template_ids[id as usize]).collect();
-            builder.add_shape(shape.attributes, templates, shape.row_count, shape.min_length)
+            let templates = shape
+                .templates
+                .iter()
+                .map(|&id| template_ids[id as usize])
+                .collect();
+            builder.add_shape(
+                shape.attributes,
+                templates,
+                shape.row_count,
+                shape.min_length,
+            )
         });
         let (shape_ids, block_ids) = (shape_ids.collect(), vec![None; segment.get_block_count()]);
-        inputs.push(Input { segment, dictionary, shape_ids, block_ids, choice_numbers });
+        inputs.push(Input {
+            segment,
+            dictionary,
+            shape_ids,
+            block_ids,
+            choice_numbers,
+        });
     }
     let (dictionary, final_ids) = builder.finish();
     for input in &mut inputs {
         for (id, shape) in input.shape_ids.iter_mut().zip(&input.dictionary.shapes) {
             *id = final_ids[*id as usize];
-            if dictionary.shapes[*id as usize].number_templates.len() != shape.number_templates.len() {
+            if dictionary.shapes[*id as usize].number_templates.len()
+                != shape.number_templates.len()
+            {
                 return mark_if_damaged(input.segment, Err(IndexError::Corrupt("shape")));
             }
         }

@@ -33,7 +33,10 @@ struct List {
 
 impl List {
     fn add_entry(&mut self, block: u32, value: usize) {
-        write_varint(&mut self.bytes, (block - std::mem::replace(&mut self.last_block, block)).into());
+        write_varint(
+            &mut self.bytes,
+            (block - std::mem::replace(&mut self.last_block, block)).into(),
+        );
         write_varint(&mut self.bytes, value as u64);
     }
 
@@ -72,7 +75,11 @@ impl PostingsWriter {
         for (row, &shape) in rows.shapes.iter().enumerate() {
             self.row_counts[shape as usize] += 1;
             let rank = self.stored_rows.len() as u64;
-            self.stored_rows.extend(shapes[shape as usize].stored_list.map(|list| (list, rank, row)));
+            self.stored_rows.extend(
+                shapes[shape as usize]
+                    .stored_list
+                    .map(|list| (list, rank, row)),
+            );
         }
         for &shape in &rows.shapes {
             if let row_count @ 1.. = std::mem::take(&mut self.row_counts[shape as usize]) {
@@ -84,7 +91,13 @@ impl PostingsWriter {
             let selected: Vec<usize> = group.iter().map(|&(_, _, row)| row).collect();
             let StoredList { keys, details } = &mut self.stored_lists[group[0].0 as usize];
             keys.add_payload(block_index, &mut self.buffer, |bytes| {
-                encode_keys(&selected, group.iter().map(|&(_, rank, _)| rank), block, rows, bytes)
+                encode_keys(
+                    &selected,
+                    group.iter().map(|&(_, rank, _)| rank),
+                    block,
+                    rows,
+                    bytes,
+                )
             });
             details.add_payload(block_index, &mut self.buffer, |bytes| {
                 encode_details(&selected, block, rows, shapes, bytes)
@@ -93,8 +106,15 @@ impl PostingsWriter {
     }
 
     pub fn get_size(&self) -> usize {
-        let stored_lists = self.stored_lists.iter().flat_map(|list| [&list.keys, &list.details]);
-        self.postings.iter().chain(stored_lists).map(|list| list.bytes.len()).sum()
+        let stored_lists = self
+            .stored_lists
+            .iter()
+            .flat_map(|list| [&list.keys, &list.details]);
+        self.postings
+            .iter()
+            .chain(stored_lists)
+            .map(|list| list.bytes.len())
+            .sum()
     }
 
     /// Keeps the postings of each rare message together, so that one read fetches them.
@@ -138,14 +158,24 @@ fn read_list<'a>(
 
 /// Visits each block of a shape's postings, with its number of rows.
 #[inline]
-pub fn read_postings(bytes: &[u8], block_count: usize, mut visit: impl FnMut(usize, u32)) -> Result<()> {
+pub fn read_postings(
+    bytes: &[u8],
+    block_count: usize,
+    mut visit: impl FnMut(usize, u32),
+) -> Result<()> {
     read_list(bytes, block_count, |block, decoder| {
-        decoder.read_varint().map(|row_count| visit(block, row_count as u32))
+        decoder
+            .read_varint()
+            .map(|row_count| visit(block, row_count as u32))
     })
 }
 
 /// Visits each block of a stored list's keys or details, with the position of its entry in `bytes`.
-pub fn read_stored_list(bytes: &[u8], block_count: usize, mut visit: impl FnMut(usize, usize)) -> Result<()> {
+pub fn read_stored_list(
+    bytes: &[u8],
+    block_count: usize,
+    mut visit: impl FnMut(usize, usize),
+) -> Result<()> {
     read_list(bytes, block_count, |block, decoder| {
         let length = decoder.read_varint()? as usize;
         visit(block, bytes.len() - decoder.0.len());

@@ -42,16 +42,24 @@ impl<W: Write> SectionWriter<W> {
         let start = self.position;
         if !payload.is_empty() {
             let end = u32::try_from(start as usize + payload.len() + CHECKSUM_BYTES);
-            self.position = end.map_err(|_| std::io::Error::from(std::io::ErrorKind::FileTooLarge))?;
+            self.position =
+                end.map_err(|_| std::io::Error::from(std::io::ErrorKind::FileTooLarge))?;
             self.output.write_all(payload)?;
             self.output.write_all(&compute_checksum(start, payload))?;
         }
-        Ok(Section { start, end: self.position })
+        Ok(Section {
+            start,
+            end: self.position,
+        })
     }
 
     pub fn write_value(&mut self, value: &impl Serialize) -> Result<Section> {
         let bytes = postcard::to_vec(value).map_err(std::io::Error::other)?;
-        self.write_section(&if IS_FUZZING { bytes } else { zstd::bulk::compress(&bytes, 1)? })
+        self.write_section(&if IS_FUZZING {
+            bytes
+        } else {
+            zstd::bulk::compress(&bytes, 1)?
+        })
     }
 }
 
@@ -87,7 +95,12 @@ impl SectionReader {
     ) -> Result<Vec<Range<usize>>> {
         let mut ranges: Vec<Range<usize>> = Vec::new();
         for group in group_sections(sections) {
-            ranges.extend(self.read_span(group, work, buffer, ranges.last().map_or(0, |range| range.end))?);
+            ranges.extend(self.read_span(
+                group,
+                work,
+                buffer,
+                ranges.last().map_or(0, |range| range.end),
+            )?);
         }
         Ok(ranges)
     }
@@ -103,7 +116,8 @@ impl SectionReader {
     ) -> Result<Vec<Range<usize>>> {
         let (start, end) = (sections[0].start, sections[sections.len() - 1].end);
         ensure(
-            u64::from(end) <= self.length && sections.iter().all(|section| section.start <= section.end),
+            u64::from(end) <= self.length
+                && sections.iter().all(|section| section.start <= section.end),
             "section range",
         )?;
         let locate = |offset: u32| position + (offset - start) as usize;
@@ -112,14 +126,18 @@ impl SectionReader {
             *buffer = vec![0; locate(end)];
         }
         buffer.resize(buffer.len().max(locate(end)), 0);
-        self.file.read_exact_at(&mut buffer[position..locate(end)], start.into())?;
-        work.index_bytes_read.fetch_add((end - start).into(), Ordering::Relaxed);
+        self.file
+            .read_exact_at(&mut buffer[position..locate(end)], start.into())?;
+        work.index_bytes_read
+            .fetch_add((end - start).into(), Ordering::Relaxed);
         work.progress.fetch_add(1, Ordering::Relaxed);
         let check_section = |section: &Section| {
             let bytes = &buffer[locate(section.start)..locate(section.end)];
             let (payload, checksum) = bytes.split_at(bytes.len().saturating_sub(CHECKSUM_BYTES));
             ensure(
-                IS_FUZZING || bytes.is_empty() || checksum == compute_checksum(section.start, payload),
+                IS_FUZZING
+                    || bytes.is_empty()
+                    || checksum == compute_checksum(section.start, payload),
                 "checksum",
             )?;
             Ok(locate(section.start)..locate(section.start) + payload.len())
@@ -128,15 +146,29 @@ impl SectionReader {
     }
 
     /// Also returns the size of the serialized value.
-    pub fn read_value<T: DeserializeOwned>(&self, section: Section, work: &Work) -> Result<(T, usize)> {
+    pub fn read_value<T: DeserializeOwned>(
+        &self,
+        section: Section,
+        work: &Work,
+    ) -> Result<(T, usize)> {
         let mut bytes = Vec::new();
         self.read_sections(&[section], work, |_, payload| {
-            let size = zstd::zstd_safe::get_frame_content_size(payload).ok().flatten().unwrap_or(0);
+            let size = zstd::zstd_safe::get_frame_content_size(payload)
+                .ok()
+                .flatten()
+                .unwrap_or(0);
             let capacity = MAX_DECOMPRESSED_BYTES.min(size as usize);
-            bytes = if IS_FUZZING { payload.to_vec() } else { zstd::bulk::decompress(payload, capacity)? };
+            bytes = if IS_FUZZING {
+                payload.to_vec()
+            } else {
+                zstd::bulk::decompress(payload, capacity)?
+            };
             Ok(())
         })?;
-        Ok((postcard::from_bytes(&bytes).map_err(|_| IndexError::Corrupt("metadata"))?, bytes.len()))
+        Ok((
+            postcard::from_bytes(&bytes).map_err(|_| IndexError::Corrupt("metadata"))?,
+            bytes.len(),
+        ))
     }
 }
 
@@ -145,7 +177,10 @@ fn group_sections(mut sections: &[Section]) -> impl Iterator<Item = &[Section]> 
     std::iter::from_fn(move || {
         let start = sections.first()?.start;
         let is_near = |pair: &&[Section]| {
-            pair[1].start.checked_sub(pair[0].end).is_some_and(|gap| gap <= MAX_SKIPPED_BYTES)
+            pair[1]
+                .start
+                .checked_sub(pair[0].end)
+                .is_some_and(|gap| gap <= MAX_SKIPPED_BYTES)
                 && pair[1].end.saturating_sub(start) <= MAX_READ_BYTES
         };
         sections.split_off(..1 + sections.windows(2).take_while(is_near).count())

@@ -70,13 +70,20 @@ impl Header {
         traces: Directory,
         members: Vec<(u64, Range<u32>)>,
     ) -> Header {
-        Header { fingerprint_seed, traces, members, ..Header::default() }
+        Header {
+            fingerprint_seed,
+            traces,
+            members,
+            ..Header::default()
+        }
     }
 
     /// Ends the file.
     pub fn write<W: Write>(&self, mut sections: SectionWriter<W>) -> Result<W> {
         let start = sections.write_value(self)?.start;
-        sections.output.write_all(&[&start.to_le_bytes()[..], &MAGIC].concat())?;
+        sections
+            .output
+            .write_all(&[&start.to_le_bytes()[..], &MAGIC].concat())?;
         Ok(sections.output)
     }
 
@@ -89,14 +96,24 @@ impl Header {
         }
         let has_range = |Extent { chunk, .. }: &Extent| chunk.start.offset <= chunk.end.offset;
         let extent_blocks = self.extents.iter().map(|extent| &extent.blocks);
-        ensure(are_consecutive(extent_blocks) && self.extents.iter().all(has_range), "extent")?;
-        ensure(are_consecutive(self.members.iter().map(|(_, blocks)| blocks)), "member")
+        ensure(
+            are_consecutive(extent_blocks) && self.extents.iter().all(has_range),
+            "extent",
+        )?;
+        ensure(
+            are_consecutive(self.members.iter().map(|(_, blocks)| blocks)),
+            "member",
+        )
     }
 }
 
 /// Whether the first of `ranges` starts at 0, and each other where the previous one ends.
 fn are_consecutive<'a>(mut ranges: impl Iterator<Item = &'a Range<u32>>) -> bool {
-    ranges.try_fold(0, |end, range| (range.start == end && end <= range.end).then_some(range.end)).is_some()
+    ranges
+        .try_fold(0, |end, range| {
+            (range.start == end && end <= range.end).then_some(range.end)
+        })
+        .is_some()
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -118,26 +135,41 @@ impl Segment {
     pub fn open(id: u64, path: PathBuf) -> Result<Segment> {
         let file = File::open(&path)?;
         let length = file.metadata()?.len();
-        let end = length.checked_sub(FOOTER_BYTES as u64).and_then(|end| u32::try_from(end).ok());
+        let end = length
+            .checked_sub(FOOTER_BYTES as u64)
+            .and_then(|end| u32::try_from(end).ok());
         let end = end.ok_or(IndexError::Corrupt("file length"))?;
         let mut footer = [0; FOOTER_BYTES];
         file.read_exact_at(&mut footer, end.into())?;
         let [a, b, c, d, magic @ ..] = footer;
         ensure(magic == MAGIC, "footer, or another version")?;
         let reader = SectionReader { file, length };
-        let section = Section { start: u32::from_le_bytes([a, b, c, d]), end };
+        let section = Section {
+            start: u32::from_le_bytes([a, b, c, d]),
+            end,
+        };
         let (header, _): (Header, _) = reader.read_value(section, &Work::default())?;
         header.validate()?;
-        Ok(Segment { id, path, header, reader, is_damaged: AtomicBool::new(false) })
+        Ok(Segment {
+            id,
+            path,
+            header,
+            reader,
+            is_damaged: AtomicBool::new(false),
+        })
     }
 
     pub fn get_block_count(&self) -> usize {
-        self.header.extents.last().map_or(0, |extent| extent.blocks.end as usize)
+        self.header
+            .extents
+            .last()
+            .map_or(0, |extent| extent.blocks.end as usize)
     }
 
     /// Also returns an estimate of its size in memory.
     pub fn read_shape_table(&self, work: &Work) -> Result<(ShapeTable, usize)> {
-        let (table, size): (ShapeTable, _) = self.reader.read_value(self.header.shape_table, work)?;
+        let (table, size): (ShapeTable, _) =
+            self.reader.read_value(self.header.shape_table, work)?;
         table.dictionary.validate()?;
         ensure(
             table.lists.postings.len() == table.dictionary.shapes.len()
@@ -154,8 +186,17 @@ impl Segment {
     /// Also returns its size in memory.
     pub fn read_block_table(&self, work: &Work) -> Result<(Vec<Block>, usize)> {
         let (blocks, _): (Vec<Block>, _) = self.reader.read_value(self.header.block_table, work)?;
-        let has_range = |block: &Block| block.start.offset.checked_add(block.length.into()).is_some();
-        ensure(blocks.len() == self.get_block_count() && blocks.iter().all(has_range), "block table")?;
+        let has_range = |block: &Block| {
+            block
+                .start
+                .offset
+                .checked_add(block.length.into())
+                .is_some()
+        };
+        ensure(
+            blocks.len() == self.get_block_count() && blocks.iter().all(has_range),
+            "block table",
+        )?;
         let size = size_of_val(blocks.as_slice());
         Ok((blocks, size))
     }
@@ -170,7 +211,10 @@ impl Segment {
             self.mark_damaged(&error);
             return Err(error);
         }
-        let header = Header { traces: self.header.traces.without_pages(), ..self.header.clone() };
+        let header = Header {
+            traces: self.header.traces.without_pages(),
+            ..self.header.clone()
+        };
         header.write(SectionWriter { output, position }).map(drop)
     }
 
@@ -198,7 +242,10 @@ pub struct SegmentWriter<W> {
 impl<W: Write> SegmentWriter<W> {
     pub fn new(output: W, dictionary: Dictionary) -> SegmentWriter<W> {
         SegmentWriter {
-            sections: SectionWriter { output, position: 0 },
+            sections: SectionWriter {
+                output,
+                position: 0,
+            },
             postings: PostingsWriter::new(&dictionary),
             dictionary,
             blocks: Vec::new(),
@@ -216,10 +263,22 @@ impl<W: Write> SegmentWriter<W> {
     }
 
     /// `encoded` has some of the columns of `rows` already encoded.
-    pub fn add_block(&mut self, block: &Block, rows: &Rows, encoded: &[(Column, &[u8])]) -> Result<()> {
+    pub fn add_block(
+        &mut self,
+        block: &Block,
+        rows: &Rows,
+        encoded: &[(Column, &[u8])],
+    ) -> Result<()> {
         let shapes = &self.dictionary.shapes;
-        self.postings.add_block(self.blocks.len() as u32, block, rows, shapes);
-        self.blocks.push(self.block_writer.write_block(&mut self.sections, block, rows, shapes, encoded)?);
+        self.postings
+            .add_block(self.blocks.len() as u32, block, rows, shapes);
+        self.blocks.push(self.block_writer.write_block(
+            &mut self.sections,
+            block,
+            rows,
+            shapes,
+            encoded,
+        )?);
         Ok(())
     }
 
@@ -231,14 +290,19 @@ impl<W: Write> SegmentWriter<W> {
         words: Directory,
         write_traces: impl FnOnce(&mut SectionWriter<W>) -> Result<Directory>,
     ) -> Result<W> {
-        let lists = self.postings.write_lists(&mut self.sections, &self.dictionary.shapes)?;
+        let lists = self
+            .postings
+            .write_lists(&mut self.sections, &self.dictionary.shapes)?;
         let header = Header {
             fingerprint_seed,
             extents,
             members: Vec::new(),
             words,
             dictionary_size: self.dictionary.estimate_size() as u64,
-            shape_table: self.sections.write_value(&ShapeTable { dictionary: self.dictionary, lists })?,
+            shape_table: self.sections.write_value(&ShapeTable {
+                dictionary: self.dictionary,
+                lists,
+            })?,
             block_table: self.sections.write_value(&self.blocks)?,
             traces: write_traces(&mut self.sections)?,
         };

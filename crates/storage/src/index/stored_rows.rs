@@ -31,9 +31,14 @@ pub fn encode_keys(
     write_fixed_column(output, selected.iter().map(|&row| rows.shapes[row].into()));
     write_fixed_column(
         output,
-        selected.iter().map(|&row| rows.times[row].wrapping_sub(block.times.min) as u64),
+        selected
+            .iter()
+            .map(|&row| rows.times[row].wrapping_sub(block.times.min) as u64),
     );
-    write_fixed_column(output, selected.iter().map(|&row| rows.get_fingerprint(row)));
+    write_fixed_column(
+        output,
+        selected.iter().map(|&row| rows.get_fingerprint(row)),
+    );
 }
 
 pub fn encode_details(
@@ -46,9 +51,13 @@ pub fn encode_details(
     write_fixed_column(output, selected.iter().map(|&row| rows.starts[row].into()));
     write_fixed_column(
         output,
-        selected.iter().map(|&row| (rows.get_end(row, block) - rows.starts[row]).into()),
+        selected
+            .iter()
+            .map(|&row| (rows.get_end(row, block) - rows.starts[row]).into()),
     );
-    let numbers = selected.iter().flat_map(|&row| rows.get_numbers(row, &shapes[rows.shapes[row] as usize]));
+    let numbers = selected
+        .iter()
+        .flat_map(|&row| rows.get_numbers(row, &shapes[rows.shapes[row] as usize]));
     write_fixed_column(output, numbers.map(|number| number.0));
 }
 
@@ -57,9 +66,18 @@ pub fn encode_details(
 pub fn decode_keys(bytes: &[u8], block: &Block) -> Result<impl ExactSizeIterator<Item = RowKey>> {
     let (mut decoder, min_time) = (Decoder(bytes), block.times.min);
     let count = decoder.read_varint()? as usize;
-    ensure(count <= block.row_count.min(block.length) as usize, "stored row count")?;
-    let (ranks, shapes) = (decoder.read_fixed_column(count)?, decoder.read_fixed_column(count)?);
-    let (times, fingerprints) = (decoder.read_fixed_column(count)?, decoder.read_fixed_column(count)?);
+    ensure(
+        count <= block.row_count.min(block.length) as usize,
+        "stored row count",
+    )?;
+    let (ranks, shapes) = (
+        decoder.read_fixed_column(count)?,
+        decoder.read_fixed_column(count)?,
+    );
+    let (times, fingerprints) = (
+        decoder.read_fixed_column(count)?,
+        decoder.read_fixed_column(count)?,
+    );
     Ok((0..count).map(
         #[inline(always)]
         move |row| RowKey {
@@ -90,19 +108,31 @@ pub fn decode_stored_rows<'a>(
             rows.times.push(key.time);
             rows.fingerprints.push(key.fingerprint);
         }
-        let (starts, lengths) = (details.read_fixed_column(count)?, details.read_fixed_column(count)?);
-        rows.starts.extend((0..count).map(|row| starts.get(row) as u32));
-        rows.ends
-            .extend((0..count).map(|row| (starts.get(row) as u32).saturating_add(lengths.get(row) as u32)));
+        let (starts, lengths) = (
+            details.read_fixed_column(count)?,
+            details.read_fixed_column(count)?,
+        );
+        rows.starts
+            .extend((0..count).map(|row| starts.get(row) as u32));
+        rows.ends.extend(
+            (0..count).map(|row| (starts.get(row) as u32).saturating_add(lengths.get(row) as u32)),
+        );
         let number_count = rows.extend_first_numbers(shapes);
         let numbers = details.read_fixed_column(number_count)?;
-        rows.numbers.extend((0..number_count).map(|index| Decimal(numbers.get(index))));
+        rows.numbers
+            .extend((0..number_count).map(|index| Decimal(numbers.get(index))));
     }
     rows.traces.extend(1..=rows.shapes.len() as u32);
     if !rows.starts.is_sorted() {
         // The traces hold the permutation, since each row has its own fingerprint.
-        rows.traces.sort_by_key(|&trace| rows.starts[trace as usize - 1]);
-        for column in [&mut rows.shapes, &mut rows.starts, &mut rows.ends, &mut rows.first_numbers] {
+        rows.traces
+            .sort_by_key(|&trace| rows.starts[trace as usize - 1]);
+        for column in [
+            &mut rows.shapes,
+            &mut rows.starts,
+            &mut rows.ends,
+            &mut rows.first_numbers,
+        ] {
             permute(column, &rows.traces);
         }
         permute(&mut rows.times, &rows.traces);
@@ -121,6 +151,8 @@ pub fn decode_stored_rows<'a>(
 /// `order` has the new sequence, counting from 1.
 fn permute<T: Copy>(column: &mut Vec<T>, order: &[u32]) {
     let length = column.len();
-    order.iter().for_each(|&position| column.push(column[position as usize - 1]));
+    order
+        .iter()
+        .for_each(|&position| column.push(column[position as usize - 1]));
     column.drain(..length);
 }

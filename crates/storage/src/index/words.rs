@@ -31,7 +31,8 @@ static ALPHABETS: [Alphabet; 256] = {
 };
 
 pub fn get_alphabet(word: &[u8]) -> Alphabet {
-    word.iter().fold(0, |alphabet, &byte| alphabet | ALPHABETS[byte as usize])
+    word.iter()
+        .fold(0, |alphabet, &byte| alphabet | ALPHABETS[byte as usize])
 }
 
 /// Visits the range and alphabet of each word that [`find_words`] finds.
@@ -43,7 +44,11 @@ pub fn visit_words(text: &[u8], mut visit: impl FnMut(Range<usize>, Alphabet)) {
     let mut offset = 0;
     while offset < text.len() {
         let (start, mut alphabet) = (offset, 0);
-        while let Some(bit) = text.get(offset).map(|&byte| ALPHABETS[byte as usize]).filter(|&bit| bit != 0) {
+        while let Some(bit) = text
+            .get(offset)
+            .map(|&byte| ALPHABETS[byte as usize])
+            .filter(|&bit| bit != 0)
+        {
             alphabet |= bit;
             offset += 1;
         }
@@ -84,12 +89,17 @@ fn load_short_word(text: &[u8]) -> u128 {
     if let Some(bytes) = text.first_chunk() {
         u128::from_le_bytes(*bytes)
     } else if let (Some(first), Some(last)) = (text.first_chunk(), text.last_chunk()) {
-        u128::from(u64::from_le_bytes(*first)) | u128::from(u64::from_le_bytes(*last)) << (8 * (length - 8))
+        u128::from(u64::from_le_bytes(*first))
+            | u128::from(u64::from_le_bytes(*last)) << (8 * (length - 8))
     } else if let (Some(first), Some(last)) = (text.first_chunk(), text.last_chunk()) {
-        (u64::from(u32::from_le_bytes(*first)) | u64::from(u32::from_le_bytes(*last)) << (8 * (length - 4)))
+        (u64::from(u32::from_le_bytes(*first))
+            | u64::from(u32::from_le_bytes(*last)) << (8 * (length - 4)))
             .into()
     } else {
-        text.iter().rev().fold(0, |word, &byte| word << 8 | u32::from(byte)).into()
+        text.iter()
+            .rev()
+            .fold(0, |word, &byte| word << 8 | u32::from(byte))
+            .into()
     }
 }
 
@@ -97,7 +107,10 @@ fn load_short_word(text: &[u8]) -> u128 {
 #[inline(always)]
 pub fn get_short_word_key(word: u128) -> u32 {
     // Neither constant is valid UTF-8, so no word makes a factor 0.
-    let factors = [word as u64 ^ 0xff51_afd7_ed55_8ccd, (word >> 64) as u64 ^ 0xc4ce_b9fe_1a85_ec53];
+    let factors = [
+        word as u64 ^ 0xff51_afd7_ed55_8ccd,
+        (word >> 64) as u64 ^ 0xc4ce_b9fe_1a85_ec53,
+    ];
     let product = u128::from(factors[0]) * u128::from(factors[1]);
     get_key((product as u64 ^ (product >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
@@ -112,7 +125,11 @@ pub fn is_hex_id(word: &[u8], alphabet: Alphabet) -> bool {
 /// Folding can change the length of a word that is not ASCII, so all those share class 0.
 #[inline]
 pub fn get_length_class(word: &[u8], alphabet: Alphabet) -> u32 {
-    if alphabet & NON_ASCII == 0 { word.len().min(63) as u32 } else { 0 }
+    if alphabet & NON_ASCII == 0 {
+        word.len().min(63) as u32
+    } else {
+        0
+    }
 }
 
 /// A superset of some words.
@@ -143,7 +160,8 @@ impl WordSet {
         let class = get_length_class(&word.text, alphabet);
         let has_length = match word.kind {
             WordKind::Whole => {
-                self.lengths >> class & 1 == 1 && (self.has_word_without_digit || alphabet & DIGITS != 0)
+                self.lengths >> class & 1 == 1
+                    && (self.has_word_without_digit || alphabet & DIGITS != 0)
             }
             _ => self.lengths >> class != 0 || self.lengths & 1 == 1,
         };
@@ -173,7 +191,10 @@ impl Variables {
     /// Records that the words of the length classes in the mask `lengths` are not in a directory.
     pub fn unindex(&mut self, lengths: u64) {
         if self.indexed.lengths & lengths != 0 {
-            self.unindexed.extend(WordSet { lengths: self.indexed.lengths & lengths, ..self.indexed });
+            self.unindexed.extend(WordSet {
+                lengths: self.indexed.lengths & lengths,
+                ..self.indexed
+            });
             self.indexed.lengths &= !lengths;
         }
     }

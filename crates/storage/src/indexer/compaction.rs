@@ -35,7 +35,10 @@ pub enum Phase {
 }
 
 fn get_log_bytes(used: &SegmentUse) -> u64 {
-    used.extents.iter().map(|(_, extent)| extent.chunk.get_length()).sum()
+    used.extents
+        .iter()
+        .map(|(_, extent)| extent.chunk.get_length())
+        .sum()
 }
 
 fn get_tier(used: &SegmentUse) -> usize {
@@ -59,8 +62,14 @@ pub fn choose_compaction(uses: &[SegmentUse], phase: Phase, quota: u64) -> Optio
     };
     choose_merge_inputs(uses, phase, quota)
         .map(Compaction::Merge)
-        .or_else(|| uses.iter().find(has_redundant_directory).map(Compaction::DropTraceDirectory))
-        .or_else(|| choose_directory_members(uses, phase, quota).map(Compaction::ShareTraceDirectory))
+        .or_else(|| {
+            uses.iter()
+                .find(has_redundant_directory)
+                .map(Compaction::DropTraceDirectory)
+        })
+        .or_else(|| {
+            choose_directory_members(uses, phase, quota).map(Compaction::ShareTraceDirectory)
+        })
 }
 
 /// An output can be a little larger than its inputs, whose IDs are narrower.
@@ -70,8 +79,13 @@ fn get_max_input_bytes(quota: u64) -> u64 {
 
 fn choose_merge_inputs(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<Vec<&SegmentUse>> {
     let is_mostly_unused = |used: &&SegmentUse| {
-        let total_bytes: u64 =
-            used.segment.header.extents.iter().map(|extent| extent.chunk.get_length()).sum();
+        let total_bytes: u64 = used
+            .segment
+            .header
+            .extents
+            .iter()
+            .map(|extent| extent.chunk.get_length())
+            .sum();
         total_bytes >= TIER_LIMITS[0]
             && get_log_bytes(used) <= total_bytes / 2
             && used.segment.reader.length <= quota
@@ -80,13 +94,21 @@ fn choose_merge_inputs(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<
         return Some(vec![used]);
     }
     let tiers = match phase {
-        Phase::Live => vec![(0..1, FAN_IN), (1..2, FAN_IN), (2..3, FAN_IN), (3..4, FAN_IN)],
+        Phase::Live => vec![
+            (0..1, FAN_IN),
+            (1..2, FAN_IN),
+            (2..3, FAN_IN),
+            (3..4, FAN_IN),
+        ],
         Phase::Backfill => vec![(0..1, FAN_IN), (1..2, FAN_IN), (2..4, BACKFILL_FAN_IN)],
         Phase::AfterBackfill => vec![(0..1, FAN_IN), (1..4, 2)],
     };
     tiers.into_iter().find_map(|(tiers, min_count)| {
-        let mut candidates: Vec<&SegmentUse> =
-            uses.iter().rev().filter(|used| tiers.contains(&get_tier(used))).collect();
+        let mut candidates: Vec<&SegmentUse> = uses
+            .iter()
+            .rev()
+            .filter(|used| tiers.contains(&get_tier(used)))
+            .collect();
         if phase == Phase::Backfill {
             // Segments that were built one after the other are adjacent, in whichever direction it goes.
             candidates.sort_by_key(|used| used.segment.id);
@@ -113,7 +135,11 @@ fn find_run<T>(
 }
 
 /// Full segments of about the same age, with all other members of the directories that they share already.
-fn choose_directory_members(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<Vec<&SegmentUse>> {
+fn choose_directory_members(
+    uses: &[SegmentUse],
+    phase: Phase,
+    quota: u64,
+) -> Option<Vec<&SegmentUse>> {
     let min_count = match phase {
         Phase::Live => DIRECTORY_FAN_IN,
         Phase::Backfill => return None,
@@ -122,13 +148,19 @@ fn choose_directory_members(uses: &[SegmentUse], phase: Phase, quota: u64) -> Op
     let is_candidate = |used: &&SegmentUse| {
         used.get_trace_directory().is_shared() || count_fitting(&[used, used], quota) < 2
     };
-    let groups =
-        group_by_directory(uses.iter().rev().filter(is_candidate), |used| used.get_trace_directory());
+    let groups = group_by_directory(uses.iter().rev().filter(is_candidate), |used| {
+        used.get_trace_directory()
+    });
     let count_fitting = |groups: &[Vec<&SegmentUse>]| {
         let (mut log_bytes, mut directory_bytes) = (0, 0);
         let fits = |members: &&Vec<&SegmentUse>| {
             log_bytes += members.iter().map(|used| get_log_bytes(used)).sum::<u64>();
-            directory_bytes += members[0].get_trace_directory().file.header.traces.get_size();
+            directory_bytes += members[0]
+                .get_trace_directory()
+                .file
+                .header
+                .traces
+                .get_size();
             log_bytes <= MAX_SHARED_LOG_BYTES
                 && directory_bytes <= MAX_SHARED_DIRECTORY_BYTES.min(get_max_input_bytes(quota))
         };
@@ -167,19 +199,37 @@ pub fn rebuild(
 ) -> Option<Vec<u8>> {
     let mut extents: Vec<_> = inputs.iter().flat_map(|used| &used.extents).collect();
     if inputs.iter().map(|used| get_log_bytes(used)).sum::<u64>() > MAX_REBUILD_BYTES
-        || extents.iter().any(|(file_index, _)| layout.files[*file_index].content.generation.is_compressed)
+        || extents
+            .iter()
+            .any(|(file_index, _)| layout.files[*file_index].content.generation.is_compressed)
     {
         return None;
     }
     extents.sort_by_key(|(file_index, extent)| (*file_index, extent.chunk.start.offset));
     let mut builder = SegmentBuilder::new(shared.fingerprint_seed, u64::MAX);
-    for run in extents
-        .chunk_by(|left, right| left.0 == right.0 && left.1.chunk.end.offset == right.1.chunk.start.offset)
-    {
-        let (file, first, last) = (&layout.files[run[0].0], &run[0].1.chunk, &run[run.len() - 1].1.chunk);
-        let stop = if last.is_last_frame { Stop::AfterLastFrame } else { Stop::AtBoundary };
-        let mut stream = EventStream::new(&file.content, work, first.start.clone(), Some(last.end.offset));
-        builder.add_stream(&mut stream, file.head, stop).ok().filter(|&is_complete| is_complete)?;
+    for run in extents.chunk_by(|left, right| {
+        left.0 == right.0 && left.1.chunk.end.offset == right.1.chunk.start.offset
+    }) {
+        let (file, first, last) = (
+            &layout.files[run[0].0],
+            &run[0].1.chunk,
+            &run[run.len() - 1].1.chunk,
+        );
+        let stop = if last.is_last_frame {
+            Stop::AfterLastFrame
+        } else {
+            Stop::AtBoundary
+        };
+        let mut stream = EventStream::new(
+            &file.content,
+            work,
+            first.start.clone(),
+            Some(last.end.offset),
+        );
+        builder
+            .add_stream(&mut stream, file.head, stop)
+            .ok()
+            .filter(|&is_complete| is_complete)?;
     }
     builder.finish().ok()
 }

@@ -27,10 +27,19 @@ const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum WriteError {
-    #[error("the disk of {directory} has {free_bytes} bytes free, and min_free_bytes is {min_free_bytes}")]
-    LowSpace { directory: PathBuf, free_bytes: u64, min_free_bytes: u64 },
+    #[error(
+        "the disk of {directory} has {free_bytes} bytes free, and min_free_bytes is {min_free_bytes}"
+    )]
+    LowSpace {
+        directory: PathBuf,
+        free_bytes: u64,
+        min_free_bytes: u64,
+    },
     #[error("cannot write to {directory}: {cause}")]
-    Failed { directory: PathBuf, cause: IndexError },
+    Failed {
+        directory: PathBuf,
+        cause: IndexError,
+    },
 }
 
 pub struct Disk {
@@ -45,7 +54,13 @@ pub struct Disk {
 
 /// A shared directory is evicted after all segments.
 fn get_newest_time(segment: &Segment) -> Micros {
-    segment.header.extents.iter().map(|extent| extent.chunk.times.max).max().unwrap_or(Micros::MAX - 1)
+    segment
+        .header
+        .extents
+        .iter()
+        .map(|extent| extent.chunk.times.max)
+        .max()
+        .unwrap_or(Micros::MAX - 1)
 }
 
 impl Disk {
@@ -53,32 +68,47 @@ impl Disk {
     pub fn open(shared: Arc<Shared>, config: IndexConfig) -> Result<Disk, OpenError> {
         let list_paths = |directory: &Path| -> io::Result<Vec<PathBuf>> {
             fs::create_dir_all(directory)?;
-            fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
+            fs::read_dir(directory)?
+                .map(|entry| Ok(entry?.path()))
+                .collect()
         };
         let paths = list_paths(&config.directory).map_err(|error| {
-            OpenError(format!("cannot open the index directory {}: {error}", config.directory.display()))
+            OpenError(format!(
+                "cannot open the index directory {}: {error}",
+                config.directory.display()
+            ))
         })?;
         let parse_name = |path: PathBuf| {
-            let id =
-                u64::from_str_radix(path.file_stem()?.to_str()?, 16).ok().filter(|&id| id < u64::MAX / 2)?;
+            let id = u64::from_str_radix(path.file_stem()?.to_str()?, 16)
+                .ok()
+                .filter(|&id| id < u64::MAX / 2)?;
             [SEGMENT_EXTENSION, TEMPORARY_EXTENSION]
                 .contains(&path.extension()?.to_str()?)
                 .then_some((id, path))
         };
         let files: Vec<(u64, PathBuf)> = paths.into_iter().filter_map(parse_name).collect();
         let segments = shared.pool.map(&files, u64::MAX, |(id, path)| {
-            let segment = Some(path).filter(|path| path.extension() == Some(SEGMENT_EXTENSION.as_ref()));
-            let segment = segment.and_then(|path| Segment::open(*id, path.clone()).ok());
             let segment =
-                segment.filter(|segment| segment.header.fingerprint_seed == shared.fingerprint_seed);
+                Some(path).filter(|path| path.extension() == Some(SEGMENT_EXTENSION.as_ref()));
+            let segment = segment.and_then(|path| Segment::open(*id, path.clone()).ok());
+            let segment = segment
+                .filter(|segment| segment.header.fingerprint_seed == shared.fingerprint_seed);
             if segment.is_none() {
                 remove_file(path);
             }
             segment.map(Arc::new)
         });
-        shared.index.publish(segments.into_iter().flatten().collect());
+        shared
+            .index
+            .publish(segments.into_iter().flatten().collect());
         let next_id = files.iter().map(|(id, _)| id + 1).max().unwrap_or(0);
-        Ok(Disk { shared, config, next_id, cache_bytes: 0, cache_quota: 0 })
+        Ok(Disk {
+            shared,
+            config,
+            next_id,
+            cache_bytes: 0,
+            cache_quota: 0,
+        })
     }
 
     fn get_used_bytes(&self) -> u64 {
@@ -91,7 +121,10 @@ impl Disk {
         self.cache_bytes = self.shared.catalog.prune_cache(listing);
         let quota = (max_bytes / CACHE_QUOTA_DIVISOR)
             .min((max_bytes / MAX_CACHE_DIVISOR).saturating_sub(self.cache_bytes));
-        let spare_bytes = self.measure_free_bytes().unwrap_or(0).saturating_sub(self.config.min_free_bytes);
+        let spare_bytes = self
+            .measure_free_bytes()
+            .unwrap_or(0)
+            .saturating_sub(self.config.min_free_bytes);
         self.cache_quota = quota.min(spare_bytes);
         self.enforce_budget();
         self.shared.catalog.set_cache_quota(self.cache_quota);
@@ -114,7 +147,10 @@ impl Disk {
     /// Deletes the oldest segment if all its events are before `time`, and returns whether it did.
     fn evict_segment(&mut self, time: Micros) -> bool {
         let segments = self.shared.index.get_segments();
-        let oldest = segments.segments.iter().min_by_key(|segment| get_newest_time(segment));
+        let oldest = segments
+            .segments
+            .iter()
+            .min_by_key(|segment| get_newest_time(segment));
         oldest
             .filter(|segment| get_newest_time(segment) < time)
             .inspect(|segment| self.replace_segments(&[segment.id], None))
@@ -140,8 +176,14 @@ impl Disk {
     }
 
     pub fn check_free_space(&self, size: u64) -> Result<(), WriteError> {
-        let IndexConfig { directory, min_free_bytes, .. } = &self.config;
-        let free_bytes = self.measure_free_bytes().map_err(|error| self.wrap_error(error.into()))?;
+        let IndexConfig {
+            directory,
+            min_free_bytes,
+            ..
+        } = &self.config;
+        let free_bytes = self
+            .measure_free_bytes()
+            .map_err(|error| self.wrap_error(error.into()))?;
         match free_bytes.saturating_sub(size) >= *min_free_bytes {
             true => Ok(()),
             false => Err(WriteError::LowSpace {
@@ -153,33 +195,57 @@ impl Disk {
     }
 
     fn wrap_error(&self, cause: IndexError) -> WriteError {
-        WriteError::Failed { directory: self.config.directory.clone(), cause }
+        WriteError::Failed {
+            directory: self.config.directory.clone(),
+            cause,
+        }
     }
 
     pub fn add_segment(&mut self, bytes: &[u8], replaced_ids: &[u64]) -> Result<(), WriteError> {
         let id = self.allocate_id();
-        self.write_segment(id, bytes.len() as u64, replaced_ids, |file| Ok(file.write_all(bytes)?))
+        self.write_segment(id, bytes.len() as u64, replaced_ids, |file| {
+            Ok(file.write_all(bytes)?)
+        })
     }
 
     pub fn merge_segments(&mut self, inputs: &[&SegmentUse]) -> Result<(), WriteError> {
         let replaced_ids: Vec<u64> = inputs.iter().map(|used| used.segment.id).collect();
-        let (id, size) = (self.allocate_id(), inputs.iter().map(|used| used.segment.reader.length).sum());
+        let (id, size) = (
+            self.allocate_id(),
+            inputs.iter().map(|used| used.segment.reader.length).sum(),
+        );
         self.write_segment(id, size, &replaced_ids, |file| {
-            Ok(merge_segments(inputs, BufWriter::with_capacity(WRITE_BUFFER_BYTES, file))?.flush()?)
+            Ok(
+                merge_segments(inputs, BufWriter::with_capacity(WRITE_BUFFER_BYTES, file))?
+                    .flush()?,
+            )
         })
     }
 
     /// Replaces the shared directories of `members`, which has all their members that are in use.
     pub fn share_trace_directory(&mut self, members: &[&SegmentUse]) -> Result<(), WriteError> {
-        let mut directories: Vec<_> = members.iter().map(|used| used.get_trace_directory()).collect();
+        let mut directories: Vec<_> = members
+            .iter()
+            .map(|used| used.get_trace_directory())
+            .collect();
         directories.dedup_by_key(|directory| directory.file.id);
         let shared_directories = directories.iter().filter(|directory| directory.is_shared());
-        let replaced_ids: Vec<u64> = shared_directories.map(|directory| directory.file.id).collect();
-        let size = directories.iter().map(|directory| directory.file.header.traces.get_size()).sum();
+        let replaced_ids: Vec<u64> = shared_directories
+            .map(|directory| directory.file.id)
+            .collect();
+        let size = directories
+            .iter()
+            .map(|directory| directory.file.header.traces.get_size())
+            .sum();
         let id = self.allocate_id();
         self.write_segment(id, size, &replaced_ids, |file| {
-            Ok(write_shared_directory(members, BufWriter::with_capacity(WRITE_BUFFER_BYTES, file))?
-                .flush()?)
+            Ok(
+                write_shared_directory(
+                    members,
+                    BufWriter::with_capacity(WRITE_BUFFER_BYTES, file),
+                )?
+                .flush()?,
+            )
         })
     }
 
@@ -204,7 +270,10 @@ impl Disk {
         write: impl FnOnce(&mut File) -> Result<(), IndexError>,
     ) -> Result<(), WriteError> {
         self.check_free_space(size)?;
-        let path = self.config.directory.join(format!("{id:012x}.{SEGMENT_EXTENSION}"));
+        let path = self
+            .config
+            .directory
+            .join(format!("{id:012x}.{SEGMENT_EXTENSION}"));
         let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
         let write_file = || {
             let mut file = File::create(&temporary_path)?;
@@ -229,8 +298,11 @@ impl Disk {
             return;
         }
         let segments = self.shared.index.get_segments();
-        let (removed, mut kept): (Vec<_>, Vec<_>) =
-            segments.segments.iter().cloned().partition(|segment| removed_ids.contains(&segment.id));
+        let (removed, mut kept): (Vec<_>, Vec<_>) = segments
+            .segments
+            .iter()
+            .cloned()
+            .partition(|segment| removed_ids.contains(&segment.id));
         let added_id = added.as_ref().map(|segment| segment.id);
         kept.extend(added.map(Arc::new));
         self.shared.index.publish(kept);

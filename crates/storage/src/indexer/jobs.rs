@@ -48,7 +48,10 @@ impl Job {
     /// Leaves out the bytes before `start`.
     fn advance_to(&mut self, start: Cursor) {
         self.length -= start.offset - self.start.offset;
-        self.time = start.state.get_time().map_or(self.time, |time| time.max(self.time));
+        self.time = start
+            .state
+            .get_time()
+            .map_or(self.time, |time| time.max(self.time));
         self.start = start;
     }
 }
@@ -100,7 +103,10 @@ pub struct Jobs {
 impl Jobs {
     pub fn new(config: &IndexConfig, thread_count: usize) -> Jobs {
         // A segment has a few percent of its log's size, so a small budget still holds several.
-        let limit = config.backfill_bytes_per_second.unwrap_or(u64::MAX).min(config.max_bytes);
+        let limit = config
+            .backfill_bytes_per_second
+            .unwrap_or(u64::MAX)
+            .min(config.max_bytes);
         let max_slice_bytes = limit.clamp(MIN_SLICE_BYTES, SLICE_BYTES);
         Jobs {
             thread_count: thread_count.max(1),
@@ -119,38 +125,68 @@ impl Jobs {
     }
 
     pub fn update(&mut self, layout: &Layout, disk: &Disk) {
-        let generations: HashMap<u64, &Arc<Generation>> =
-            layout.files.iter().map(|file| (file.content.generation.id, &file.content.generation)).collect();
-        self.failures.retain(|id, Failure { generation: failed, time, .. }| {
-            let is_unchanged = |listed: &&Arc<Generation>| {
-                (listed.file_size, listed.modified) == (failed.file_size, failed.modified)
-            };
-            generations.get(id).is_some_and(is_unchanged) && time.elapsed() < READ_RETRY_DELAY
+        let generations: HashMap<u64, &Arc<Generation>> = layout
+            .files
+            .iter()
+            .map(|file| (file.content.generation.id, &file.content.generation))
+            .collect();
+        self.failures.retain(
+            |id,
+             Failure {
+                 generation: failed,
+                 time,
+                 ..
+             }| {
+                let is_unchanged = |listed: &&Arc<Generation>| {
+                    (listed.file_size, listed.modified) == (failed.file_size, failed.modified)
+                };
+                generations.get(id).is_some_and(is_unchanged) && time.elapsed() < READ_RETRY_DELAY
+            },
+        );
+        self.checkpointed.retain(|id, file_size| {
+            generations
+                .get(id)
+                .is_some_and(|listed| listed.file_size == *file_size)
         });
-        self.checkpointed
-            .retain(|id, file_size| generations.get(id).is_some_and(|listed| listed.file_size == *file_size));
-        self.budget_cutoff.take_if(|(_, size)| disk.get_build_quota() >= 2 * *size);
-        let files =
-            layout.files.iter().filter(|file| !self.failures.contains_key(&file.content.generation.id));
-        let is_over_budget =
-            |job: &Job| !job.is_live && self.budget_cutoff.is_some_and(|(time, _)| job.time <= time);
-        let (over_budget, jobs): (Vec<Job>, Vec<Job>) =
-            files.clone().flat_map(|file| list_jobs(file, layout.time)).partition(is_over_budget);
-        self.over_budget = over_budget.iter().map(|job| job.content.generation.id).collect();
+        self.budget_cutoff
+            .take_if(|(_, size)| disk.get_build_quota() >= 2 * *size);
+        let files = layout
+            .files
+            .iter()
+            .filter(|file| !self.failures.contains_key(&file.content.generation.id));
+        let is_over_budget = |job: &Job| {
+            !job.is_live && self.budget_cutoff.is_some_and(|(time, _)| job.time <= time)
+        };
+        let (over_budget, jobs): (Vec<Job>, Vec<Job>) = files
+            .clone()
+            .flat_map(|file| list_jobs(file, layout.time))
+            .partition(is_over_budget);
+        self.over_budget = over_budget
+            .iter()
+            .map(|job| job.content.generation.id)
+            .collect();
         self.jobs = jobs;
         self.jobs.sort_by_key(|job| {
-            std::cmp::Reverse((job.is_live, job.content.generation.modified / SECOND, job.time))
+            std::cmp::Reverse((
+                job.is_live,
+                job.content.generation.modified / SECOND,
+                job.time,
+            ))
         });
-        let indexed = files.filter(|file| file.parts.iter().all(|part| matches!(part, Part::Indexed(_))));
+        let indexed = files.filter(|file| {
+            file.parts
+                .iter()
+                .all(|part| matches!(part, Part::Indexed(_)))
+        });
         let generations = indexed.map(|file| &file.content.generation);
         self.unseekable = generations
             .filter(|listed| !listed.is_seekable() && !self.checkpointed.contains_key(&listed.id))
             .cloned()
             .collect();
         self.paused_streams.get_mut().retain(|id, stream| {
-            self.jobs
-                .iter()
-                .any(|job| job.content.generation.id == *id && job.start.offset == stream.get_offset())
+            self.jobs.iter().any(|job| {
+                job.content.generation.id == *id && job.start.offset == stream.get_offset()
+            })
         });
     }
 
@@ -161,7 +197,11 @@ impl Jobs {
     /// The generations that are not being indexed, and the reasons.
     pub fn get_skipped(&self) -> (HashSet<u64>, Vec<String>) {
         let describe = |failure: &Failure| {
-            format!("{} is not fully indexed: {}", failure.generation.path.display(), failure.error)
+            format!(
+                "{} is not fully indexed: {}",
+                failure.generation.path.display(),
+                failure.error
+            )
         };
         let mut notices: Vec<String> = self.failures.values().map(describe).collect();
         notices.sort();
@@ -171,7 +211,14 @@ impl Jobs {
                 self.over_budget.len()
             ));
         }
-        (self.failures.keys().chain(&self.over_budget).copied().collect(), notices)
+        (
+            self.failures
+                .keys()
+                .chain(&self.over_budget)
+                .copied()
+                .collect(),
+            notices,
+        )
     }
 
     /// Builds and writes up to one segment per thread, and returns the time until the backlog may go on.
@@ -184,13 +231,16 @@ impl Jobs {
     ) -> Result<Duration, WriteError> {
         let takes_backlog = Instant::now() >= self.resume_time;
         if let Some(generation) = self.unseekable.pop().filter(|_| takes_backlog) {
-            self.checkpointed.insert(generation.id, generation.file_size);
+            self.checkpointed
+                .insert(generation.id, generation.file_size);
             // Damage shows in the next listing.
             let _ = generation.build_checkpoints();
             self.consume_rate_limit(generation.length.unwrap_or(0));
         }
         let slices = self.create_slices(takes_backlog, work);
-        let outputs = pool.map(&slices, Cost::MAX, |slice| self.build_slice(slice, shared, work));
+        let outputs = pool.map(&slices, Cost::MAX, |slice| {
+            self.build_slice(slice, shared, work)
+        });
         let (mut previous_end, mut has_progress) = (None, false);
         for (slice, output) in slices.iter().zip(outputs) {
             if slice.is_speculative && previous_end.take().as_ref() != Some(&slice.jobs[0].start) {
@@ -202,30 +252,50 @@ impl Jobs {
                 self.consume_rate_limit(output.log_bytes);
                 has_progress |= output.log_bytes > 0;
             }
-            for (generation, error) in
-                output.errors.into_iter().filter(|(_, error)| !matches!(error, ReadError::Gone))
+            for (generation, error) in output
+                .errors
+                .into_iter()
+                .filter(|(_, error)| !matches!(error, ReadError::Gone))
             {
-                self.failures.insert(generation.id, Failure { generation, error, time: Instant::now() });
+                self.failures.insert(
+                    generation.id,
+                    Failure {
+                        generation,
+                        error,
+                        time: Instant::now(),
+                    },
+                );
             }
             let (size, time) = (
                 output.bytes.len() as u64,
-                slice.jobs.iter().map(|job| job.time).fold(Micros::MIN, Micros::max),
+                slice
+                    .jobs
+                    .iter()
+                    .map(|job| job.time)
+                    .fold(Micros::MIN, Micros::max),
             );
             if size > 0 && disk.evict_segments(size, time) {
                 disk.add_segment(&output.bytes, &[])?;
             } else if size > 0 {
                 self.budget_cutoff = self.budget_cutoff.max(Some((time, size)));
-                self.over_budget.extend(slice.jobs.iter().map(|job| job.content.generation.id));
+                self.over_budget
+                    .extend(slice.jobs.iter().map(|job| job.content.generation.id));
                 previous_end = None;
             }
         }
         let delay = self.resume_time.saturating_duration_since(Instant::now());
-        Ok(if has_progress || !takes_backlog { delay } else { Duration::MAX })
+        Ok(if has_progress || !takes_backlog {
+            delay
+        } else {
+            Duration::MAX
+        })
     }
 
     fn consume_rate_limit(&mut self, log_bytes: u64) {
         if let Some(rate) = self.bytes_per_second {
-            let earliest = Instant::now().checked_sub(Duration::from_secs(1)).unwrap_or(self.resume_time);
+            let earliest = Instant::now()
+                .checked_sub(Duration::from_secs(1))
+                .unwrap_or(self.resume_time);
             self.resume_time = self.resume_time.max(earliest)
                 + Duration::from_secs_f64(log_bytes as f64 / rate.max(1) as f64);
         }
@@ -233,22 +303,34 @@ impl Jobs {
 
     /// A slice that its builder cannot finish wastes the speculative slices after it.
     fn adapt_slice_bytes(&mut self, slice: &Slice, log_bytes: u64) {
-        if let [job @ Job { stop: Stop::BeforeLastFrame, end: Some(_), .. }] = slice.jobs.as_slice() {
+        if let [
+            job @ Job {
+                stop: Stop::BeforeLastFrame,
+                end: Some(_),
+                ..
+            },
+        ] = slice.jobs.as_slice()
+        {
             let is_cut = log_bytes + MIN_SLICE_BYTES < job.length;
-            let slice_bytes =
-                if is_cut { log_bytes - log_bytes / 4 } else { self.slice_bytes + self.slice_bytes / 256 };
+            let slice_bytes = if is_cut {
+                log_bytes - log_bytes / 4
+            } else {
+                self.slice_bytes + self.slice_bytes / 256
+            };
             self.slice_bytes = slice_bytes.clamp(MIN_SLICE_BYTES, self.max_slice_bytes);
         }
     }
 
     fn create_slices(&self, takes_backlog: bool, work: &Arc<Work>) -> Vec<Slice> {
-        let max_count = self.thread_count + usize::from(self.jobs.first().is_some_and(|job| job.is_live));
+        let max_count =
+            self.thread_count + usize::from(self.jobs.first().is_some_and(|job| job.is_live));
         let mut slices: Vec<Slice> = Vec::new();
         for job in self.jobs.iter().filter(|job| job.is_live || takes_backlog) {
             let has_capacity = |slice: &Slice| {
                 !slice.is_speculative
                     && slice.jobs[0].is_live == job.is_live
-                    && slice.jobs.iter().map(|job| job.length).sum::<u64>() + job.length <= self.slice_bytes
+                    && slice.jobs.iter().map(|job| job.length).sum::<u64>() + job.length
+                        <= self.slice_bytes
             };
             if let Some(slice) = slices.last_mut().filter(|slice| has_capacity(slice)) {
                 slice.jobs.push(job.clone());
@@ -272,7 +354,11 @@ impl Jobs {
         let mut job = job.clone();
         if !job.content.generation.is_compressed
             && job.length > 2 * step_bytes
-            && let Some(start) = find_cursor(&job.content, job.start.offset + job.length - step_bytes, work)
+            && let Some(start) = find_cursor(
+                &job.content,
+                job.start.offset + job.length - step_bytes,
+                work,
+            )
         {
             job.advance_to(start);
         }
@@ -287,13 +373,17 @@ impl Jobs {
             && rest.length > self.slice_bytes
         {
             let end = rest.start.offset + self.slice_bytes;
-            let Some(next_start) =
-                guess_cursor(&rest.content, end, work).filter(|next| next.offset > rest.start.offset)
+            let Some(next_start) = guess_cursor(&rest.content, end, work)
+                .filter(|next| next.offset > rest.start.offset)
             else {
                 break;
             };
-            let first =
-                Job { end: Some(end), stop: Stop::BeforeLastFrame, length: self.slice_bytes, ..rest.clone() };
+            let first = Job {
+                end: Some(end),
+                stop: Stop::BeforeLastFrame,
+                length: self.slice_bytes,
+                ..rest.clone()
+            };
             slices.push(Slice {
                 jobs: vec![first],
                 is_speculative: !slices.is_empty(),
@@ -312,14 +402,23 @@ impl Jobs {
     fn build_slice(&self, slice: &Slice, shared: &Shared, work: &Arc<Work>) -> Output {
         let mut builder = SegmentBuilder::new(shared.fingerprint_seed, slice.max_log_bytes);
         let mut output = Output::default();
-        for Job { content, head, start, end, stop, .. } in &slice.jobs {
+        for Job {
+            content,
+            head,
+            start,
+            end,
+            stop,
+            ..
+        } in &slice.jobs
+        {
             let generation = &content.generation;
             let paused = self
                 .paused_streams
                 .lock()
                 .remove(&generation.id)
                 .filter(|stream| stream.get_offset() == start.offset);
-            let mut stream = paused.unwrap_or_else(|| EventStream::new(content, work, start.clone(), *end));
+            let mut stream =
+                paused.unwrap_or_else(|| EventStream::new(content, work, start.clone(), *end));
             match builder.add_stream(&mut stream, *head, *stop) {
                 Ok(true) => output.end = Some(stream.get_cursor()),
                 Ok(false) => {
@@ -354,7 +453,9 @@ fn list_jobs(file: &LogFile, now: Micros) -> Vec<Job> {
         // Logs compress about tenfold.
         let length = end
             .or(generation.length)
-            .map_or(10 * generation.file_size, |end| end.saturating_sub(start.offset));
+            .map_or(10 * generation.file_size, |end| {
+                end.saturating_sub(start.offset)
+            });
         let stop = match end {
             Some(_) => Stop::AtBoundary,
             None if content.is_settled => Stop::AfterLastFrame,
@@ -364,7 +465,16 @@ fn list_jobs(file: &LogFile, now: Micros) -> Vec<Job> {
             && !generation.is_compressed
             && length <= MAX_LIVE_BYTES
             && now.abs_diff(generation.modified) < LIVE_TIME as u64;
-        jobs.push(Job { content: content.clone(), head: file.head, start, end, stop, length, time, is_live });
+        jobs.push(Job {
+            content: content.clone(),
+            head: file.head,
+            start,
+            end,
+            stop,
+            length,
+            time,
+            is_live,
+        });
     }
     jobs
 }

@@ -61,7 +61,10 @@ impl NodeSnapshot {
         group: &TaskGroup,
         sink: &dyn Sink,
     ) -> ControlFlow<()> {
-        let (selection, first) = (plan.decider.predicates.selection, &plan.tasks[group.tasks.start]);
+        let (selection, first) = (
+            plan.decider.predicates.selection,
+            &plan.tasks[group.tasks.start],
+        );
         let mut view = BlockView {
             snapshot: self,
             plan,
@@ -72,17 +75,28 @@ impl NodeSnapshot {
             column_hits: ColumnHits::default(),
             memo: Vec::new(),
         };
-        let (mut output, mut verifier, mut matches) =
-            (Output::new(plan, first.file), Verifier::default(), Vec::new());
+        let (mut output, mut verifier, mut matches) = (
+            Output::new(plan, first.file),
+            Verifier::default(),
+            Vec::new(),
+        );
         let (mut counts, mut ranked_tuples) = (vec![0; selection.steps.len()], Vec::new());
-        for index in group.tasks.clone().filter(|&index| plan.tasks[index].row_count > 0) {
+        for index in group
+            .tasks
+            .clone()
+            .filter(|&index| plan.tasks[index].row_count > 0)
+        {
             let task = &plan.tasks[index];
-            (view.task, view.block, view.table) = (task, &plan.blocks[task.block], &plan.tables[task.table]);
+            (view.task, view.block, view.table) =
+                (task, &plan.blocks[task.block], &plan.tables[task.table]);
             let goal = match sink.get_demand(task.window) {
                 Demand::Nothing => continue,
                 Demand::Counts if task.is_counted(view.block) => {
                     let task_counts = &plan.counts[index * selection.steps.len()..];
-                    counts.iter_mut().zip(task_counts).for_each(|(sum, count)| *sum += count);
+                    counts
+                        .iter_mut()
+                        .zip(task_counts)
+                        .for_each(|(sum, count)| *sum += count);
                     continue;
                 }
                 Demand::Counts if task.is_contained(view.block) => Goal::Counts(&mut counts),
@@ -101,7 +115,11 @@ impl NodeSnapshot {
             if let Err(error) = result {
                 plan.segment.mark_damaged(&error);
                 output.batch.flush(task.file, sink)?;
-                self.select_by_scan(selection, &ScanTask::from_block(task.file, view.block), sink)?;
+                self.select_by_scan(
+                    selection,
+                    &ScanTask::from_block(task.file, view.block),
+                    sink,
+                )?;
             } else if is_grouped {
                 output.add_postings(task);
             }
@@ -158,9 +176,18 @@ impl BlockView<'_> {
                 columns,
             )?;
         } else if self.reader.rows.shapes.is_empty() {
-            decode_stored_rows(plan.list_stored_rows(self.task), self.block, shapes, &mut self.reader.rows)?;
+            decode_stored_rows(
+                plan.list_stored_rows(self.task),
+                self.block,
+                shapes,
+                &mut self.reader.rows,
+            )?;
         }
-        self.reader.rows.set_modified_time(self.block, shapes, self.task.file.content.generation.modified);
+        self.reader.rows.set_modified_time(
+            self.block,
+            shapes,
+            self.task.file.content.generation.modified,
+        );
         Ok(())
     }
 
@@ -187,7 +214,8 @@ impl BlockView<'_> {
         {
             return 0;
         }
-        self.task.get_steps_at(rows.times[row], self.plan.decider.predicates.selection)
+        self.task
+            .get_steps_at(rows.times[row], self.plan.decider.predicates.selection)
     }
 
     /// Adds the block's matches to the counts of `goal` or else to `output`, or nothing if it returns an error.
@@ -209,9 +237,12 @@ impl BlockView<'_> {
         if task.may_match_without_hits || !self.column_hits.rows.is_empty() {
             self.load_columns(&self.list_candidate_columns(&goal, output))?;
             match goal {
-                Goal::VaryingGroups => {
-                    select_rows(&self.get_rows().shapes, matches, |shape| output.is_varying[shape], |_| 1)
-                }
+                Goal::VaryingGroups => select_rows(
+                    &self.get_rows().shapes,
+                    matches,
+                    |shape| output.is_varying[shape],
+                    |_| 1,
+                ),
                 _ => self.select_candidates(matches),
             }
             if task.unknown_count > task.prefiltered_count {
@@ -220,10 +251,14 @@ impl BlockView<'_> {
             output.move_unprojected(&self.get_rows().shapes, matches, verifier);
         }
         verifier.verify_rows(self, matches, output)?;
-        let Goal::Counts(counts) = goal else { return output.add_matches(self, matches, verifier) };
+        let Goal::Counts(counts) = goal else {
+            return output.add_matches(self, matches, verifier);
+        };
         for (step, count) in counts.iter_mut().enumerate() {
             let all_matches = matches.iter().chain(&verifier.parsed_matches);
-            *count += all_matches.filter(|found| found.steps >> step & 1 == 1).count() as u64;
+            *count += all_matches
+                .filter(|found| found.steps >> step & 1 == 1)
+                .count() as u64;
         }
         Ok(())
     }
@@ -234,15 +269,19 @@ impl BlockView<'_> {
         let (tests, decider) = (plan.get_column_tests(), &plan.decider);
         if !self.task.stored.is_empty() {
             self.load_columns(&[])?;
-            self.column_hits.test_rows(tests, decider, &self.reader.rows);
+            self.column_hits
+                .test_rows(tests, decider, &self.reader.rows);
             return Ok(());
         }
         self.column_hits
             .columns
-            .load(&plan.segment.reader, work, self.block, |template| tests.has_test(template))?;
+            .load(&plan.segment.reader, work, self.block, |template| {
+                tests.has_test(template)
+            })?;
         if self.column_hits.test_columns(tests, decider) {
             self.load_columns(&[])?;
-            self.column_hits.assign_to_rows(tests, decider, &self.reader.rows.shapes)?;
+            self.column_hits
+                .assign_to_rows(tests, decider, &self.reader.rows.shapes)?;
         }
         Ok(())
     }
@@ -251,8 +290,13 @@ impl BlockView<'_> {
         let (task, infos) = (self.task, &self.plan.decider.predicates.infos);
         let needs_only_shapes = matches!(goal, Goal::Counts(_))
             || task.is_contained(self.block) && output.ignores_times(task.window);
-        let mut columns = if needs_only_shapes { Vec::new() } else { self.list_output_columns() };
-        if task.unknown_count > task.prefiltered_count && infos.iter().any(|info| info.fingerprint.is_some())
+        let mut columns = if needs_only_shapes {
+            Vec::new()
+        } else {
+            self.list_output_columns()
+        };
+        if task.unknown_count > task.prefiltered_count
+            && infos.iter().any(|info| info.fingerprint.is_some())
         {
             columns.push(Column::Traces);
         }
@@ -293,21 +337,41 @@ impl BlockView<'_> {
 
     /// Keeps the rows of `matches` that certainly match, and gives those that stay unknown to `verifier`.
     fn decide_matches(&mut self, matches: &mut Vec<RowMatch>, verifier: &mut Verifier) {
-        let infos = self.plan.decider.predicates.infos.iter().take(PredicateMask::BITS as usize).enumerate();
-        let fingerprints: Vec<(usize, u64)> =
-            infos.filter_map(|(index, info)| Some((index, info.fingerprint?))).collect();
+        let infos = self
+            .plan
+            .decider
+            .predicates
+            .infos
+            .iter()
+            .take(PredicateMask::BITS as usize)
+            .enumerate();
+        let fingerprints: Vec<(usize, u64)> = infos
+            .filter_map(|(index, info)| Some((index, info.fingerprint?)))
+            .collect();
         matches.retain_mut(|RowMatch { row, steps }| {
             let rows = self.get_rows();
             let mut verdict = self.table.verdicts[rows.shapes[*row as usize] as usize];
             if verdict.unknown & *steps != 0 {
-                let misses = fingerprints.iter().fold(0, |misses, &(index, fingerprint)| {
-                    misses | PredicateMask::from(rows.get_fingerprint(*row as usize) != fingerprint) << index
-                });
+                let misses = fingerprints
+                    .iter()
+                    .fold(0, |misses, &(index, fingerprint)| {
+                        misses
+                            | PredicateMask::from(
+                                rows.get_fingerprint(*row as usize) != fingerprint,
+                            ) << index
+                    });
                 if misses != 0 || verdict.needs_numbers {
                     verdict = self.decide_row(*row as usize, misses);
                 }
                 if verdict.unknown & *steps != 0 {
-                    verifier.add_row(RowMatch { row: *row, steps: *steps }, misses, verdict.open_predicates);
+                    verifier.add_row(
+                        RowMatch {
+                            row: *row,
+                            steps: *steps,
+                        },
+                        misses,
+                        verdict.open_predicates,
+                    );
                     return false;
                 }
             }
@@ -320,10 +384,17 @@ impl BlockView<'_> {
     #[inline]
     pub fn decide_row(&mut self, row: usize, misses: PredicateMask) -> Verdict {
         let (shape, hits) = (self.reader.rows.shapes[row], self.column_hits.get_hits(row));
-        let facts = RowFacts { column_hits: self.task.needs_numbers.then_some(hits), misses };
-        let key = MemoKey { table: self.task.table as u32, shape, facts };
-        let hash =
-            (hits ^ u64::from(shape) << 40 ^ misses.rotate_left(20)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let facts = RowFacts {
+            column_hits: self.task.needs_numbers.then_some(hits),
+            misses,
+        };
+        let key = MemoKey {
+            table: self.task.table as u32,
+            shape,
+            facts,
+        };
+        let hash = (hits ^ u64::from(shape) << 40 ^ misses.rotate_left(20))
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15);
         if self.memo.is_empty() {
             self.memo.resize(MEMO_COUNT, None);
         }
@@ -331,8 +402,11 @@ impl BlockView<'_> {
             Some((known_key, verdict)) if *known_key == key => *verdict,
             slot => {
                 let decider = &self.plan.decider;
-                let verdict =
-                    decider.decide_shape(&decider.get_shapes()[shape as usize], &self.table.facts, facts);
+                let verdict = decider.decide_shape(
+                    &decider.get_shapes()[shape as usize],
+                    &self.table.facts,
+                    facts,
+                );
                 slot.insert((key, verdict)).1
             }
         }

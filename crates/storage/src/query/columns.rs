@@ -66,11 +66,19 @@ impl ColumnTest {
         column: &[Decimal],
         found: &mut [(u32, PredicateMask)],
     ) -> usize {
-        let get_cached =
-            |value: &Decimal| self.cache.get(value.to_index()).map_or(0, |cell| cell.load(Ordering::Relaxed));
+        let get_cached = |value: &Decimal| {
+            self.cache
+                .get(value.to_index())
+                .map_or(0, |cell| cell.load(Ordering::Relaxed))
+        };
         let mut count = 0;
         for (start, chunk) in (0..).step_by(CHUNK_VALUES).zip(column.chunks(CHUNK_VALUES)) {
-            if chunk.iter().map(get_cached).fold(!0, |misses, complement| misses & complement) == !0 {
+            if chunk
+                .iter()
+                .map(get_cached)
+                .fold(!0, |misses, complement| misses & complement)
+                == !0
+            {
                 continue;
             }
             for (index, &value) in (start..).zip(chunk) {
@@ -87,11 +95,17 @@ impl ColumnTest {
         let dictionary = &decider.table.dictionary;
         let is_number = dictionary.templates[self.template as usize].kind == Kind::Number;
         let passes = |test: &Test| match test {
-            Test::Compare(compare) if is_number => compare.matches_number(Number::Float(value.to_f64())),
-            _ => test.matches(dictionary.get_text(self.template, value, &mut DecimalText::default())),
+            Test::Compare(compare) if is_number => {
+                compare.matches_number(Number::Float(value.to_f64()))
+            }
+            _ => {
+                test.matches(dictionary.get_text(self.template, value, &mut DecimalText::default()))
+            }
         };
-        let passed =
-            self.predicates.iter().filter(|&&index| passes(&decider.predicates.infos[index].predicate.test));
+        let passed = self
+            .predicates
+            .iter()
+            .filter(|&&index| passes(&decider.predicates.infos[index].predicate.test));
         passed.fold(0, |hits, &index| hits | get_hit_bit(index))
     }
 }
@@ -102,21 +116,34 @@ impl ColumnTests {
         let mut row_counts = vec![0u64; dictionary.templates.len()];
         for shape in &dictionary.shapes {
             for &template in &shape.number_templates {
-                row_counts[template as usize] = row_counts[template as usize].saturating_add(shape.row_count);
+                row_counts[template as usize] =
+                    row_counts[template as usize].saturating_add(shape.row_count);
             }
         }
         let create_test = |(template, row_count): (usize, u64)| {
             let is_open = |&index: &usize| {
                 row_count > 0 && matches!(decider.get_outcome(index, template), Outcome::Unknown(_))
             };
-            let predicates: Vec<usize> = (0..decider.predicates.infos.len()).filter(is_open).collect();
+            let predicates: Vec<usize> = (0..decider.predicates.infos.len())
+                .filter(is_open)
+                .collect();
             (!predicates.is_empty()).then(|| {
                 let cache_length = (row_count / ROWS_PER_CACHED_VALUE).min(MAX_CACHED_VALUES);
                 let cache = (0..cache_length).map(|_| AtomicU64::new(0)).collect();
-                ColumnTest { template: template as u32, predicates, cache }
+                ColumnTest {
+                    template: template as u32,
+                    predicates,
+                    cache,
+                }
             })
         };
-        ColumnTests(row_counts.into_iter().enumerate().filter_map(create_test).collect())
+        ColumnTests(
+            row_counts
+                .into_iter()
+                .enumerate()
+                .filter_map(create_test)
+                .collect(),
+        )
     }
 
     pub fn has_test(&self, template: u32) -> bool {
@@ -124,7 +151,10 @@ impl ColumnTests {
     }
 
     fn find_test(&self, template: u32) -> Option<&ColumnTest> {
-        self.0.binary_search_by_key(&template, |test| test.template).ok().map(|index| &self.0[index])
+        self.0
+            .binary_search_by_key(&template, |test| test.template)
+            .ok()
+            .map(|index| &self.0[index])
     }
 }
 
@@ -146,7 +176,8 @@ impl ColumnHits {
         for test in &tests.0 {
             let (column, start) = (self.columns.get_column(test.template), count);
             // It only grows, so that it is zeroed only once.
-            self.values.resize(self.values.len().max(start + column.len()), (0, 0));
+            self.values
+                .resize(self.values.len().max(start + column.len()), (0, 0));
             count += test.list_hits(decider, column, &mut self.values[start..]);
             self.ranges.push(start..count);
         }
@@ -161,15 +192,27 @@ impl ColumnHits {
         shapes: &[u32],
     ) -> Result<()> {
         self.masks.resize(shapes.len(), 0);
-        for (test, range) in tests.0.iter().zip(&self.ranges).filter(|(_, range)| !range.is_empty()) {
-            let column_rows =
-                list_column_rows(shapes, decider.get_column_shapes(test.template), &mut self.column_rows);
-            ensure(column_rows.len() == self.columns.get_column(test.template).len(), "number column")?;
-            self.rows.extend(self.values[range.clone()].iter().map(|&(index, hits)| {
-                let row = column_rows[index as usize];
-                self.masks[row as usize] |= hits;
-                row
-            }));
+        for (test, range) in tests
+            .0
+            .iter()
+            .zip(&self.ranges)
+            .filter(|(_, range)| !range.is_empty())
+        {
+            let column_rows = list_column_rows(
+                shapes,
+                decider.get_column_shapes(test.template),
+                &mut self.column_rows,
+            );
+            ensure(
+                column_rows.len() == self.columns.get_column(test.template).len(),
+                "number column",
+            )?;
+            self.rows
+                .extend(self.values[range.clone()].iter().map(|&(index, hits)| {
+                    let row = column_rows[index as usize];
+                    self.masks[row as usize] |= hits;
+                    row
+                }));
         }
         // The stable sort merges the columns' ascending runs.
         self.rows.sort();
@@ -181,9 +224,14 @@ impl ColumnHits {
     pub fn test_rows(&mut self, tests: &ColumnTests, decider: &Decider<'_>, rows: &Rows) {
         for (row, &shape) in rows.shapes.iter().enumerate() {
             let shape = &decider.get_shapes()[shape as usize];
-            let values = shape.number_templates.iter().zip(rows.get_numbers(row, shape));
+            let values = shape
+                .number_templates
+                .iter()
+                .zip(rows.get_numbers(row, shape));
             let hits = values.fold(0, |hits, (&template, &value)| {
-                hits | tests.find_test(template).map_or(0, |test| test.get_hits(decider, value))
+                hits | tests
+                    .find_test(template)
+                    .map_or(0, |test| test.get_hits(decider, value))
             });
             self.masks.push(hits);
             self.rows.extend((hits != 0).then_some(row as u32));

@@ -74,19 +74,33 @@ impl<'a> Decider<'a> {
     const MAX_OUTCOME_COUNT: usize = 1 << 18;
 
     pub fn new(predicates: &'a Predicates<'a>, table: Arc<ShapeTable>) -> Decider<'a> {
-        let count = (predicates.infos.len() * table.dictionary.templates.len()).min(Self::MAX_OUTCOME_COUNT);
-        let rows = table
-            .dictionary
-            .shapes
-            .iter()
-            .map(|shape| (shape.attributes.has(Attributes::IS_BORROWED), shape.row_count as f64));
+        let count = (predicates.infos.len() * table.dictionary.templates.len())
+            .min(Self::MAX_OUTCOME_COUNT);
+        let rows = table.dictionary.shapes.iter().map(|shape| {
+            (
+                shape.attributes.has(Attributes::IS_BORROWED),
+                shape.row_count as f64,
+            )
+        });
         let is_borrowed = rows
-            .map(|(is_borrowed, count)| if is_borrowed { count } else { -MIN_BORROWED_RATIO * count })
+            .map(|(is_borrowed, count)| {
+                if is_borrowed {
+                    count
+                } else {
+                    -MIN_BORROWED_RATIO * count
+                }
+            })
             .sum::<f64>()
             >= 0.0;
         let outcomes = (0..count).map(|_| AtomicU32::new(0)).collect();
         let column_shapes = vec![OnceLock::new(); table.dictionary.templates.len()];
-        Decider { predicates, table, outcomes, column_shapes, is_borrowed }
+        Decider {
+            predicates,
+            table,
+            outcomes,
+            column_shapes,
+            is_borrowed,
+        }
     }
 
     #[inline]
@@ -120,7 +134,9 @@ impl<'a> Decider<'a> {
     #[inline]
     pub fn get_outcome(&self, predicate: usize, template: usize) -> Outcome {
         let dictionary = &self.table.dictionary;
-        let cell = self.outcomes.get(predicate * dictionary.templates.len() + template);
+        let cell = self
+            .outcomes
+            .get(predicate * dictionary.templates.len() + template);
         match cell.map_or(0, |cell| cell.load(Ordering::Relaxed)) {
             0 => {}
             1 => return Outcome::Unrelated,
@@ -142,7 +158,10 @@ impl<'a> Decider<'a> {
     /// By shape: whether its rows have a value in the column of `template`.
     pub fn get_column_shapes(&self, template: u32) -> &[bool] {
         self.column_shapes[template as usize].get_or_init(|| {
-            self.get_shapes().iter().map(|shape| shape.number_templates.contains(&template)).collect()
+            self.get_shapes()
+                .iter()
+                .map(|shape| shape.number_templates.contains(&template))
+                .collect()
         })
     }
 
@@ -164,7 +183,12 @@ impl<'a> Decider<'a> {
             });
             match result {
                 Some(is_match) => verdict.matched |= StepMask::from(is_match) << step,
-                None => verdict = Verdict { unknown: verdict.unknown | 1 << step, ..open },
+                None => {
+                    verdict = Verdict {
+                        unknown: verdict.unknown | 1 << step,
+                        ..open
+                    }
+                }
             }
         }
         verdict
@@ -179,22 +203,29 @@ impl<'a> Decider<'a> {
         open: &mut Verdict,
     ) -> Option<bool> {
         let info = &self.predicates.infos[index];
-        let (target, test, attributes) = (&info.predicate.target, &info.predicate.test, shape.attributes);
+        let (target, test, attributes) = (
+            &info.predicate.target,
+            &info.predicate.test,
+            shape.attributes,
+        );
         let is_miss = row.misses.unbounded_shr(index as u32) & 1 == 1
             && (info.fingerprint.is_some()
-                || self.get_prefilter(index).is_some_and(|(_, flag)| attributes.has(flag)));
+                || self
+                    .get_prefilter(index)
+                    .is_some_and(|(_, flag)| attributes.has(flag)));
         let is_found = |probe_bits: u16| {
             let mut probes = (0..u16::BITS as usize).filter(|bit| probe_bits >> bit & 1 == 1);
-            block
-                .found_probes
-                .as_ref()
-                .is_none_or(|found| probes.all(|bit| found.binary_search(&(info.first_probe + bit)).is_ok()))
+            block.found_probes.as_ref().is_none_or(|found| {
+                probes.all(|bit| found.binary_search(&(info.first_probe + bit)).is_ok())
+            })
         };
         if let Some(is_present) = get_presence(target, attributes) {
             return match (target, test) {
                 _ if !is_present || is_miss => Some(false),
                 (_, Test::Present) => Some(true),
-                (Target::Level, _) => attributes.level.map(|level| test.matches(level.as_str().as_bytes())),
+                (Target::Level, _) => attributes
+                    .level
+                    .map(|level| test.matches(level.as_str().as_bytes())),
                 (_, Test::SameTraceId(_)) if !is_found(1) => Some(false),
                 _ => {
                     open.needs_log = true;
@@ -204,8 +235,10 @@ impl<'a> Decider<'a> {
         }
         let (mut result, mut has_own_value, mut may_have_own_value) = (Some(false), false, false);
         for &id in &shape.templates {
-            let (outcome, template) =
-                (self.get_outcome(index, id as usize), &self.table.dictionary.templates[id as usize]);
+            let (outcome, template) = (
+                self.get_outcome(index, id as usize),
+                &self.table.dictionary.templates[id as usize],
+            );
             match outcome {
                 Outcome::Unrelated => continue,
                 Outcome::True => return Some(true),
@@ -231,7 +264,12 @@ impl<'a> Decider<'a> {
 /// Whether a column of the row passes `predicate`. If that is unknown for `template`, notes in `open` what would
 /// decide it.
 #[inline]
-fn decide_column(predicate: usize, template: &Template, row: RowFacts, open: &mut Verdict) -> Option<bool> {
+fn decide_column(
+    predicate: usize,
+    template: &Template,
+    row: RowFacts,
+    open: &mut Verdict,
+) -> Option<bool> {
     match row.column_hits.map(|hits| hits & get_hit_bit(predicate)) {
         _ if !template.kind.has_column() => open.needs_log = true,
         None => open.needs_numbers = true,

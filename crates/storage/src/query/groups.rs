@@ -95,9 +95,14 @@ impl<'a> Groups<'a> {
         let mut rest = matches;
         while let Some(first) = rest.first() {
             self.set_time(get_time(first), projector, batch);
-            let count =
-                1 + rest[1..].iter().take_while(|found| self.bucket.contains(get_time(found))).count();
-            self.min_time = rest[..count].iter().map(get_time).fold(self.min_time, Micros::min);
+            let count = 1 + rest[1..]
+                .iter()
+                .take_while(|found| self.bucket.contains(get_time(found)))
+                .count();
+            self.min_time = rest[..count]
+                .iter()
+                .map(get_time)
+                .fold(self.min_time, Micros::min);
             self.add_bucket_rows(&rows.shapes, &rest[..count], projector, batch);
             rest = &rest[count..];
         }
@@ -112,11 +117,16 @@ impl<'a> Groups<'a> {
     ) {
         loop {
             // This loop has the common case, a counter that is in use, and keeps its state in registers.
-            let (class_counters, counts) = (self.class_counters.as_slice(), self.counts.as_mut_slice());
+            let (class_counters, counts) =
+                (self.class_counters.as_slice(), self.counts.as_mut_slice());
             let exception = matches.iter().enumerate().find_map(|(position, found)| {
                 let row = found.row as usize;
                 let class = projector.get_class(shapes[row]);
-                let Counters { start, length, column } = class_counters[class];
+                let Counters {
+                    start,
+                    length,
+                    column,
+                } = class_counters[class];
                 let index = projector.get_number(column, row).to_index();
                 if index >= length || counts[start + index] == 0 {
                     return Some((position, row, class, index));
@@ -124,7 +134,9 @@ impl<'a> Groups<'a> {
                 counts[start + index] += 1;
                 None
             });
-            let Some((position, row, class, index)) = exception else { return };
+            let Some((position, row, class, index)) = exception else {
+                return;
+            };
             if index < self.class_counters[class].length {
                 self.increase_counter(class, index, 1);
             } else {
@@ -156,8 +168,10 @@ impl<'a> Groups<'a> {
         if !self.bucket.contains(time) {
             self.flush(projector, batch);
             let bucket = self.spec.get_bucket(time).zip(self.spec.step);
-            self.bucket = bucket
-                .map_or(Window::ALL, |(since, step)| Window { since, until: since.saturating_add(step) });
+            self.bucket = bucket.map_or(Window::ALL, |(since, step)| Window {
+                since,
+                until: since.saturating_add(step),
+            });
             self.min_time = time;
         }
         self.min_time = self.min_time.min(time);
@@ -172,12 +186,21 @@ impl<'a> Groups<'a> {
         *counter += count;
     }
 
-    fn add_hashed_row(&mut self, class: usize, row: usize, projector: &Projector<'_>, batch: &mut Batch) {
+    fn add_hashed_row(
+        &mut self,
+        class: usize,
+        row: usize,
+        projector: &Projector<'_>,
+        batch: &mut Batch,
+    ) {
         if projector.classes[class].columns.len() > MAX_GROUP_NUMBERS {
             projector.add_values(class, projector.list_numbers(class, row), &mut batch.values);
             return add_group(self.min_time, 1, batch);
         }
-        let mut key = GroupKey { class, numbers: Default::default() };
+        let mut key = GroupKey {
+            class,
+            numbers: Default::default(),
+        };
         key.numbers
             .iter_mut()
             .zip(projector.list_numbers(class, row))
@@ -210,5 +233,10 @@ impl<'a> Groups<'a> {
 fn add_group(time: Micros, count: u64, batch: &mut Batch) {
     batch.weights.resize(batch.tuples.len(), 1);
     batch.weights.push(count);
-    batch.tuples.push(Tuple { fingerprint: 0, time, steps: 1, resolution: Resolution::default() });
+    batch.tuples.push(Tuple {
+        fingerprint: 0,
+        time,
+        steps: 1,
+        resolution: Resolution::default(),
+    });
 }

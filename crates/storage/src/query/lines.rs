@@ -43,16 +43,27 @@ impl NodeSnapshot {
             Err(error @ ReadError::Damaged(_)) if !file.content.generation.is_compressed => {
                 self.discard_index(file, &error)
             }
-            Err(error) => self.findings.lock().add_error(file, get_window(locators), &error),
+            Err(error) => self
+                .findings
+                .lock()
+                .add_error(file, get_window(locators), &error),
         }
     }
 
     pub(super) fn read_keyed_lines(&self, keys: &[LineKey], context: usize) -> Vec<Line> {
-        let file_indexes: HashMap<u64, usize> =
-            self.files.iter().enumerate().map(|(index, file)| (file.content.generation.id, index)).collect();
-        let find_position = |key: &LineKey| Some((*file_indexes.get(&key.id.generation)?, key.id.offset));
-        let mut requests: Vec<(Position, usize)> =
-            keys.iter().enumerate().filter_map(|(index, key)| Some((find_position(key)?, index))).collect();
+        let file_indexes: HashMap<u64, usize> = self
+            .files
+            .iter()
+            .enumerate()
+            .map(|(index, file)| (file.content.generation.id, index))
+            .collect();
+        let find_position =
+            |key: &LineKey| Some((*file_indexes.get(&key.id.generation)?, key.id.offset));
+        let mut requests: Vec<(Position, usize)> = keys
+            .iter()
+            .enumerate()
+            .filter_map(|(index, key)| Some((find_position(key)?, index)))
+            .collect();
         requests.sort_unstable();
         let search = self.last_search.lock().clone();
         let is_located = context == 0
@@ -60,19 +71,28 @@ impl NodeSnapshot {
                 .as_ref()
                 .is_some_and(|search| keys.iter().all(|key| search.find_locator(key.id).is_some()));
         let (tasks, cost) = self.split_requests(&requests, context, is_located);
-        let results = self
-            .shared
-            .pool
-            .map(&tasks, cost, |requests| self.read_neighbourhoods(requests, context, search.as_deref()));
+        let results = self.shared.pool.map(&tasks, cost, |requests| {
+            self.read_neighbourhoods(requests, context, search.as_deref())
+        });
         let mut lines: Vec<(usize, Line)> = results.into_iter().flatten().collect();
         // The stable sort keeps each neighbourhood in order, and takes a reversed sequence in linear time.
         lines.sort_by_key(|(key_index, _)| *key_index);
-        let mut found_indexes =
-            lines.iter().filter(|(_, line)| !line.is_context).map(|(index, _)| *index).peekable();
-        for (_, key) in keys.iter().enumerate().filter(|(index, _)| found_indexes.next_if_eq(index).is_none())
+        let mut found_indexes = lines
+            .iter()
+            .filter(|(_, line)| !line.is_context)
+            .map(|(index, _)| *index)
+            .peekable();
+        for (_, key) in keys
+            .iter()
+            .enumerate()
+            .filter(|(index, _)| found_indexes.next_if_eq(index).is_none())
         {
-            let path = find_position(key).map(|(index, _)| self.files[index].get_fields().path.clone());
-            let window = Window { since: key.time, until: key.time.saturating_add(1) };
+            let path =
+                find_position(key).map(|(index, _)| self.files[index].get_fields().path.clone());
+            let window = Window {
+                since: key.time,
+                until: key.time.saturating_add(1),
+            };
             self.findings.lock().add_gap(path, window, &ReadError::Gone);
         }
         lines.into_iter().map(|(_, line)| line).collect()
@@ -89,16 +109,22 @@ impl NodeSnapshot {
         let (mut tasks, mut start, mut task_cost, mut total_cost) = (Vec::new(), 0, 0, 0);
         for (index, &((file_index, offset), _)) in requests.iter().enumerate() {
             let file = &self.files[file_index];
-            let next = requests.get(index + 1).map(|request| request.0).filter(|next| next.0 == file_index);
+            let next = requests
+                .get(index + 1)
+                .map(|request| request.0)
+                .filter(|next| next.0 == file_index);
             let distance = next.map_or(BLOCK_BYTES, |next| (next.1 - offset).min(BLOCK_BYTES));
             let block_cost = match file.content.generation.is_compressed {
                 true => COMPRESSED_BLOCK_COST,
                 false if is_located => 0,
                 false => BLOCK_COST,
             };
-            task_cost += block_cost * distance / BLOCK_BYTES + LINE_COST * (2 * context as Cost + 1);
+            task_cost +=
+                block_cost * distance / BLOCK_BYTES + LINE_COST * (2 * context as Cost + 1);
             // A file without an index or checkpoints is read in order.
-            if next.is_none() || task_cost >= 2 * block_cost.max(TASK_COST) && is_random_access(file) {
+            if next.is_none()
+                || task_cost >= 2 * block_cost.max(TASK_COST) && is_random_access(file)
+            {
                 tasks.push(&requests[start..=index]);
                 (start, total_cost) = (index + 1, total_cost + std::mem::take(&mut task_cost));
             }
@@ -120,8 +146,14 @@ impl NodeSnapshot {
                 members.push(((file_index, locator.offset), request));
                 locators.push((file_index, locator));
             };
-            let id = EventId { generation: self.files[file_index].content.generation.id, offset };
-            match search.filter(|_| context == 0).and_then(|search| search.find_locator(id)) {
+            let id = EventId {
+                generation: self.files[file_index].content.generation.id,
+                offset,
+            };
+            match search
+                .filter(|_| context == 0)
+                .and_then(|search| search.find_locator(id))
+            {
                 Some(locator) => add_member((file_index, locator.clone())),
                 None => finder
                     .find_neighbours((file_index, offset), context)
@@ -135,11 +167,21 @@ impl NodeSnapshot {
         let find_line = |position: Position| positions.binary_search(&position).ok();
         // Without context, no line is needed twice.
         if context == 0 && members.iter().map(|(position, _)| position).eq(&positions) {
-            return members.into_iter().map(|(_, request)| request.1).zip(lines).collect();
+            return members
+                .into_iter()
+                .map(|(_, request)| request.1)
+                .zip(lines)
+                .collect();
         }
         let copy_line = |(position, (key_position, key_index)): (Position, Request)| {
             let line = &lines[find_line(key_position).and(find_line(position))?];
-            Some((key_index, Line { is_context: position != key_position, ..line.clone() }))
+            Some((
+                key_index,
+                Line {
+                    is_context: position != key_position,
+                    ..line.clone()
+                },
+            ))
         };
         members.into_iter().filter_map(copy_line).collect()
     }
@@ -154,17 +196,26 @@ impl NodeSnapshot {
     ) -> (Vec<Position>, Vec<Line>) {
         locators.sort_by_key(|(file_index, locator)| (*file_index, locator.offset));
         locators.dedup_by_key(|(file_index, locator)| (*file_index, locator.offset));
-        let (mut positions, mut lines) =
-            (Vec::with_capacity(locators.len()), Vec::with_capacity(locators.len()));
+        let (mut positions, mut lines) = (
+            Vec::with_capacity(locators.len()),
+            Vec::with_capacity(locators.len()),
+        );
         for group in locators.chunk_by(|left, right| left.0 == right.0) {
             let (file_index, file) = (group[0].0, &self.files[group[0].0]);
             let locators: Vec<Locator> = group.iter().map(|(_, locator)| locator.clone()).collect();
             let mut reader = LocatedReader::new(&file.content, &self.work);
             self.read_events(file, &mut reader, &locators, |located| {
                 let position = (file_index, located.locator.offset);
-                let is_key = || requests.binary_search_by_key(&position, |request| request.0).is_ok();
+                let is_key = || {
+                    requests
+                        .binary_search_by_key(&position, |request| request.0)
+                        .is_ok()
+                };
                 if filter.is_some_and(|filter| is_mismatch(filter, file, &located)) && is_key() {
-                    let cause = format!("the content at offset {} has changed", located.locator.offset);
+                    let cause = format!(
+                        "the content at offset {} has changed",
+                        located.locator.offset
+                    );
                     return self.discard_index(file, &ReadError::Damaged(cause));
                 }
                 self.add_event_notices(file, &located);
@@ -188,7 +239,11 @@ impl NodeSnapshot {
 
 /// An event that is parsed alone lacks the earlier lines that its time may depend on, so the locator supplies that.
 fn is_mismatch(filter: &Filter, file: &LogFile, located: &LocatedEvent<'_, '_>) -> bool {
-    let event = Event { time: located.locator.time, frame: located.event.frame.clone(), ..*located.event };
+    let event = Event {
+        time: located.locator.time,
+        frame: located.event.frame.clone(),
+        ..*located.event
+    };
     !filter.matches(&event, file.get_fields())
 }
 
@@ -207,9 +262,13 @@ fn get_window(locators: &[Locator]) -> Window {
 
 pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Line {
     let (event, locator, source) = (located.event, &located.locator, file.get_fields());
-    let [span_id, parent_span_id, trace_id, service] =
-        [event.span_id, event.parent_span_id, event.trace_id, event.service]
-            .map(|bytes| bytes.map(String::from_utf8_lossy));
+    let [span_id, parent_span_id, trace_id, service] = [
+        event.span_id,
+        event.parent_span_id,
+        event.trace_id,
+        event.service,
+    ]
+    .map(|bytes| bytes.map(String::from_utf8_lossy));
     let content = ContentFields {
         span_id: span_id.as_deref(),
         parent_span_id: parent_span_id.as_deref(),
@@ -220,7 +279,11 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
     };
     let mut parts = Vec::new();
     // Most events have one part, which the line does not list.
-    for range in event.parts.iter().filter(|_| event.parts.len() > 1 || file.content.continuation.is_some()) {
+    for range in event
+        .parts
+        .iter()
+        .filter(|_| event.parts.len() > 1 || file.content.continuation.is_some())
+    {
         add_parts(
             file,
             located.buffer_offset + range.start as u64..located.buffer_offset + range.end as u64,
@@ -232,7 +295,10 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
         key: LineKey {
             time: locator.time,
             node: source.node.as_str().into(),
-            id: EventId { generation: file.content.generation.id, offset: locator.offset },
+            id: EventId {
+                generation: file.content.generation.id,
+                offset: locator.offset,
+            },
         },
         stream: file.get_ordered_stream(),
         position: file.get_position(locator.offset),
@@ -249,15 +315,26 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
 
 /// Appends the locations on disk of `range`, which may extend into the continuation of `file`.
 fn add_parts(file: &LogFile, range: Range<u64>, parts: &mut Vec<record::Part>) {
-    let own_length = file.content.continuation.as_ref().map_or(u64::MAX, |continuation| continuation.offset);
-    let continued = file.content.continuation.iter().flat_map(|continuation| &continuation.origins);
+    let own_length = file
+        .content
+        .continuation
+        .as_ref()
+        .map_or(u64::MAX, |continuation| continuation.offset);
+    let continued = file
+        .content
+        .continuation
+        .iter()
+        .flat_map(|continuation| &continuation.origins);
     let origins = continued.map(|(generation, length)| (generation, generation.start, *length));
     let mut origin_start = 0u64;
-    for (generation, file_offset, length) in
-        [(&file.content.generation, 0, own_length)].into_iter().chain(origins)
+    for (generation, file_offset, length) in [(&file.content.generation, 0, own_length)]
+        .into_iter()
+        .chain(origins)
     {
-        let (start, end) =
-            (range.start.max(origin_start), range.end.min(origin_start.saturating_add(length)));
+        let (start, end) = (
+            range.start.max(origin_start),
+            range.end.min(origin_start.saturating_add(length)),
+        );
         if start < end {
             let path = generation.path.to_string_lossy().into_owned();
             parts.push(record::Part {

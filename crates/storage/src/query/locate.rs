@@ -21,21 +21,28 @@ impl Events {
     /// The number of events that start before `offset`.
     fn count_before(&self, offset: u64) -> usize {
         match self {
-            Events::Scanned(locators) => locators.partition_point(|locator| locator.offset < offset),
-            Events::Indexed(indexed) => {
-                indexed.0.starts.partition_point(|&start| indexed.1.start.offset + u64::from(start) < offset)
+            Events::Scanned(locators) => {
+                locators.partition_point(|locator| locator.offset < offset)
             }
+            Events::Indexed(indexed) => indexed
+                .0
+                .starts
+                .partition_point(|&start| indexed.1.start.offset + u64::from(start) < offset),
         }
     }
 
     /// The events that start in `range`.
     fn list_locators(&self, range: Range<u64>) -> impl DoubleEndedIterator<Item = Locator> {
-        (self.count_before(range.start)..self.count_before(range.end)).map(move |index| match self {
-            Events::Scanned(locators) => locators[index].clone(),
-            Events::Indexed(indexed) => {
-                indexed.0.get_locator(index, &indexed.1, &indexed.2.dictionary.shapes)
-            }
-        })
+        (self.count_before(range.start)..self.count_before(range.end)).map(
+            move |index| match self {
+                Events::Scanned(locators) => locators[index].clone(),
+                Events::Indexed(indexed) => {
+                    indexed
+                        .0
+                        .get_locator(index, &indexed.1, &indexed.2.dictionary.shapes)
+                }
+            },
+        )
     }
 }
 
@@ -60,21 +67,36 @@ impl<'a> LocatorFinder<'a> {
     const MAX_UNIT_BYTES: u64 = 4 << 20;
 
     pub fn new(snapshot: &'a NodeSnapshot) -> LocatorFinder<'a> {
-        LocatorFinder { snapshot, units: HashMap::default(), recent: Vec::new() }
+        LocatorFinder {
+            snapshot,
+            units: HashMap::default(),
+            recent: Vec::new(),
+        }
     }
 
     fn get_units(&mut self, file_index: usize) -> &[(u64, Unit<'a>)] {
         let (snapshot, file) = (self.snapshot, &self.snapshot.files[file_index]);
         self.units.entry(file_index).or_insert_with(|| {
-            file.parts.iter().flat_map(|part| Self::split_part(snapshot, file, part)).collect()
+            file.parts
+                .iter()
+                .flat_map(|part| Self::split_part(snapshot, file, part))
+                .collect()
         })
     }
 
-    fn split_part(snapshot: &'a NodeSnapshot, file: &'a LogFile, part: &'a Part) -> Vec<(u64, Unit<'a>)> {
+    fn split_part(
+        snapshot: &'a NodeSnapshot,
+        file: &'a LogFile,
+        part: &'a Part,
+    ) -> Vec<(u64, Unit<'a>)> {
         let (start, end) = match part {
             Part::Unindexed { start, end } => (start, *end),
             Part::Indexed(extent) => {
-                match snapshot.shared.index.load_block_table(&extent.segment, &snapshot.work) {
+                match snapshot
+                    .shared
+                    .index
+                    .load_block_table(&extent.segment, &snapshot.work)
+                {
                     Ok(blocks) => {
                         let indexes = extent.blocks.clone().map(|index| index as usize);
                         return indexes
@@ -102,15 +124,21 @@ impl<'a> LocatorFinder<'a> {
     }
 
     fn get_events(&mut self, key: (usize, usize)) -> &Events {
-        let index = self.recent.iter().position(|(recent_key, _)| *recent_key == key).unwrap_or_else(|| {
-            let events = match self.get_units(key.0)[key.1].1.clone() {
-                Unit::Range(task) => self.scan_events(&task),
-                Unit::Block(extent, index) => self.read_events(&self.snapshot.files[key.0], extent, index),
-            };
-            self.recent.truncate(Self::MAX_RECENT_UNITS - 1);
-            self.recent.insert(0, (key, events));
-            0
-        });
+        let index = self
+            .recent
+            .iter()
+            .position(|(recent_key, _)| *recent_key == key)
+            .unwrap_or_else(|| {
+                let events = match self.get_units(key.0)[key.1].1.clone() {
+                    Unit::Range(task) => self.scan_events(&task),
+                    Unit::Block(extent, index) => {
+                        self.read_events(&self.snapshot.files[key.0], extent, index)
+                    }
+                };
+                self.recent.truncate(Self::MAX_RECENT_UNITS - 1);
+                self.recent.insert(0, (key, events));
+                0
+            });
         &self.recent[index].1
     }
 
@@ -129,12 +157,21 @@ impl<'a> LocatorFinder<'a> {
             return Events::Scanned(Vec::new());
         };
         let (block, mut reader) = (&blocks[index], BlockReader::default());
-        let result = shared.index.load_shape_table(&extent.segment, work).and_then(|table| {
-            let (shapes, columns) = (&table.dictionary.shapes, [Column::Starts, Column::Times]);
-            reader.load_columns(&extent.segment.reader, work, block, shapes, &columns)?;
-            reader.rows.set_modified_time(block, shapes, file.content.generation.modified);
-            Ok(Events::Indexed(Box::new((reader.rows, block.clone(), table))))
-        });
+        let result = shared
+            .index
+            .load_shape_table(&extent.segment, work)
+            .and_then(|table| {
+                let (shapes, columns) = (&table.dictionary.shapes, [Column::Starts, Column::Times]);
+                reader.load_columns(&extent.segment.reader, work, block, shapes, &columns)?;
+                reader
+                    .rows
+                    .set_modified_time(block, shapes, file.content.generation.modified);
+                Ok(Events::Indexed(Box::new((
+                    reader.rows,
+                    block.clone(),
+                    table,
+                ))))
+            });
         result.unwrap_or_else(|error| {
             extent.segment.mark_damaged(&error);
             self.scan_events(&ScanTask::from_block(file, block))
@@ -148,8 +185,9 @@ impl<'a> LocatorFinder<'a> {
         is_after: bool,
     ) -> Option<(usize, usize)> {
         let step = if is_after { 1 } else { -1 };
-        if let Some(index) =
-            index.checked_add_signed(step).filter(|&index| index < self.get_units(file_index).len())
+        if let Some(index) = index
+            .checked_add_signed(step)
+            .filter(|&index| index < self.get_units(file_index).len())
         {
             return Some((file_index, index));
         }
@@ -162,7 +200,11 @@ impl<'a> LocatorFinder<'a> {
         }
         Some((
             next_file_index,
-            if is_after { 0 } else { self.get_units(next_file_index).len().checked_sub(1)? },
+            if is_after {
+                0
+            } else {
+                self.get_units(next_file_index).len().checked_sub(1)?
+            },
         ))
     }
 
@@ -172,10 +214,17 @@ impl<'a> LocatorFinder<'a> {
         (file_index, offset): (usize, u64),
         context: usize,
     ) -> Vec<(usize, Locator)> {
-        let index = self.get_units(file_index).partition_point(|(start, _)| *start <= offset);
-        let Some(unit) = index.checked_sub(1).map(|index| (file_index, index)) else { return Vec::new() };
+        let index = self
+            .get_units(file_index)
+            .partition_point(|(start, _)| *start <= offset);
+        let Some(unit) = index.checked_sub(1).map(|index| (file_index, index)) else {
+            return Vec::new();
+        };
         let before = self.collect_events(unit, offset.saturating_add(1), context + 1, false);
-        if before.first().is_none_or(|(index, locator)| (*index, locator.offset) != (file_index, offset)) {
+        if before
+            .first()
+            .is_none_or(|(index, locator)| (*index, locator.offset) != (file_index, offset))
+        {
             return Vec::new();
         }
         let after = self.collect_events(unit, offset + 1, context, true);
@@ -196,14 +245,31 @@ impl<'a> LocatorFinder<'a> {
         {
             let mut range = self.snapshot.files[unit.0].visible_start..u64::MAX;
             if unit == first_unit {
-                *(if is_after { &mut range.start } else { &mut range.end }) = offset;
+                *(if is_after {
+                    &mut range.start
+                } else {
+                    &mut range.end
+                }) = offset;
             }
             let mut locators = self.get_events(unit).list_locators(range);
-            let next = || if is_after { locators.next() } else { locators.next_back() };
-            events
-                .extend(std::iter::from_fn(next).take(count - events.len()).map(|locator| (unit.0, locator)));
+            let next = || {
+                if is_after {
+                    locators.next()
+                } else {
+                    locators.next_back()
+                }
+            };
+            events.extend(
+                std::iter::from_fn(next)
+                    .take(count - events.len())
+                    .map(|locator| (unit.0, locator)),
+            );
             drop(locators);
-            next_unit = if events.len() < count { self.find_adjacent_unit(unit, is_after) } else { None };
+            next_unit = if events.len() < count {
+                self.find_adjacent_unit(unit, is_after)
+            } else {
+                None
+            };
         }
         events
     }

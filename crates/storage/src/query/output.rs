@@ -28,7 +28,8 @@ impl<'a> Output<'a> {
         let projection = &plan.decider.predicates.selection.projection;
         Output {
             plan,
-            projector: (!projection.is_empty()).then(|| Projector::new(&plan.decider, file.get_fields())),
+            projector: (!projection.is_empty())
+                .then(|| Projector::new(&plan.decider, file.get_fields())),
             groups: projection.aggregate.map(Groups::new),
             is_varying: Vec::new(),
             batch: Batch::default(),
@@ -38,33 +39,49 @@ impl<'a> Output<'a> {
     /// Whether the index has the projected values of `shape`.
     #[inline]
     pub fn is_projected(&mut self, shape: u32) -> bool {
-        self.projector.as_mut().is_none_or(|projector| projector.find_class(shape).is_some())
+        self.projector
+            .as_mut()
+            .is_none_or(|projector| projector.find_class(shape).is_some())
     }
 
     /// Whether projected matches in `window` need no column but their shapes and numbers.
     pub fn ignores_times(&self, window: Window) -> bool {
-        self.groups.as_ref().is_some_and(|groups| groups.ignores_times(window))
+        self.groups
+            .as_ref()
+            .is_some_and(|groups| groups.ignores_times(window))
     }
 
     /// Moves the rows of `matches` whose values must be read from the log to `verifier`.
-    pub fn move_unprojected(&mut self, shapes: &[u32], matches: &mut Vec<RowMatch>, verifier: &mut Verifier) {
+    pub fn move_unprojected(
+        &mut self,
+        shapes: &[u32],
+        matches: &mut Vec<RowMatch>,
+        verifier: &mut Verifier,
+    ) {
         if let Some(projector) = &mut self.projector
             && !projector.has_classes(matches.iter().map(|found| shapes[found.row as usize]))
         {
-            let needs_log = |found: &mut RowMatch| projector.find_class(shapes[found.row as usize]).is_none();
-            matches.extract_if(.., needs_log).for_each(|found| verifier.add_row(found, 0, 0));
+            let needs_log =
+                |found: &mut RowMatch| projector.find_class(shapes[found.row as usize]).is_none();
+            matches
+                .extract_if(.., needs_log)
+                .for_each(|found| verifier.add_row(found, 0, 0));
         }
     }
 
     /// Notes which of the shapes in the postings of `task` have varying values, and returns whether any has.
     pub fn find_varying_shapes(&mut self, task: &BlockTask<'_>) -> bool {
-        let Some(projector) = &mut self.projector else { return true };
+        let Some(projector) = &mut self.projector else {
+            return true;
+        };
         self.is_varying.clear();
-        self.is_varying.resize(self.plan.decider.get_shapes().len(), false);
+        self.is_varying
+            .resize(self.plan.decider.get_shapes().len(), false);
         let mut has_varying = false;
         for &TaskPosting { shape, .. } in &self.plan.postings[task.postings.clone()] {
-            let is_varying =
-                projector.find_class(shape).is_none_or(|class| !projector.classes[class].columns.is_empty());
+            let is_varying = projector
+                .find_class(shape)
+                .is_none_or(|class| !projector.classes[class].columns.is_empty());
             self.is_varying[shape as usize] = is_varying;
             has_varying |= is_varying;
         }
@@ -74,11 +91,19 @@ impl<'a> Output<'a> {
     /// Adds the matches of the shapes that [`Self::find_varying_shapes`] has found constant. They get the block's
     /// last time, which is in their bucket and does not lower the oldest time.
     pub fn add_postings(&mut self, task: &BlockTask<'_>) {
-        let (Some(projector), Some(groups)) = (&self.projector, &mut self.groups) else { return };
+        let (Some(projector), Some(groups)) = (&self.projector, &mut self.groups) else {
+            return;
+        };
         let postings = self.plan.postings[task.postings.clone()].iter();
         for posting in postings.filter(|posting| !self.is_varying[posting.shape as usize]) {
             let (class, time) = (projector.get_class(posting.shape), task.window.until - 1);
-            groups.add_constant(class, time, posting.row_count.into(), projector, &mut self.batch);
+            groups.add_constant(
+                class,
+                time,
+                posting.row_count.into(),
+                projector,
+                &mut self.batch,
+            );
         }
     }
 
@@ -98,10 +123,19 @@ impl<'a> Output<'a> {
         if let Some(projector) = &mut self.projector {
             projector.load_numbers(view, matches)?;
         }
-        let width = self.plan.decider.predicates.selection.projection.get_width();
+        let width = self
+            .plan
+            .decider
+            .predicates
+            .selection
+            .projection
+            .get_width();
         let (mut rest, mut parsed_values) = (matches, verifier.parsed_values.drain(..));
         for parsed in &verifier.parsed_matches {
-            let count = rest.iter().take_while(|found| found.row < parsed.row).count();
+            let count = rest
+                .iter()
+                .take_while(|found| found.row < parsed.row)
+                .count();
             self.add_projected(view, &rest[..count]);
             rest = &rest[count..];
             self.push_tuples(view, &[*parsed]);
@@ -120,28 +154,43 @@ impl<'a> Output<'a> {
         if let Some(projector) = &self.projector {
             for row in matches.iter().map(|found| found.row as usize) {
                 let class = projector.get_class(rows.shapes[row]);
-                projector.add_values(class, projector.list_numbers(class, row), &mut self.batch.values);
+                projector.add_values(
+                    class,
+                    projector.list_numbers(class, row),
+                    &mut self.batch.values,
+                );
             }
         }
     }
 
     #[inline]
     fn push_tuples(&mut self, view: &BlockView<'_>, matches: &[RowMatch]) {
-        let (rows, shapes, start) =
-            (view.get_rows(), self.plan.decider.get_shapes(), view.block.start.offset);
+        let (rows, shapes, start) = (
+            view.get_rows(),
+            self.plan.decider.get_shapes(),
+            view.block.start.offset,
+        );
         if self.batch.tuples.is_empty() {
             self.batch.start_offset = start;
         }
-        self.batch.tuples.extend(matches.iter().map(|&RowMatch { row, steps }| Tuple {
-            fingerprint: rows.get_fingerprint(row as usize),
-            time: rows.times[row as usize],
-            steps,
-            resolution: shapes[rows.shapes[row as usize] as usize].attributes.resolution,
-        }));
+        self.batch
+            .tuples
+            .extend(matches.iter().map(|&RowMatch { row, steps }| {
+                Tuple {
+                    fingerprint: rows.get_fingerprint(row as usize),
+                    time: rows.times[row as usize],
+                    steps,
+                    resolution: shapes[rows.shapes[row as usize] as usize]
+                        .attributes
+                        .resolution,
+                }
+            }));
         if self.plan.decider.predicates.selection.needs_locators {
-            self.batch
-                .locators
-                .extend(matches.iter().map(|found| rows.get_locator(found.row as usize, view.block, shapes)));
+            self.batch.locators.extend(
+                matches
+                    .iter()
+                    .map(|found| rows.get_locator(found.row as usize, view.block, shapes)),
+            );
         }
     }
 }

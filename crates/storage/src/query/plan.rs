@@ -88,7 +88,8 @@ impl<'a> SegmentPlan<'a> {
         predicates: &'a Predicates<'a>,
         sink: &dyn Sink,
     ) -> Result<Option<SegmentPlan<'a>>> {
-        if sink.get_demand(used.window) == Demand::Nothing || snapshot.report_progress().is_break() {
+        if sink.get_demand(used.window) == Demand::Nothing || snapshot.report_progress().is_break()
+        {
             return Ok(None);
         }
         let (index, work) = (&snapshot.shared.index, &*snapshot.work);
@@ -132,16 +133,25 @@ impl<'a> SegmentPlan<'a> {
         let mut candidates = Vec::new();
         for (file_index, extent) in &used.extents {
             let (file, times) = (&snapshot.files[*file_index], extent.chunk.times);
-            if !times.to_window(file.content.generation.modified).overlaps(window) {
+            if !times
+                .to_window(file.content.generation.modified)
+                .overlaps(window)
+            {
                 continue;
             }
             // Untimed lines at the start of a file usually continue the previous file's last event.
             if times.uses_modified && file.visible_start == file.content.generation.start {
                 snapshot.findings.lock().add_untimed_file(file);
             }
-            let table = self.tables.find_file_table(&self.decider, file.get_fields());
+            let table = self
+                .tables
+                .find_file_table(&self.decider, file.get_fields());
             if self.tables[table].has_candidate {
-                candidates.push(CandidateExtent { file, table, blocks: extent.blocks.clone() });
+                candidates.push(CandidateExtent {
+                    file,
+                    table,
+                    blocks: extent.blocks.clone(),
+                });
             }
         }
         candidates
@@ -154,26 +164,45 @@ impl<'a> SegmentPlan<'a> {
         used: &SegmentUse,
         extents: Vec<CandidateExtent<'a>>,
     ) -> Result<()> {
-        let has_unknown =
-            self.tables.iter().flat_map(|table| &table.verdicts).any(|verdict| verdict.unknown != 0);
+        let has_unknown = self
+            .tables
+            .iter()
+            .flat_map(|table| &table.verdicts)
+            .any(|verdict| verdict.unknown != 0);
         let probes = &self.decider.predicates.probes;
-        let found = has_unknown.then(|| run_probes(used, probes, &snapshot.work)).transpose()?;
+        let found = has_unknown
+            .then(|| run_probes(used, probes, &snapshot.work))
+            .transpose()?;
         if found.is_none() {
-            self.tasks.reserve(extents.iter().map(|extent| extent.blocks.len()).sum());
+            self.tasks
+                .reserve(extents.iter().map(|extent| extent.blocks.len()).sum());
         }
-        for CandidateExtent { file, table: file_table, blocks } in extents {
+        for CandidateExtent {
+            file,
+            table: file_table,
+            blocks,
+        } in extents
+        {
             let default_table = match found {
-                Some(_) => self.tables.find_block_table(&self.decider, file_table, Vec::new()),
+                Some(_) => self
+                    .tables
+                    .find_block_table(&self.decider, file_table, Vec::new()),
                 None => file_table,
             };
             for block in blocks.map(|block| block as usize) {
                 let table = match found.as_ref().and_then(|found| found.get(&block)) {
-                    Some(probes) => self.tables.find_block_table(&self.decider, file_table, probes.clone()),
+                    Some(probes) => {
+                        self.tables
+                            .find_block_table(&self.decider, file_table, probes.clone())
+                    }
                     None => default_table,
                 };
                 if self.tables[table].has_candidate {
                     if self.blocks.is_empty() {
-                        self.blocks = snapshot.shared.index.load_block_table(self.segment, &snapshot.work)?;
+                        self.blocks = snapshot
+                            .shared
+                            .index
+                            .load_block_table(self.segment, &snapshot.work)?;
                     }
                     let selection = self.decider.predicates.selection;
                     if let Some(task) =
@@ -191,37 +220,60 @@ impl<'a> SegmentPlan<'a> {
     /// Reads the postings of the shapes that may match, and adds them to the tasks, whose indexes by block
     /// are `task_indexes`. Returns the stored lists of the shapes that do occur.
     fn add_postings(&mut self, task_indexes: &[u32], work: &Work) -> Result<BTreeSet<u32>> {
-        let (table, selection) = (self.decider.table.clone(), self.decider.predicates.selection);
+        let (table, selection) = (
+            self.decider.table.clone(),
+            self.decider.predicates.selection,
+        );
         let (shapes, step_count) = (&table.dictionary.shapes, selection.steps.len());
-        let used_tables = self.tables.iter().filter(|table| !table.visited_steps.is_empty());
-        let may_match = |&id: &usize| used_tables.clone().any(|table| table.verdicts[id].get_possible() != 0);
+        let used_tables = self
+            .tables
+            .iter()
+            .filter(|table| !table.visited_steps.is_empty());
+        let may_match = |&id: &usize| {
+            used_tables
+                .clone()
+                .any(|table| table.verdicts[id].get_possible() != 0)
+        };
         let mut shape_ids: Vec<usize> = (0..shapes.len()).filter(may_match).collect();
-        shape_ids.sort_unstable_by_key(|&id| (table.lists.postings[id].start, table.lists.postings[id].end));
-        let sections: Vec<_> = shape_ids.iter().map(|&id| table.lists.postings[id]).collect();
+        shape_ids.sort_unstable_by_key(|&id| {
+            (table.lists.postings[id].start, table.lists.postings[id].end)
+        });
+        let sections: Vec<_> = shape_ids
+            .iter()
+            .map(|&id| table.lists.postings[id])
+            .collect();
         let mut list_ids = BTreeSet::new();
         self.counts = vec![0; self.tasks.len() * step_count];
-        self.segment.reader.read_sections(&sections, work, |index, bytes| {
-            let (shape, mut occurs) = (shape_ids[index], false);
-            read_postings(bytes, self.blocks.len(), |block, row_count| {
-                let Some(task) = self.tasks.get_mut(task_indexes[block] as usize) else { return };
-                let Some(steps) = task.add_rows(&self.tables[task.table], shape, row_count) else { return };
-                occurs = true;
-                task.needs_columns |= shapes[shape].stored_list.is_none();
-                let counts = &mut self.counts[task_indexes[block] as usize * step_count..][..step_count];
-                for (step, count) in counts.iter_mut().enumerate() {
-                    *count += u64::from(row_count) * u64::from(steps >> step & 1);
-                }
-                if selection.projection.aggregate.is_some() {
-                    self.postings.push(TaskPosting {
-                        task: task_indexes[block],
-                        shape: shape as u32,
-                        row_count,
-                    });
-                }
+        self.segment
+            .reader
+            .read_sections(&sections, work, |index, bytes| {
+                let (shape, mut occurs) = (shape_ids[index], false);
+                read_postings(bytes, self.blocks.len(), |block, row_count| {
+                    let Some(task) = self.tasks.get_mut(task_indexes[block] as usize) else {
+                        return;
+                    };
+                    let Some(steps) = task.add_rows(&self.tables[task.table], shape, row_count)
+                    else {
+                        return;
+                    };
+                    occurs = true;
+                    task.needs_columns |= shapes[shape].stored_list.is_none();
+                    let counts =
+                        &mut self.counts[task_indexes[block] as usize * step_count..][..step_count];
+                    for (step, count) in counts.iter_mut().enumerate() {
+                        *count += u64::from(row_count) * u64::from(steps >> step & 1);
+                    }
+                    if selection.projection.aggregate.is_some() {
+                        self.postings.push(TaskPosting {
+                            task: task_indexes[block],
+                            shape: shape as u32,
+                            row_count,
+                        });
+                    }
+                })?;
+                list_ids.extend(shapes[shape].stored_list.filter(|_| occurs));
+                Ok(())
             })?;
-            list_ids.extend(shapes[shape].stored_list.filter(|_| occurs));
-            Ok(())
-        })?;
         for (index, range) in group_by_task(&mut self.postings, |posting| posting.task) {
             let task = &mut self.tasks[index];
             task.postings = range;
@@ -233,7 +285,8 @@ impl<'a> SegmentPlan<'a> {
     }
 
     pub fn get_column_tests(&self) -> &ColumnTests {
-        self.column_tests.get_or_init(|| ColumnTests::new(&self.decider))
+        self.column_tests
+            .get_or_init(|| ColumnTests::new(&self.decider))
     }
 
     /// Marks the tasks of which `sink`, as it is now, needs more than the postings.
@@ -269,24 +322,36 @@ impl<'a> SegmentPlan<'a> {
     }
 
     fn group_tasks(&mut self, sink: &dyn Sink) {
-        let costs: Vec<Cost> = self.tasks.iter().map(|task| self.estimate_cost(task)).collect();
-        let min_cost = sink.get_task_cost().max(costs.iter().sum::<Cost>() / MAX_GROUPS_PER_SEGMENT);
+        let costs: Vec<Cost> = self
+            .tasks
+            .iter()
+            .map(|task| self.estimate_cost(task))
+            .collect();
+        let min_cost = sink
+            .get_task_cost()
+            .max(costs.iter().sum::<Cost>() / MAX_GROUPS_PER_SEGMENT);
         let may_read_log = self.decider.predicates.selection.projection.get_width() > 0
             || self.tasks.iter().any(|task| task.log_row_count > 0);
         let mut groups: Vec<TaskGroup> = Vec::new();
         for (index, (task, cost)) in self.tasks.iter().zip(costs).enumerate() {
             let has_capacity = |group: &TaskGroup| {
                 let first = &self.tasks[group.tasks.start];
-                let length =
-                    self.blocks[task.block].start.offset.wrapping_sub(self.blocks[first.block].start.offset);
+                let length = self.blocks[task.block]
+                    .start
+                    .offset
+                    .wrapping_sub(self.blocks[first.block].start.offset);
                 // A batch must not span content that another segment or a scan covers.
                 let extents = &self.segment.header.extents;
-                let extent =
-                    &extents[extents.partition_point(|extent| extent.blocks.end as usize <= task.block)];
+                let extent = &extents
+                    [extents.partition_point(|extent| extent.blocks.end as usize <= task.block)];
                 extent.blocks.start as usize <= first.block
                     && (group.cost < min_cost || may_read_log && length < get_task_bytes(task.file))
             };
-            let counting_cost = if task.is_counted(&self.blocks[task.block]) { 0 } else { cost };
+            let counting_cost = if task.is_counted(&self.blocks[task.block]) {
+                0
+            } else {
+                cost
+            };
             match groups.last_mut() {
                 Some(group) if has_capacity(group) => {
                     (group.tasks.end, group.window) = (index + 1, group.window.unite(task.window));
@@ -307,13 +372,18 @@ impl<'a> SegmentPlan<'a> {
 }
 
 /// Sorts `entries` by task, and returns each task's index with its range of them.
-pub fn group_by_task<T>(entries: &mut [T], get_task: impl Fn(&T) -> u32) -> Vec<(usize, Range<usize>)> {
+pub fn group_by_task<T>(
+    entries: &mut [T],
+    get_task: impl Fn(&T) -> u32,
+) -> Vec<(usize, Range<usize>)> {
     // The stable sort merges the ascending runs that the lists have left.
     entries.sort_by_key(&get_task);
     let mut end = 0;
-    let groups = entries.chunk_by(|left, right| get_task(left) == get_task(right)).map(|group| {
-        end += group.len();
-        (get_task(&group[0]) as usize, end - group.len()..end)
-    });
+    let groups = entries
+        .chunk_by(|left, right| get_task(left) == get_task(right))
+        .map(|group| {
+            end += group.len();
+            (get_task(&group[0]) as usize, end - group.len()..end)
+        });
     groups.collect()
 }

@@ -45,7 +45,11 @@ pub enum Outcome {
 
 impl From<bool> for Outcome {
     fn from(is_match: bool) -> Outcome {
-        if is_match { Outcome::True } else { Outcome::False }
+        if is_match {
+            Outcome::True
+        } else {
+            Outcome::False
+        }
     }
 }
 
@@ -81,13 +85,23 @@ pub struct Predicates<'a> {
 impl<'a> Predicates<'a> {
     pub fn new(selection: &'a Selection<'a>, fingerprint_seed: u64) -> Predicates<'a> {
         let mut probes = Vec::new();
-        let predicates = selection.steps.iter().flat_map(|(filter, _)| filter.get_predicates());
+        let predicates = selection
+            .steps
+            .iter()
+            .flat_map(|(filter, _)| filter.get_predicates());
         let infos: Vec<_> = predicates
             .map(|predicate| PredicateInfo::new(predicate, fingerprint_seed, &mut probes))
             .collect();
-        let indexes =
-            infos.iter().enumerate().map(|(index, info)| (std::ptr::from_ref(info.predicate).addr(), index));
-        Predicates { selection, indexes: indexes.collect(), infos, probes }
+        let indexes = infos
+            .iter()
+            .enumerate()
+            .map(|(index, info)| (std::ptr::from_ref(info.predicate).addr(), index));
+        Predicates {
+            selection,
+            indexes: indexes.collect(),
+            infos,
+            probes,
+        }
     }
 
     #[inline]
@@ -110,12 +124,19 @@ impl<'a> PredicateInfo<'a> {
         let conditions: Vec<Vec<Vec<RequiredWord>>> = match &predicate.test {
             Test::SameTraceId(id) => {
                 info.fingerprint = id.get_fingerprint(seed);
-                probes.push(Probe { word_key: None, trace_key: info.fingerprint.map(get_key) });
+                probes.push(Probe {
+                    word_key: None,
+                    trace_key: info.fingerprint.map(get_key),
+                });
                 Vec::new()
             }
             Test::Regex(_) if predicate.target != Target::Raw => {
-                let split_all =
-                    |literals: &Alternatives| literals.iter().map(|literal| split_literal(literal)).collect();
+                let split_all = |literals: &Alternatives| {
+                    literals
+                        .iter()
+                        .map(|literal| split_literal(literal))
+                        .collect()
+                };
                 info.get_literals().iter().map(split_all).collect()
             }
             test => vec![vec![test.get_required_words()]],
@@ -125,19 +146,27 @@ impl<'a> PredicateInfo<'a> {
             let mut create_word = |required: RequiredWord| {
                 let (text, probe_count) = (&required.text, probes.len() - info.first_probe);
                 let (alphabet, mut probe_bit) = (get_alphabet(text), 0);
-                if is_required && required.kind == WordKind::Whole && probe_count < MAX_PROBED_WORDS {
-                    let fingerprint =
-                        is_hex_id(text, alphabet).then(|| fingerprint_trace_id(seed, text)).flatten();
+                if is_required && required.kind == WordKind::Whole && probe_count < MAX_PROBED_WORDS
+                {
+                    let fingerprint = is_hex_id(text, alphabet)
+                        .then(|| fingerprint_trace_id(seed, text))
+                        .flatten();
                     probes.push(Probe {
                         word_key: Some(get_word_key(text, alphabet)),
                         trace_key: fingerprint.map(get_key),
                     });
                     probe_bit = 1 << probe_count;
                 }
-                Word { finder: Finder::new(text).into_owned(), required, alphabet, probe_bit }
+                Word {
+                    finder: Finder::new(text).into_owned(),
+                    required,
+                    alphabet,
+                    probe_bit,
+                }
             };
-            let alternatives =
-                alternatives.into_iter().map(|words| words.into_iter().map(&mut create_word).collect());
+            let alternatives = alternatives
+                .into_iter()
+                .map(|words| words.into_iter().map(&mut create_word).collect());
             info.conditions.push(alternatives.collect());
         }
         info
@@ -146,19 +175,26 @@ impl<'a> PredicateInfo<'a> {
     /// Conditions on the raw bytes of a verbatim event whose own values pass.
     fn get_literals(&self) -> &[Alternatives] {
         self.literals.get_or_init(|| {
-            Filter::Predicate(self.predicate.clone()).get_required_literals(&SourceFields::default())
+            Filter::Predicate(self.predicate.clone())
+                .get_required_literals(&SourceFields::default())
         })
     }
 
     /// Matches in the raw bytes of every verbatim event whose own values pass.
     pub fn get_literal_prefilter(&self) -> Option<&Prefilter> {
-        self.literal_prefilter.get_or_init(|| Prefilter::from_literals(self.get_literals().first()?)).as_ref()
+        self.literal_prefilter
+            .get_or_init(|| Prefilter::from_literals(self.get_literals().first()?))
+            .as_ref()
     }
 
     /// Matches in the raw bytes of every event that has a passing value as a substring.
     pub fn get_regex_prefilter(&self) -> Option<&Prefilter> {
-        let Test::Regex(regex) = &self.predicate.test else { return None };
-        self.regex_prefilter.get_or_init(|| Prefilter::from_regex(regex)).as_ref()
+        let Test::Regex(regex) = &self.predicate.test else {
+            return None;
+        };
+        self.regex_prefilter
+            .get_or_init(|| Prefilter::from_regex(regex))
+            .as_ref()
     }
 
     pub fn decide_template(&self, dictionary: &Dictionary, id: usize) -> Outcome {
@@ -182,19 +218,34 @@ impl<'a> PredicateInfo<'a> {
     }
 
     /// `None` if no value of `template` has the words that the predicate requires.
-    fn find_required_words(&self, template: &Template, variables: &Variables) -> Option<FoundWords> {
+    fn find_required_words(
+        &self,
+        template: &Template,
+        variables: &Variables,
+    ) -> Option<FoundWords> {
         let mut found = FoundWords::default();
         let mut may_occur = |word: &Word| {
-            let is_unindexed = variables.unindexed.could_match(&word.required, word.alphabet);
-            let is_variable = is_unindexed || variables.indexed.could_match(&word.required, word.alphabet);
+            let is_unindexed = variables
+                .unindexed
+                .could_match(&word.required, word.alphabet);
+            let is_variable =
+                is_unindexed || variables.indexed.could_match(&word.required, word.alphabet);
             let is_constant = word.is_constant_in(&template.text);
             found.may_use_variable |= is_variable;
-            found.probe_bits |= if is_constant || is_unindexed { 0 } else { word.probe_bit };
+            found.probe_bits |= if is_constant || is_unindexed {
+                0
+            } else {
+                word.probe_bit
+            };
             is_constant || is_variable
         };
         // Every alternative is visited, since each may use a variable.
         let is_possible = self.conditions.iter().all(|alternatives| {
-            alternatives.iter().filter(|words| words.iter().all(&mut may_occur)).count() > 0
+            alternatives
+                .iter()
+                .filter(|words| words.iter().all(&mut may_occur))
+                .count()
+                > 0
         });
         is_possible.then_some(found)
     }
@@ -210,8 +261,8 @@ impl<'a> PredicateInfo<'a> {
             return None;
         }
         let mut words = self.conditions.iter().flatten().flatten();
-        let is_match =
-            !words.any(|word| word.required.text.contains(&PLACEHOLDER)) && test.matches(&template.text);
+        let is_match = !words.any(|word| word.required.text.contains(&PLACEHOLDER))
+            && test.matches(&template.text);
         (is_match || !may_use_variable && template.kind == Kind::Masked).then_some(is_match)
     }
 }
@@ -219,7 +270,11 @@ impl<'a> PredicateInfo<'a> {
 fn decide_choices(test: &Test, choices: &[Box<[u8]>]) -> Outcome {
     let mut results = choices.iter().map(|text| test.matches(text));
     let first = results.next().unwrap_or(false);
-    if results.all(|result| result == first) { first.into() } else { Outcome::Unknown(0) }
+    if results.all(|result| result == first) {
+        first.into()
+    } else {
+        Outcome::Unknown(0)
+    }
 }
 
 /// Whether `target` may see the values of `field`.
@@ -250,7 +305,10 @@ impl Word {
 fn split_literal(literal: &[u8]) -> Vec<RequiredWord> {
     let create_word = |range: std::ops::Range<usize>| {
         let kind = WordKind::from_boundaries(range.start > 0, range.end < literal.len());
-        RequiredWord { text: literal[range].to_vec(), kind }
+        RequiredWord {
+            text: literal[range].to_vec(),
+            kind,
+        }
     };
     find_words(literal).map(create_word).collect()
 }

@@ -22,22 +22,37 @@ impl Prefilter {
         if let [literal] = literals.as_slice() {
             return (!literal.is_empty()).then(|| Prefilter::Literal(literal.clone()));
         }
-        let escape =
-            |literal: &Vec<u8>| literal.iter().map(|byte| format!("\\x{byte:02x}")).collect::<String>();
+        let escape = |literal: &Vec<u8>| {
+            literal
+                .iter()
+                .map(|byte| format!("\\x{byte:02x}"))
+                .collect::<String>()
+        };
         let pattern = literals.iter().map(escape).collect::<Vec<_>>().join("|");
-        RegexBuilder::new(&pattern).unicode(false).case_insensitive(true).build().ok().map(Prefilter::Regex)
+        RegexBuilder::new(&pattern)
+            .unicode(false)
+            .case_insensitive(true)
+            .build()
+            .ok()
+            .map(Prefilter::Regex)
     }
 
     /// Matches in any bytes that contain a value in which `regex` matches.
     pub fn from_regex(regex: &Regex) -> Option<Prefilter> {
-        let hir = regex_syntax::ParserBuilder::new().utf8(false).build().parse(regex.as_str()).ok()?;
+        let hir = regex_syntax::ParserBuilder::new()
+            .utf8(false)
+            .build()
+            .parse(regex.as_str())
+            .ok()?;
         if hir.properties().minimum_len() == Some(0) {
             return None;
         }
         if hir.properties().look_set().is_empty() {
             return Some(Prefilter::Regex(regex.clone()));
         }
-        Regex::new(&remove_assertions(hir).to_string()).ok().map(Prefilter::Regex)
+        Regex::new(&remove_assertions(hir).to_string())
+            .ok()
+            .map(Prefilter::Regex)
     }
 
     /// The match with the leftmost start at or after `start`.
@@ -59,11 +74,14 @@ fn remove_assertions(hir: Hir) -> Hir {
         HirKind::Literal(literal) => Hir::literal(literal.0),
         HirKind::Class(class) => Hir::class(class),
         HirKind::Capture(capture) => remove_assertions(*capture.sub),
-        HirKind::Repetition(repetition) => {
-            Hir::repetition(Repetition { sub: remove_assertions(*repetition.sub).into(), ..repetition })
-        }
+        HirKind::Repetition(repetition) => Hir::repetition(Repetition {
+            sub: remove_assertions(*repetition.sub).into(),
+            ..repetition
+        }),
         HirKind::Concat(items) => Hir::concat(items.into_iter().map(remove_assertions).collect()),
-        HirKind::Alternation(items) => Hir::alternation(items.into_iter().map(remove_assertions).collect()),
+        HirKind::Alternation(items) => {
+            Hir::alternation(items.into_iter().map(remove_assertions).collect())
+        }
     }
 }
 
@@ -74,8 +92,11 @@ fn find_literal(bytes: &[u8], literal: &[u8]) -> Option<usize> {
     let position_count = (bytes.len() + 1).checked_sub(literal.len())?;
     let is_match = |&index: &usize| bytes[index..][..literal.len()].eq_ignore_ascii_case(literal);
     let offsets = [0, literal.len() / 2, literal.len() - 1];
-    let [first, middle, last] =
-        offsets.map(|offset| bytes[offset..][..position_count].as_chunks::<LANE_COUNT>().0);
+    let [first, middle, last] = offsets.map(|offset| {
+        bytes[offset..][..position_count]
+            .as_chunks::<LANE_COUNT>()
+            .0
+    });
     let expected = offsets.map(|offset| literal[offset] | CASE_BIT);
     for (step, ((first, middle), last)) in first.iter().zip(middle).zip(last).enumerate() {
         let is_candidate = |lane: usize| {
@@ -84,9 +105,11 @@ fn find_literal(bytes: &[u8], literal: &[u8]) -> Option<usize> {
                 & ((last[lane] | CASE_BIT) == expected[2])
         };
         if (0..LANE_COUNT).fold(false, |any, lane| any | is_candidate(lane)) {
-            let candidates: [u8; LANE_COUNT] = std::array::from_fn(|lane| is_candidate(lane).into());
-            let found =
-                memchr::memchr_iter(1, &candidates).map(|lane| step * LANE_COUNT + lane).find(is_match);
+            let candidates: [u8; LANE_COUNT] =
+                std::array::from_fn(|lane| is_candidate(lane).into());
+            let found = memchr::memchr_iter(1, &candidates)
+                .map(|lane| step * LANE_COUNT + lane)
+                .find(is_match);
             if found.is_some() {
                 return found;
             }
@@ -112,7 +135,10 @@ mod tests {
     #[test]
     fn a_regex_prefilter_ignores_assertions() {
         let create = |pattern| Prefilter::from_regex(&Regex::new(pattern).unwrap());
-        assert_eq!(create(r"^t-(8|9)\d\b$").unwrap().find(b"{xt-81x}", 0), Some(2..6));
+        assert_eq!(
+            create(r"^t-(8|9)\d\b$").unwrap().find(b"{xt-81x}", 0),
+            Some(2..6)
+        );
         assert!(create(r"^(ab)*$").is_none());
     }
 }

@@ -67,12 +67,19 @@ impl<'a> Projector<'a> {
     #[inline]
     pub fn find_class(&mut self, shape: u32) -> Option<usize> {
         let id = self.class_ids[shape as usize];
-        if id < NEEDS_LOG { Some(id as usize) } else { self.resolve_class(shape) }
+        if id < NEEDS_LOG {
+            Some(id as usize)
+        } else {
+            self.resolve_class(shape)
+        }
     }
 
     /// Whether [`Self::find_class`] has found a class for each of `shapes`.
     pub fn has_classes(&self, shapes: impl Iterator<Item = u32>) -> bool {
-        shapes.map(|shape| self.class_ids[shape as usize]).max().is_none_or(|id| id < NEEDS_LOG)
+        shapes
+            .map(|shape| self.class_ids[shape as usize])
+            .max()
+            .is_none_or(|id| id < NEEDS_LOG)
     }
 
     /// For a shape that [`Self::find_class`] has found a class for.
@@ -87,33 +94,53 @@ impl<'a> Projector<'a> {
             return None;
         }
         let values = self.project_shape(&self.decider.get_shapes()[shape as usize])?;
-        let id = *self.class_ids_by_values.entry(values).or_insert_with_key(|values| {
-            let mut columns = Vec::new();
-            for value in values {
-                if let Projected::Column(template) = value {
-                    self.templates.extend((!self.templates.contains(template)).then_some(template));
-                    columns.extend(
-                        self.templates.iter().position(|known| known == template).map(|index| index + 1),
-                    );
+        let id = *self
+            .class_ids_by_values
+            .entry(values)
+            .or_insert_with_key(|values| {
+                let mut columns = Vec::new();
+                for value in values {
+                    if let Projected::Column(template) = value {
+                        self.templates
+                            .extend((!self.templates.contains(template)).then_some(template));
+                        columns.extend(
+                            self.templates
+                                .iter()
+                                .position(|known| known == template)
+                                .map(|index| index + 1),
+                        );
+                    }
                 }
-            }
-            self.classes.push(Class { values: values.clone(), columns });
-            self.classes.len() as u32 - 1
-        });
+                self.classes.push(Class {
+                    values: values.clone(),
+                    columns,
+                });
+                self.classes.len() as u32 - 1
+            });
         self.class_ids[shape as usize] = id;
         Some(id as usize)
     }
 
     fn project_shape(&self, shape: &Shape) -> Option<Vec<Projected>> {
         let (projection, source) = (&self.decider.predicates.selection.projection, self.source);
-        let templates =
-            || shape.templates.iter().map(|&id| (id, &self.decider.table.dictionary.templates[id as usize]));
-        let is_anonymous = templates().any(|(_, template)| template.field.targets & FieldKey::ANONYMOUS != 0);
+        let templates = || {
+            shape
+                .templates
+                .iter()
+                .map(|&id| (id, &self.decider.table.dictionary.templates[id as usize]))
+        };
+        let is_anonymous =
+            templates().any(|(_, template)| template.field.targets & FieldKey::ANONYMOUS != 0);
         let project = |target: &Target| {
             let constant = |value: Option<&[u8]>| Some(Projected::Constant(value.map(Arc::from)));
             match (target, get_presence(target, shape.attributes)) {
                 (Target::Level, _) => {
-                    return constant(shape.attributes.level.map(|level| level.as_str().as_bytes()));
+                    return constant(
+                        shape
+                            .attributes
+                            .level
+                            .map(|level| level.as_str().as_bytes()),
+                    );
                 }
                 (_, Some(is_present)) => return constant(None).filter(|_| !is_present),
                 (Target::Named(_), _) if is_anonymous => return None,
@@ -121,11 +148,20 @@ impl<'a> Projector<'a> {
             }
             match templates().find(|(_, template)| is_target(target, &template.field)) {
                 None => constant(target.get_source_value(source)),
-                Some((_, template)) if template.kind == Kind::Exact => constant(Some(&template.text)),
-                Some((id, _)) => shape.number_templates.contains(&id).then_some(Projected::Column(id)),
+                Some((_, template)) if template.kind == Kind::Exact => {
+                    constant(Some(&template.text))
+                }
+                Some((id, _)) => shape
+                    .number_templates
+                    .contains(&id)
+                    .then_some(Projected::Column(id)),
             }
         };
-        let mut values = projection.targets.iter().map(project).collect::<Option<Vec<_>>>()?;
+        let mut values = projection
+            .targets
+            .iter()
+            .map(project)
+            .collect::<Option<Vec<_>>>()?;
         if projection.has_field_names() {
             let has_value = |target: &Target| {
                 get_presence(target, shape.attributes).unwrap_or_else(|| {
@@ -145,10 +181,15 @@ impl<'a> Projector<'a> {
     pub fn load_numbers(&mut self, view: &BlockView<'_>, matches: &[RowMatch]) -> Result<()> {
         let rows = view.get_rows();
         self.row_count = rows.shapes.len();
-        self.numbers.resize((1 + self.templates.len()) * self.row_count, Decimal::default());
+        self.numbers.resize(
+            (1 + self.templates.len()) * self.row_count,
+            Decimal::default(),
+        );
         self.numbers[..self.row_count].fill(Decimal::default());
         let has_column = |found: &RowMatch| {
-            !self.classes[self.get_class(rows.shapes[found.row as usize])].columns.is_empty()
+            !self.classes[self.get_class(rows.shapes[found.row as usize])]
+                .columns
+                .is_empty()
         };
         if self.templates.is_empty() || !matches.iter().any(has_column) {
             return Ok(());
@@ -156,19 +197,33 @@ impl<'a> Projector<'a> {
         let is_stored = !view.task.stored.is_empty();
         if !is_stored {
             let is_needed = |template| self.templates.contains(&template);
-            self.columns.load(&view.plan.segment.reader, &view.snapshot.work, view.block, is_needed)?;
+            self.columns.load(
+                &view.plan.segment.reader,
+                &view.snapshot.work,
+                view.block,
+                is_needed,
+            )?;
         }
-        for (&template, numbers) in self.templates.iter().zip(self.numbers.chunks_mut(self.row_count).skip(1))
+        for (&template, numbers) in self
+            .templates
+            .iter()
+            .zip(self.numbers.chunks_mut(self.row_count).skip(1))
         {
             if is_stored {
                 for (row, number) in numbers.iter_mut().enumerate() {
                     let shape = &self.decider.get_shapes()[rows.shapes[row] as usize];
                     let position = shape.number_templates.iter().position(|&id| id == template);
-                    *number = position.map_or(*number, |position| rows.get_numbers(row, shape)[position]);
+                    *number =
+                        position.map_or(*number, |position| rows.get_numbers(row, shape)[position]);
                 }
             } else {
                 let has_value = self.decider.get_column_shapes(template);
-                spread_column(self.columns.get_column(template), has_value, &rows.shapes, numbers);
+                spread_column(
+                    self.columns.get_column(template),
+                    has_value,
+                    &rows.shapes,
+                    numbers,
+                );
             }
         }
         Ok(())
@@ -183,7 +238,10 @@ impl<'a> Projector<'a> {
     /// The numbers of `row`, one for each of the columns of `class`.
     #[inline]
     pub fn list_numbers(&self, class: usize, row: usize) -> impl Iterator<Item = Decimal> {
-        self.classes[class].columns.iter().map(move |&column| self.get_number(column, row))
+        self.classes[class]
+            .columns
+            .iter()
+            .map(move |&column| self.get_number(column, row))
     }
 
     /// Appends the values of a row of `class` with `numbers`.
@@ -194,10 +252,14 @@ impl<'a> Projector<'a> {
         values: &mut Vec<Value>,
     ) {
         let dictionary = &self.decider.table.dictionary;
-        values.extend(self.classes[class].values.iter().map(|projected| match projected {
-            Projected::Constant(value) => value.clone(),
-            Projected::Column(template) => {
-                Some(dictionary.get_text(*template, numbers.next()?, &mut DecimalText::default()).into())
+        values.extend(self.classes[class].values.iter().map(|projected| {
+            match projected {
+                Projected::Constant(value) => value.clone(),
+                Projected::Column(template) => Some(
+                    dictionary
+                        .get_text(*template, numbers.next()?, &mut DecimalText::default())
+                        .into(),
+                ),
             }
         }));
     }
@@ -205,7 +267,9 @@ impl<'a> Projector<'a> {
 
 /// Gives `values` to the rows whose shapes have one, without a branch that depends on a row.
 fn spread_column(values: &[Decimal], has_value: &[bool], shapes: &[u32], numbers: &mut [Decimal]) {
-    let (Some(last_index), mut index) = (values.len().checked_sub(1), 0) else { return };
+    let (Some(last_index), mut index) = (values.len().checked_sub(1), 0) else {
+        return;
+    };
     for (number, &shape) in numbers.iter_mut().zip(shapes) {
         *number = values[index.min(last_index)];
         index += usize::from(has_value[shape as usize]);

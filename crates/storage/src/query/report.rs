@@ -27,9 +27,18 @@ impl Findings {
     pub fn new(problems: &[Problem]) -> Findings {
         let mut findings = Findings::default();
         for problem in problems {
-            let until = problem.modified.map_or(Micros::MAX, |time| time.saturating_add(MAX_TIMESTAMP_LEAD));
+            let until = problem
+                .modified
+                .map_or(Micros::MAX, |time| time.saturating_add(MAX_TIMESTAMP_LEAD));
             let path = problem.path.to_string_lossy().into_owned();
-            findings.add_gap(Some(path), Window { since: Micros::MIN, until }, &problem.error);
+            findings.add_gap(
+                Some(path),
+                Window {
+                    since: Micros::MIN,
+                    until,
+                },
+                &problem.error,
+            );
         }
         findings
     }
@@ -38,8 +47,9 @@ impl Findings {
     pub fn add_error(&mut self, file: &LogFile, mut window: Window, error: &ReadError) {
         if window == Window::ALL {
             let modified = file.content.generation.modified;
-            window.until =
-                modified.max(file.head.first_time.unwrap_or(modified)).saturating_add(MAX_TIMESTAMP_LEAD);
+            window.until = modified
+                .max(file.head.first_time.unwrap_or(modified))
+                .saturating_add(MAX_TIMESTAMP_LEAD);
         }
         self.add_gap(Some(file.get_fields().path.clone()), window, error);
     }
@@ -51,11 +61,19 @@ impl Findings {
             ReadError::Damaged(_) => GapReason::Damaged,
             ReadError::Gone => GapReason::Gone,
         };
-        match self.gaps.iter_mut().find(|gap| gap.reason == reason && gap.path == path) {
+        match self
+            .gaps
+            .iter_mut()
+            .find(|gap| gap.reason == reason && gap.path == path)
+        {
             Some(Gap { window: known, .. }) => *known = known.unite(window),
-            None => {
-                self.gaps.push(Gap { window, reason, path, round: None, detail: Some(error.to_string()) })
-            }
+            None => self.gaps.push(Gap {
+                window,
+                reason,
+                path,
+                round: None,
+                detail: Some(error.to_string()),
+            }),
         }
     }
 
@@ -73,11 +91,20 @@ impl NodeSnapshot {
                 event.is_cut() || self.is_rest_of_cut_line(file, located),
                 "a line or record over the size limit is split into several events",
             ),
-            (event.is_date_ambiguous, "the order of day and month is inferred; set `date_order`"),
-            (file.head.is_date_assumed, "times of day take their dates from the file's modification time"),
+            (
+                event.is_date_ambiguous,
+                "the order of day and month is inferred; set `date_order`",
+            ),
+            (
+                file.head.is_date_assumed,
+                "times of day take their dates from the file's modification time",
+            ),
         ];
         for (_, text) in notices.into_iter().filter(|(applies, _)| *applies) {
-            self.findings.lock().notices.insert(format!("in {}, {text}", file.get_stream_path()));
+            self.findings
+                .lock()
+                .notices
+                .insert(format!("in {}, {text}", file.get_stream_path()));
         }
     }
 
@@ -85,7 +112,11 @@ impl NodeSnapshot {
     /// takes its time from the previous one.
     fn is_rest_of_cut_line(&self, file: &LogFile, located: &LocatedEvent<'_, '_>) -> bool {
         let start = located.buffer_offset + located.event.frame.start as u64;
-        let read_previous_byte = || file.content.open_reader(&self.work).read_prefix(start - 1, 1);
+        let read_previous_byte = || {
+            file.content
+                .open_reader(&self.work)
+                .read_prefix(start - 1, 1)
+        };
         located.event.time_source != TimeSource::Own
             && located.locator.time != file.content.generation.modified
             && start >= MIN_CUT_BYTES as u64
@@ -98,16 +129,23 @@ impl NodeSnapshot {
             let findings = self.findings.lock();
             (findings.gaps.clone(), findings.untimed_paths.clone())
         };
-        for files in self.files.chunk_by(|left, right| left.stream_index == right.stream_index) {
+        for files in self
+            .files
+            .chunk_by(|left, right| left.stream_index == right.stream_index)
+        {
             let mut oldest_time = Micros::MAX;
             for file in files {
                 if oldest_time > window.since {
-                    oldest_time = oldest_time.min(file.get_known_window(&self.shared.scan_cache).since);
+                    oldest_time =
+                        oldest_time.min(file.get_known_window(&self.shared.scan_cache).since);
                 }
             }
             if oldest_time > window.since {
                 gaps.push(Gap {
-                    window: Window { since: Micros::MIN, until: oldest_time },
+                    window: Window {
+                        since: Micros::MIN,
+                        until: oldest_time,
+                    },
                     reason: GapReason::BeforeOldestLog,
                     path: Some(files[0].get_stream_path()),
                     round: None,
@@ -126,7 +164,14 @@ impl NodeSnapshot {
             };
             format!("events without a recognised timestamp in {path}{others} take the file's modification time; see `insitu check`")
         });
-        let notices = notice.into_iter().chain(self.findings.lock().notices.clone()).collect();
-        SnapshotReport { snapshot_time: self.time, gaps, notices }
+        let notices = notice
+            .into_iter()
+            .chain(self.findings.lock().notices.clone())
+            .collect();
+        SnapshotReport {
+            snapshot_time: self.time,
+            gaps,
+            notices,
+        }
     }
 }

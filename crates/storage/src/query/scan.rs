@@ -38,7 +38,12 @@ pub struct ScanTask<'a> {
 
 impl<'a> ScanTask<'a> {
     pub fn from_chunk(file: &'a LogFile, chunk: &Chunk) -> ScanTask<'a> {
-        ScanTask { file, start: chunk.start.clone(), end: Some(chunk.end.offset), times: Some(chunk.times) }
+        ScanTask {
+            file,
+            start: chunk.start.clone(),
+            end: Some(chunk.end.offset),
+            times: Some(chunk.times),
+        }
     }
 
     pub fn from_block(file: &'a LogFile, block: &Block) -> ScanTask<'a> {
@@ -55,12 +60,16 @@ impl<'a> ScanTask<'a> {
     }
 
     pub fn get_window(&self) -> Window {
-        self.times.map_or(Window::ALL, |times| times.to_window(self.file.content.generation.modified))
+        self.times.map_or(Window::ALL, |times| {
+            times.to_window(self.file.content.generation.modified)
+        })
     }
 
     pub fn get_length(&self) -> u64 {
         let end = self.end.or(self.file.content.generation.length);
-        end.map_or(u64::from(u32::MAX), |end| end.saturating_sub(self.start.offset))
+        end.map_or(u64::from(u32::MAX), |end| {
+            end.saturating_sub(self.start.offset)
+        })
     }
 }
 
@@ -102,24 +111,46 @@ impl NodeSnapshot {
     /// pieces, even if this one is cancelled.
     fn find_piece_starts(&self, task: &ScanTask<'_>) -> Vec<Cursor> {
         let (start, length) = (task.start.offset, task.get_length());
-        let piece_bytes = (length / MAX_PIECE_COUNT).next_power_of_two().max(MIN_PIECE_BYTES);
+        let piece_bytes = (length / MAX_PIECE_COUNT)
+            .next_power_of_two()
+            .max(MIN_PIECE_BYTES);
         let first_end = (start + piece_bytes / 2).next_multiple_of(piece_bytes);
-        let ends: Vec<u64> = (first_end..start + length).step_by(piece_bytes as usize).collect();
-        let cursors = self.shared.pool.map(&ends, ends.len() as Cost * THREAD_COST / 2, |&end| {
-            find_cursor(&task.file.content, end, &self.work)
-        });
+        let ends: Vec<u64> = (first_end..start + length)
+            .step_by(piece_bytes as usize)
+            .collect();
+        let cursors = self
+            .shared
+            .pool
+            .map(&ends, ends.len() as Cost * THREAD_COST / 2, |&end| {
+                find_cursor(&task.file.content, end, &self.work)
+            });
         cursors.into_iter().flatten().collect()
     }
 
     /// The known chunks from `start`, and the rest.
-    fn split_at_chunks<'a>(&self, file: &'a LogFile, start: &Cursor, end: Option<u64>) -> Vec<ScanTask<'a>> {
-        let chunks = self.shared.scan_cache.get_chunks(&file.content, start.offset, end);
+    fn split_at_chunks<'a>(
+        &self,
+        file: &'a LogFile,
+        start: &Cursor,
+        end: Option<u64>,
+    ) -> Vec<ScanTask<'a>> {
+        let chunks = self
+            .shared
+            .scan_cache
+            .get_chunks(&file.content, start.offset, end);
         let rest = match chunks.last() {
             Some(chunk) if chunk.is_last_frame || Some(chunk.end.offset) == end => None,
             last => Some(last.map_or(start, |chunk| &chunk.end).clone()),
         };
         let known_tasks = chunks.iter().map(|chunk| ScanTask::from_chunk(file, chunk));
-        known_tasks.chain(rest.map(|start| ScanTask { file, start, end, times: None })).collect()
+        known_tasks
+            .chain(rest.map(|start| ScanTask {
+                file,
+                start,
+                end,
+                times: None,
+            }))
+            .collect()
     }
 
     /// The tasks of all unindexed ranges that may have events in `window`, newest first.
@@ -127,7 +158,9 @@ impl NodeSnapshot {
         let mut tasks: Vec<ScanTask<'_>> = Vec::new();
         for file in &self.files {
             for part in &file.parts {
-                let Part::Unindexed { start, end } = part else { continue };
+                let Part::Unindexed { start, end } = part else {
+                    continue;
+                };
                 let first_index = tasks.len();
                 let task_bytes = get_task_bytes(file);
                 for task in self.split_range(file, start, *end) {
@@ -138,10 +171,14 @@ impl NodeSnapshot {
                         Some(last)
                             if task.times.is_some()
                                 && last.get_length() < task_bytes
-                                && (last.end == Some(task.start.offset) || task_bytes == u64::MAX) =>
+                                && (last.end == Some(task.start.offset)
+                                    || task_bytes == u64::MAX) =>
                         {
                             last.end = task.end;
-                            last.times = last.times.zip(task.times).map(|(left, right)| left.merge(right));
+                            last.times = last
+                                .times
+                                .zip(task.times)
+                                .map(|(left, right)| left.merge(right));
                         }
                         _ => tasks.push(task),
                     }
@@ -160,11 +197,12 @@ impl NodeSnapshot {
         error: &IndexError,
     ) -> Vec<ScanTask<'_>> {
         used.segment.mark_damaged(error);
-        let tasks = used
-            .extents
-            .iter()
-            .map(|(file_index, extent)| ScanTask::from_chunk(&self.files[*file_index], &extent.chunk));
-        tasks.filter(|task| task.get_window().overlaps(window)).collect()
+        let tasks = used.extents.iter().map(|(file_index, extent)| {
+            ScanTask::from_chunk(&self.files[*file_index], &extent.chunk)
+        });
+        tasks
+            .filter(|task| task.get_window().overlaps(window))
+            .collect()
     }
 
     /// Passes each event of `task` to `visit`, and `None` after each read, when `visit` may break. What
@@ -177,8 +215,12 @@ impl NodeSnapshot {
         let file = task.file;
         let (mut oldest_time, mut uses_modified) = (Micros::MAX, false);
         let visit_visible = |event: Option<LocatedEvent<'_, '_>>| match &event {
-            None => visit(None).continue_value().map_or(ControlFlow::Break(()), |()| self.report_progress()),
-            Some(located) if located.locator.offset < file.visible_start => ControlFlow::Continue(()),
+            None => visit(None)
+                .continue_value()
+                .map_or(ControlFlow::Break(()), |()| self.report_progress()),
+            Some(located) if located.locator.offset < file.visible_start => {
+                ControlFlow::Continue(())
+            }
             Some(located) => {
                 oldest_time = oldest_time.min(located.locator.time);
                 uses_modified |= located.event.time_source == TimeSource::Modified;
@@ -187,15 +229,22 @@ impl NodeSnapshot {
         };
         let mut stream = EventStream::new(&file.content, &self.work, task.start.clone(), task.end);
         let result = match task.times {
-            None => self.shared.scan_cache.record_chunks(&mut stream, task.end.is_some(), visit_visible),
+            None => {
+                self.shared
+                    .scan_cache
+                    .record_chunks(&mut stream, task.end.is_some(), visit_visible)
+            }
             Some(_) => drain_stream(stream, visit_visible),
         };
-        file.oldest_scanned_time.fetch_min(oldest_time, Ordering::Relaxed);
+        file.oldest_scanned_time
+            .fetch_min(oldest_time, Ordering::Relaxed);
         if uses_modified {
             self.findings.lock().add_untimed_file(file);
         }
         result.unwrap_or_else(|error| {
-            self.findings.lock().add_error(file, task.get_window(), &error);
+            self.findings
+                .lock()
+                .add_error(file, task.get_window(), &error);
             ControlFlow::Continue(())
         })
     }

@@ -20,7 +20,10 @@ pub struct FoundEvent {
 
 impl FoundEvent {
     fn get_id(&self) -> EventId {
-        EventId { generation: self.generation, offset: self.locator.offset }
+        EventId {
+            generation: self.generation,
+            offset: self.locator.offset,
+        }
     }
 
     #[inline]
@@ -39,7 +42,10 @@ pub struct LastSearch {
 
 impl LastSearch {
     pub fn find_locator(&self, id: EventId) -> Option<&Locator> {
-        let index = self.events.binary_search_by_key(&id, FoundEvent::get_id).ok()?;
+        let index = self
+            .events
+            .binary_search_by_key(&id, FoundEvent::get_id)
+            .ok()?;
         Some(&self.events[index].locator)
     }
 }
@@ -48,14 +54,31 @@ impl NodeSnapshot {
     pub(super) fn search_lines(&self, search: &LineSearch<'_>) -> FoundLines {
         let sink = NewestSink::new(search, &self.shared.node);
         let selection = Selection::from_filter(search.filter, search.window, Projection::default());
-        self.select_matches(&Selection { needs_locators: true, ..selection }, &sink);
+        self.select_matches(
+            &Selection {
+                needs_locators: true,
+                ..selection
+            },
+            &sink,
+        );
         let (count, mut events) = sink.into_events();
-        let create_key = |(time, id)| LineKey { time, node: self.shared.node.as_str().into(), id };
-        let keys = events.iter().map(FoundEvent::get_sort_key).map(create_key).collect();
+        let create_key = |(time, id)| LineKey {
+            time,
+            node: self.shared.node.as_str().into(),
+            id,
+        };
+        let keys = events
+            .iter()
+            .map(FoundEvent::get_sort_key)
+            .map(create_key)
+            .collect();
         events.truncate(MAX_STORED_EVENTS);
         events.shrink_to_fit();
         events.sort_unstable_by_key(FoundEvent::get_id);
-        *self.last_search.lock() = Some(Arc::new(LastSearch { filter: search.filter.clone(), events }));
+        *self.last_search.lock() = Some(Arc::new(LastSearch {
+            filter: search.filter.clone(),
+            events,
+        }));
         FoundLines { count, keys }
     }
 }

@@ -95,42 +95,83 @@ pub enum Demand {
 
 impl<'a> Selection<'a> {
     pub fn from_steps(steps: &'a [StepScan], projection: Projection<'a>) -> Selection<'a> {
-        let steps = steps.iter().map(|step| (&step.filter, step.window)).collect();
-        Selection { steps, needs_trace: true, needs_locators: false, projection }
+        let steps = steps
+            .iter()
+            .map(|step| (&step.filter, step.window))
+            .collect();
+        Selection {
+            steps,
+            needs_trace: true,
+            needs_locators: false,
+            projection,
+        }
     }
 
-    pub fn from_filter(filter: &'a Filter, window: Window, projection: Projection<'a>) -> Selection<'a> {
-        Selection { steps: vec![(filter, window)], needs_trace: false, needs_locators: false, projection }
+    pub fn from_filter(
+        filter: &'a Filter,
+        window: Window,
+        projection: Projection<'a>,
+    ) -> Selection<'a> {
+        Selection {
+            steps: vec![(filter, window)],
+            needs_trace: false,
+            needs_locators: false,
+            projection,
+        }
     }
 
     /// The smallest window that contains those of all steps.
     pub fn get_window(&self) -> Window {
         let windows = self.steps.iter().map(|(_, window)| window);
         Window {
-            since: windows.clone().map(|window| window.since).min().unwrap_or(Micros::MAX),
-            until: windows.map(|window| window.until).max().unwrap_or(Micros::MIN),
+            since: windows
+                .clone()
+                .map(|window| window.since)
+                .min()
+                .unwrap_or(Micros::MAX),
+            until: windows
+                .map(|window| window.until)
+                .max()
+                .unwrap_or(Micros::MIN),
         }
     }
 
     pub fn match_event(&self, located: &LocatedEvent<'_, '_>, source: &SourceFields) -> StepMask {
-        self.steps.iter().enumerate().fold(0, |mask, (index, (filter, window))| {
-            let is_match = window.contains(located.locator.time) && filter.matches(located.event, source);
-            mask | StepMask::from(is_match) << index
-        })
+        self.steps
+            .iter()
+            .enumerate()
+            .fold(0, |mask, (index, (filter, window))| {
+                let is_match =
+                    window.contains(located.locator.time) && filter.matches(located.event, source);
+                mask | StepMask::from(is_match) << index
+            })
     }
 }
 
 impl<'a> Projection<'a> {
     /// The field of `spec.value`, if any, and then the key.
     pub fn from_aggregate(spec: &'a AggregateSpec) -> Projection<'a> {
-        let key_names = if let GroupBy::Fields(names) = &spec.by { names.as_slice() } else { &[] };
-        let targets = spec.value.iter().chain(key_names).map(|name| Target::from_name(name)).collect();
-        Projection { targets, aggregate: Some(spec) }
+        let key_names = if let GroupBy::Fields(names) = &spec.by {
+            names.as_slice()
+        } else {
+            &[]
+        };
+        let targets = spec
+            .value
+            .iter()
+            .chain(key_names)
+            .map(|name| Target::from_name(name))
+            .collect();
+        Projection {
+            targets,
+            aggregate: Some(spec),
+        }
     }
 
     /// If so, the last value has the names of the event's fields, joined by [`NAME_SEPARATOR`].
     pub fn has_field_names(&self) -> bool {
-        self.aggregate.is_some_and(|spec| spec.by == GroupBy::FieldName)
+        self.aggregate
+            .is_some_and(|spec| spec.by == GroupBy::FieldName)
     }
 
     /// Whether a match is only its tuple.
@@ -145,7 +186,11 @@ impl<'a> Projection<'a> {
     }
 
     pub fn add_values(&self, event: &Event<'_>, source: &SourceFields, values: &mut Vec<Value>) {
-        values.extend(self.targets.iter().map(|target| target.get_value(event, source).map(Arc::from)));
+        values.extend(
+            self.targets
+                .iter()
+                .map(|target| target.get_value(event, source).map(Arc::from)),
+        );
         if self.has_field_names() {
             let own_names = event.fields().map(|field| field.name);
             let has_value = |target: &Target| target.get_value(event, source).is_some();
@@ -161,10 +206,15 @@ pub fn join_field_names<'a>(
     has_value: impl Fn(&Target) -> bool,
 ) -> Value {
     let canonical_fields = insitu_query::filter::CANONICAL_FIELDS;
-    let canonical_names =
-        canonical_fields.iter().filter(|(_, target)| has_value(target)).map(|(name, _)| name.as_bytes());
+    let canonical_names = canonical_fields
+        .iter()
+        .filter(|(_, target)| has_value(target))
+        .map(|(name, _)| name.as_bytes());
     let labels = source.labels.keys().map(String::as_bytes);
-    let mut names: Vec<&[u8]> = own_names.chain(labels).filter(|name| !name.is_empty()).collect();
+    let mut names: Vec<&[u8]> = own_names
+        .chain(labels)
+        .filter(|name| !name.is_empty())
+        .collect();
     names.extend(canonical_names);
     names.sort_unstable();
     names.dedup();
@@ -174,7 +224,11 @@ pub fn join_field_names<'a>(
 impl Batch {
     /// Hands the matches to `sink`, and empties the batch.
     pub fn flush(&mut self, file: &LogFile, sink: &dyn Sink) -> ControlFlow<()> {
-        let flow = if self.tuples.is_empty() { ControlFlow::Continue(()) } else { sink.accept(file, self) };
+        let flow = if self.tuples.is_empty() {
+            ControlFlow::Continue(())
+        } else {
+            sink.accept(file, self)
+        };
         self.tuples.clear();
         self.locators.clear();
         self.weights.clear();
@@ -186,18 +240,23 @@ impl Batch {
 impl NodeSnapshot {
     pub(super) fn select_matches(&self, selection: &Selection<'_>, sink: &dyn Sink) {
         let window = selection.get_window();
-        let segments: Vec<&SegmentUse> =
-            self.segments.iter().filter(|used| used.window.overlaps(window)).collect();
+        let segments: Vec<&SegmentUse> = self
+            .segments
+            .iter()
+            .filter(|used| used.window.overlaps(window))
+            .collect();
         let predicates = Predicates::new(selection, self.shared.fingerprint_seed);
         let mut scan_tasks = self.list_scan_tasks(window);
         for planned_segments in segments.chunks(MAX_PLANNED_SEGMENTS) {
-            let block_count: usize = planned_segments.iter().map(|used| used.segment.get_block_count()).sum();
+            let block_count: usize = planned_segments
+                .iter()
+                .map(|used| used.segment.get_block_count())
+                .sum();
             let cost = planned_segments.len() as Cost * PLAN_COST_PER_SEGMENT
                 + block_count as Cost * PLAN_COST_PER_BLOCK;
-            let results = self
-                .shared
-                .pool
-                .map(planned_segments, cost, |used| SegmentPlan::create(self, used, &predicates, sink));
+            let results = self.shared.pool.map(planned_segments, cost, |used| {
+                SegmentPlan::create(self, used, &predicates, sink)
+            });
             let mut plans = Vec::new();
             for (used, result) in planned_segments.iter().zip(results) {
                 match result {
@@ -210,7 +269,9 @@ impl NodeSnapshot {
             }
         }
         let cost = scan_tasks.iter().map(ScanTask::estimate_cost).sum();
-        let _ = self.shared.pool.run(&scan_tasks, cost, |task| self.select_by_scan(selection, task, sink));
+        let _ = self.shared.pool.run(&scan_tasks, cost, |task| {
+            self.select_by_scan(selection, task, sink)
+        });
     }
 
     fn run_plans(
@@ -219,10 +280,13 @@ impl NodeSnapshot {
         selection: &Selection<'_>,
         sink: &dyn Sink,
     ) -> ControlFlow<()> {
-        let groups: Vec<_> =
-            plans.iter().flat_map(|plan| plan.groups.iter().map(move |group| (plan, group))).collect();
-        let run_group =
-            |(plan, group): &(&SegmentPlan<'_>, &TaskGroup)| self.select_from_blocks(plan, group, sink);
+        let groups: Vec<_> = plans
+            .iter()
+            .flat_map(|plan| plan.groups.iter().map(move |group| (plan, group)))
+            .collect();
+        let run_group = |(plan, group): &(&SegmentPlan<'_>, &TaskGroup)| {
+            self.select_from_blocks(plan, group, sink)
+        };
         // The newest blocks usually fill a page of lines. The postings then count the rest, which needs no threads.
         let (mut rest, mut spent_cost) = (groups.as_slice(), 0);
         while let [first @ (_, group), others @ ..] = rest
@@ -234,7 +298,13 @@ impl NodeSnapshot {
             run_group(first)?;
             rest = others;
         }
-        self.shared.pool.run(rest, rest.iter().map(|(_, group)| group.estimate_cost(sink)).sum(), run_group)
+        self.shared.pool.run(
+            rest,
+            rest.iter()
+                .map(|(_, group)| group.estimate_cost(sink))
+                .sum(),
+            run_group,
+        )
     }
 
     pub(super) fn select_by_scan(
@@ -249,7 +319,9 @@ impl NodeSnapshot {
         let source = task.file.get_fields();
         let mut batch = Batch::default();
         self.scan(task, |located| {
-            let Some(located) = located else { return batch.flush(task.file, sink) };
+            let Some(located) = located else {
+                return batch.flush(task.file, sink);
+            };
             let steps = selection.match_event(&located, source);
             let fingerprint = match selection.needs_trace && steps != 0 {
                 true => self.get_fingerprint(located.event),
@@ -266,8 +338,12 @@ impl NodeSnapshot {
                     steps,
                     resolution: locator.resolution,
                 });
-                batch.locators.extend(selection.needs_locators.then_some(locator));
-                selection.projection.add_values(located.event, source, &mut batch.values);
+                batch
+                    .locators
+                    .extend(selection.needs_locators.then_some(locator));
+                selection
+                    .projection
+                    .add_values(located.event, source, &mut batch.values);
             }
             ControlFlow::Continue(())
         })

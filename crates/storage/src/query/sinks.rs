@@ -30,18 +30,31 @@ pub struct CountSink {
 
 impl CountSink {
     pub fn new(step_count: usize, max_tuple_count: u64) -> CountSink {
-        let totals = Mutex::new(StepCounts { counts: vec![0; step_count], runs: Some(Vec::new()) });
-        CountSink { max_tuple_count, expected_count: 0.into(), accepted_count: 0.into(), totals }
+        let totals = Mutex::new(StepCounts {
+            counts: vec![0; step_count],
+            runs: Some(Vec::new()),
+        });
+        CountSink {
+            max_tuple_count,
+            expected_count: 0.into(),
+            accepted_count: 0.into(),
+            totals,
+        }
     }
 
     pub fn into_counts(self) -> StepCounts {
         let keeps_runs = self.keeps_runs();
         let StepCounts { counts, runs } = self.totals.into_inner();
-        StepCounts { counts, runs: runs.filter(|_| keeps_runs) }
+        StepCounts {
+            counts,
+            runs: runs.filter(|_| keeps_runs),
+        }
     }
 
     fn keeps_runs(&self) -> bool {
-        self.expected_count.load(Ordering::Relaxed).max(self.accepted_count.load(Ordering::Relaxed))
+        self.expected_count
+            .load(Ordering::Relaxed)
+            .max(self.accepted_count.load(Ordering::Relaxed))
             <= self.max_tuple_count
     }
 }
@@ -51,7 +64,8 @@ impl Sink for CountSink {
         visit_runs(file, batch, |run| {
             let StepCounts { counts, runs } = &mut *self.totals.lock();
             run.add_step_counts(counts);
-            self.accepted_count.store(counts.iter().sum(), Ordering::Relaxed);
+            self.accepted_count
+                .store(counts.iter().sum(), Ordering::Relaxed);
             runs.take_if(|_| !self.keeps_runs());
             if let Some(runs) = runs {
                 runs.push(std::mem::take(run));
@@ -65,11 +79,20 @@ impl Sink for CountSink {
     }
 
     fn add_counts(&self, counts: &[u64]) {
-        self.totals.lock().counts.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
+        self.totals
+            .lock()
+            .counts
+            .iter_mut()
+            .zip(counts)
+            .for_each(|(total, count)| *total += count);
     }
 
     fn get_demand(&self, _window: Window) -> Demand {
-        if self.keeps_runs() { Demand::Matches } else { Demand::Counts }
+        if self.keeps_runs() {
+            Demand::Matches
+        } else {
+            Demand::Counts
+        }
     }
 
     fn get_batch_length(&self) -> usize {
@@ -106,12 +129,23 @@ fn visit_runs(
     while !batch.tuples.is_empty() {
         let start = batch.tuples.len().saturating_sub(MAX_RUN_TUPLES);
         let (tuples, groups) = match start {
-            0 => (std::mem::take(&mut batch.tuples), std::mem::take(&mut batch.values)),
-            _ => (batch.tuples.split_off(start), batch.values.split_off(start.min(batch.values.len()))),
+            0 => (
+                std::mem::take(&mut batch.tuples),
+                std::mem::take(&mut batch.values),
+            ),
+            _ => (
+                batch.tuples.split_off(start),
+                batch.values.split_off(start.min(batch.values.len())),
+            ),
         };
         // Each event has at least one byte, so `position + i` stays below the next run's position.
         let position = file.get_position(batch.start_offset) + start as u64;
-        let mut run = TupleRun { stream: file.get_ordered_stream(), position, tuples, groups };
+        let mut run = TupleRun {
+            stream: file.get_ordered_stream(),
+            position,
+            tuples,
+            groups,
+        };
         visit(&mut run)?;
         if start == 0 {
             run.tuples.clear();
@@ -134,8 +168,18 @@ pub struct NewestSink<'a> {
 
 impl<'a> NewestSink<'a> {
     pub fn new(search: &'a LineSearch<'a>, node: &'a str) -> NewestSink<'a> {
-        let min_time = AtomicI64::new(if search.limit == 0 { Micros::MAX } else { Micros::MIN });
-        NewestSink { search, node, count: AtomicU64::new(0), newest: Mutex::default(), min_time }
+        let min_time = AtomicI64::new(if search.limit == 0 {
+            Micros::MAX
+        } else {
+            Micros::MIN
+        });
+        NewestSink {
+            search,
+            node,
+            count: AtomicU64::new(0),
+            newest: Mutex::default(),
+            min_time,
+        }
     }
 
     /// The count, and the newest events in descending order.
@@ -143,21 +187,37 @@ impl<'a> NewestSink<'a> {
         let mut newest = self.newest.into_inner();
         newest.sort_unstable_by_key(|event| Reverse(event.get_sort_key()));
         newest.truncate(self.search.limit);
-        (if self.search.needs_count { self.count.into_inner() } else { 0 }, newest)
+        (
+            if self.search.needs_count {
+                self.count.into_inner()
+            } else {
+                0
+            },
+            newest,
+        )
     }
 }
 
 impl Sink for NewestSink<'_> {
     fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
-        self.count.fetch_add(batch.tuples.len() as u64, Ordering::Relaxed);
+        self.count
+            .fetch_add(batch.tuples.len() as u64, Ordering::Relaxed);
         let (mut newest, &LineSearch { limit, before, .. }) = (self.newest.lock(), self.search);
         let min_time = self.min_time.load(Ordering::Relaxed);
-        for locator in batch.locators.drain(..).rev().filter(|locator| locator.time >= min_time) {
-            let event = FoundEvent { generation: file.content.generation.id, locator };
+        for locator in batch
+            .locators
+            .drain(..)
+            .rev()
+            .filter(|locator| locator.time >= min_time)
+        {
+            let event = FoundEvent {
+                generation: file.content.generation.id,
+                locator,
+            };
             let (time, id) = event.get_sort_key();
-            if before
-                .is_none_or(|before| (time, self.node, id) < (before.time, before.node.as_str(), before.id))
-            {
+            if before.is_none_or(|before| {
+                (time, self.node, id) < (before.time, before.node.as_str(), before.id)
+            }) {
                 newest.push(event);
             }
         }
@@ -178,7 +238,10 @@ impl Sink for NewestSink<'_> {
     }
 
     fn get_demand(&self, window: Window) -> Demand {
-        let is_on_page = self.search.before.is_none_or(|before| window.since <= before.time);
+        let is_on_page = self
+            .search
+            .before
+            .is_none_or(|before| window.since <= before.time);
         if is_on_page && window.until > self.min_time.load(Ordering::Relaxed) {
             Demand::Matches
         } else if self.search.needs_count {
@@ -190,7 +253,9 @@ impl Sink for NewestSink<'_> {
 
     /// A task goes from its oldest block to its newest, so a long one would find many more than the limit.
     fn get_task_cost(&self) -> Cost {
-        (self.search.limit as Cost).saturating_mul(TASK_COST_PER_LINE).clamp(TASK_COST / 100, TASK_COST)
+        (self.search.limit as Cost)
+            .saturating_mul(TASK_COST_PER_LINE)
+            .clamp(TASK_COST / 100, TASK_COST)
     }
 }
 
@@ -216,7 +281,10 @@ impl<'a> AggregateSink<'a> {
 
     pub fn into_aggregate(self) -> Aggregate {
         let mut total = self.total.into_inner();
-        self.idle_aggregates.into_inner().into_iter().for_each(|aggregate| total.merge(aggregate));
+        self.idle_aggregates
+            .into_inner()
+            .into_iter()
+            .for_each(|aggregate| total.merge(aggregate));
         total
     }
 }
@@ -227,12 +295,17 @@ impl Sink for AggregateSink<'_> {
         let width = self.projection.get_width();
         let mut key = Vec::new();
         for (index, tuple) in batch.tuples.iter().enumerate() {
-            let mut values = batch.values[index * width..][..width].iter().map(Option::as_deref);
+            let mut values = batch.values[index * width..][..width]
+                .iter()
+                .map(Option::as_deref);
             let text = self.spec.value.as_ref().and_then(|_| values.next()?);
             let value = text.and_then(Number::parse).map(Number::to_f64);
             let count = batch.weights.get(index).copied().unwrap_or(1);
             if self.projection.has_field_names() {
-                for name in values.flatten().flat_map(|names| names.split(|&byte| byte == NAME_SEPARATOR)) {
+                for name in values
+                    .flatten()
+                    .flat_map(|names| names.split(|&byte| byte == NAME_SEPARATOR))
+                {
                     aggregate.add(self.spec, tuple.time, &[Some(name)], count, value);
                 }
             } else {
@@ -250,9 +323,13 @@ impl Sink for AggregateSink<'_> {
     }
 
     fn get_demand(&self, window: Window) -> Demand {
-        let is_one_bucket =
-            self.spec.get_bucket(window.since) == self.spec.get_bucket(window.until.saturating_sub(1));
-        if is_one_bucket { Demand::Groups } else { Demand::Matches }
+        let is_one_bucket = self.spec.get_bucket(window.since)
+            == self.spec.get_bucket(window.until.saturating_sub(1));
+        if is_one_bucket {
+            Demand::Groups
+        } else {
+            Demand::Matches
+        }
     }
 
     /// Each task adds its own groups to the aggregate.

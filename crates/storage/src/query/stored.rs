@@ -22,12 +22,17 @@ pub struct StoredEntries {
 
 impl StoredEntries {
     fn list_entries(&self, range: Range<usize>) -> impl Iterator<Item = &[u8]> {
-        self.positions[range].iter().map(|&(_, position)| &self.bytes[position..])
+        self.positions[range]
+            .iter()
+            .map(|&(_, position)| &self.bytes[position..])
     }
 }
 
 fn sum_sizes(sections: &[Section]) -> u64 {
-    sections.iter().map(|section| u64::from(section.end.saturating_sub(section.start))).sum()
+    sections
+        .iter()
+        .map(|section| u64::from(section.end.saturating_sub(section.start)))
+        .sum()
 }
 
 impl SegmentPlan<'_> {
@@ -39,18 +44,23 @@ impl SegmentPlan<'_> {
         task_indexes: &[u32],
         work: &Work,
     ) -> Result<()> {
-        let lists = list_ids.iter().map(|&id| self.decider.table.lists.stored[id as usize]);
+        let lists = list_ids
+            .iter()
+            .map(|&id| self.decider.table.lists.stored[id as usize]);
         let (keys, details): (Vec<Section>, Vec<Section>) =
             lists.map(|list| (list.keys, list.details)).unzip();
-        if self.sum_column_bytes(|task| !task.needs_columns) <= sum_sizes(&keys) + sum_sizes(&details) {
+        if self.sum_column_bytes(|task| !task.needs_columns)
+            <= sum_sizes(&keys) + sum_sizes(&details)
+        {
             return Ok(());
         }
         self.stored.keys = self.read_entries(&keys, task_indexes, work)?;
         for (index, range) in group_by_task(&mut self.stored.keys.positions, |entry| entry.0) {
             self.tasks[index].stored = range;
         }
-        let needs_details =
-            |plan: &Self, task: &BlockTask<'_>| !task.stored.is_empty() && !plan.has_tuple_keys(task);
+        let needs_details = |plan: &Self, task: &BlockTask<'_>| {
+            !task.stored.is_empty() && !plan.has_tuple_keys(task)
+        };
         if self.sum_column_bytes(|task| needs_details(self, task)) <= sum_sizes(&details) {
             for index in 0..self.tasks.len() {
                 if needs_details(self, &self.tasks[index]) {
@@ -69,18 +79,40 @@ impl SegmentPlan<'_> {
 
     /// The size of the blocks of the tasks that pass `is_selected` and whose rows are needed.
     fn sum_column_bytes(&self, is_selected: impl Fn(&BlockTask<'_>) -> bool) -> u64 {
-        let tasks = self.tasks.iter().filter(|task| is_selected(task) && task.needs_rows);
-        tasks.flat_map(|task| self.blocks[task.block].column_sizes).map(u64::from).sum()
+        let tasks = self
+            .tasks
+            .iter()
+            .filter(|task| is_selected(task) && task.needs_rows);
+        tasks
+            .flat_map(|task| self.blocks[task.block].column_sizes)
+            .map(u64::from)
+            .sum()
     }
 
-    fn read_entries(&self, sections: &[Section], task_indexes: &[u32], work: &Work) -> Result<StoredEntries> {
+    fn read_entries(
+        &self,
+        sections: &[Section],
+        task_indexes: &[u32],
+        work: &Work,
+    ) -> Result<StoredEntries> {
         let (mut positions, mut bytes) = (Vec::with_capacity(self.tasks.len()), Vec::new());
-        for range in self.segment.reader.read_payloads(sections, work, &mut bytes)? {
-            read_stored_list(&bytes[range.clone()], self.blocks.len(), |block, position| {
-                let is_used =
-                    self.tasks.get(task_indexes[block] as usize).is_some_and(|task| !task.needs_columns);
-                positions.extend(is_used.then_some((task_indexes[block], range.start + position)));
-            })?;
+        for range in self
+            .segment
+            .reader
+            .read_payloads(sections, work, &mut bytes)?
+        {
+            read_stored_list(
+                &bytes[range.clone()],
+                self.blocks.len(),
+                |block, position| {
+                    let is_used = self
+                        .tasks
+                        .get(task_indexes[block] as usize)
+                        .is_some_and(|task| !task.needs_columns);
+                    positions
+                        .extend(is_used.then_some((task_indexes[block], range.start + position)));
+                },
+            )?;
         }
         Ok(StoredEntries { positions, bytes })
     }
@@ -88,7 +120,8 @@ impl SegmentPlan<'_> {
     /// The bytes from the start of the keys and of the details of each stored list of `task`.
     pub fn list_stored_rows(&self, task: &BlockTask<'_>) -> impl Iterator<Item = (&[u8], &[u8])> {
         let StoredList { keys, details } = &self.stored;
-        keys.list_entries(task.stored.clone()).zip(details.list_entries(task.stored.clone()))
+        keys.list_entries(task.stored.clone())
+            .zip(details.list_entries(task.stored.clone()))
     }
 
     /// Whether the keys of its stored rows give all that is needed of `task`.
@@ -127,16 +160,34 @@ impl SegmentPlan<'_> {
 
     /// Visits the matches of `task` with their ranks, one list after the other.
     #[inline(always)]
-    fn visit_stored_tuples(&self, task: &BlockTask<'_>, mut visit: impl FnMut(u32, Tuple)) -> Result<()> {
+    fn visit_stored_tuples(
+        &self,
+        task: &BlockTask<'_>,
+        mut visit: impl FnMut(u32, Tuple),
+    ) -> Result<()> {
         let (selection, shapes) = (self.decider.predicates.selection, self.decider.get_shapes());
         let shape_steps = &self.tables[task.table].visited_steps[..shapes.len()];
         for entry in self.stored.keys.list_entries(task.stored.clone()) {
-            for RowKey { rank, shape, time, fingerprint } in decode_keys(entry, &self.blocks[task.block])? {
+            for RowKey {
+                rank,
+                shape,
+                time,
+                fingerprint,
+            } in decode_keys(entry, &self.blocks[task.block])?
+            {
                 ensure((shape as usize) < shapes.len(), "stored shape")?;
                 let steps = shape_steps[shape as usize] & task.get_steps_at(time, selection);
                 if steps != 0 {
                     let resolution = shapes[shape as usize].attributes.resolution;
-                    visit(rank, Tuple { fingerprint, time, steps, resolution });
+                    visit(
+                        rank,
+                        Tuple {
+                            fingerprint,
+                            time,
+                            steps,
+                            resolution,
+                        },
+                    );
                 }
             }
         }

@@ -88,9 +88,12 @@ impl<'a> BlockTask<'a> {
         let verdict = Some(&table.verdicts[shape])
             .filter(|verdict| verdict.get_possible() & self.overlapping_steps != 0)?;
         self.row_count = self.row_count.saturating_add(count);
-        self.may_match_without_hits |= table.steps_without_hits[shape] & self.overlapping_steps != 0;
+        self.may_match_without_hits |=
+            table.steps_without_hits[shape] & self.overlapping_steps != 0;
         if verdict.unknown & self.overlapping_steps != 0 {
-            self.log_row_count = self.log_row_count.saturating_add(if verdict.needs_log { count } else { 0 });
+            self.log_row_count =
+                self.log_row_count
+                    .saturating_add(if verdict.needs_log { count } else { 0 });
             self.unknown_count = self.unknown_count.saturating_add(count);
             if table.visited_steps[shape] == 0 {
                 self.prefiltered_count = self.prefiltered_count.saturating_add(count);
@@ -109,12 +112,15 @@ impl<'a> BlockTask<'a> {
             return self.containing_steps;
         }
         let steps = selection.steps.iter().enumerate();
-        steps.fold(0, |mask, (step, (_, window))| mask | StepMask::from(window.contains(time)) << step)
+        steps.fold(0, |mask, (step, (_, window))| {
+            mask | StepMask::from(window.contains(time)) << step
+        })
     }
 
     /// Whether each of the block's events is visible, and lies in the window of every overlapping step.
     pub fn is_contained(&self, block: &Block) -> bool {
-        self.overlapping_steps == self.containing_steps && block.start.offset >= self.file.visible_start
+        self.overlapping_steps == self.containing_steps
+            && block.start.offset >= self.file.visible_start
     }
 
     /// Whether the postings give the number of matches of each step.

@@ -74,8 +74,9 @@ impl NodeSnapshot {
         let mut scan_tasks = self.list_scan_tasks(window);
         let segments = self.look_up_traces(&keys, window, &mut scan_tasks);
         let cost = segments.len() as Cost * SEGMENT_COST;
-        let results =
-            self.shared.pool.map(&segments, cost, |(used, entries)| search.find_blocks(used, entries));
+        let results = self.shared.pool.map(&segments, cost, |(used, entries)| {
+            search.find_blocks(used, entries)
+        });
         let mut groups = Vec::new();
         for ((used, _), result) in segments.iter().zip(results) {
             match result {
@@ -84,9 +85,17 @@ impl NodeSnapshot {
             }
         }
         let cost = groups.iter().map(BlockGroup::estimate_cost).sum();
-        if self.shared.pool.run(&groups, cost, |group| search.read_blocks(group)).is_continue() {
+        if self
+            .shared
+            .pool
+            .run(&groups, cost, |group| search.read_blocks(group))
+            .is_continue()
+        {
             let cost = scan_tasks.iter().map(ScanTask::estimate_cost).sum();
-            let _ = self.shared.pool.run(&scan_tasks, cost, |task| search.scan(task));
+            let _ = self
+                .shared
+                .pool
+                .run(&scan_tasks, cost, |task| search.scan(task));
         }
     }
 
@@ -98,18 +107,24 @@ impl NodeSnapshot {
         window: Window,
         scan_tasks: &mut Vec<ScanTask<'a>>,
     ) -> Vec<(&'a SegmentUse, Vec<Entry>)> {
-        let segments = self.segments.iter().filter(|used| used.window.overlaps(window));
+        let segments = self
+            .segments
+            .iter()
+            .filter(|used| used.window.overlaps(window));
         let groups = group_by_directory(segments, |used| used.get_trace_directory());
         let cost = groups.len() as Cost * (SEGMENT_COST + keys.len() as Cost * KEY_COST);
-        let results = self
-            .shared
-            .pool
-            .map(&groups, cost, |members| members[0].get_trace_directory().find_entries(keys, &self.work));
+        let results = self.shared.pool.map(&groups, cost, |members| {
+            members[0]
+                .get_trace_directory()
+                .find_entries(keys, &self.work)
+        });
         let mut found = Vec::new();
         for (members, result) in groups.iter().zip(results) {
             for &used in members {
                 match &result {
-                    Ok(entries) => found.push((used, used.get_trace_directory().select_entries(entries))),
+                    Ok(entries) => {
+                        found.push((used, used.get_trace_directory().select_entries(entries)))
+                    }
                     Err(error) => scan_tasks.extend(self.replace_by_scans(used, window, error)),
                 }
             }
@@ -122,50 +137,85 @@ impl NodeSnapshot {
 impl BlockGroup<'_> {
     fn estimate_cost(&self) -> Cost {
         self.blocks.len() as Cost
-            * if self.file.content.generation.is_compressed { COMPRESSED_BLOCK_COST } else { BLOCK_COST }
+            * if self.file.content.generation.is_compressed {
+                COMPRESSED_BLOCK_COST
+            } else {
+                BLOCK_COST
+            }
     }
 }
 
 impl<'a> TraceSearch<'a> {
     fn find_blocks(&self, used: &'a SegmentUse, entries: &[Entry]) -> Result<Vec<BlockGroup<'a>>> {
-        let (NodeSnapshot { shared, work, files, .. }, segment) = (self.snapshot, &*used.segment);
+        let (
+            NodeSnapshot {
+                shared,
+                work,
+                files,
+                ..
+            },
+            segment,
+        ) = (self.snapshot, &*used.segment);
         let mut indexes: Vec<u32> = entries.iter().map(|entry| entry.get_block()).collect();
         indexes.sort_unstable();
         indexes.dedup();
         let mut groups: Vec<BlockGroup<'a>> = Vec::new();
-        let (blocks, table) =
-            (shared.index.load_block_table(segment, work)?, shared.index.load_shape_table(segment, work)?);
+        let (blocks, table) = (
+            shared.index.load_block_table(segment, work)?,
+            shared.index.load_shape_table(segment, work)?,
+        );
         for index in indexes {
-            let position = used.extents.partition_point(|(_, extent)| extent.blocks.end <= index);
-            let Some((file_index, _)) =
-                used.extents.get(position).filter(|(_, extent)| extent.blocks.start <= index)
+            let position = used
+                .extents
+                .partition_point(|(_, extent)| extent.blocks.end <= index);
+            let Some((file_index, _)) = used
+                .extents
+                .get(position)
+                .filter(|(_, extent)| extent.blocks.start <= index)
             else {
                 continue;
             };
             let (file, block) = (&files[*file_index], blocks[index as usize].clone());
-            if !block.times.to_window(file.content.generation.modified).overlaps(self.window) {
+            if !block
+                .times
+                .to_window(file.content.generation.modified)
+                .overlaps(self.window)
+            {
                 continue;
             }
             let has_capacity = |group: &BlockGroup<'_>| {
-                let distance =
-                    block.start.offset.checked_sub(group.blocks[group.blocks.len() - 1].get_range().end);
+                let distance = block
+                    .start
+                    .offset
+                    .checked_sub(group.blocks[group.blocks.len() - 1].get_range().end);
                 std::ptr::eq(group.file, file)
                     && distance.is_some()
                     && (group.estimate_cost() < GROUP_COST || get_task_bytes(file) == u64::MAX)
             };
             match groups.last_mut() {
                 Some(group) if has_capacity(group) => group.blocks.push(block),
-                _ => groups.push(BlockGroup { segment, table: table.clone(), file, blocks: vec![block] }),
+                _ => groups.push(BlockGroup {
+                    segment,
+                    table: table.clone(),
+                    file,
+                    blocks: vec![block],
+                }),
             }
         }
         Ok(groups)
     }
 
     fn read_blocks(&self, group: &BlockGroup<'_>) -> ControlFlow<()> {
-        let (file, shapes, work) = (group.file, &group.table.dictionary.shapes, &self.snapshot.work);
+        let (file, shapes, work) = (
+            group.file,
+            &group.table.dictionary.shapes,
+            &self.snapshot.work,
+        );
         let (mut lookup, mut output) = (TraceLookup::default(), PendingLines::default());
-        let (mut reader, modified) =
-            (LocatedReader::new(&file.content, work), file.content.generation.modified);
+        let (mut reader, modified) = (
+            LocatedReader::new(&file.content, work),
+            file.content.generation.modified,
+        );
         for block in &group.blocks {
             self.snapshot.report_progress()?;
             match lookup.find_events(
@@ -178,9 +228,10 @@ impl<'a> TraceSearch<'a> {
                     locators.retain(|locator| {
                         locator.offset >= file.visible_start && self.window.contains(locator.time)
                     });
-                    self.snapshot.read_events(file, &mut reader, &locators, |located| {
-                        self.add_line(file, &located, &mut output)
-                    });
+                    self.snapshot
+                        .read_events(file, &mut reader, &locators, |located| {
+                            self.add_line(file, &located, &mut output)
+                        });
                     self.flush(&mut output, BATCH_BYTES)?;
                 }
                 Err(error) => {
@@ -195,7 +246,9 @@ impl<'a> TraceSearch<'a> {
     fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {
         let mut output = PendingLines::default();
         self.snapshot.scan(task, |located| {
-            let Some(located) = located else { return self.flush(&mut output, BATCH_BYTES) };
+            let Some(located) = located else {
+                return self.flush(&mut output, BATCH_BYTES);
+            };
             if self.window.contains(located.locator.time) {
                 self.add_line(task.file, &located, &mut output);
             }
@@ -205,12 +258,20 @@ impl<'a> TraceSearch<'a> {
     }
 
     fn add_line(&self, file: &LogFile, located: &LocatedEvent<'_, '_>, output: &mut PendingLines) {
-        if let Some(fingerprint) =
-            self.snapshot.get_fingerprint(located.event).filter(|&value| self.fingerprints.contains(value))
+        if let Some(fingerprint) = self
+            .snapshot
+            .get_fingerprint(located.event)
+            .filter(|&value| self.fingerprints.contains(value))
         {
             let steps = self.selection.match_event(located, file.get_fields());
             self.snapshot.add_event_notices(file, located);
-            output.lines.push((fingerprint, Line { steps, ..create_line(file, located) }));
+            output.lines.push((
+                fingerprint,
+                Line {
+                    steps,
+                    ..create_line(file, located)
+                },
+            ));
             output.byte_count += located.event.raw.len() + size_of::<Line>();
         }
     }

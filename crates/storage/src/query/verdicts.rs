@@ -53,9 +53,15 @@ impl VerdictTables {
     pub fn find_file_table(&mut self, decider: &Decider<'_>, source: &SourceFields) -> usize {
         let predicates = decider.predicates.infos.iter().map(|info| info.predicate);
         let source_results = predicates.map(|predicate| {
-            predicate.target.get_source_value(source).is_some_and(|value| predicate.test.matches(value))
+            predicate
+                .target
+                .get_source_value(source)
+                .is_some_and(|value| predicate.test.matches(value))
         });
-        let facts = BlockFacts { source_results: source_results.collect(), found_probes: None };
+        let facts = BlockFacts {
+            source_results: source_results.collect(),
+            found_probes: None,
+        };
         self.indexes.get(&facts).copied().unwrap_or_else(|| {
             let verdicts = decider
                 .get_shapes()
@@ -80,13 +86,20 @@ impl VerdictTables {
         };
         match self.indexes.get(&facts) {
             Some(&index) => index,
-            None if self.tables.len() > 4 + MAX_VERDICT_COUNT / general.verdicts.len().max(1) => file_table,
+            None if self.tables.len() > 4 + MAX_VERDICT_COUNT / general.verdicts.len().max(1) => {
+                file_table
+            }
             None => {
                 let refine = |(shape, verdict): (_, &Verdict)| match verdict.unknown {
                     0 => *verdict,
                     _ => decider.decide_shape(shape, &facts, RowFacts::default()),
                 };
-                let verdicts = decider.get_shapes().iter().zip(&general.verdicts).map(refine).collect();
+                let verdicts = decider
+                    .get_shapes()
+                    .iter()
+                    .zip(&general.verdicts)
+                    .map(refine)
+                    .collect();
                 self.add_table(facts, verdicts)
             }
         }
@@ -112,43 +125,85 @@ impl VerdictTables {
             return;
         }
         let get_steps = |(shape, verdict): (_, &Verdict)| {
-            let get_possible = |row| decider.decide_shape(shape, &table.facts, row).get_possible();
+            let get_possible = |row| {
+                decider
+                    .decide_shape(shape, &table.facts, row)
+                    .get_possible()
+            };
             // Numbers are cheaper than log bytes, so they decide first.
-            let misses = if verdict.needs_log { decider.find_searchable(verdict.open_predicates) } else { 0 };
-            if misses != 0 && get_possible(RowFacts { column_hits: None, misses }) == 0 {
+            let misses = if verdict.needs_log {
+                decider.find_searchable(verdict.open_predicates)
+            } else {
+                0
+            };
+            if misses != 0
+                && get_possible(RowFacts {
+                    column_hits: None,
+                    misses,
+                }) == 0
+            {
                 (0, 0)
-            } else if verdict.needs_numbers && get_possible(RowFacts { column_hits: Some(0), misses: 0 }) == 0
+            } else if verdict.needs_numbers
+                && get_possible(RowFacts {
+                    column_hits: Some(0),
+                    misses: 0,
+                }) == 0
             {
                 (verdict.get_possible(), 0)
             } else {
                 (verdict.get_possible(), verdict.get_possible())
             }
         };
-        (table.visited_steps, table.steps_without_hits) =
-            decider.get_shapes().iter().zip(&table.verdicts).map(get_steps).unzip();
+        (table.visited_steps, table.steps_without_hits) = decider
+            .get_shapes()
+            .iter()
+            .zip(&table.verdicts)
+            .map(get_steps)
+            .unzip();
     }
 }
 
 /// For each block that a probe finds, those probes in ascending order.
-pub fn run_probes(used: &SegmentUse, probes: &[Probe], work: &Work) -> Result<HashMap<usize, Vec<usize>>> {
+pub fn run_probes(
+    used: &SegmentUse,
+    probes: &[Probe],
+    work: &Work,
+) -> Result<HashMap<usize, Vec<usize>>> {
     let mut found: HashMap<usize, Vec<usize>> = HashMap::default();
     let mut look_up = |get_key: fn(&Probe) -> Option<u32>,
                        find_entries: &dyn Fn(&[u32]) -> Result<Vec<Entry>>|
      -> Result<()> {
-        let mut keyed: Vec<(u32, usize)> =
-            probes.iter().enumerate().filter_map(|(index, probe)| Some((get_key(probe)?, index))).collect();
+        let mut keyed: Vec<(u32, usize)> = probes
+            .iter()
+            .enumerate()
+            .filter_map(|(index, probe)| Some((get_key(probe)?, index)))
+            .collect();
         keyed.sort_unstable();
         let keys: Vec<u32> = keyed.iter().map(|&(key, _)| key).collect();
         for entry in find_entries(&keys)? {
             let matching = keyed[keys.partition_point(|&key| key < entry.get_key())..].iter();
-            let indexes = matching.take_while(|(key, _)| *key == entry.get_key()).map(|&(_, index)| index);
-            found.entry(entry.get_block() as usize).or_default().extend(indexes);
+            let indexes = matching
+                .take_while(|(key, _)| *key == entry.get_key())
+                .map(|&(_, index)| index);
+            found
+                .entry(entry.get_block() as usize)
+                .or_default()
+                .extend(indexes);
         }
         Ok(())
     };
     let (segment, traces) = (&used.segment, used.get_trace_directory());
-    look_up(|probe| probe.word_key, &|keys| segment.header.words.find_entries(&segment.reader, keys, work))?;
-    look_up(|probe| probe.trace_key, &|keys| Ok(traces.select_entries(&traces.find_entries(keys, work)?)))?;
-    found.values_mut().for_each(|indexes| indexes.sort_unstable());
+    look_up(|probe| probe.word_key, &|keys| {
+        segment
+            .header
+            .words
+            .find_entries(&segment.reader, keys, work)
+    })?;
+    look_up(|probe| probe.trace_key, &|keys| {
+        Ok(traces.select_entries(&traces.find_entries(keys, work)?))
+    })?;
+    found
+        .values_mut()
+        .for_each(|indexes| indexes.sort_unstable());
     Ok(found)
 }

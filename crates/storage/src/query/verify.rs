@@ -63,7 +63,12 @@ impl Verifier {
         self.parsed_values.clear();
     }
 
-    pub fn add_row(&mut self, candidate: RowMatch, misses: PredicateMask, open_predicates: PredicateMask) {
+    pub fn add_row(
+        &mut self,
+        candidate: RowMatch,
+        misses: PredicateMask,
+        open_predicates: PredicateMask,
+    ) {
         self.pending.push(Pending { candidate, misses });
         self.open_predicates |= open_predicates;
     }
@@ -91,7 +96,11 @@ impl Verifier {
                 Ok(()) => {}
                 Err(Failure::Index(error)) => return Err(error),
                 Err(Failure::Log(error)) => {
-                    view.snapshot.findings.lock().add_error(view.task.file, view.task.window, &error);
+                    view.snapshot.findings.lock().add_error(
+                        view.task.file,
+                        view.task.window,
+                        &error,
+                    );
                     break;
                 }
             }
@@ -111,12 +120,17 @@ impl Verifier {
         } else if task.prefiltered_count.saturating_mul(DENSE_ROW_BYTES) >= block.length {
             let mut start = 0;
             while let Some(&offset) = rows.starts.get(start) {
-                let count = rows.starts[start..].partition_point(|&next| next - offset < SEARCH_BYTES);
+                let count =
+                    rows.starts[start..].partition_point(|&next| next - offset < SEARCH_BYTES);
                 reads.push(start..start + count);
                 start += count;
             }
         } else {
-            let prefiltered_shapes = if task.prefiltered_count > 0 { rows.shapes.as_slice() } else { &[] };
+            let prefiltered_shapes = if task.prefiltered_count > 0 {
+                rows.shapes.as_slice()
+            } else {
+                &[]
+            };
             let get_steps = |shape| view.table.get_prefiltered_steps(shape);
             select_rows(
                 prefiltered_shapes,
@@ -124,9 +138,12 @@ impl Verifier {
                 |shape| get_steps(shape) != 0,
                 get_steps,
             );
-            let all_rows =
-                self.prefiltered_rows.iter().chain(self.pending.iter().map(|pending| &pending.candidate));
-            let mut all_rows: Vec<usize> = all_rows.map(|candidate| candidate.row as usize).collect();
+            let all_rows = self
+                .prefiltered_rows
+                .iter()
+                .chain(self.pending.iter().map(|pending| &pending.candidate));
+            let mut all_rows: Vec<usize> =
+                all_rows.map(|candidate| candidate.row as usize).collect();
             all_rows.sort();
             let mut rest = all_rows.as_slice();
             while !rest.is_empty() {
@@ -147,42 +164,72 @@ impl Verifier {
     ) -> std::result::Result<(), Failure> {
         let (file, block, decider) = (view.task.file, view.block, &view.plan.decider);
         let open_log = || {
-            (file.content.open_reader(&view.snapshot.work), file.content.create_parser(ReadState::default()))
+            (
+                file.content.open_reader(&view.snapshot.work),
+                file.content.create_parser(ReadState::default()),
+            )
         };
         let (reader, parser) = self.log.get_or_insert_with(open_log);
-        let [first, last] = [range.start, range.end - 1].map(|row| view.get_rows().get_frames(row, block));
+        let [first, last] =
+            [range.start, range.end - 1].map(|row| view.get_rows().get_frames(row, block));
         let bytes = reader.read_range(first.start..last.end, &mut self.buffer)?;
         let predicates = self.open_predicates | view.task.prefiltered_predicates;
         let searched = find_hits(view, range.clone(), bytes, predicates, &mut self.hits);
-        let pending = [range.start, range.end]
-            .map(|row| self.pending.partition_point(|pending| (pending.candidate.row as usize) < row));
+        let pending = [range.start, range.end].map(|row| {
+            self.pending
+                .partition_point(|pending| (pending.candidate.row as usize) < row)
+        });
         let candidates = list_candidates(view, &self.pending[pending[0]..pending[1]], &self.hits)?;
         let parsed_rows = apply_misses(view, candidates, (searched, &self.hits), matches, output);
-        let get_locator = |&row: &u32| view.get_rows().get_locator(row as usize, block, decider.get_shapes());
+        let get_locator = |&row: &u32| {
+            view.get_rows()
+                .get_locator(row as usize, block, decider.get_shapes())
+        };
         let locators: Vec<Locator> = parsed_rows.iter().map(get_locator).collect();
         let (selection, source) = (decider.predicates.selection, file.get_fields());
-        Ok(parse_located_events(parser, bytes, first.start, &locators, |index, located| {
-            let steps = selection.match_event(&located, source);
-            if steps != 0 {
-                self.parsed_matches.push(RowMatch { row: parsed_rows[index], steps });
-                selection.projection.add_values(located.event, source, &mut self.parsed_values);
-            }
-        })?)
+        Ok(parse_located_events(
+            parser,
+            bytes,
+            first.start,
+            &locators,
+            |index, located| {
+                let steps = selection.match_event(&located, source);
+                if steps != 0 {
+                    self.parsed_matches.push(RowMatch {
+                        row: parsed_rows[index],
+                        steps,
+                    });
+                    selection
+                        .projection
+                        .add_values(located.event, source, &mut self.parsed_values);
+                }
+            },
+        )?)
     }
 }
 
 /// `pending` and the prefiltered rows among `hits`, in file order.
-fn list_candidates(view: &mut BlockView<'_>, pending: &[Pending], hits: &[Hit]) -> Result<Vec<Pending>> {
+fn list_candidates(
+    view: &mut BlockView<'_>,
+    pending: &[Pending],
+    hits: &[Hit],
+) -> Result<Vec<Pending>> {
     let mut candidates = pending.to_vec();
     let get_prefiltered_steps = |view: &BlockView<'_>, row: u32| {
-        view.table.get_prefiltered_steps(view.get_rows().shapes[row as usize] as usize)
+        view.table
+            .get_prefiltered_steps(view.get_rows().shapes[row as usize] as usize)
     };
-    if hits.iter().any(|&(row, _)| get_prefiltered_steps(view, row) != 0) {
+    if hits
+        .iter()
+        .any(|&(row, _)| get_prefiltered_steps(view, row) != 0)
+    {
         view.load_columns(&view.list_output_columns())?;
         for &(row, _) in hits {
             let steps = get_prefiltered_steps(view, row) & view.get_steps_in_window(row as usize);
-            candidates
-                .extend((steps != 0).then_some(Pending { candidate: RowMatch { row, steps }, misses: 0 }));
+            candidates.extend((steps != 0).then_some(Pending {
+                candidate: RowMatch { row, steps },
+                misses: 0,
+            }));
         }
         candidates.sort_by_key(|pending| pending.candidate.row);
     }
@@ -199,7 +246,11 @@ fn apply_misses(
     output: &mut Output<'_>,
 ) -> Vec<u32> {
     let (mut parsed_rows, mut hits) = (Vec::new(), hits.iter().peekable());
-    for Pending { candidate: RowMatch { row, steps }, misses } in candidates {
+    for Pending {
+        candidate: RowMatch { row, steps },
+        misses,
+    } in candidates
+    {
         while hits.next_if(|hit| hit.0 < row).is_some() {}
         let new_misses = searched & !hits.next_if(|hit| hit.0 == row).map_or(0, |hit| hit.1);
         if new_misses != 0 {
@@ -207,8 +258,13 @@ fn apply_misses(
             if verdict.get_possible() & steps == 0 {
                 continue;
             }
-            if verdict.unknown & steps == 0 && output.is_projected(view.get_rows().shapes[row as usize]) {
-                matches.push(RowMatch { row, steps: verdict.matched & steps });
+            if verdict.unknown & steps == 0
+                && output.is_projected(view.get_rows().shapes[row as usize])
+            {
+                matches.push(RowMatch {
+                    row,
+                    steps: verdict.matched & steps,
+                });
                 continue;
             }
         }
@@ -230,16 +286,23 @@ fn find_hits(
     let searched = view.plan.decider.find_searchable(predicates);
     hits.clear();
     for index in (0..PredicateMask::BITS as usize).filter(|index| searched >> index & 1 == 1) {
-        let Some((prefilter, _)) = view.plan.decider.get_prefilter(index) else { continue };
-        let get_position =
-            |row: usize| starts.get(row).map_or(bytes.len(), |start| (start - starts[0]) as usize);
+        let Some((prefilter, _)) = view.plan.decider.get_prefilter(index) else {
+            continue;
+        };
+        let get_position = |row: usize| {
+            starts
+                .get(row)
+                .map_or(bytes.len(), |start| (start - starts[0]) as usize)
+        };
         let mut row = 0;
         while row < starts.len()
             && let Some(found) = prefilter.find(bytes, get_position(row))
         {
             let is_ambiguous = view.block.has_shared_frames;
             if !is_ambiguous {
-                row += starts[row..].partition_point(|start| (start - starts[0]) as usize <= found.start) - 1;
+                row += starts[row..]
+                    .partition_point(|start| (start - starts[0]) as usize <= found.start)
+                    - 1;
             }
             let end = if is_ambiguous || found.end > get_position(row + 1) + MAX_MATCH_OVERRUN {
                 starts.len()

@@ -7,7 +7,14 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 fn generate_lines(seconds: std::ops::Range<i64>) -> String {
-    seconds.map(|second| format!("ts={} msg=login user=u{second:06}\n", 1_700_000_000 + second)).collect()
+    seconds
+        .map(|second| {
+            format!(
+                "ts={} msg=login user=u{second:06}\n",
+                1_700_000_000 + second
+            )
+        })
+        .collect()
 }
 
 #[test]
@@ -20,14 +27,27 @@ fn a_line_that_was_overwritten_in_a_growing_file_is_not_returned_for_its_old_tex
     // No listing may see the edit without the growth.
     node.close_store();
     let offset = content.find("u004000").unwrap() as u64;
-    File::options().write(true).open(&path).unwrap().write_all_at(b"deleted", offset).unwrap();
+    File::options()
+        .write(true)
+        .open(&path)
+        .unwrap()
+        .write_all_at(b"deleted", offset)
+        .unwrap();
     append(&path, generate_lines(9000..9001).as_bytes());
 
     let snapshot = node.open_snapshot();
     let (count, lines) = search_lines(&*snapshot, "msg:login not user:deleted", Window::ALL);
     assert_eq!(lines.len(), 9000);
-    assert!(count == 9000 || list_gaps(&*snapshot).iter().any(|gap| gap.reason == GapReason::Damaged));
-    assert_eq!(search_lines(&*node.open_snapshot(), "user:deleted", Window::ALL).0, 1);
+    assert!(
+        count == 9000
+            || list_gaps(&*snapshot)
+                .iter()
+                .any(|gap| gap.reason == GapReason::Damaged)
+    );
+    assert_eq!(
+        search_lines(&*node.open_snapshot(), "user:deleted", Window::ALL).0,
+        1
+    );
 }
 
 #[test]
@@ -38,11 +58,20 @@ fn a_checksum_error_is_a_gap_for_every_window_of_its_archive() {
     for is_indexed in [false, true] {
         let mut node = Node::new(is_indexed);
         append(&node.get_log_path("a.log.1.gz"), &archive);
-        let window = Window { since: 1_700_000_100 * SECOND, until: 1_700_000_110 * SECOND };
+        let window = Window {
+            since: 1_700_000_100 * SECOND,
+            until: 1_700_000_110 * SECOND,
+        };
         for round in 0..4 {
             let snapshot = node.open_snapshot();
             assert_eq!(search_lines(&*snapshot, "login", window).0, 10);
-            assert!(snapshot.get_report(window).gaps.iter().any(|gap| gap.reason == GapReason::Damaged));
+            assert!(
+                snapshot
+                    .get_report(window)
+                    .gaps
+                    .iter()
+                    .any(|gap| gap.reason == GapReason::Damaged)
+            );
             node.wait_until_indexed();
             if round == 2 {
                 node.close_store();

@@ -16,12 +16,17 @@ enum Boundary {
     CompressedRotation,
 }
 
-const ALL_BOUNDARIES: [Boundary; 3] = [Boundary::Append, Boundary::Rotation, Boundary::CompressedRotation];
+const ALL_BOUNDARIES: [Boundary; 3] = [
+    Boundary::Append,
+    Boundary::Rotation,
+    Boundary::CompressedRotation,
+];
 
 /// Enough ordinary lines, in the given minute, for the indexer to take them on.
 fn generate_filler(minute: u32) -> Vec<u8> {
-    let format_line =
-        |index| format!("2027-01-07T10:{minute:02}:00.{index:06}Z INFO filler line number={index}\n");
+    let format_line = |index| {
+        format!("2027-01-07T10:{minute:02}:00.{index:06}Z INFO filler line number={index}\n")
+    };
     (0..3000).map(format_line).collect::<String>().into()
 }
 
@@ -75,7 +80,12 @@ fn search_pieces(pieces: &[&[u8]], boundary: Boundary, filter: &str) -> Vec<Line
             })
             .collect()
     };
-    assert!(answers.iter().all(|lines| summarize(lines) == summarize(&answers[0])), "{filter}, {boundary:?}");
+    assert!(
+        answers
+            .iter()
+            .all(|lines| summarize(lines) == summarize(&answers[0])),
+        "{filter}, {boundary:?}"
+    );
     answers.remove(0)
 }
 
@@ -83,14 +93,26 @@ fn search_pieces(pieces: &[&[u8]], boundary: Boundary, filter: &str) -> Vec<Line
 fn assert_one_event(lines: &[Line], expected_text: &[u8]) {
     let texts: Vec<_> = lines
         .iter()
-        .map(|line| format!("{:.300}", line.content.get_text().escape_ascii().to_string()))
+        .map(|line| {
+            format!(
+                "{:.300}",
+                line.content.get_text().escape_ascii().to_string()
+            )
+        })
         .collect();
-    assert!(lines.len() == 1 && lines[0].content.get_text() == expected_text, "{texts:#?}");
+    assert!(
+        lines.len() == 1 && lines[0].content.get_text() == expected_text,
+        "{texts:#?}"
+    );
 }
 
 #[test]
 fn last_line_without_a_newline_is_returned_and_can_be_completed() {
-    let start = [&generate_filler(0)[..], b"2027-01-07T10:01:00Z ERROR card decl"].concat();
+    let start = [
+        &generate_filler(0)[..],
+        b"2027-01-07T10:01:00Z ERROR card decl",
+    ]
+    .concat();
     let lines = search_pieces(&[&start], Boundary::Append, "level:error");
     assert_one_event(&lines, b"2027-01-07T10:01:00Z ERROR card decl");
     assert!(lines[0].is_unterminated);
@@ -104,10 +126,16 @@ fn last_line_without_a_newline_is_returned_and_can_be_completed() {
 
 #[test]
 fn unterminated_line_of_a_rotated_file_does_not_swallow_the_next_event() {
-    let pieces: [&[u8]; 2] = [b"2027-01-07T10:01:00Z ERROR cut short", b"2027-01-07T10:01:01Z WARN next\n"];
+    let pieces: [&[u8]; 2] = [
+        b"2027-01-07T10:01:00Z ERROR cut short",
+        b"2027-01-07T10:01:01Z WARN next\n",
+    ];
     for boundary in [Boundary::Rotation, Boundary::CompressedRotation] {
         assert_one_event(&search_pieces(&pieces, boundary, "level:error"), pieces[0]);
-        assert_one_event(&search_pieces(&pieces, boundary, "next"), pieces[1].trim_ascii_end());
+        assert_one_event(
+            &search_pieces(&pieces, boundary, "next"),
+            pieces[1].trim_ascii_end(),
+        );
     }
 }
 
@@ -119,24 +147,38 @@ fn lines_appended_just_before_compression_are_found() {
         append(&path, &generate_filler(0));
         mark_idle(&path);
         node.wait_until_indexed();
-        assert_eq!(search_lines(&*node.open_snapshot(), "*", Window::ALL).0, 3000);
+        assert_eq!(
+            search_lines(&*node.open_snapshot(), "*", Window::ALL).0,
+            3000
+        );
         let late_line = b"2027-01-07T10:01:00Z ERROR late";
         append(
             &node.get_log_path("a.log.1.gz"),
             &compress_gzip(&[&generate_filler(0)[..], late_line, b"\n"].concat()),
         );
         fs::remove_file(path).unwrap();
-        assert_one_event(&search_lines(&*node.open_snapshot(), "late", Window::ALL).1, late_line);
+        assert_one_event(
+            &search_lines(&*node.open_snapshot(), "late", Window::ALL).1,
+            late_line,
+        );
     }
 }
 
 #[test]
 fn very_long_line_matches_anywhere_and_keeps_its_neighbours() {
-    let long_line =
-        format!("2027-01-07T10:01:00Z WARN payload {} needle", "0123456789 abcde ".repeat(200_000));
-    let pieces = [&[&generate_filler(0)[..], long_line.as_bytes(), b"\n"].concat()[..], &generate_filler(2)];
+    let long_line = format!(
+        "2027-01-07T10:01:00Z WARN payload {} needle",
+        "0123456789 abcde ".repeat(200_000)
+    );
+    let pieces = [
+        &[&generate_filler(0)[..], long_line.as_bytes(), b"\n"].concat()[..],
+        &generate_filler(2),
+    ];
     for boundary in [Boundary::Append, Boundary::CompressedRotation] {
-        assert_one_event(&search_pieces(&pieces, boundary, "needle"), long_line.as_bytes());
+        assert_one_event(
+            &search_pieces(&pieces, boundary, "needle"),
+            long_line.as_bytes(),
+        );
         assert_eq!(search_pieces(&pieces, boundary, "filler").len(), 6000);
     }
 }
@@ -144,17 +186,24 @@ fn very_long_line_matches_anywhere_and_keeps_its_neighbours() {
 #[test]
 fn awkward_bytes_are_searched_and_returned_exactly() {
     let with_trace = |text: &str| text.replace("TRACE", TRACE_ID).into_bytes();
-    let invalid_utf8 =
-        [&b"2027-01-07T09:00:00Z ERROR caf\xe9 declined "[..], &with_trace("trace_id=TRACE")].concat();
+    let invalid_utf8 = [
+        &b"2027-01-07T09:00:00Z ERROR caf\xe9 declined "[..],
+        &with_trace("trace_id=TRACE"),
+    ]
+    .concat();
     let marked = with_trace(
         "\u{feff}{\"time\":\"2027-01-07T09:00:00Z\",\"level\":\"error\",\"msg\":\"declined\",\"trace_id\":\"TRACE\"}\r",
     );
-    let carriage_return = with_trace("time=2027-01-07T09:00:00Z level=error msg=declined trace_id=TRACE\r");
+    let carriage_return =
+        with_trace("time=2027-01-07T09:00:00Z level=error msg=declined trace_id=TRACE\r");
     let coloured = with_trace(
         "2027-01-07T09:00:00Z \x1b[31mlevel\x1b[0m=error msg=de\x1b[1mclined \x1b[2mtrace_id\x1b[0m\x1b[2m=\x1b[0mTRACE",
     );
     for line in [invalid_utf8, marked, carriage_return, coloured] {
-        let pieces = [&[&line[..], b"\n", &generate_filler(0)].concat()[..], &generate_filler(1)];
+        let pieces = [
+            &[&line[..], b"\n", &generate_filler(0)].concat()[..],
+            &generate_filler(1),
+        ];
         for boundary in [Boundary::Append, Boundary::CompressedRotation] {
             let filter = format!("declined level:error trace_id:{TRACE_ID}");
             assert_one_event(&search_pieces(&pieces, boundary, &filter), &line);
@@ -166,7 +215,8 @@ fn awkward_bytes_are_searched_and_returned_exactly() {
 fn stack_trace_is_one_event_across_segments_and_files() {
     let record = [
         format!("2027-01-07 10:01:00,000 ERROR charge failed trace_id={TRACE_ID}\n"),
-        "java.lang.IllegalStateException: closed\n\tat com.freight.Pool.get(Pool.java:7)\n".to_owned(),
+        "java.lang.IllegalStateException: closed\n\tat com.freight.Pool.get(Pool.java:7)\n"
+            .to_owned(),
         "Caused by: java.net.SocketTimeoutException\n\t... 12 more\n".to_owned(),
     ];
     let first = [&generate_filler(0), record[0].as_bytes()].concat();
@@ -177,25 +227,41 @@ fn stack_trace_is_one_event_across_segments_and_files() {
             let lines = search_pieces(&pieces, boundary, filter);
             assert_one_event(&lines, record.concat().trim_end().as_bytes());
             assert_eq!(lines[0].content.get_trace_id(), Some(TRACE_ID));
-            assert_eq!(lines[0].parts.len(), if boundary == Boundary::Append { 0 } else { 3 });
+            assert_eq!(
+                lines[0].parts.len(),
+                if boundary == Boundary::Append { 0 } else { 3 }
+            );
         }
     }
 }
 
 #[test]
 fn cri_pieces_join_around_a_line_of_the_other_output() {
-    let filler =
-        |minute| String::from_utf8(generate_filler(minute)).unwrap().replace("Z INFO", "Z stdout F INFO");
+    let filler = |minute| {
+        String::from_utf8(generate_filler(minute))
+            .unwrap()
+            .replace("Z INFO", "Z stdout F INFO")
+    };
     let first_piece = "2027-01-07T10:01:00.1Z stdout P {\"level\":\"error\",\"msg\":\"connec\n";
     let between = "2027-01-07T10:01:00.2Z stderr F unrelated warning\n";
-    let last_piece = format!("2027-01-07T10:01:00.3Z stdout F tion reset\",\"trace_id\":\"{TRACE_ID}\"}}");
-    let pieces = [filler(0) + first_piece, format!("{between}{last_piece}\n{}", filler(2))];
+    let last_piece =
+        format!("2027-01-07T10:01:00.3Z stdout F tion reset\",\"trace_id\":\"{TRACE_ID}\"}}");
+    let pieces = [
+        filler(0) + first_piece,
+        format!("{between}{last_piece}\n{}", filler(2)),
+    ];
     let pieces = pieces.each_ref().map(String::as_bytes);
     for boundary in ALL_BOUNDARIES {
         let lines = search_pieces(&pieces, boundary, "\"connection reset\" level:error");
         assert_one_event(&lines, (first_piece.to_owned() + &last_piece).as_bytes());
-        assert_eq!((lines[0].content.get_trace_id(), lines[0].parts.len()), (Some(TRACE_ID), 2));
-        assert_one_event(&search_pieces(&pieces, boundary, "unrelated"), between.trim_end().as_bytes());
+        assert_eq!(
+            (lines[0].content.get_trace_id(), lines[0].parts.len()),
+            (Some(TRACE_ID), 2)
+        );
+        assert_one_event(
+            &search_pieces(&pieces, boundary, "unrelated"),
+            between.trim_end().as_bytes(),
+        );
     }
 }
 
@@ -210,7 +276,11 @@ fn lines_that_end_in_a_lone_carriage_return_are_events() {
     ];
     let pieces = pieces.each_ref().map(String::as_bytes);
     for boundary in [Boundary::Append, Boundary::CompressedRotation] {
-        let lines = search_pieces(&pieces, boundary, &format!("level:error trace_id:{TRACE_ID}"));
+        let lines = search_pieces(
+            &pieces,
+            boundary,
+            &format!("level:error trace_id:{TRACE_ID}"),
+        );
         assert_one_event(&lines, line.as_bytes());
         assert_eq!(search_pieces(&pieces, boundary, "filler").len(), 6000);
     }
@@ -220,7 +290,10 @@ fn lines_that_end_in_a_lone_carriage_return_are_events() {
 fn carriage_returns_of_a_progress_bar_end_no_line() {
     let line = b"2027-01-07T09:00:00Z INFO download 10%\r50%\r100%";
     let content = [&line[..], b"\n", &generate_filler(0)].concat();
-    assert_one_event(&search_pieces(&[&content], Boundary::Append, "download"), line);
+    assert_one_event(
+        &search_pieces(&[&content], Boundary::Append, "download"),
+        line,
+    );
 }
 
 #[test]
@@ -228,7 +301,8 @@ fn progress_bar_in_the_first_line_changes_no_later_event() {
     let event = "2027-01-07T10:01:00Z ERROR user=x\r2027-01-07T10:01:01Z INFO forged\r\n\tat a.B.c(B.java:1)";
     let rest = [format!("\n{event}\n").into_bytes(), generate_filler(2)].concat();
     let timed_bar = "frame=1 time=00:00:01.00\rframe=2 time=00:00:02.00\r".to_owned();
-    let long_bar = "2027-01-07T09:00:00Z INFO download".to_owned() + &"\r 10% |#    |".repeat(10_000);
+    let long_bar =
+        "2027-01-07T09:00:00Z INFO download".to_owned() + &"\r 10% |#    |".repeat(10_000);
     for bar in [timed_bar, long_bar] {
         let lines = search_pieces(&[bar.as_bytes(), &rest], Boundary::Append, "forged");
         assert_one_event(&lines, event.as_bytes());
@@ -242,7 +316,10 @@ fn long_continuation_in_the_next_file_is_joined() {
     let one_line = format!("\tpayload {}\n", "0123456789 ".repeat(60_000));
     for body in [many_lines, one_line] {
         let continuation = body + "Caused by: java.net.SocketTimeoutException\n";
-        let pieces = [head.as_bytes(), &[continuation.as_bytes(), &generate_filler(2)].concat()];
+        let pieces = [
+            head.as_bytes(),
+            &[continuation.as_bytes(), &generate_filler(2)].concat(),
+        ];
         let lines = search_pieces(&pieces, Boundary::Rotation, "not filler");
         assert_one_event(&lines, [head, &continuation].concat().trim_end().as_bytes());
     }

@@ -99,7 +99,15 @@ impl Run {
         let node = Node::new(is_indexed);
         let logs = ["a.log", "b.log"].map(|name| ModelLog::new(node.get_log_path(name)));
         let (random, history) = (SmallRng::seed_from_u64(seed), vec![format!("seed {seed}")]);
-        Run { held: None, node, logs, random, next_number: 0, ids: BTreeMap::new(), history }
+        Run {
+            held: None,
+            node,
+            logs,
+            random,
+            next_number: 0,
+            ids: BTreeMap::new(),
+            history,
+        }
     }
 
     fn apply(&mut self, action: Action) {
@@ -112,7 +120,9 @@ impl Run {
         };
         match action {
             Action::Write => log.write_events(take_numbers(1 << random.random_range(0..8)), random),
-            Action::WriteBurst => log.write_events(take_numbers(random.random_range(1000..25_000)), random),
+            Action::WriteBurst => {
+                log.write_events(take_numbers(random.random_range(1000..25_000)), random)
+            }
             Action::WriteFragment => log.write_fragment(take_numbers(2).start, random),
             Action::ContinueEvent => log.continue_event(),
             Action::Rename => log.rename(),
@@ -136,7 +146,10 @@ impl Run {
             }
             Action::WaitUntilIndexed => self.node.wait_until_indexed(),
             Action::Query | Action::QueryHeldSnapshot => {
-                let held = self.held.take().filter(|_| matches!(action, Action::QueryHeldSnapshot));
+                let held = self
+                    .held
+                    .take()
+                    .filter(|_| matches!(action, Action::QueryHeldSnapshot));
                 let held = held.unwrap_or_else(|| HeldSnapshot {
                     snapshot: self.node.open_snapshot(),
                     events: self.list_events(),
@@ -148,7 +161,12 @@ impl Run {
     }
 
     fn list_events(&self) -> Vec<ModelEvent> {
-        let mut events: Vec<_> = self.logs.iter().flat_map(ModelLog::list_events).cloned().collect();
+        let mut events: Vec<_> = self
+            .logs
+            .iter()
+            .flat_map(ModelLog::list_events)
+            .cloned()
+            .collect();
         events.sort_by_key(|event| event.number);
         events
     }
@@ -158,24 +176,35 @@ impl Run {
         let [since, length] = [0; 2].map(|_| self.random.random_range(0..=self.next_number));
         let window = match self.random.random() {
             true => Window::ALL,
-            false => Window { since: get_event_time(since), until: get_event_time(since + length) },
+            false => Window {
+                since: get_event_time(since),
+                until: get_event_time(since + length),
+            },
         };
         self.history.push(format!("{filter} in {window:?}"));
-        let is_match = |event: &ModelEvent| window.contains(event.get_time()) && event.text.contains(text);
+        let is_match =
+            |event: &ModelEvent| window.contains(event.get_time()) && event.text.contains(text);
         let (count, lines) = search_lines(&*held.snapshot, filter, window);
         let step_count = held
             .snapshot
-            .count_steps(&[StepScan { filter: parse_filter(filter).unwrap(), window }], 0)
+            .count_steps(
+                &[StepScan {
+                    filter: parse_filter(filter).unwrap(),
+                    window,
+                }],
+                0,
+            )
             .counts[0];
         self.check_answer(held, is_match, &lines, &[count, step_count]);
 
         let trace_id = format_trace_id(since);
         let fingerprint = fingerprint_trace_id(FINGERPRINT_SEED, trace_id.as_bytes()).unwrap();
         let lines = Mutex::new(Vec::new());
-        held.snapshot.read_traces(&[fingerprint], Window::ALL, &[], &|batch| {
-            lines.lock().extend(batch.into_iter().map(|(_, line)| line));
-            ControlFlow::Continue(())
-        });
+        held.snapshot
+            .read_traces(&[fingerprint], Window::ALL, &[], &|batch| {
+                lines.lock().extend(batch.into_iter().map(|(_, line)| line));
+                ControlFlow::Continue(())
+            });
         let mut lines = lines.into_inner();
         lines.sort_by_key(|line| line.key.time);
         self.check_answer(held, |event| event.number / 5 == since / 5, &lines, &[]);
@@ -189,11 +218,19 @@ impl Run {
         lines: &[Line],
         counts: &[u64],
     ) {
-        let on_disk: BTreeSet<u64> =
-            self.logs.iter().flat_map(ModelLog::list_events).map(|event| event.number).collect();
+        let on_disk: BTreeSet<u64> = self
+            .logs
+            .iter()
+            .flat_map(ModelLog::list_events)
+            .map(|event| event.number)
+            .collect();
         let gaps = list_gaps(&*held.snapshot);
         assert!(
-            gaps.is_empty() || held.events.iter().any(|event| !on_disk.contains(&event.number)),
+            gaps.is_empty()
+                || held
+                    .events
+                    .iter()
+                    .any(|event| !on_disk.contains(&event.number)),
             "{gaps:?}"
         );
         let expected: Vec<_> = held.events.iter().filter(|event| is_match(event)).collect();
@@ -213,23 +250,33 @@ impl Run {
                 continue;
             };
             assert_eq!(String::from_utf8_lossy(line.content.get_text()), event.text);
-            assert_eq!(*self.ids.entry(line.key.time).or_insert(line.key.id), line.key.id, "{event:?}");
+            assert_eq!(
+                *self.ids.entry(line.key.time).or_insert(line.key.id),
+                line.key.id,
+                "{event:?}"
+            );
             assert!(
                 last_positions.insert(line.stream, line.position) < Some(line.position),
                 "{event:?} is out of order"
             );
         }
         assert_eq!(remaining.next(), None);
-        let min_count =
-            expected.iter().filter(|event| gaps.is_empty() || on_disk.contains(&event.number)).count();
+        let min_count = expected
+            .iter()
+            .filter(|event| gaps.is_empty() || on_disk.contains(&event.number))
+            .count();
         let allowed = min_count as u64..=expected.len() as u64;
-        assert!(counts.iter().all(|count| allowed.contains(count)), "{counts:?} is not within {allowed:?}");
+        assert!(
+            counts.iter().all(|count| allowed.contains(count)),
+            "{counts:?} is not within {allowed:?}"
+        );
     }
 }
 
 fn run_seeds(default_seeds: Range<u64>, is_indexed: bool, load_thread_count: usize) {
     let parse_range = |text: String| {
-        text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?))
+        text.split_once("..")
+            .and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?))
     };
     let seeds = std::env::var("INSITU_MODEL_SEEDS").map_or(Some(default_seeds), parse_range);
     let seeds = seeds.expect("INSITU_MODEL_SEEDS has the form 100..200");
@@ -237,7 +284,10 @@ fn run_seeds(default_seeds: Range<u64>, is_indexed: bool, load_thread_count: usi
         let mut run = Run::new(seed, is_indexed);
         run.node.load_thread_count = load_thread_count;
         for _ in 0..ACTION_COUNT {
-            let action = WEIGHTED_ACTIONS.choose_weighted(&mut run.random, |(_, weight)| *weight).unwrap().0;
+            let action = WEIGHTED_ACTIONS
+                .choose_weighted(&mut run.random, |(_, weight)| *weight)
+                .unwrap()
+                .0;
             run.apply(action);
         }
     };

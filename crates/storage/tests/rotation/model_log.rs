@@ -27,9 +27,16 @@ impl ModelEvent {
             minute % 60,
             milliseconds % 1000
         );
-        let message = if random.random_ratio(1, 40) { "WARN retrying charge" } else { "INFO request done" };
+        let message = if random.random_ratio(1, 40) {
+            "WARN retrying charge"
+        } else {
+            "INFO request done"
+        };
         let (trace_id, duration) = (format_trace_id(number), random.random_range(1..900));
-        ModelEvent { number, text: format!("{time} {message} trace_id={trace_id} duration_ms={duration}") }
+        ModelEvent {
+            number,
+            text: format!("{time} {message} trace_id={trace_id} duration_ms={duration}"),
+        }
     }
 
     pub fn get_time(&self) -> Micros {
@@ -43,7 +50,10 @@ pub fn get_event_time(number: u64) -> Micros {
 
 /// Five consecutive events share a trace.
 pub fn format_trace_id(number: u64) -> String {
-    format!("{:032x}", u128::from(number / 5 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835))
+    format!(
+        "{:032x}",
+        u128::from(number / 5 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835)
+    )
 }
 
 #[derive(Default)]
@@ -55,8 +65,14 @@ struct ModelFile {
 
 /// A copy that is partly written, and what happens when it is complete.
 enum Unfinished {
-    CopyTruncate { leaves_hole: bool },
-    Compression { index: usize, extension: &'static str, archive: Vec<u8> },
+    CopyTruncate {
+        leaves_hole: bool,
+    },
+    Compression {
+        index: usize,
+        extension: &'static str,
+        archive: Vec<u8>,
+    },
 }
 
 pub struct ModelLog {
@@ -71,7 +87,12 @@ pub struct ModelLog {
 impl ModelLog {
     pub fn new(path: PathBuf) -> ModelLog {
         append(&path, b"");
-        ModelLog { path, files: vec![ModelFile::default()], unfinished: None, has_fragment: false }
+        ModelLog {
+            path,
+            files: vec![ModelFile::default()],
+            unfinished: None,
+            has_fragment: false,
+        }
     }
 
     pub fn list_events(&self) -> impl Iterator<Item = &ModelEvent> {
@@ -119,14 +140,20 @@ impl ModelLog {
     pub fn start_copytruncate(&mut self, random: &mut SmallRng) {
         self.vacate_first_number();
         let content = fs::read(&self.path).unwrap();
-        append(&self.get_numbered_path(1, ""), &content[..random.random_range(0..=content.len())]);
-        self.unfinished = Some(Unfinished::CopyTruncate { leaves_hole: random.random_ratio(1, 4) });
+        append(
+            &self.get_numbered_path(1, ""),
+            &content[..random.random_range(0..=content.len())],
+        );
+        self.unfinished = Some(Unfinished::CopyTruncate {
+            leaves_hole: random.random_ratio(1, 4),
+        });
     }
 
     pub fn start_compression(&mut self, random: &mut SmallRng) {
         self.finish_copy();
-        let Some(index) =
-            (1..self.files.len()).filter(|&index| self.files[index].extension.is_empty()).choose(random)
+        let Some(index) = (1..self.files.len())
+            .filter(|&index| self.files[index].extension.is_empty())
+            .choose(random)
         else {
             return;
         };
@@ -136,11 +163,20 @@ impl ModelLog {
             false => (".gz", compress_gzip(&content)),
         };
         // An empty source hides nothing, so a cut archive of it is plain damage.
-        let length =
-            if self.files[index].events.is_empty() { 0 } else { random.random_range(0..=archive.len()) };
-        append(&self.get_numbered_path(index, extension), &archive[..length]);
-        self.unfinished =
-            Some(Unfinished::Compression { index, extension, archive: archive[length..].to_vec() });
+        let length = if self.files[index].events.is_empty() {
+            0
+        } else {
+            random.random_range(0..=archive.len())
+        };
+        append(
+            &self.get_numbered_path(index, extension),
+            &archive[..length],
+        );
+        self.unfinished = Some(Unfinished::Compression {
+            index,
+            extension,
+            archive: archive[length..].to_vec(),
+        });
     }
 
     pub fn finish_copy(&mut self) {
@@ -148,13 +184,22 @@ impl ModelLog {
             None => {}
             Some(Unfinished::CopyTruncate { leaves_hole }) => {
                 self.complete_fragment();
-                let (content, copy_path) = (fs::read(&self.path).unwrap(), self.get_numbered_path(1, ""));
-                append(&copy_path, &content[fs::metadata(&copy_path).unwrap().len() as usize..]);
+                let (content, copy_path) =
+                    (fs::read(&self.path).unwrap(), self.get_numbered_path(1, ""));
+                append(
+                    &copy_path,
+                    &content[fs::metadata(&copy_path).unwrap().len() as usize..],
+                );
                 let file = File::create(&self.path).unwrap();
-                file.set_len(if leaves_hole { content.len() as u64 } else { 0 }).unwrap();
+                file.set_len(if leaves_hole { content.len() as u64 } else { 0 })
+                    .unwrap();
                 self.files.insert(0, ModelFile::default());
             }
-            Some(Unfinished::Compression { index, extension, archive }) => {
+            Some(Unfinished::Compression {
+                index,
+                extension,
+                archive,
+            }) => {
                 append(&self.get_numbered_path(index, extension), &archive);
                 fs::remove_file(self.get_path(index)).unwrap();
                 self.files[index].extension = extension;
@@ -190,9 +235,19 @@ impl ModelLog {
         }
     }
 
-    fn append_events(&mut self, index: usize, numbers: std::ops::Range<u64>, random: &mut SmallRng) {
-        let events: Vec<_> = numbers.map(|number| ModelEvent::new(number, random)).collect();
-        let text: String = events.iter().flat_map(|event| [&event.text, "\n"]).collect();
+    fn append_events(
+        &mut self,
+        index: usize,
+        numbers: std::ops::Range<u64>,
+        random: &mut SmallRng,
+    ) {
+        let events: Vec<_> = numbers
+            .map(|number| ModelEvent::new(number, random))
+            .collect();
+        let text: String = events
+            .iter()
+            .flat_map(|event| [&event.text, "\n"])
+            .collect();
         append(&self.get_path(index), text.as_bytes());
         self.files[index].events.extend(events);
     }
@@ -209,8 +264,11 @@ impl ModelLog {
         self.finish_copy();
         self.complete_fragment();
         for index in (1..self.files.len()).rev() {
-            fs::rename(self.get_path(index), self.get_numbered_path(index + 1, self.files[index].extension))
-                .unwrap();
+            fs::rename(
+                self.get_path(index),
+                self.get_numbered_path(index + 1, self.files[index].extension),
+            )
+            .unwrap();
         }
     }
 

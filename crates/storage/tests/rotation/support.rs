@@ -40,7 +40,10 @@ impl BackgroundLoad {
         let is_stopped = Arc::new(AtomicBool::new(false));
         let start_thread = |index: usize| {
             let (store, is_stopped) = (store.clone(), is_stopped.clone());
-            let steps = [StepScan { filter: parse_filter("retrying").unwrap(), window: Window::ALL }];
+            let steps = [StepScan {
+                filter: parse_filter("retrying").unwrap(),
+                window: Window::ALL,
+            }];
             std::thread::spawn(move || {
                 while !is_stopped.load(Ordering::Relaxed) {
                     match index % 2 {
@@ -51,21 +54,32 @@ impl BackgroundLoad {
             })
         };
         let threads = (0..thread_count).map(start_thread).collect();
-        BackgroundLoad { is_stopped, threads }
+        BackgroundLoad {
+            is_stopped,
+            threads,
+        }
     }
 }
 
 impl Drop for BackgroundLoad {
     fn drop(&mut self) {
         self.is_stopped.store(true, Ordering::Relaxed);
-        self.threads.drain(..).for_each(|thread| thread.join().unwrap());
+        self.threads
+            .drain(..)
+            .for_each(|thread| thread.join().unwrap());
     }
 }
 
 impl Node {
     pub fn new(is_indexed: bool) -> Node {
         let directory = tempfile::tempdir().unwrap();
-        let node = Node { load: None, store: None, directory, is_indexed, load_thread_count: 0 };
+        let node = Node {
+            load: None,
+            store: None,
+            directory,
+            is_indexed,
+            load_thread_count: 0,
+        };
         fs::create_dir(node.get_log_path("")).unwrap();
         node
     }
@@ -80,12 +94,20 @@ impl Node {
 
     /// Opens the store, unless it is open.
     pub fn get_store(&mut self) -> Arc<dyn LogStore> {
-        let format = FormatConfig { timezone: Some("UTC".to_owned()), ..FormatConfig::default() };
+        let format = FormatConfig {
+            timezone: Some("UTC".to_owned()),
+            ..FormatConfig::default()
+        };
         let paths = SourcePaths::Directory(self.get_log_path(""));
         let config = StoreConfig {
             node: "node".to_owned(),
             labels: Default::default(),
-            sources: vec![SourceConfig { paths, service: None, path_pattern: None, format }],
+            sources: vec![SourceConfig {
+                paths,
+                service: None,
+                path_pattern: None,
+                format,
+            }],
             fingerprint_seed: FINGERPRINT_SEED,
             index: self.is_indexed.then(|| IndexConfig {
                 directory: self.get_index_path(),
@@ -95,8 +117,11 @@ impl Node {
             }),
             scan_thread_count: 2,
         };
-        let store = self.store.get_or_insert_with(|| open_store(config).unwrap());
-        self.load.get_or_insert_with(|| BackgroundLoad::start(store, self.load_thread_count));
+        let store = self
+            .store
+            .get_or_insert_with(|| open_store(config).unwrap());
+        self.load
+            .get_or_insert_with(|| BackgroundLoad::start(store, self.load_thread_count));
         store.clone()
     }
 
@@ -111,19 +136,31 @@ impl Node {
     pub fn wait_until_indexed(&mut self) {
         let deadline = Instant::now() + INDEX_TIMEOUT;
         while self.get_store().get_status().index_lag_bytes > 0 {
-            assert!(Instant::now() < deadline, "the index still lags after {INDEX_TIMEOUT:?}");
+            assert!(
+                Instant::now() < deadline,
+                "the index still lags after {INDEX_TIMEOUT:?}"
+            );
             std::thread::sleep(Duration::from_millis(2));
         }
     }
 }
 
 pub fn append(path: &Path, bytes: &[u8]) {
-    File::options().create(true).append(true).open(path).unwrap().write_all(bytes).unwrap();
+    File::options()
+        .create(true)
+        .append(true)
+        .open(path)
+        .unwrap()
+        .write_all(bytes)
+        .unwrap();
 }
 
 /// Makes the file look idle, so that an unterminated last line is an event.
 pub fn mark_idle(path: &Path) {
-    File::open(path).unwrap().set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
+    File::open(path)
+        .unwrap()
+        .set_modified(SystemTime::now() - Duration::from_secs(60))
+        .unwrap();
 }
 
 pub fn compress_gzip(content: &[u8]) -> Vec<u8> {

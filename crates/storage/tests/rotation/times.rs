@@ -11,7 +11,10 @@ use std::time::{Duration, UNIX_EPOCH};
 const MIDNIGHT: Micros = 1_709_596_800 * SECOND;
 
 fn set_modified(path: &Path, time: Micros) {
-    File::open(path).unwrap().set_modified(UNIX_EPOCH + Duration::from_micros(time as u64)).unwrap();
+    File::open(path)
+        .unwrap()
+        .set_modified(UNIX_EPOCH + Duration::from_micros(time as u64))
+        .unwrap();
 }
 
 /// Checks that positions order `files`, which are given oldest first with the seconds of their events and their
@@ -34,7 +37,8 @@ fn check_order(files: &[(&str, &[u32], Micros)]) {
         let mut generations: Vec<_> = lines.iter().map(|line| line.key.id.generation).collect();
         generations.dedup();
         for ((name, ..), generation) in files.iter().zip(generations) {
-            let (_, own_lines) = search_lines(&*node.open_snapshot(), &format!("\"{name}\""), Window::ALL);
+            let (_, own_lines) =
+                search_lines(&*node.open_snapshot(), &format!("\"{name}\""), Window::ALL);
             assert_eq!(own_lines[0].key.id.generation, generation, "{name}");
         }
     }
@@ -43,29 +47,50 @@ fn check_order(files: &[(&str, &[u32], Micros)]) {
 #[test]
 fn a_late_first_line_does_not_move_its_file() {
     let copy_time = MIDNIGHT + DAY;
-    check_order(&[("a.log.2", &[10, 11, 12], copy_time), ("a.log.1", &[5, 13, 14], copy_time)]);
+    check_order(&[
+        ("a.log.2", &[10, 11, 12], copy_time),
+        ("a.log.1", &[5, 13, 14], copy_time),
+    ]);
 }
 
 #[test]
 fn later_lines_order_files_whose_first_timestamps_tie() {
     let copy_time = MIDNIGHT + DAY;
-    check_order(&[("a.1.log", &[10, 10, 10], copy_time + SECOND), ("a.2.log", &[10, 10, 11], copy_time)]);
+    check_order(&[
+        ("a.1.log", &[10, 10, 10], copy_time + SECOND),
+        ("a.2.log", &[10, 10, 11], copy_time),
+    ]);
 }
 
 #[test]
 fn modification_times_order_files_of_one_second_unless_they_are_copies() {
     let time = MIDNIGHT + 10 * SECOND;
-    check_order(&[("a.1.log", &[10], time + MILLISECOND), ("a.2.log", &[10], time + 2 * MILLISECOND)]);
-    check_order(&[("a.log.2", &[10], time + 2 * DAY), ("a.log.1", &[10], time + DAY)]);
+    check_order(&[
+        ("a.1.log", &[10], time + MILLISECOND),
+        ("a.2.log", &[10], time + 2 * MILLISECOND),
+    ]);
+    check_order(&[
+        ("a.log.2", &[10], time + 2 * DAY),
+        ("a.log.1", &[10], time + DAY),
+    ]);
 }
 
 /// Appends a line in logback's default layout for each of `times`.
 fn append_times_of_day(path: &Path, times: &[Micros]) {
     let format_line = |time: &Micros| {
-        let (hour, minute, second) = (time % DAY / HOUR, time % HOUR / MINUTE, time % MINUTE / SECOND);
-        format!("{hour:02}:{minute:02}:{second:02}.000 [main] INFO  com.shop.Orders - order placed\n")
+        let (hour, minute, second) = (
+            time % DAY / HOUR,
+            time % HOUR / MINUTE,
+            time % MINUTE / SECOND,
+        );
+        format!(
+            "{hour:02}:{minute:02}:{second:02}.000 [main] INFO  com.shop.Orders - order placed\n"
+        )
     };
-    append(path, times.iter().map(format_line).collect::<String>().as_bytes());
+    append(
+        path,
+        times.iter().map(format_line).collect::<String>().as_bytes(),
+    );
     set_modified(path, times[times.len() - 1]);
 }
 
@@ -73,10 +98,23 @@ fn append_times_of_day(path: &Path, times: &[Micros]) {
 fn check_times(node: &mut Node, expected: &[Micros]) {
     for _ in 0..2 {
         let (_, lines) = search_lines(&*node.open_snapshot(), "placed", Window::ALL);
-        assert!(lines.iter().map(|line| &line.key.time).eq(expected), "{:?}", lines.first());
-        let last_hour = Window { since: expected[expected.len() - 1] - HOUR, until: Micros::MAX };
-        let expected_count = expected.iter().filter(|&&time| last_hour.contains(time)).count();
-        assert_eq!(search_lines(&*node.open_snapshot(), "placed", last_hour).0, expected_count as u64);
+        assert!(
+            lines.iter().map(|line| &line.key.time).eq(expected),
+            "{:?}",
+            lines.first()
+        );
+        let last_hour = Window {
+            since: expected[expected.len() - 1] - HOUR,
+            until: Micros::MAX,
+        };
+        let expected_count = expected
+            .iter()
+            .filter(|&&time| last_hour.contains(time))
+            .count();
+        assert_eq!(
+            search_lines(&*node.open_snapshot(), "placed", last_hour).0,
+            expected_count as u64
+        );
         node.wait_until_indexed();
     }
 }
@@ -86,7 +124,9 @@ fn times_of_day_take_their_dates_from_the_modification_time() {
     for is_indexed in [false, true] {
         let mut node = Node::new(is_indexed);
         let path = node.get_log_path("a.log");
-        let mut times: Vec<Micros> = (0..6000).map(|minute| MIDNIGHT + 9 * HOUR + minute * MINUTE).collect();
+        let mut times: Vec<Micros> = (0..6000)
+            .map(|minute| MIDNIGHT + 9 * HOUR + minute * MINUTE)
+            .collect();
         for range in [0..10, 10..3500, 3500..6000] {
             append_times_of_day(&path, &times[range.clone()]);
             check_times(&mut node, &times[..range.end]);
@@ -112,7 +152,10 @@ fn times_of_day_take_their_dates_from_the_modification_time() {
 fn one_time_of_day_among_lines_without_a_time_dates_none_of_them() {
     let mut node = Node::new(false);
     let path = node.get_log_path("a.log");
-    append(&path, b"msg=placed\n03:00:00 backup begins\nlevel=info msg=placed\nlevel=info msg=placed\n");
+    append(
+        &path,
+        b"msg=placed\n03:00:00 backup begins\nlevel=info msg=placed\nlevel=info msg=placed\n",
+    );
     set_modified(&path, MIDNIGHT + 12 * HOUR);
     check_times(&mut node, &[MIDNIGHT + 12 * HOUR; 3]);
 }
@@ -121,7 +164,10 @@ fn one_time_of_day_among_lines_without_a_time_dates_none_of_them() {
 fn check_one_writer(numbered_seconds: &[u32], live_seconds: &[u32], expected: bool) {
     for is_indexed in [false, true] {
         let mut node = Node::new(is_indexed);
-        for (name, seconds) in [("worker.1.log", numbered_seconds), ("worker.log", live_seconds)] {
+        for (name, seconds) in [
+            ("worker.1.log", numbered_seconds),
+            ("worker.log", live_seconds),
+        ] {
             for second in seconds {
                 let line = format!("2024-03-05T00:00:{second:02}Z INFO written to /{name}\n");
                 append(&node.get_log_path(name), line.repeat(500).as_bytes());
@@ -131,10 +177,18 @@ fn check_one_writer(numbered_seconds: &[u32], live_seconds: &[u32], expected: bo
             }
         }
         let (_, lines) = search_lines(&*node.open_snapshot(), "*", Window::ALL);
-        assert_eq!(lines.iter().all(|line| line.stream == lines[0].stream), expected);
+        assert_eq!(
+            lines.iter().all(|line| line.stream == lines[0].stream),
+            expected
+        );
         for line in lines {
             let name = line.content.get_path().rsplit('/').next().unwrap();
-            assert!(line.content.get_text().ends_with(format!("/{name}").as_bytes()), "{line:?}");
+            assert!(
+                line.content
+                    .get_text()
+                    .ends_with(format!("/{name}").as_bytes()),
+                "{line:?}"
+            );
         }
     }
 }
@@ -158,6 +212,9 @@ fn unrecognised_timestamps_have_a_notice_that_names_the_file() {
         assert_eq!(search_lines(&*snapshot, "placed", Window::ALL).0, 5000);
         let notices = snapshot.get_report(Window::ALL).notices;
         let expected = format!("without a recognised timestamp in {}", path.display());
-        assert!(notices.iter().any(|notice| notice.contains(&expected)), "{notices:?}");
+        assert!(
+            notices.iter().any(|notice| notice.contains(&expected)),
+            "{notices:?}"
+        );
     }
 }

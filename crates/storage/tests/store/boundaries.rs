@@ -10,7 +10,10 @@ const SAMPLE_BYTES: usize = 16 << 10;
 
 /// Checks the boundaries in overlapping samples of `content`, and returns how many there are.
 fn check_boundaries(content: &[u8], timezone: &str) -> usize {
-    let config = FormatConfig { timezone: Some(timezone.into()), ..FormatConfig::default() };
+    let config = FormatConfig {
+        timezone: Some(timezone.into()),
+        ..FormatConfig::default()
+    };
     let format = Arc::new(Format::new(&config).unwrap());
     let create_reader = || EventReader::new(format.clone(), START_TIME, ReadState::default());
     let (mut reader, mut offset, mut states) = (create_reader(), 0, HashMap::new());
@@ -21,7 +24,11 @@ fn check_boundaries(content: &[u8], timezone: &str) -> usize {
     let mut boundary_count = 0;
     for (start, sample) in content.windows(SAMPLE_BYTES).enumerate().step_by(1_009) {
         if let Some((length, state)) = create_reader().find_boundary(sample) {
-            assert_eq!(states.get(&(start + length)), Some(&state), "the sample at offset {start}");
+            assert_eq!(
+                states.get(&(start + length)),
+                Some(&state),
+                "the sample at offset {start}"
+            );
             boundary_count += 1;
         }
     }
@@ -30,20 +37,35 @@ fn check_boundaries(content: &[u8], timezone: &str) -> usize {
 
 #[test]
 fn boundaries_in_untidy_logs_are_exact() {
-    let counts =
-        (0..6).map(|style| check_boundaries(&LogGenerator::new(5).create_log(style, 300_000), "UTC"));
+    let counts = (0..6)
+        .map(|style| check_boundaries(&LogGenerator::new(5).create_log(style, 300_000), "UTC"));
     assert!(counts.sum::<usize>() > 500);
 }
 
 #[test]
 fn times_that_depend_on_earlier_lines_give_no_boundary() {
     let create_hour = |date: &str| {
-        let format_line = |second| format!("{date} 02:{:02}:{:02} INFO tick\n", second / 60, second % 60);
+        let format_line = |second| {
+            format!(
+                "{date} 02:{:02}:{:02} INFO tick\n",
+                second / 60,
+                second % 60
+            )
+        };
         (0..3_600).map(format_line).collect::<String>()
     };
     assert!(check_boundaries(create_hour("2023-10-28").as_bytes(), "Europe/Berlin") > 0);
-    assert_eq!(check_boundaries(create_hour("2023-10-29").repeat(2).as_bytes(), "Europe/Berlin"), 0);
-    assert_eq!(check_boundaries(create_hour("03/04/2023").as_bytes(), "UTC"), 0);
+    assert_eq!(
+        check_boundaries(
+            create_hour("2023-10-29").repeat(2).as_bytes(),
+            "Europe/Berlin"
+        ),
+        0
+    );
+    assert_eq!(
+        check_boundaries(create_hour("03/04/2023").as_bytes(), "UTC"),
+        0
+    );
 }
 
 #[test]
@@ -56,7 +78,9 @@ fn a_stack_trace_longer_than_a_sample_has_no_boundary() {
 #[test]
 fn a_long_traceback_whose_lines_repeat_the_header_has_no_boundary() {
     let header = "2023-11-14 10:00:00.123 7 ERROR nova.api";
-    let frames = format!("{header}   File \"a.py\", line 1, in run\n{header}     run()\n").repeat(1_000);
-    let content = format!("{header} Traceback (most recent call last):\n{frames}{header} KeyError: 1\n");
+    let frames =
+        format!("{header}   File \"a.py\", line 1, in run\n{header}     run()\n").repeat(1_000);
+    let content =
+        format!("{header} Traceback (most recent call last):\n{frames}{header} KeyError: 1\n");
     assert_eq!(check_boundaries(content.as_bytes(), "UTC"), 0);
 }

@@ -15,15 +15,23 @@ fn check_files(seed: u64, files: &[(String, Vec<u8>)], query_count: usize) {
     let root = tempfile::tempdir().unwrap();
     let logs = root.path().join("logs");
     fs::create_dir(&logs).unwrap();
-    files.iter().for_each(|(name, content)| write_log(&logs.join(name), content));
+    files
+        .iter()
+        .for_each(|(name, content)| write_log(&logs.join(name), content));
     let mut generator = QueryGenerator::new(seed, files.iter().map(|(_, content)| content));
     let queries: Vec<Query> = (0..query_count).map(|_| generator.create_query()).collect();
     let scanning = open_scanning(&logs);
-    let answers: Vec<Answer> = queries.iter().map(|query| run_query(&*scanning, query)).collect();
+    let answers: Vec<Answer> = queries
+        .iter()
+        .map(|query| run_query(&*scanning, query))
+        .collect();
     let check_index = |name: &str, backfill_bytes_per_second| {
         let store = open_indexed(
             &logs,
-            IndexConfig { backfill_bytes_per_second, ..create_index_config(&root.path().join(name)) },
+            IndexConfig {
+                backfill_bytes_per_second,
+                ..create_index_config(&root.path().join(name))
+            },
         );
         for (query, expected) in queries.iter().zip(&answers) {
             let case = format!(
@@ -45,9 +53,14 @@ fn check_files(seed: u64, files: &[(String, Vec<u8>)], query_count: usize) {
 fn create_random_files(seed: u64) -> Vec<(String, Vec<u8>)> {
     let mut generator = LogGenerator::new(seed);
     let mut files = Vec::new();
-    for stream in ["app", "payment", "web"].iter().take(generator.random.random_range(1..4)) {
+    for stream in ["app", "payment", "web"]
+        .iter()
+        .take(generator.random.random_range(1..4))
+    {
         let style = generator.random.random_range(0..6);
-        let length = *[2_000, 200_000, 1_000_000, 3_500_000].choose(&mut generator.random).unwrap();
+        let length = *[2_000, 200_000, 1_000_000, 3_500_000]
+            .choose(&mut generator.random)
+            .unwrap();
         let mut content = generator.create_log(style, length);
         content.truncate(content.len() - generator.random.random_range(0..2));
         // A rotation may split a multi-line event.
@@ -59,7 +72,10 @@ fn create_random_files(seed: u64) -> Vec<(String, Vec<u8>)> {
         });
         let newer = content.split_off(split.unwrap_or(content.len()));
         // Neither is the live file, which would be the newest only while it is not compressed.
-        files.extend([(format!("{stream}.log.2"), content), (format!("{stream}.log.1"), newer)]);
+        files.extend([
+            (format!("{stream}.log.2"), content),
+            (format!("{stream}.log.1"), newer),
+        ]);
     }
     files
 }
@@ -85,7 +101,10 @@ fn random_logs_give_one_answer() {
 #[test]
 fn repetitive_logs_give_one_answer() {
     check_seeds(|seed| {
-        vec![("app.log.1".into(), LogGenerator::new(seed).create_repetitive_log(seed as u32 % 6, 1_200_000))]
+        vec![(
+            "app.log.1".into(),
+            LogGenerator::new(seed).create_repetitive_log(seed as u32 % 6, 1_200_000),
+        )]
     });
 }
 
@@ -97,8 +116,12 @@ fn a_scan_equals_a_direct_parse() {
         write_log(&logs.path().join("app.log"), &content);
         let store = open_scanning(logs.path());
         let labels = create_config(logs.path(), None).labels;
-        let source =
-            SourceFields { node: "node-1".into(), service: "app".into(), labels, path: String::new() };
+        let source = SourceFields {
+            node: "node-1".into(),
+            service: "app".into(),
+            labels,
+            path: String::new(),
+        };
         let mut queries = QueryGenerator::new(seed, [&content]);
         for _ in 0..10 {
             let query = queries.create_query();
@@ -112,9 +135,16 @@ fn a_scan_equals_a_direct_parse() {
             expected.sort_by(|left, right| right.cmp(left));
             let snapshot = store.open_snapshot(Default::default());
             let (count, keys) = find_lines(&*snapshot, &query.filters[0], window, 50);
-            assert_eq!(count, expected.len() as u64, "seed {seed}, {}", query.filters[0]);
-            let texts =
-                snapshot.read_lines(&keys, 0).into_iter().map(|line| line.content.get_text().to_vec());
+            assert_eq!(
+                count,
+                expected.len() as u64,
+                "seed {seed}, {}",
+                query.filters[0]
+            );
+            let texts = snapshot
+                .read_lines(&keys, 0)
+                .into_iter()
+                .map(|line| line.content.get_text().to_vec());
             assert!(
                 texts.eq(expected.into_iter().take(50).map(|(_, _, raw)| raw)),
                 "seed {seed}, {}",
@@ -126,7 +156,10 @@ fn a_scan_equals_a_direct_parse() {
 
 /// The log files below `directory`, decompressed, each as a stream of its own.
 fn read_samples(directory: &Path, files: &mut Vec<(String, Vec<u8>)>) {
-    let mut paths: Vec<_> = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let mut paths: Vec<_> = fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .collect();
     paths.sort();
     for path in paths {
         let name = path.file_name().unwrap().to_str().unwrap();
@@ -146,12 +179,16 @@ fn read_samples(directory: &Path, files: &mut Vec<(String, Vec<u8>)>) {
 
 #[test]
 fn samples_give_one_answer() {
-    let Ok(entries) = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/samples"))
+    let Ok(entries) =
+        fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/samples"))
     else {
         return eprintln!("skipped: ../shared/samples is absent");
     };
     std::thread::scope(|scope| {
-        for directory in entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_dir()) {
+        for directory in entries
+            .map(|entry| entry.unwrap().path())
+            .filter(|path| path.is_dir())
+        {
             scope.spawn(move || {
                 let mut files = Vec::new();
                 read_samples(&directory, &mut files);

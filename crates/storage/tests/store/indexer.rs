@@ -11,14 +11,20 @@ use std::path::PathBuf;
 use tempfile::TempDir;
 
 pub fn get_trace_id(line_number: u64) -> String {
-    format!("{:016x}", (line_number / 3 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    format!(
+        "{:016x}",
+        (line_number / 3 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    )
 }
 
 /// About 150 bytes. One line in 50 is a retry.
 fn format_line(number: u64) -> String {
     let (level, message) = match number % 50 {
         0 => ("warn", "retrying charge".to_owned()),
-        _ => ("info", format!("charged order o-{}", 10_000_000 + number * 7)),
+        _ => (
+            "info",
+            format!("charged order o-{}", 10_000_000 + number * 7),
+        ),
     };
     let tenant = number % 500;
     let (time, trace) = (1_700_000_000_000 + number * 10, get_trace_id(number));
@@ -41,10 +47,17 @@ pub struct Node {
 impl Node {
     pub fn new(line_count: u64) -> Node {
         let root = tempfile::tempdir().unwrap();
-        let (logs, index) = (root.path().join("logs"), create_index_config(&root.path().join("index")));
+        let (logs, index) = (
+            root.path().join("logs"),
+            create_index_config(&root.path().join("index")),
+        );
         fs::create_dir(&logs).unwrap();
         write_log(&logs.join("app.log"), &create_content(0..line_count));
-        Node { _root: root, logs, index }
+        Node {
+            _root: root,
+            logs,
+            index,
+        }
     }
 
     pub fn open(&self) -> std::sync::Arc<dyn LogStore> {
@@ -76,7 +89,11 @@ fn covered_filters_read_no_log_bytes() {
         ("retrying (tenant:t-50 or wait<1)", 150),
     ];
     for (filter, expected_count) in cases {
-        assert_eq!(count_matches(&*store, filter), (expected_count, 0), "{filter}");
+        assert_eq!(
+            count_matches(&*store, filter),
+            (expected_count, 0),
+            "{filter}"
+        );
     }
     let (count, log_bytes) = count_matches(&*store, "o-10000007");
     assert_eq!(count, 1);
@@ -86,11 +103,17 @@ fn covered_filters_read_no_log_bytes() {
 #[test]
 fn a_list_of_more_than_64_values_reads_only_its_matches() {
     let node = Node::new(50_000);
-    let filter = (100..200).map(|tenant| format!("tenant:t-{tenant}")).collect::<Vec<_>>().join(" or ");
+    let filter = (100..200)
+        .map(|tenant| format!("tenant:t-{tenant}"))
+        .collect::<Vec<_>>()
+        .join(" or ");
     let store = node.open();
     let (count, log_bytes) = count_matches(&*store, &filter);
     assert_eq!(count, 10_000);
-    assert!(log_bytes < store.get_status().log_bytes / 5, "it read {log_bytes} bytes");
+    assert!(
+        log_bytes < store.get_status().log_bytes / 5,
+        "it read {log_bytes} bytes"
+    );
 }
 
 #[test]
@@ -132,11 +155,16 @@ fn an_index_of_another_seed_or_format_counts_as_absent() {
 fn damaged_segments_cost_no_answer_and_are_replaced() {
     let node = Node::new(12_000);
     let queries = ["retrying", "wait>500", "o-10000007"].map(|filter| Query::new(filter, "route"));
-    let expected = queries.each_ref().map(|query| run_query(&*open_scanning(&node.logs), query));
+    let expected = queries
+        .each_ref()
+        .map(|query| run_query(&*open_scanning(&node.logs), query));
     let mut random = StdRng::seed_from_u64(1);
     for round in 0..get_seed_count(12) {
         drop(node.open());
-        let path = list_segments(&node.index.directory).choose(&mut random).unwrap().clone();
+        let path = list_segments(&node.index.directory)
+            .choose(&mut random)
+            .unwrap()
+            .clone();
         let mut bytes = fs::read(&path).unwrap();
         // The metadata is in the last few hundred bytes.
         let position = bytes.len() - (bytes.len() as f64).powf(random.random()) as usize;
@@ -146,10 +174,18 @@ fn damaged_segments_cost_no_answer_and_are_replaced() {
             _ => bytes[position] ^= 1 << random.random_range(0..8),
         }
         fs::write(&path, bytes).unwrap();
-        fs::write(path.with_extension("partial"), "the rest of an interrupted write").unwrap();
+        fs::write(
+            path.with_extension("partial"),
+            "the rest of an interrupted write",
+        )
+        .unwrap();
         let store = open_store(create_config(&node.logs, Some(node.index.clone()))).unwrap();
         for (query, expected) in queries.iter().zip(&expected) {
-            assert_same_answer(&run_query(&*store, query), expected, &format!("round {round}"));
+            assert_same_answer(
+                &run_query(&*store, query),
+                expected,
+                &format!("round {round}"),
+            );
         }
         assert!(!path.with_extension("partial").exists());
         wait_until(|| count_matches(&*store, "wait>500") == (5_988, 0));
@@ -160,21 +196,39 @@ fn damaged_segments_cost_no_answer_and_are_replaced() {
 fn the_budget_keeps_the_newest_content() {
     let mut node = Node::new(100_000);
     fs::rename(node.logs.join("app.log"), node.logs.join("app.log.1")).unwrap();
-    write_log(&node.logs.join("app.log"), &create_content(100_000..200_000));
+    write_log(
+        &node.logs.join("app.log"),
+        &create_content(100_000..200_000),
+    );
     node.index.max_bytes = 600_000;
     let store = open_store(create_config(&node.logs, Some(node.index.clone()))).unwrap();
     wait_until(|| {
         assert!(node.get_segment_bytes() <= node.index.max_bytes);
         store.get_status().index_lag_bytes == 0
     });
-    assert!(store.get_status().notices.iter().any(|notice| notice.contains("disk budget")));
+    assert!(
+        store
+            .get_status()
+            .notices
+            .iter()
+            .any(|notice| notice.contains("disk budget"))
+    );
     assert_eq!(count_matches(&*store, "retrying").0, 4_000);
     // The scan above has recorded the times of the unindexed chunks.
     let work = std::sync::Arc::new(insitu_query::store::Work::default());
-    let window =
-        insitu_query::time::Window { since: (1_700_000_000_000 + 190_000 * 10) * 1_000, until: i64::MAX };
-    assert_eq!(find_lines(&*store.open_snapshot(work.clone()), "retrying", window, 0).0, 200);
-    assert_eq!(work.log_bytes_read.load(std::sync::atomic::Ordering::Relaxed), 0);
+    let window = insitu_query::time::Window {
+        since: (1_700_000_000_000 + 190_000 * 10) * 1_000,
+        until: i64::MAX,
+    };
+    assert_eq!(
+        find_lines(&*store.open_snapshot(work.clone()), "retrying", window, 0).0,
+        200
+    );
+    assert_eq!(
+        work.log_bytes_read
+            .load(std::sync::atomic::Ordering::Relaxed),
+        0
+    );
 }
 
 #[test]
@@ -184,8 +238,12 @@ fn gzip_checkpoints_count_toward_the_budget() {
     node.index.max_bytes = 10_000;
     let store = node.open();
     assert_eq!(count_matches(&*store, "retrying").0, 2_000);
-    let files = fs::read_dir(node.index.directory.join("files")).into_iter().flatten();
-    let cache_bytes: u64 = files.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum();
+    let files = fs::read_dir(node.index.directory.join("files"))
+        .into_iter()
+        .flatten();
+    let cache_bytes: u64 = files
+        .filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()))
+        .sum();
     assert!(cache_bytes + node.get_segment_bytes() <= node.index.max_bytes);
 }
 
@@ -216,7 +274,13 @@ fn a_failed_write_pauses_indexing_until_the_disk_works_again() {
     fs::remove_dir_all(&node.index.directory).unwrap();
     fs::write(&node.index.directory, "not a directory").unwrap();
     write_log(&node.logs.join("other.log"), &create_content(1_000..2_000));
-    wait_until(|| store.get_status().notices.iter().any(|notice| notice.contains("cannot write")));
+    wait_until(|| {
+        store
+            .get_status()
+            .notices
+            .iter()
+            .any(|notice| notice.contains("cannot write"))
+    });
     assert_eq!(count_matches(&*store, "retrying").0, 40);
     fs::remove_file(&node.index.directory).unwrap();
     wait_until(|| count_matches(&*store, "retrying") == (40, 0));
@@ -240,13 +304,17 @@ fn a_limited_backfill_leaves_answers_complete_and_indexes_fresh_lines() {
 fn a_live_file_is_indexed_into_few_segments() {
     let node = Node::new(1);
     let store = node.open();
-    let mut file = OpenOptions::new().append(true).open(node.logs.join("app.log")).unwrap();
+    let mut file = OpenOptions::new()
+        .append(true)
+        .open(node.logs.join("app.log"))
+        .unwrap();
     let mut generator = LogGenerator::new(3);
     for _ in 0..20 {
         file.write_all(&generator.create_log(2, 20_000)).unwrap();
         wait_until(|| store.get_status().index_lag_bytes < 2_000);
     }
-    file.write_all(b"2023-11-15T02:00:00.000Z WARN no final newline").unwrap();
+    file.write_all(b"2023-11-15T02:00:00.000Z WARN no final newline")
+        .unwrap();
     wait_until_indexed(&*store);
     wait_until(|| list_segments(&node.index.directory).len() < 8);
     for filter in ["*", "newline", "retrying or status>=500"] {
@@ -273,22 +341,39 @@ fn a_long_file_is_indexed_from_its_end_and_scanned_in_pieces() {
     assert_eq!(count_matches(&*store, "retrying").0, 4_400);
     // The scan above has recorded the times of the unindexed chunks.
     let work = std::sync::Arc::new(insitu_query::store::Work::default());
-    let window = insitu_query::time::Window { since: 0, until: (1_700_000_000_000 + 1_000 * 10) * 1_000 };
-    assert_eq!(find_lines(&*store.open_snapshot(work.clone()), "retrying", window, 0).0, 20);
+    let window = insitu_query::time::Window {
+        since: 0,
+        until: (1_700_000_000_000 + 1_000 * 10) * 1_000,
+    };
+    assert_eq!(
+        find_lines(&*store.open_snapshot(work.clone()), "retrying", window, 0).0,
+        20
+    );
     assert!(
-        work.log_bytes_read.load(std::sync::atomic::Ordering::Relaxed) > 0,
+        work.log_bytes_read
+            .load(std::sync::atomic::Ordering::Relaxed)
+            > 0,
         "the start was indexed first"
     );
     drop(store);
-    (node.index.min_free_bytes, node.index.backfill_bytes_per_second) = (0, None);
-    assert_eq!(count_matches(&*node.open(), "charged or retrying"), (220_000, 0));
+    (
+        node.index.min_free_bytes,
+        node.index.backfill_bytes_per_second,
+    ) = (0, None);
+    assert_eq!(
+        count_matches(&*node.open(), "charged or retrying"),
+        (220_000, 0)
+    );
 }
 
 #[test]
 fn a_parallel_backfill_equals_a_scan() {
     for style in [0, 2, 4, 5] {
         let mut node = Node::new(0);
-        write_log(&node.logs.join("app.log"), &LogGenerator::new(2).create_log(style, 3_500_000));
+        write_log(
+            &node.logs.join("app.log"),
+            &LogGenerator::new(2).create_log(style, 3_500_000),
+        );
         // The budget makes slices small.
         node.index.max_bytes = 1 << 20;
         let query = Query::new("failed", "level");

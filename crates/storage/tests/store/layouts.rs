@@ -34,23 +34,41 @@ fn create_variants(line: &str, random: &mut StdRng) -> Vec<u8> {
         b'a'..=b'z' if random.random_bool(0.01) => random.random_range(b'a'..=b'z'),
         _ => byte,
     };
-    format!("{line}\n").repeat(200).bytes().map(mutate_byte).collect()
+    format!("{line}\n")
+        .repeat(200)
+        .bytes()
+        .map(mutate_byte)
+        .collect()
 }
 
 /// For each value of `event`, filters that ask for all of it and for its second half.
 fn list_filters(event: &Event<'_>) -> Vec<String> {
     let source = SourceFields::default();
-    let canonical =
-        CANONICAL_FIELDS.map(|(name, target)| Some((name.to_owned(), target.get_value(event, &source)?)));
+    let canonical = CANONICAL_FIELDS
+        .map(|(name, target)| Some((name.to_owned(), target.get_value(event, &source)?)));
     let named = event
         .fields()
         .filter(|field| !field.name.is_empty())
-        .map(|field| (format!(".{}", String::from_utf8_lossy(field.name)), field.value));
+        .map(|field| {
+            (
+                format!(".{}", String::from_utf8_lossy(field.name)),
+                field.value,
+            )
+        });
     let mut filters = Vec::new();
-    for (name, value) in canonical.into_iter().flatten().chain(named).filter(|(_, value)| !value.is_empty()) {
+    for (name, value) in canonical
+        .into_iter()
+        .flatten()
+        .chain(named)
+        .filter(|(_, value)| !value.is_empty())
+    {
         let (name, value) = (quote_value(&name), String::from_utf8_lossy(value));
         let (phrase, regex) = (quote_value(&value), quote_value(&regex::escape(&value)));
-        filters.extend([format!("{name}:{phrase}"), format!("{name}~{regex}"), phrase]);
+        filters.extend([
+            format!("{name}:{phrase}"),
+            format!("{name}~{regex}"),
+            phrase,
+        ]);
         let half = quote_value(&value[value.ceil_char_boundary(value.len() / 2)..]);
         filters.extend([format!("*{half}*"), format!("not {name}:*{half}")]);
     }
@@ -60,7 +78,8 @@ fn list_filters(event: &Event<'_>) -> Vec<String> {
 #[test]
 fn every_value_of_every_layout_gives_one_count() {
     let cases = CASES.iter().flat_map(|cases| cases.lines());
-    let cases = cases.filter(|line| !line.is_empty() && !line.starts_with("# ") && !line.starts_with("=> "));
+    let cases = cases
+        .filter(|line| !line.is_empty() && !line.starts_with("# ") && !line.starts_with("=> "));
     let (mut random, mut failures) = (StdRng::seed_from_u64(1), Vec::new());
     for line in cases.chain(REWRITTEN_LINES) {
         let (logs, index) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
@@ -71,10 +90,12 @@ fn every_value_of_every_layout_gives_one_count() {
         let scanning = open_scanning(logs.path());
         let indexed = open_indexed(logs.path(), create_index_config(index.path()));
         for filter in filters.iter().take(3).flatten() {
-            let [expected, actual] = [&scanning, &indexed].map(|store| count_matches(&**store, filter).0);
+            let [expected, actual] =
+                [&scanning, &indexed].map(|store| count_matches(&**store, filter).0);
             if actual != expected {
-                failures
-                    .push(format!("{filter} counts {actual} instead of {expected} in variants of {line}"));
+                failures.push(format!(
+                    "{filter} counts {actual} instead of {expected} in variants of {line}"
+                ));
             }
         }
     }

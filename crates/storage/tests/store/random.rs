@@ -43,7 +43,12 @@ impl LogGenerator {
     pub fn new(seed: u64) -> LogGenerator {
         let mut random = StdRng::seed_from_u64(seed);
         let variety = *[4, 40, 3_000, 1 << 30].choose(&mut random).unwrap();
-        LogGenerator { field_count: random.random_range(2..11), random, time: START_TIME, variety }
+        LogGenerator {
+            field_count: random.random_range(2..11),
+            random,
+            time: START_TIME,
+            variety,
+        }
     }
 
     /// Small values are frequent.
@@ -53,13 +58,18 @@ impl LogGenerator {
 
     fn create_name(&mut self) -> String {
         let digits = (self.draw_skewed(self.variety) * 7_919).to_string();
-        digits.bytes().map(|digit| b"abcdefkmsz"[usize::from(digit - b'0')] as char).collect()
+        digits
+            .bytes()
+            .map(|digit| b"abcdefkmsz"[usize::from(digit - b'0')] as char)
+            .collect()
     }
 
     fn create_message(&mut self, trace_id: &str) -> String {
         let mut template = StdRng::seed_from_u64(self.draw_skewed(self.variety));
         let mut message = String::from("request");
-        let max_word_count = *[7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 40, 200].choose(&mut template).unwrap();
+        let max_word_count = *[7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 40, 200]
+            .choose(&mut template)
+            .unwrap();
         for _ in 0..template.random_range(1..max_word_count) {
             message += SEPARATORS.choose(&mut template).unwrap();
             message += &match template.random_range(0..16) {
@@ -82,22 +92,41 @@ impl LogGenerator {
                 _ if self.random.random_bool(0.3) => continue,
                 0 => (
                     "status".into(),
-                    ["200", "200", "404", "503", "n/a"].choose(&mut self.random).unwrap().to_string(),
+                    ["200", "200", "404", "503", "n/a"]
+                        .choose(&mut self.random)
+                        .unwrap()
+                        .to_string(),
                 ),
                 1 => ("item_count".into(), self.draw_skewed(100_000).to_string()),
                 2 => ("tenant".into(), format!("t-{}", self.draw_skewed(1_000))),
-                3 => ("ratio".into(), format!("{}", (self.draw_skewed(10_000) as f64 - 20.0) / 8.0)),
+                3 => (
+                    "ratio".into(),
+                    format!("{}", (self.draw_skewed(10_000) as f64 - 20.0) / 8.0),
+                ),
                 4 => ("user".into(), self.create_name()),
                 5 => (
                     "service".into(),
-                    ["payment", "Checkout", "app"].choose(&mut self.random).unwrap().to_string(),
+                    ["payment", "Checkout", "app"]
+                        .choose(&mut self.random)
+                        .unwrap()
+                        .to_string(),
                 ),
-                6 => ("route".into(), format!("/v2/{}", WORDS[self.draw_skewed(6) as usize])),
+                6 => (
+                    "route".into(),
+                    format!("/v2/{}", WORDS[self.draw_skewed(6) as usize]),
+                ),
                 7 => (
                     "upload".into(),
-                    format!("{:08x}-{:04x}", self.random.random::<u32>(), self.random.random::<u16>()),
+                    format!(
+                        "{:08x}-{:04x}",
+                        self.random.random::<u32>(),
+                        self.random.random::<u16>()
+                    ),
                 ),
-                8 => (format!("key_{}", self.create_name()), self.draw_skewed(20_000).to_string()),
+                8 => (
+                    format!("key_{}", self.create_name()),
+                    self.draw_skewed(20_000).to_string(),
+                ),
                 _ => ("status".into(), format!("00{}", self.draw_skewed(9))),
             };
             fields.push((name, value));
@@ -107,7 +136,10 @@ impl LogGenerator {
 
     pub fn write_event(&mut self, style: u32, output: &mut Vec<u8>) {
         self.time += self.random.random_range(-20_000..100_000);
-        let (seconds, micros) = ((self.time - START_TIME).div_euclid(SECOND) + 3_600, self.time % SECOND);
+        let (seconds, micros) = (
+            (self.time - START_TIME).div_euclid(SECOND) + 3_600,
+            self.time % SECOND,
+        );
         let time = format!(
             "2023-11-15T{:02}:{:02}:{:02}.{micros:06}Z",
             seconds / 3_600,
@@ -115,21 +147,42 @@ impl LogGenerator {
             seconds % 60
         );
         let trace = (self.time / SECOND) as u128 * 8 + self.random.random_range(0..8);
-        let trace_id = format!("{:032x}", trace.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835));
+        let trace_id = format!(
+            "{:032x}",
+            trace.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835)
+        );
         let level = ["info", "info", "debug", "warn", "ERROR"][self.draw_skewed(6) as usize - 1];
         let (message, mut fields) = (self.create_message(&trace_id), self.create_fields());
         if self.random.random_bool(0.9) {
             let is_upper = self.random.random_bool(0.02);
-            fields.push(("trace_id".into(), if is_upper { trace_id.to_uppercase() } else { trace_id }));
+            fields.push((
+                "trace_id".into(),
+                if is_upper {
+                    trace_id.to_uppercase()
+                } else {
+                    trace_id
+                },
+            ));
             if self.random.random_bool(0.1) {
                 let (name, id) = fields.last_mut().unwrap();
                 *name = "request_id".into();
-                [20, 16, 12, 8].into_iter().for_each(|index| id.insert(index, '-'));
+                [20, 16, 12, 8]
+                    .into_iter()
+                    .for_each(|index| id.insert(index, '-'));
             }
-            fields.push(("span_id".into(), format!("{:016x}", self.random.random::<u64>())));
+            fields.push((
+                "span_id".into(),
+                format!("{:016x}", self.random.random::<u64>()),
+            ));
         }
-        let pairs: String = fields.iter().map(|(name, value)| format!(" {name}={value}")).collect();
-        let members: String = fields.iter().map(|(name, value)| format!(",{name:?}:{value:?}")).collect();
+        let pairs: String = fields
+            .iter()
+            .map(|(name, value)| format!(" {name}={value}"))
+            .collect();
+        let members: String = fields
+            .iter()
+            .map(|(name, value)| format!(",{name:?}:{value:?}"))
+            .collect();
         let is_odd = self.random.random_bool(0.03);
         let line = match style {
             0 if is_odd => format!(
@@ -172,10 +225,16 @@ impl LogGenerator {
         while content.len() < length {
             let model = models.choose(&mut self.random).unwrap();
             content.extend_from_slice(&variables.replace_all(model, |captures: &Captures<'_>| {
-                let digits: &[u8] =
-                    if captures.get(2).is_some() { b"0123456789abcdef" } else { b"0123456789" };
+                let digits: &[u8] = if captures.get(2).is_some() {
+                    b"0123456789abcdef"
+                } else {
+                    b"0123456789"
+                };
                 let vary = |&byte| {
-                    *digits.choose(&mut self.random).filter(|_| captures.get(1).is_none()).unwrap_or(&byte)
+                    *digits
+                        .choose(&mut self.random)
+                        .filter(|_| captures.get(1).is_none())
+                        .unwrap_or(&byte)
                 };
                 captures[0].iter().map(vary).collect::<Vec<u8>>()
             }));
@@ -193,16 +252,20 @@ impl LogGenerator {
 }
 
 pub fn visit_events(content: &[u8], mut visit: impl FnMut(&insitu_formats::Event<'_>)) {
-    let format =
-        Format::new(&FormatConfig { timezone: Some("UTC".into()), ..FormatConfig::default() }).unwrap();
-    EventReader::new(Arc::new(format), 1_700_100_000 * SECOND, ReadState::default()).read(
-        content,
-        true,
-        |event| {
-            visit(event);
-            ControlFlow::Continue(())
-        },
-    );
+    let format = Format::new(&FormatConfig {
+        timezone: Some("UTC".into()),
+        ..FormatConfig::default()
+    })
+    .unwrap();
+    EventReader::new(
+        Arc::new(format),
+        1_700_100_000 * SECOND,
+        ReadState::default(),
+    )
+    .read(content, true, |event| {
+        visit(event);
+        ControlFlow::Continue(())
+    });
 }
 
 /// Makes queries from the values of real events, so that most have matches.
@@ -219,8 +282,11 @@ fn quote(text: &str) -> String {
 
 impl QueryGenerator {
     pub fn new<'a>(seed: u64, contents: impl IntoIterator<Item = &'a Vec<u8>>) -> QueryGenerator {
-        let mut generator =
-            QueryGenerator { random: StdRng::seed_from_u64(seed), values: Vec::new(), times: Vec::new() };
+        let mut generator = QueryGenerator {
+            random: StdRng::seed_from_u64(seed),
+            values: Vec::new(),
+            times: Vec::new(),
+        };
         let to_text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
         for content in contents {
             visit_events(content, |event| {
@@ -233,13 +299,15 @@ impl QueryGenerator {
                         ("span_id", event.span_id),
                     ];
                     generator.values.extend(
-                        canonical
-                            .iter()
-                            .filter_map(|(name, value)| Some((name.to_string(), to_text((*value)?)))),
+                        canonical.iter().filter_map(|(name, value)| {
+                            Some((name.to_string(), to_text((*value)?)))
+                        }),
                     );
-                    generator
-                        .values
-                        .extend(event.fields().map(|field| (to_text(field.name), to_text(field.value))));
+                    generator.values.extend(
+                        event
+                            .fields()
+                            .map(|field| (to_text(field.name), to_text(field.value))),
+                    );
                     generator.times.push(event.time);
                 }
             });
@@ -250,13 +318,19 @@ impl QueryGenerator {
     fn create_predicate(&mut self) -> String {
         let (name, value) = self.values.choose(&mut self.random).unwrap().clone();
         let words: Vec<_> = find_words(value.as_bytes()).collect();
-        let Some(index) = (0..words.len()).choose(&mut self.random) else { return format!("{name}:*") };
+        let Some(index) = (0..words.len()).choose(&mut self.random) else {
+            return format!("{name}:*");
+        };
         let (word, last) = (
             &value[words[index].clone()],
             &words[(index + self.random.random_range(0..3)).min(words.len() - 1)],
         );
         let phrase = &value[words[index].start..last.end];
-        let cut = word.char_indices().map(|(offset, _)| offset).choose(&mut self.random).unwrap();
+        let cut = word
+            .char_indices()
+            .map(|(offset, _)| offset)
+            .choose(&mut self.random)
+            .unwrap();
         let operator = ["<", "<=", ">", ">="].choose(&mut self.random).unwrap();
         let fixed = [
             "level>=warn",
@@ -281,8 +355,14 @@ impl QueryGenerator {
             10 => format!("{name}:*"),
             11 => format!("{name}{operator}{}", value.parse().unwrap_or(300.0)),
             12 => format!("{name}~{}", quote(&regex::escape(&phrase[cut..]))),
-            13 => format!("~{}", quote(&format!("{}|\\d{{9}}x", regex::escape(phrase)))),
-            14 => format!("message~{}", quote(&format!("(?i){}.*(reset|fail)", regex::escape(phrase)))),
+            13 => format!(
+                "~{}",
+                quote(&format!("{}|\\d{{9}}x", regex::escape(phrase)))
+            ),
+            14 => format!(
+                "message~{}",
+                quote(&format!("(?i){}.*(reset|fail)", regex::escape(phrase)))
+            ),
             _ => fixed.choose(&mut self.random).unwrap().to_string(),
         }
     }
@@ -290,11 +370,23 @@ impl QueryGenerator {
     fn create_filter(&mut self, depth: u32) -> String {
         let filter = match self.random.random_range(0..if depth == 0 { 1 } else { 8 }) {
             1 => format!("not {}", self.create_filter(depth - 1)),
-            2 => format!("({} or {})", self.create_filter(depth - 1), self.create_filter(depth - 1)),
-            3 => format!("({} and {})", self.create_filter(depth - 1), self.create_filter(depth - 1)),
+            2 => format!(
+                "({} or {})",
+                self.create_filter(depth - 1),
+                self.create_filter(depth - 1)
+            ),
+            3 => format!(
+                "({} and {})",
+                self.create_filter(depth - 1),
+                self.create_filter(depth - 1)
+            ),
             _ => self.create_predicate(),
         };
-        if parse_filter(&filter).is_ok() { filter } else { self.create_filter(depth) }
+        if parse_filter(&filter).is_ok() {
+            filter
+        } else {
+            self.create_filter(depth)
+        }
     }
 
     pub fn create_query(&mut self) -> Query {
@@ -309,10 +401,17 @@ impl QueryGenerator {
             if self.random.random_bool(0.6) {
                 Window::ALL
             } else {
-                Window { since: first.min(second), until: first.max(second) + 1 }
+                Window {
+                    since: first.min(second),
+                    until: first.max(second) + 1,
+                }
             }
         };
         let windows = (0..step_count).map(&mut create_window).collect();
-        Query { filters, windows, field: self.values.choose(&mut self.random).unwrap().0.clone() }
+        Query {
+            filters,
+            windows,
+            field: self.values.choose(&mut self.random).unwrap().0.clone(),
+        }
     }
 }

@@ -19,7 +19,10 @@ fn create_node() -> Node {
     let mut node = Node::new(0);
     for index in 0..FILE_COUNT {
         let content = create_content(index * FILE_LINES..(index + 1) * FILE_LINES);
-        write_log(&node.logs.join(format!("app.log.{}", FILE_COUNT - index)), &content);
+        write_log(
+            &node.logs.join(format!("app.log.{}", FILE_COUNT - index)),
+            &content,
+        );
     }
     node.index.max_bytes = 2 << 20;
     node
@@ -36,17 +39,25 @@ fn is_lookup_shared(store: &dyn LogStore, node: &Node) -> bool {
     let snapshot = store.open_snapshot(work.clone());
     let before = work.progress.load(Ordering::Relaxed);
     let fingerprint = fingerprint_trace_id(SEED, b"0123456789abcdef").unwrap();
-    snapshot.read_traces(&[fingerprint], Window::ALL, &[], &|_| ControlFlow::Continue(()));
+    snapshot.read_traces(&[fingerprint], Window::ALL, &[], &|_| {
+        ControlFlow::Continue(())
+    });
     let read_count = work.progress.load(Ordering::Relaxed) - before;
     read_count + 3 < list_segments(&node.index.directory).len() as u64
 }
 
 #[track_caller]
 fn assert_equals_scan(store: &dyn LogStore, node: &Node, case: &str) {
-    for filter in ["retrying".to_owned(), format!("trace_id:{}", get_trace_id(FILE_COUNT * FILE_LINES - 50))]
-    {
+    for filter in [
+        "retrying".to_owned(),
+        format!("trace_id:{}", get_trace_id(FILE_COUNT * FILE_LINES - 50)),
+    ] {
         let query = Query::new(&filter, "route");
-        assert_same_answer(&run_query(store, &query), &run_query(&*open_scanning(&node.logs), &query), case);
+        assert_same_answer(
+            &run_query(store, &query),
+            &run_query(&*open_scanning(&node.logs), &query),
+            case,
+        );
     }
 }
 
@@ -64,9 +75,11 @@ fn full_segments_share_the_reads_of_a_lookup() {
 fn deleted_logs_shrink_the_directory_and_then_free_it() {
     let node = create_node();
     let store = node.open();
-    let get_size = || fs::metadata(get_directory_path(&node)).map_or(u64::MAX, |metadata| metadata.len());
+    let get_size =
+        || fs::metadata(get_directory_path(&node)).map_or(u64::MAX, |metadata| metadata.len());
     let (first_path, first_size) = (get_directory_path(&node), get_size());
-    (3..=FILE_COUNT).for_each(|number| fs::remove_file(node.logs.join(format!("app.log.{number}"))).unwrap());
+    (3..=FILE_COUNT)
+        .for_each(|number| fs::remove_file(node.logs.join(format!("app.log.{number}"))).unwrap());
     wait_until(|| !first_path.exists() && get_size() < first_size / 2);
     assert_equals_scan(&*store, &node, "after deletion");
     (1..3).for_each(|number| fs::remove_file(node.logs.join(format!("app.log.{number}"))).unwrap());
@@ -82,7 +95,12 @@ fn a_lost_or_damaged_directory_costs_no_answer_and_is_replaced() {
         let mut bytes = fs::read(&path).unwrap();
         let length = bytes.len();
         bytes[..length * 3 / 4].fill(0);
-        if is_lost { fs::remove_file(&path) } else { fs::write(&path, &bytes) }.unwrap();
+        if is_lost {
+            fs::remove_file(&path)
+        } else {
+            fs::write(&path, &bytes)
+        }
+        .unwrap();
         let store = node.open();
         assert_equals_scan(&*store, &node, &format!("is_lost = {is_lost}"));
         wait_until(|| fs::read(&path).ok().as_ref() != Some(&bytes));

@@ -32,12 +32,24 @@ pub fn create_index_config(directory: &Path) -> IndexConfig {
 }
 
 pub fn create_config(logs: &Path, index: Option<IndexConfig>) -> StoreConfig {
-    let format = FormatConfig { timezone: Some("UTC".into()), ..FormatConfig::default() };
+    let format = FormatConfig {
+        timezone: Some("UTC".into()),
+        ..FormatConfig::default()
+    };
     let paths = SourcePaths::Directory(logs.into());
     StoreConfig {
         node: "node-1".into(),
-        labels: [("region".into(), "eu-west".into()), ("tenant".into(), "shared".into())].into(),
-        sources: vec![SourceConfig { paths, service: None, path_pattern: None, format }],
+        labels: [
+            ("region".into(), "eu-west".into()),
+            ("tenant".into(), "shared".into()),
+        ]
+        .into(),
+        sources: vec![SourceConfig {
+            paths,
+            service: None,
+            path_pattern: None,
+            format,
+        }],
         fingerprint_seed: SEED,
         index,
         scan_thread_count: 3,
@@ -58,7 +70,10 @@ pub fn open_indexed(logs: &Path, index: IndexConfig) -> Arc<dyn LogStore> {
 pub fn wait_until(mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(120);
     while !condition() {
-        assert!(Instant::now() < deadline, "the condition did not hold within 120 s");
+        assert!(
+            Instant::now() < deadline,
+            "the condition did not hold within 120 s"
+        );
         std::thread::sleep(Duration::from_millis(10));
     }
 }
@@ -78,13 +93,20 @@ pub fn write_log(path: &Path, content: &[u8]) {
     } else {
         file.write_all(content).unwrap();
     }
-    file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(1_700_100_000)).unwrap();
+    file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(1_700_100_000))
+        .unwrap();
 }
 
 pub fn list_segments(directory: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    let mut paths: Vec<_> =
-        paths.filter(|path| path.extension().is_some_and(|extension| extension == "segment")).collect();
+    let paths = fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let mut paths: Vec<_> = paths
+        .filter(|path| {
+            path.extension()
+                .is_some_and(|extension| extension == "segment")
+        })
+        .collect();
     paths.sort();
     paths
 }
@@ -96,8 +118,13 @@ pub fn find_lines(
     limit: usize,
 ) -> (u64, Vec<LineKey>) {
     let filter = parse_filter(filter).unwrap();
-    let found =
-        snapshot.find_lines(&LineSearch { filter: &filter, window, limit, before: None, needs_count: true });
+    let found = snapshot.find_lines(&LineSearch {
+        filter: &filter,
+        window,
+        limit,
+        before: None,
+        needs_count: true,
+    });
     (found.count, found.keys)
 }
 
@@ -105,7 +132,11 @@ pub fn find_lines(
 pub fn count_matches(store: &dyn LogStore, filter: &str) -> (u64, u64) {
     let work = Arc::new(Work::default());
     let (count, _) = find_lines(&*store.open_snapshot(work.clone()), filter, Window::ALL, 0);
-    (count, work.log_bytes_read.load(std::sync::atomic::Ordering::Relaxed))
+    (
+        count,
+        work.log_bytes_read
+            .load(std::sync::atomic::Ordering::Relaxed),
+    )
 }
 
 pub struct Query {
@@ -116,7 +147,11 @@ pub struct Query {
 
 impl Query {
     pub fn new(filter: &str, field: &str) -> Query {
-        Query { filters: vec![filter.into()], windows: vec![Window::ALL], field: field.into() }
+        Query {
+            filters: vec![filter.into()],
+            windows: vec![Window::ALL],
+            field: field.into(),
+        }
     }
 }
 
@@ -135,7 +170,11 @@ pub struct Answer {
     gaps: Vec<String>,
 }
 
-fn read_tuples(snapshot: &dyn Snapshot, steps: &[StepScan], group_by: Option<&str>) -> Vec<TupleRow> {
+fn read_tuples(
+    snapshot: &dyn Snapshot,
+    steps: &[StepScan],
+    group_by: Option<&str>,
+) -> Vec<TupleRow> {
     let runs = Mutex::new(Vec::new());
     snapshot.read_tuples(steps, group_by, &|run| {
         runs.lock().push(run.clone());
@@ -143,14 +182,34 @@ fn read_tuples(snapshot: &dyn Snapshot, steps: &[StepScan], group_by: Option<&st
     });
     let mut runs = runs.into_inner();
     runs.sort_by_key(|run| (run.stream, run.position));
-    for pair in runs.windows(2).filter(|pair| pair[0].stream == pair[1].stream) {
-        assert!(pair[0].position + pair[0].tuples.len() as u64 <= pair[1].position, "two runs overlap");
+    for pair in runs
+        .windows(2)
+        .filter(|pair| pair[0].stream == pair[1].stream)
+    {
+        assert!(
+            pair[0].position + pair[0].tuples.len() as u64 <= pair[1].position,
+            "two runs overlap"
+        );
     }
     let rows = runs.iter().flat_map(|run| {
-        assert_eq!(run.groups.len(), if group_by.is_some() { run.tuples.len() } else { 0 });
+        assert_eq!(
+            run.groups.len(),
+            if group_by.is_some() {
+                run.tuples.len()
+            } else {
+                0
+            }
+        );
         run.tuples.iter().enumerate().map(|(index, tuple)| {
             let group = run.groups.get(index).cloned().flatten();
-            (run.stream, tuple.fingerprint, tuple.time, tuple.steps, tuple.resolution.as_micros(), group)
+            (
+                run.stream,
+                tuple.fingerprint,
+                tuple.time,
+                tuple.steps,
+                tuple.resolution.as_micros(),
+                group,
+            )
         })
     });
     rows.collect()
@@ -158,30 +217,61 @@ fn read_tuples(snapshot: &dyn Snapshot, steps: &[StepScan], group_by: Option<&st
 
 /// Paths are cut to file names without `.gz`, so that answers from different directories compare equal.
 fn normalize_paths(line: &mut Line) {
-    let normalize = |path: &str| path.rsplit('/').next().unwrap().trim_end_matches(".gz").to_owned();
-    line.content =
-        ContentFields { path: &normalize(line.content.get_path()), ..line.content.get_fields() }.into();
-    line.parts.iter_mut().for_each(|part| part.path = normalize(&part.path));
+    let normalize = |path: &str| {
+        path.rsplit('/')
+            .next()
+            .unwrap()
+            .trim_end_matches(".gz")
+            .to_owned()
+    };
+    line.content = ContentFields {
+        path: &normalize(line.content.get_path()),
+        ..line.content.get_fields()
+    }
+    .into();
+    line.parts
+        .iter_mut()
+        .for_each(|part| part.path = normalize(&part.path));
 }
 
 pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
     let snapshot = store.open_snapshot(Arc::default());
     let steps = query.filters.iter().zip(&query.windows);
-    let steps: Vec<_> =
-        steps.map(|(filter, &window)| StepScan { filter: parse_filter(filter).unwrap(), window }).collect();
+    let steps: Vec<_> = steps
+        .map(|(filter, &window)| StepScan {
+            filter: parse_filter(filter).unwrap(),
+            window,
+        })
+        .collect();
     let StepScan { filter, window } = &steps[0];
     let (count, keys) = find_lines(&*snapshot, &query.filters[0], *window, 6);
     // The search has left the locators of these lines, and the index gives those of lines with context.
     let mut lines = snapshot.read_lines(&keys, 0);
     let lines_in_context = snapshot.read_lines(&keys, 2);
-    assert!(lines.iter().eq(lines_in_context.iter().filter(|line| !line.is_context)), "{:?}", query.filters);
+    assert!(
+        lines
+            .iter()
+            .eq(lines_in_context.iter().filter(|line| !line.is_context)),
+        "{:?}",
+        query.filters
+    );
     lines.extend(lines_in_context);
-    let search = LineSearch { filter, window: *window, limit: 5, before: keys.last(), needs_count: false };
+    let search = LineSearch {
+        filter,
+        window: *window,
+        limit: 5,
+        before: keys.last(),
+        needs_count: false,
+    };
     let step_counts = snapshot.count_steps(&steps, 0).counts;
-    let tuples = [None, Some(query.field.as_str())].map(|group_by| read_tuples(&*snapshot, &steps, group_by));
+    let tuples = [None, Some(query.field.as_str())]
+        .map(|group_by| read_tuples(&*snapshot, &steps, group_by));
     for (step, &count) in step_counts.iter().enumerate() {
         assert_eq!(
-            tuples[0].iter().filter(|tuple| tuple.3 >> step & 1 == 1).count() as u64,
+            tuples[0]
+                .iter()
+                .filter(|tuple| tuple.3 >> step & 1 == 1)
+                .count() as u64,
             count,
             "{:?}",
             query.filters
@@ -192,10 +282,16 @@ pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
         let StepCounts { counts, runs } = snapshot.count_steps(&steps, max_tuple_count);
         assert_eq!(counts, step_counts);
         let tuple_count = runs.map(|runs| runs.iter().map(|run| run.tuples.len()).sum());
-        assert_eq!(tuple_count, (total <= max_tuple_count).then_some(tuples[0].len()));
+        assert_eq!(
+            tuple_count,
+            (total <= max_tuple_count).then_some(tuples[0].len())
+        );
     }
-    let fingerprints: Vec<u64> =
-        tuples[0].iter().step_by(tuples[0].len() / 4 + 1).map(|tuple| tuple.1).collect();
+    let fingerprints: Vec<u64> = tuples[0]
+        .iter()
+        .step_by(tuples[0].len() / 4 + 1)
+        .map(|tuple| tuple.1)
+        .collect();
     let trace_lines = Mutex::new(Vec::new());
     snapshot.read_traces(&fingerprints, *window, &steps, &|lines| {
         trace_lines.lock().extend(lines);
@@ -203,7 +299,10 @@ pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
     });
     let mut trace_lines = trace_lines.into_inner();
     trace_lines.sort_by_key(|(_, line)| (line.stream, line.position));
-    lines.iter_mut().chain(trace_lines.iter_mut().map(|(_, line)| line)).for_each(normalize_paths);
+    lines
+        .iter_mut()
+        .chain(trace_lines.iter_mut().map(|(_, line)| line))
+        .for_each(normalize_paths);
     let specs = [
         AggregateSpec {
             by: GroupBy::Fields(vec!["level".into(), query.field.clone()]),
@@ -214,9 +313,14 @@ pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
             value: Some("item_count".into()),
             ..AggregateSpec::default()
         },
-        AggregateSpec { by: GroupBy::FieldName, ..AggregateSpec::default() },
+        AggregateSpec {
+            by: GroupBy::FieldName,
+            ..AggregateSpec::default()
+        },
     ];
-    let aggregates = specs.iter().map(|spec| snapshot.aggregate(filter, *window, spec));
+    let aggregates = specs
+        .iter()
+        .map(|spec| snapshot.aggregate(filter, *window, spec));
     Answer {
         count,
         lines,
@@ -224,7 +328,9 @@ pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
         step_counts,
         tuples,
         trace_lines,
-        aggregates: aggregates.filter(|aggregate| !aggregate.is_capped()).collect(),
+        aggregates: aggregates
+            .filter(|aggregate| !aggregate.is_capped())
+            .collect(),
         gaps: snapshot
             .get_report(*window)
             .gaps
@@ -237,11 +343,23 @@ pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
 #[track_caller]
 pub fn assert_same_answer(actual: &Answer, expected: &Answer, case: &str) {
     assert_eq!(actual.count, expected.count, "count: {case}");
-    assert_eq!(actual.step_counts, expected.step_counts, "step counts: {case}");
+    assert_eq!(
+        actual.step_counts, expected.step_counts,
+        "step counts: {case}"
+    );
     assert_eq!(actual.gaps, expected.gaps, "gaps: {case}");
-    assert_eq!(actual.second_page, expected.second_page, "second page: {case}");
+    assert_eq!(
+        actual.second_page, expected.second_page,
+        "second page: {case}"
+    );
     assert!(actual.lines == expected.lines, "lines: {case}");
     assert!(actual.tuples == expected.tuples, "tuples: {case}");
-    assert!(actual.trace_lines == expected.trace_lines, "trace lines: {case}");
-    assert!(actual.aggregates == expected.aggregates, "aggregates: {case}");
+    assert!(
+        actual.trace_lines == expected.trace_lines,
+        "trace lines: {case}"
+    );
+    assert!(
+        actual.aggregates == expected.aggregates,
+        "aggregates: {case}"
+    );
 }

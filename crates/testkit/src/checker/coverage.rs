@@ -30,17 +30,28 @@ impl NodeClaim<'_> {
     /// Whether `event` may have been counted and then lost, with its node or its file.
     pub fn is_lost_after_count(&self, event: &Event) -> bool {
         self.0.status == NodeStatus::Partial
-            && self.get_losses().any(|gap| gap.round.is_some() || gap.path.is_some() && is_in_gap(event, gap))
+            && self
+                .get_losses()
+                .any(|gap| gap.round.is_some() || gap.path.is_some() && is_in_gap(event, gap))
     }
 
     fn get_losses(&self) -> impl Iterator<Item = &TimeRange> {
-        self.0.gaps.iter().filter(|gap| gap.reason.as_deref() != Some("before_oldest_log"))
+        self.0
+            .gaps
+            .iter()
+            .filter(|gap| gap.reason.as_deref() != Some("before_oldest_log"))
     }
 
     /// The end of the time from `since` on that the ranges and gaps account for.
     fn get_accounted_end(&self, since: Micros) -> Micros {
         let mut end = since;
-        while let Some(range) = self.0.ranges.iter().chain(&self.0.gaps).find(|range| range.contains(end)) {
+        while let Some(range) = self
+            .0
+            .ranges
+            .iter()
+            .chain(&self.0.gaps)
+            .find(|range| range.contains(end))
+        {
             end = range.to.unwrap_or(Micros::MAX);
         }
         end
@@ -63,9 +74,22 @@ pub fn check_flags(answer: &RecordedAnswer) -> Result<(), Violation> {
         "exit code {} for {status:?}",
         answer.exit_code
     );
-    require!(summary.returned == returned, Flags, "{returned} records, but returned is {}", summary.returned);
-    require!(status < Status::Truncated || summary.reason.is_some(), Flags, "{status:?} without a reason");
-    require!(status != Status::Complete || summary.count.exact, Flags, "complete with an inexact count");
+    require!(
+        summary.returned == returned,
+        Flags,
+        "{returned} records, but returned is {}",
+        summary.returned
+    );
+    require!(
+        status < Status::Truncated || summary.reason.is_some(),
+        Flags,
+        "{status:?} without a reason"
+    );
+    require!(
+        status != Status::Complete || summary.count.exact,
+        Flags,
+        "complete with an inexact count"
+    );
     if status == Status::Refused {
         require!(
             returned == 0 && summary.retry_after_ms.is_some(),
@@ -74,9 +98,17 @@ pub fn check_flags(answer: &RecordedAnswer) -> Result<(), Violation> {
         );
     }
     for trace in &answer.traces {
-        require!(!trace.is_truncated, Flags, "a timeline far below the limit is truncated: {trace:?}");
+        require!(
+            !trace.is_truncated,
+            Flags,
+            "a timeline far below the limit is truncated: {trace:?}"
+        );
         let is_possible = trace.certainty == Certainty::Possible;
-        require!(!is_possible || trace.has_reason, Flags, "a possible match has no reason: {trace:?}");
+        require!(
+            !is_possible || trace.has_reason,
+            Flags,
+            "a possible match has no reason: {trace:?}"
+        );
     }
     Ok(())
 }
@@ -90,8 +122,10 @@ pub fn read_claims<'a>(
     let (status, nodes) = (answer.summary.status, &answer.summary.coverage.nodes);
     let node_count = evidence.schedule.node_count;
     let names = (0..node_count).map(Schedule::get_node_name);
-    let claims: Vec<_> =
-        names.filter_map(|name| nodes.iter().find(|node| node.node == name)).map(NodeClaim).collect();
+    let claims: Vec<_> = names
+        .filter_map(|name| nodes.iter().find(|node| node.node == name))
+        .map(NodeClaim)
+        .collect();
     require!(
         claims.len() == node_count as usize && nodes.len() == claims.len(),
         Coverage,
@@ -109,17 +143,29 @@ pub fn read_claims<'a>(
             Coverage,
             "status and gaps disagree: {node:?}"
         );
-        require!(is_covered || status != Status::Complete, Coverage, "a complete result has {node:?}");
+        require!(
+            is_covered || status != Status::Complete,
+            Coverage,
+            "a complete result has {node:?}"
+        );
         require!(
             !claim.is_missing() || node.reason.is_some(),
             Coverage,
             "missing without a reason: {node:?}"
         );
-        let is_accounted_for =
-            node.status == NodeStatus::Excluded || claim.get_accounted_end(window.start) >= searched_end;
-        require!(is_accounted_for, Coverage, "ranges and gaps leave out a part of the window: {node:?}");
+        let is_accounted_for = node.status == NodeStatus::Excluded
+            || claim.get_accounted_end(window.start) >= searched_end;
+        require!(
+            is_accounted_for,
+            Coverage,
+            "ranges and gaps leave out a part of the window: {node:?}"
+        );
     }
     let is_covered = nodes.iter().all(NodeCoverage::is_covered);
-    require!(status != Status::Partial || !is_covered, Coverage, "a partial result names no node");
+    require!(
+        status != Status::Partial || !is_covered,
+        Coverage,
+        "a partial result names no node"
+    );
     Ok(claims)
 }

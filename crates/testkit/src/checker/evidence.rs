@@ -64,10 +64,19 @@ pub(super) struct Case<'a> {
 }
 
 impl Evidence {
-    pub fn load(schedule: Schedule, journal_directory: &Path, clock_tolerance: Micros) -> Result<Evidence> {
+    pub fn load(
+        schedule: Schedule,
+        journal_directory: &Path,
+        clock_tolerance: Micros,
+    ) -> Result<Evidence> {
         let nodes = 0..schedule.node_count;
-        let journals = nodes.map(|node| Journal::read_states(&Journal::get_path(journal_directory, node)));
-        Ok(Evidence { journals: journals.collect::<Result<_>>()?, schedule, clock_tolerance })
+        let journals =
+            nodes.map(|node| Journal::read_states(&Journal::get_path(journal_directory, node)));
+        Ok(Evidence {
+            journals: journals.collect::<Result<_>>()?,
+            schedule,
+            clock_tolerance,
+        })
     }
 
     /// Returns the first violation, or what was checked.
@@ -81,8 +90,12 @@ impl Evidence {
         if answer.summary.status == Status::Refused {
             return Ok(report);
         }
-        let case =
-            Case { evidence: self, record, answer, claims: coverage::read_claims(self, record, answer)? };
+        let case = Case {
+            evidence: self,
+            record,
+            answer,
+            claims: coverage::read_claims(self, record, answer)?,
+        };
         match record.request.probe {
             Probe::Filter(_) | Probe::Order(_) | Probe::Node(_) => case.check_search()?,
             Probe::Stats(_) => case.check_stats()?,
@@ -94,7 +107,11 @@ impl Evidence {
 
     /// The number of ticks, over all nodes, that a writer skipped.
     pub(super) fn count_skipped_ticks(&self) -> usize {
-        self.journals.iter().flatten().filter(|&&state| state == TickState::Skipped).count()
+        self.journals
+            .iter()
+            .flatten()
+            .filter(|&&state| state == TickState::Skipped)
+            .count()
     }
 }
 
@@ -103,8 +120,13 @@ impl Case<'_> {
     fn get_tick_state(&self, event: &Event) -> (TickState, Micros) {
         let schedule = &self.evidence.schedule;
         let tick = schedule.get_tick(event.true_time);
-        let state = self.evidence.journals[event.node as usize].get(tick).copied();
-        (state.unwrap_or(TickState::Skipped), schedule.get_tick_end(tick))
+        let state = self.evidence.journals[event.node as usize]
+            .get(tick)
+            .copied();
+        (
+            state.unwrap_or(TickState::Skipped),
+            schedule.get_tick_end(tick),
+        )
     }
 
     pub fn was_on_disk_before(&self, event: &Event) -> bool {
@@ -126,7 +148,11 @@ impl Case<'_> {
 
     /// A count that claims to be exact includes the events of every node, whatever the coverage says.
     pub fn is_required_in_count(&self, event: &Event) -> bool {
-        if self.answer.summary.count.exact { self.was_on_disk_before(event) } else { self.is_required(event) }
+        if self.answer.summary.count.exact {
+            self.was_on_disk_before(event)
+        } else {
+            self.is_required(event)
+        }
     }
 
     /// No data of a missing node is in a result, not even in its count.
@@ -162,7 +188,11 @@ impl Case<'_> {
             events.extend(event);
         }
         for event in &events {
-            require!(numbers.insert(event.number), Authenticity, "returned twice: {event:?}");
+            require!(
+                numbers.insert(event.number),
+                Authenticity,
+                "returned twice: {event:?}"
+            );
             require!(
                 !self.claims[event.node as usize].is_missing(),
                 Coverage,
@@ -172,7 +202,11 @@ impl Case<'_> {
         Ok(events)
     }
 
-    pub fn check_count(&self, required_count: usize, allowed_count: usize) -> Result<(), Violation> {
+    pub fn check_count(
+        &self,
+        required_count: usize,
+        allowed_count: usize,
+    ) -> Result<(), Violation> {
         let summary = &self.answer.summary;
         let total = summary.count.total as usize;
         require!(
@@ -205,6 +239,10 @@ impl Case<'_> {
     }
 
     pub fn describe_event(&self, event: &Event) -> String {
-        format!("{event:?}, {:?}, {:?}", self.get_tick_state(event), self.claims[event.node as usize].0)
+        format!(
+            "{event:?}, {:?}, {:?}",
+            self.get_tick_state(event),
+            self.claims[event.node as usize].0
+        )
     }
 }

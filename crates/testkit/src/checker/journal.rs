@@ -35,7 +35,9 @@ impl TickState {
         match code {
             0 => TickState::Skipped,
             1 => TickState::Attempted,
-            _ => TickState::Synced { lag: Micros::from(code - 2) * LAG_UNIT },
+            _ => TickState::Synced {
+                lag: Micros::from(code - 2) * LAG_UNIT,
+            },
         }
     }
 }
@@ -50,7 +52,11 @@ impl Journal {
     }
 
     pub(super) fn open(path: &Path, tick_count: usize) -> Result<Journal> {
-        let file = File::options().create(true).write(true).truncate(false).open(path)?;
+        let file = File::options()
+            .create(true)
+            .write(true)
+            .truncate(false)
+            .open(path)?;
         if file.metadata()?.len() == 0 {
             file.write_all_at(&vec![0; 2 * tick_count], 0)?;
             file.sync_all()?;
@@ -59,12 +65,18 @@ impl Journal {
     }
 
     pub(super) fn set_state(&self, tick: usize, state: TickState) -> io::Result<()> {
-        self.file.write_all_at(&state.encode().to_le_bytes(), 2 * tick as u64)?;
+        self.file
+            .write_all_at(&state.encode().to_le_bytes(), 2 * tick as u64)?;
         self.file.sync_data()
     }
 
     pub(super) fn read_states(path: &Path) -> Result<Vec<TickState>> {
         let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(bytes.as_chunks().0.iter().map(|code| TickState::decode(u16::from_le_bytes(*code))).collect())
+        Ok(bytes
+            .as_chunks()
+            .0
+            .iter()
+            .map(|code| TickState::decode(u16::from_le_bytes(*code)))
+            .collect())
     }
 }

@@ -13,7 +13,11 @@ impl Case<'_> {
             require!(self.is_match(event), Authenticity, "not a match: {event:?}");
         }
         for pair in returned.windows(2) {
-            require!(pair[0].time >= pair[1].time, Order, "not newest first: {pair:?}");
+            require!(
+                pair[0].time >= pair[1].time,
+                Order,
+                "not newest first: {pair:?}"
+            );
         }
 
         let numbers: HashSet<u64> = returned.iter().map(|event| event.number).collect();
@@ -46,8 +50,13 @@ impl Case<'_> {
         }
         let (rows, total) = (&self.answer.rows, self.answer.summary.count.total);
         let mut sum = 0;
-        for (node, (required_count, allowed_count)) in (0..).map(Schedule::get_node_name).zip(bounds) {
-            let count = rows.iter().find(|row| row.0.as_ref() == Some(&node)).map_or(0, |row| row.1);
+        for (node, (required_count, allowed_count)) in
+            (0..).map(Schedule::get_node_name).zip(bounds)
+        {
+            let count = rows
+                .iter()
+                .find(|row| row.0.as_ref() == Some(&node))
+                .map_or(0, |row| row.1);
             require!(
                 count >= required_count,
                 Completeness,
@@ -61,7 +70,11 @@ impl Case<'_> {
             sum += count;
         }
         let is_consistent = total == sum && sum == rows.iter().map(|row| row.1).sum::<u64>();
-        require!(is_consistent, Authenticity, "the count is {total}, and the rows are {rows:?}");
+        require!(
+            is_consistent,
+            Authenticity,
+            "the count is {total}, and the rows are {rows:?}"
+        );
         Ok(())
     }
 
@@ -74,6 +87,8 @@ impl Case<'_> {
     fn list_matches(&self) -> impl Iterator<Item = Event> {
         let schedule = &self.evidence.schedule;
         let traces = schedule.get_traces_near(&self.record.request.window);
-        traces.flat_map(|trace| schedule.get_trace(trace)).filter(|event| self.is_match(event))
+        traces
+            .flat_map(|trace| schedule.get_trace(trace))
+            .filter(|event| self.is_match(event))
     }
 }

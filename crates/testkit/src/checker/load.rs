@@ -60,11 +60,20 @@ fn run_user(
     while get_current_time() < schedule.start + schedule.duration {
         let start = get_current_time();
         let request = Request::draw(rng, schedule, start);
-        let output =
-            client.run(&request.to_query(schedule).with_arguments(&["--output=ndjson"]).to_arguments());
+        let output = client.run(
+            &request
+                .to_query(schedule)
+                .with_arguments(&["--output=ndjson"])
+                .to_arguments(),
+        );
         let period = start..get_current_time();
         if records
-            .send(Record::new(schedule, request, period, output.and_then(|output| output.parse_answer())))
+            .send(Record::new(
+                schedule,
+                request,
+                period,
+                output.and_then(|output| output.parse_answer()),
+            ))
             .is_err()
         {
             return;

@@ -20,7 +20,12 @@ impl<'a> Matcher<'a> {
         let request = &case.record.request;
         let (text, step_kinds) = request.probe.get_pattern().expect("the probe is a pattern");
         let pattern = parse_pattern(text).expect("the load's patterns are valid");
-        Matcher { case, pattern, step_kinds, query: request.to_query(&case.evidence.schedule) }
+        Matcher {
+            case,
+            pattern,
+            step_kinds,
+            query: request.to_query(&case.evidence.schedule),
+        }
     }
 
     pub fn has_negated_step(&self) -> bool {
@@ -34,13 +39,22 @@ impl<'a> Matcher<'a> {
 
     /// The latest match time of a trace that a right answer may count, if only the events that pass `is_seen`
     /// took part in its match.
-    pub fn find_allowed_match(&self, events: &[Event], is_seen: impl Fn(&Event) -> bool) -> Option<Micros> {
+    pub fn find_allowed_match(
+        &self,
+        events: &[Event],
+        is_seen: impl Fn(&Event) -> bool,
+    ) -> Option<Micros> {
         let case = self.case;
         // Measured offsets may widen the bound.
-        let widening = if self.query.clock_skew.is_none() { case.evidence.clock_tolerance } else { 0 };
+        let widening = if self.query.clock_skew.is_none() {
+            case.evidence.clock_tolerance
+        } else {
+            0
+        };
         let is_positive = |event: &Event| case.is_allowed(event) && is_seen(event);
         let is_negative = |event: &Event| case.is_required_in_count(event);
-        let occurrences = self.select_occurrences(events, is_positive, is_negative, |event| event.time);
+        let occurrences =
+            self.select_occurrences(events, is_positive, is_negative, |event| event.time);
         self.find_match(&occurrences, DEFAULT_CLOCK_SKEW + widening)
     }
 
@@ -64,7 +78,12 @@ impl<'a> Matcher<'a> {
 
     fn select_required(&self, events: &[Event]) -> Vec<Occurrence> {
         let is_positive = |event: &Event| self.case.is_required_in_count(event);
-        self.select_occurrences(events, is_positive, |event| self.case.is_allowed(event), |event| event.time)
+        self.select_occurrences(
+            events,
+            is_positive,
+            |event| self.case.is_allowed(event),
+            |event| event.time,
+        )
     }
 
     /// Steps that are not negated see the events that pass `is_positive`, and the others those that pass
@@ -77,8 +96,13 @@ impl<'a> Matcher<'a> {
         get_time: fn(&Event) -> Micros,
     ) -> Vec<Occurrence> {
         let create_occurrence = |event: &Event| {
-            let steps =
-                self.pattern.steps.iter().zip(self.step_kinds).enumerate().filter(|(_, (step, kind))| {
+            let steps = self
+                .pattern
+                .steps
+                .iter()
+                .zip(self.step_kinds)
+                .enumerate()
+                .filter(|(_, (step, kind))| {
                     let window = if step.is_negated {
                         self.query.get_outer_window()
                     } else {
@@ -86,7 +110,11 @@ impl<'a> Matcher<'a> {
                     };
                     **kind == event.kind
                         && window.contains(&event.time)
-                        && if step.is_negated { is_negative(event) } else { is_positive(event) }
+                        && if step.is_negated {
+                            is_negative(event)
+                        } else {
+                            is_positive(event)
+                        }
                 });
             Occurrence {
                 node: event.node,
@@ -97,11 +125,21 @@ impl<'a> Matcher<'a> {
                 steps: steps.map(|(index, _)| 1 << index).sum(),
             }
         };
-        events.iter().map(create_occurrence).filter(|occurrence| occurrence.steps != 0).collect()
+        events
+            .iter()
+            .map(create_occurrence)
+            .filter(|occurrence| occurrence.steps != 0)
+            .collect()
     }
 
     fn evaluate(&self, occurrences: &[Occurrence], clock_skew: Micros) -> Option<Certainty> {
-        self.pattern.root.evaluate(occurrences, Assumptions { clock_skew, absence: Certainty::Certain })
+        self.pattern.root.evaluate(
+            occurrences,
+            Assumptions {
+                clock_skew,
+                absence: Certainty::Certain,
+            },
+        )
     }
 
     /// The match time, if the trace is a result.

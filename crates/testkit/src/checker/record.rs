@@ -60,7 +60,11 @@ pub struct RecordedTrace {
 impl RecordedTrace {
     /// A match whose nodes were all lost after the join has neither events nor a real ID.
     pub fn is_placeholder(&self) -> bool {
-        self.events.is_empty() && self.number.as_ref().is_err_and(|id| id.starts_with("unknown-"))
+        self.events.is_empty()
+            && self
+                .number
+                .as_ref()
+                .is_err_and(|id| id.starts_with("unknown-"))
     }
 }
 
@@ -78,7 +82,9 @@ impl Record {
         let record_row = |mut row: Row| (row.group.remove("node").flatten(), row.count);
         let record_answer = |answer: Answer| {
             let traces = answer.traces.into_iter().map(|trace| RecordedTrace {
-                number: schedule.parse_trace_id(&trace.trace_id).ok_or(trace.trace_id),
+                number: schedule
+                    .parse_trace_id(&trace.trace_id)
+                    .ok_or(trace.trace_id),
                 certainty: trace.certainty,
                 has_reason: trace.reason.is_some(),
                 match_time: trace.match_time,
@@ -94,13 +100,24 @@ impl Record {
                 lines: answer.lines.into_iter().map(record_line).collect(),
             }
         };
-        Record { request, period, answer: answer.map(record_answer).map_err(|error| format!("{error:#}")) }
+        Record {
+            request,
+            period,
+            answer: answer
+                .map(record_answer)
+                .map_err(|error| format!("{error:#}")),
+        }
     }
 }
 
-pub fn read_records(path: &Path) -> Result<(Schedule, impl Iterator<Item = Result<Record>> + use<>)> {
+pub fn read_records(
+    path: &Path,
+) -> Result<(Schedule, impl Iterator<Item = Result<Record>> + use<>)> {
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
     let mut lines = BufReader::new(zstd::Decoder::new(file)?).lines();
     let schedule = serde_json::from_str(&lines.next().context("the records file is empty")??)?;
-    Ok((schedule, lines.map(|line| Ok(serde_json::from_str(&line?)?))))
+    Ok((
+        schedule,
+        lines.map(|line| Ok(serde_json::from_str(&line?)?)),
+    ))
 }

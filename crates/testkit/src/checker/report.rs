@@ -32,19 +32,29 @@ pub struct Report {
 }
 
 impl Evidence {
-    pub fn check_records(&self, records: impl Iterator<Item = Result<Record>> + Send) -> Result<Report> {
+    pub fn check_records(
+        &self,
+        records: impl Iterator<Item = Result<Record>> + Send,
+    ) -> Result<Report> {
         let check_record = |record: Result<Record>| {
             let record = record?;
             anyhow::Ok(self.check_record(&record).unwrap_or_else(|violation| {
                 let [start, end] = [record.period.start, record.period.end]
                     .map(|time| (time - self.schedule.start) as f64 / SECOND as f64);
-                let status = record.answer.as_ref().ok().map(|answer| answer.summary.status);
+                let status = record
+                    .answer
+                    .as_ref()
+                    .ok()
+                    .map(|answer| answer.summary.status);
                 let query = record.request.to_query(&self.schedule);
                 let text = format!(
                     "{start:.2}-{end:.2} s, {status:?}, {query}\n    {:.1500}",
                     violation.description
                 );
-                Report { violations: BTreeMap::from([(violation.promise, vec![text])]), ..Report::default() }
+                Report {
+                    violations: BTreeMap::from([(violation.promise, vec![text])]),
+                    ..Report::default()
+                }
             }))
         };
         let report = records
@@ -61,10 +71,23 @@ impl Evidence {
 impl Report {
     pub(super) fn from_answer(record: &Record, answer: &RecordedAnswer) -> Report {
         let mut uncovered_counts = BTreeMap::new();
-        for node in answer.summary.coverage.nodes.iter().filter(|node| !node.is_covered()) {
-            let reason = node.reason.as_ref().or(node.gaps.last().and_then(|gap| gap.reason.as_ref()));
+        for node in answer
+            .summary
+            .coverage
+            .nodes
+            .iter()
+            .filter(|node| !node.is_covered())
+        {
+            let reason = node
+                .reason
+                .as_ref()
+                .or(node.gaps.last().and_then(|gap| gap.reason.as_ref()));
             *uncovered_counts
-                .entry(format!("{:?} {}", node.status, reason.map_or("", String::as_str)))
+                .entry(format!(
+                    "{:?} {}",
+                    node.status,
+                    reason.map_or("", String::as_str)
+                ))
                 .or_default() += 1;
         }
         let event_count: usize = answer.traces.iter().map(|trace| trace.events.len()).sum();
@@ -112,18 +135,37 @@ impl fmt::Display for Report {
                 writeln!(formatter, "  {text}")?;
             }
         }
-        writeln!(formatter, "violations: {}", self.violations.values().map(Vec::len).sum::<usize>())?;
+        writeln!(
+            formatter,
+            "violations: {}",
+            self.violations.values().map(Vec::len).sum::<usize>()
+        )?;
         writeln!(formatter, "right answers: {:?}", self.status_counts)?;
-        writeln!(formatter, "checked: {} lines, {} timelines", self.line_count, self.trace_count)?;
-        writeln!(formatter, "matches without an ID: {}", self.placeholder_count)?;
+        writeln!(
+            formatter,
+            "checked: {} lines, {} timelines",
+            self.line_count, self.trace_count
+        )?;
+        writeln!(
+            formatter,
+            "matches without an ID: {}",
+            self.placeholder_count
+        )?;
         writeln!(formatter, "nodes named: {:?}", self.uncovered_counts)?;
-        writeln!(formatter, "ticks that writers skipped: {}", self.skipped_tick_count)?;
+        writeln!(
+            formatter,
+            "ticks that writers skipped: {}",
+            self.skipped_tick_count
+        )?;
         writeln!(
             formatter,
             "true flagship matches that are certain: {} of {}",
             self.certain_flagship_count, self.true_flagship_count
         )?;
         let [median, tail, max] = [50, 99, 100].map(|percentile| self.get_latency_ms(percentile));
-        write!(formatter, "CLI wall time: p50 {median} ms, p99 {tail} ms, max {max} ms")
+        write!(
+            formatter,
+            "CLI wall time: p50 {median} ms, p99 {tail} ms, max {max} ms"
+        )
     }
 }

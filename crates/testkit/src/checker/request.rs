@@ -8,15 +8,24 @@ use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-const ALL_KINDS: &[Kind] =
-    &[Kind::Received, Kind::Validated, Kind::Retrying, Kind::Failed, Kind::Completed, Kind::Work];
+const ALL_KINDS: &[Kind] = &[
+    Kind::Received,
+    Kind::Validated,
+    Kind::Retrying,
+    Kind::Failed,
+    Kind::Completed,
+    Kind::Work,
+];
 
 /// A filter and the kinds that it matches.
 const FILTERS: [(&str, &[Kind]); 5] = [
     ("*", ALL_KINDS),
     ("level>=warn", &[Kind::Retrying, Kind::Failed]),
     ("retrying", &[Kind::Retrying]),
-    ("service:worker or completed", &[Kind::Work, Kind::Completed]),
+    (
+        "service:worker or completed",
+        &[Kind::Work, Kind::Completed],
+    ),
     (r#"~"che.kout f""#, &[Kind::Failed]),
 ];
 
@@ -26,10 +35,22 @@ const PATTERNS: [(&str, &[Kind]); 5] = [
         "({service:payment retrying} times 2 within 2s) then {service:checkout level:error}",
         &[Kind::Retrying, Kind::Failed],
     ),
-    ("{received} and {completed}", &[Kind::Received, Kind::Completed]),
-    ("{received} then {level:error}", &[Kind::Received, Kind::Failed]),
-    ("{received} and not {completed}", &[Kind::Received, Kind::Completed]),
-    ("{retrying} times 3 or {failed}", &[Kind::Retrying, Kind::Failed]),
+    (
+        "{received} and {completed}",
+        &[Kind::Received, Kind::Completed],
+    ),
+    (
+        "{received} then {level:error}",
+        &[Kind::Received, Kind::Failed],
+    ),
+    (
+        "{received} and not {completed}",
+        &[Kind::Received, Kind::Completed],
+    ),
+    (
+        "{retrying} times 3 or {failed}",
+        &[Kind::Retrying, Kind::Failed],
+    ),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,13 +76,19 @@ impl Probe {
     pub const ABSENCE: Probe = Probe::Pattern(3);
 
     pub(super) fn get_pattern(self) -> Option<(&'static str, &'static [Kind])> {
-        if let Probe::Pattern(index) = self { Some(PATTERNS[index]) } else { None }
+        if let Probe::Pattern(index) = self {
+            Some(PATTERNS[index])
+        } else {
+            None
+        }
     }
 
     pub(super) fn matches_line(self, event: &Event) -> bool {
         match self {
             Probe::Filter(index) | Probe::Stats(index) => FILTERS[index].1.contains(&event.kind),
-            Probe::Order(trace) => event.kind == Kind::Received && event.get_trace_number() == trace,
+            Probe::Order(trace) => {
+                event.kind == Kind::Received && event.get_trace_number() == trace
+            }
             Probe::Node(node) => event.node == node,
             Probe::Pattern(_) | Probe::Trace(_) => false,
         }
@@ -88,10 +115,18 @@ impl Request {
             (false, 0..3) => schedule.duration,
             (false, seconds) => seconds * SECOND / 3,
         };
-        let end = if rng.random_bool(0.6) { now } else { rng.random_range(schedule.start..=now) };
+        let end = if rng.random_bool(0.6) {
+            now
+        } else {
+            rng.random_range(schedule.start..=now)
+        };
         let window = end - length..if end == now { now + 5 * SECOND } else { end };
         let trace = schedule.get_first_trace(rng.random_range(window.start..end));
-        let plan = if rng.random() { draw_plan(rng) } else { Vec::new() };
+        let plan = if rng.random() {
+            draw_plan(rng)
+        } else {
+            Vec::new()
+        };
         let probe = match rng.random_range(0..13) {
             0..3 => Probe::Filter(rng.random_range(0..FILTERS.len())),
             3 => Probe::Order(trace),
@@ -124,14 +159,29 @@ impl Request {
         let query = match self.probe {
             Probe::Filter(index) => Query::search(FILTERS[index].0, window),
             Probe::Stats(index) => Query {
-                grouping: Grouping { by: vec!["node".into()], ..Grouping::default() },
-                ..Query::new(Operation::Stats { filter: FILTERS[index].0.into() }, window)
+                grouping: Grouping {
+                    by: vec!["node".into()],
+                    ..Grouping::default()
+                },
+                ..Query::new(
+                    Operation::Stats {
+                        filter: FILTERS[index].0.into(),
+                    },
+                    window,
+                )
             },
             Probe::Order(trace) => Query::search(&format!("o{trace}"), window),
-            Probe::Node(node) => Query::search(&format!("node:{}", Schedule::get_node_name(node)), window),
+            Probe::Node(node) => {
+                Query::search(&format!("node:{}", Schedule::get_node_name(node)), window)
+            }
             Probe::Pattern(index) => Query::traces(PATTERNS[index].0, window),
             Probe::Trace(trace) => Query::trace(&schedule.get_trace_id(trace), window),
         };
-        Query { limit: self.limit, clock_skew: self.clock_skew, extra_arguments: self.plan.clone(), ..query }
+        Query {
+            limit: self.limit,
+            clock_skew: self.clock_skew,
+            extra_arguments: self.plan.clone(),
+            ..query
+        }
     }
 }

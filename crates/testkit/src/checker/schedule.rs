@@ -81,7 +81,8 @@ impl Schedule {
     /// The node's clock minus true time, in whole milliseconds.
     pub fn get_clock_offset(&self, node: u32) -> Micros {
         let hash = xxh3_64_with_seed(&node.to_le_bytes(), self.seed);
-        (hash % (2 * MAX_CLOCK_OFFSET / MILLISECOND + 1) as u64) as Micros * MILLISECOND - MAX_CLOCK_OFFSET
+        (hash % (2 * MAX_CLOCK_OFFSET / MILLISECOND + 1) as u64) as Micros * MILLISECOND
+            - MAX_CLOCK_OFFSET
     }
 
     pub fn get_tick_count(&self) -> usize {
@@ -109,7 +110,10 @@ impl Schedule {
     }
 
     pub fn get_trace_id(&self, trace: u64) -> String {
-        format!("{:016x}{trace:016x}", xxh3_64_with_seed(&trace.to_le_bytes(), self.seed))
+        format!(
+            "{:016x}{trace:016x}",
+            xxh3_64_with_seed(&trace.to_le_bytes(), self.seed)
+        )
     }
 
     pub fn parse_trace_id(&self, trace_id: &str) -> Option<u64> {
@@ -133,41 +137,61 @@ impl Schedule {
         if span > 2 && draw(&[0, 1]) == 1 {
             steps.push((Kind::Failed, 2, 1, elapsed + draw(&[10, 40, 200, -200])));
         }
-        for _ in 0..if trace.is_multiple_of(101) { 40 } else { draw(&[0, 1, 2, 3]) } {
+        for _ in 0..if trace.is_multiple_of(101) {
+            40
+        } else {
+            draw(&[0, 1, 2, 3])
+        } {
             let (parent, start) = (draw(&[2, span]), draw(&[5, 100, elapsed]));
             span += 1;
-            steps.extend([(Kind::Work, span, parent, start), (Kind::Work, span, parent, start + 90)]);
+            steps.extend([
+                (Kind::Work, span, parent, start),
+                (Kind::Work, span, parent, start + 90),
+            ]);
         }
         if !trace.is_multiple_of(23) {
             steps.push((Kind::Completed, 1, 0, elapsed + 210));
         }
-        let nodes: Vec<u32> = (0..=span).map(|_| rng.random_range(0..self.node_count)).collect();
+        let nodes: Vec<u32> = (0..=span)
+            .map(|_| rng.random_range(0..self.node_count))
+            .collect();
         let start = self.start + trace as Micros * SECOND / self.traces_per_second;
-        let create_event = |((kind, span, parent_span, elapsed), index): ((Kind, i64, i64, Micros), u64)| {
-            let node = nodes[span as usize];
-            let true_time = start + elapsed * MILLISECOND + index as Micros;
-            let time = true_time + self.get_clock_offset(node);
-            Event {
-                number: trace * MAX_EVENTS_PER_TRACE + index,
-                kind,
-                node,
-                span: span as u32,
-                parent_span: parent_span as u32,
-                true_time,
-                time: if kind == Kind::Work { time / SECOND * SECOND } else { time },
-            }
-        };
+        let create_event =
+            |((kind, span, parent_span, elapsed), index): ((Kind, i64, i64, Micros), u64)| {
+                let node = nodes[span as usize];
+                let true_time = start + elapsed * MILLISECOND + index as Micros;
+                let time = true_time + self.get_clock_offset(node);
+                Event {
+                    number: trace * MAX_EVENTS_PER_TRACE + index,
+                    kind,
+                    node,
+                    span: span as u32,
+                    parent_span: parent_span as u32,
+                    true_time,
+                    time: if kind == Kind::Work {
+                        time / SECOND * SECOND
+                    } else {
+                        time
+                    },
+                }
+            };
         steps.into_iter().zip(0..).map(create_event).collect()
     }
 
     pub fn get_event(&self, number: u64) -> Option<Event> {
-        self.get_trace(number / MAX_EVENTS_PER_TRACE).get((number % MAX_EVENTS_PER_TRACE) as usize).copied()
+        self.get_trace(number / MAX_EVENTS_PER_TRACE)
+            .get((number % MAX_EVENTS_PER_TRACE) as usize)
+            .copied()
     }
 
     /// The event as a result shows it, without its position on disk.
     pub fn render_line(&self, event: &Event) -> Line {
         let (service, level, message) = match event.kind {
-            Kind::Received => ("gateway", "info", format!("received order o{}", event.get_trace_number())),
+            Kind::Received => (
+                "gateway",
+                "info",
+                format!("received order o{}", event.get_trace_number()),
+            ),
             Kind::Validated => ("checkout", "debug", "cart validated".into()),
             Kind::Retrying => ("payment", "warn", "retrying the charge".into()),
             Kind::Failed => ("checkout", "error", "checkout failed".into()),

@@ -30,11 +30,21 @@ pub struct WriterOptions {
 /// a file that lost its tail regrows with other content.
 pub fn run_writer(schedule: &Schedule, options: &WriterOptions) -> Result<()> {
     let node = options.node;
-    let clock_offset = if options.system_clock_is_offset { schedule.get_clock_offset(node) } else { 0 };
+    let clock_offset = if options.system_clock_is_offset {
+        schedule.get_clock_offset(node)
+    } else {
+        0
+    };
     std::fs::create_dir_all(&options.logs)?;
-    let journal = Journal::open(&Journal::get_path(&options.journals, node), schedule.get_tick_count())?;
+    let journal = Journal::open(
+        &Journal::get_path(&options.journals, node),
+        schedule.get_tick_count(),
+    )?;
     let open_log = |index: usize| {
-        RotatingLog::open(options.logs.join(LOG_NAMES[index]), Scheme::ALL[(node as usize + index) % 3])
+        RotatingLog::open(
+            options.logs.join(LOG_NAMES[index]),
+            Scheme::ALL[(node as usize + index) % 3],
+        )
     };
     let mut logs = [open_log(0)?, open_log(1)?];
     let ticks_per_rotation = (options.rotation_interval / TICK).max(SECOND / TICK) as usize;
@@ -47,20 +57,38 @@ pub fn run_writer(schedule: &Schedule, options: &WriterOptions) -> Result<()> {
         let tick_end = schedule.get_tick_end(tick);
         let traces = next_trace..schedule.get_first_trace(tick_end);
         next_trace = traces.end;
-        for event in traces.flat_map(|trace| schedule.get_trace(trace)).filter(|event| event.node == node) {
-            pending.entry(schedule.get_tick(event.true_time)).or_default().push(event);
+        for event in traces
+            .flat_map(|trace| schedule.get_trace(trace))
+            .filter(|event| event.node == node)
+        {
+            pending
+                .entry(schedule.get_tick(event.true_time))
+                .or_default()
+                .push(event);
         }
         let batches = render_batches(schedule, pending.remove(&tick).unwrap_or_default());
         sleep_until(tick_end + clock_offset);
         // A full disk drops the tick, as it would drop an application's lines.
-        if logs.iter().zip(&batches).all(|(log, batch)| log.reserve(batch.len()).is_ok()) {
+        if logs
+            .iter()
+            .zip(&batches)
+            .all(|(log, batch)| log.reserve(batch.len()).is_ok())
+        {
             journal.set_state(tick, TickState::Attempted)?;
-            for (log, batch) in logs.iter_mut().zip(&batches).filter(|(_, batch)| !batch.is_empty()) {
+            for (log, batch) in logs
+                .iter_mut()
+                .zip(&batches)
+                .filter(|(_, batch)| !batch.is_empty())
+            {
                 log.append(batch.as_bytes())?;
                 log.sync()?;
             }
-            journal
-                .set_state(tick, TickState::Synced { lag: get_current_time() - clock_offset - tick_end })?;
+            journal.set_state(
+                tick,
+                TickState::Synced {
+                    lag: get_current_time() - clock_offset - tick_end,
+                },
+            )?;
         }
         for (index, log) in logs.iter_mut().enumerate() {
             let is_due = (tick + 7 * node as usize + 13 * index).is_multiple_of(ticks_per_rotation);

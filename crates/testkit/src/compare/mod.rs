@@ -33,7 +33,12 @@ impl Expected {
 
     fn check_coverage(&self, answer: &Answer) -> Result<()> {
         let summary = &answer.summary;
-        let mut nodes: Vec<&str> = summary.coverage.nodes.iter().map(|node| node.node.as_str()).collect();
+        let mut nodes: Vec<&str> = summary
+            .coverage
+            .nodes
+            .iter()
+            .map(|node| node.node.as_str())
+            .collect();
         nodes.sort_unstable();
         ensure!(
             nodes == self.nodes,
@@ -46,9 +51,17 @@ impl Expected {
             uncovered == self.missing_nodes,
             "{uncovered:?} are not covered, expected {:?}; the first is {:?}",
             self.missing_nodes,
-            summary.coverage.nodes.iter().find(|node| uncovered.contains(&node.node.as_str()))
+            summary
+                .coverage
+                .nodes
+                .iter()
+                .find(|node| uncovered.contains(&node.node.as_str()))
         );
-        let status = if uncovered.is_empty() { Status::Complete } else { Status::Partial };
+        let status = if uncovered.is_empty() {
+            Status::Complete
+        } else {
+            Status::Partial
+        };
         ensure!(
             summary.status == status,
             "status is {:?} ({:?}), expected {status:?}",
@@ -60,9 +73,19 @@ impl Expected {
             "exit code is {} for {status:?}",
             answer.exit_code
         );
-        let has_excluded_node = summary.coverage.nodes.iter().any(|node| node.status == NodeStatus::Excluded);
-        let is_search = !matches!(self.query.operation, Operation::Traces { .. } | Operation::Trace { .. });
-        ensure!(is_search || !has_excluded_node, "a trace query excluded a node");
+        let has_excluded_node = summary
+            .coverage
+            .nodes
+            .iter()
+            .any(|node| node.status == NodeStatus::Excluded);
+        let is_search = !matches!(
+            self.query.operation,
+            Operation::Traces { .. } | Operation::Trace { .. }
+        );
+        ensure!(
+            is_search || !has_excluded_node,
+            "a trace query excluded a node"
+        );
         Ok(())
     }
 
@@ -72,18 +95,22 @@ impl Expected {
             (None, _) => true,
             (Some(_), Some(_)) => actual == expected,
             (Some(_), None) => {
-                actual.certain >= expected.certain && actual.certain + actual.possible == actual.total
+                actual.certain >= expected.certain
+                    && actual.certain + actual.possible == actual.total
             }
         };
         ensure!(
-            (actual.total, actual.exact) == (expected.total, expected.exact) && is_certain_count_right,
+            (actual.total, actual.exact) == (expected.total, expected.exact)
+                && is_certain_count_right,
             "count is {actual:?}, expected {expected:?}"
         );
         if self.query.operation.is_aggregate() {
             return Ok(());
         }
         let record_count = (answer.lines.len() + answer.traces.len()) as u64;
-        let expected_count = expected.total.min(self.query.limit.map_or(u64::MAX, |limit| limit as u64));
+        let expected_count = expected
+            .total
+            .min(self.query.limit.map_or(u64::MAX, |limit| limit as u64));
         ensure!(
             record_count == expected_count && answer.summary.returned == expected_count,
             "{record_count} records and returned = {}, expected {expected_count}",
@@ -116,10 +143,14 @@ impl Expected {
                 normalize_trace_id(trace.trace_id.as_bytes()).as_ref() == Some(&expected.key),
                 "trace {index} is {}, expected {:?} with match time {}",
                 trace.trace_id,
-                expected.events.first().and_then(|event| event.line.trace_id.as_ref()),
+                expected
+                    .events
+                    .first()
+                    .and_then(|event| event.line.trace_id.as_ref()),
                 expected.match_time
             );
-            self.check_trace(trace, expected).with_context(|| format!("trace {}", trace.trace_id))?;
+            self.check_trace(trace, expected)
+                .with_context(|| format!("trace {}", trace.trace_id))?;
         }
         Ok(())
     }
@@ -127,13 +158,22 @@ impl Expected {
     fn check_trace(&self, trace: &Trace, expected: &ExpectedTrace) -> Result<()> {
         ensure!(!trace.truncated, "the timeline is truncated");
         let occurrences = identify_lines(&trace.events, &expected.events)?;
-        if let Some(absent) = expected.events.iter().find(|event| !occurrences.contains(&event.occurrence)) {
+        if let Some(absent) = expected
+            .events
+            .iter()
+            .find(|event| !occurrences.contains(&event.occurrence))
+        {
             bail!("the timeline lacks {:?}", absent.line);
         }
-        let positions: Vec<_> = occurrences.iter().map(|event| (event.stream, event.position)).collect();
+        let positions: Vec<_> = occurrences
+            .iter()
+            .map(|event| (event.stream, event.position))
+            .collect();
         timeline::check_order(trace, &positions)?;
 
-        let Some(pattern) = &self.pattern else { return Ok(()) };
+        let Some(pattern) = &self.pattern else {
+            return Ok(());
+        };
         let is_measured = self.query.clock_skew.is_none() && trace.certainty > expected.certainty;
         ensure!(
             trace.certainty == expected.certainty || is_measured,
@@ -151,12 +191,28 @@ impl Expected {
         let positive_steps = pattern.get_positive_steps();
         let mut marked = occurrences;
         for (occurrence, event) in marked.iter_mut().zip(&trace.events) {
-            ensure!(!event.matched || occurrence.steps != 0, "a matched event matches no step: {event:?}");
-            occurrence.steps &= if event.matched { u32::MAX } else { !positive_steps };
+            ensure!(
+                !event.matched || occurrence.steps != 0,
+                "a matched event matches no step: {event:?}"
+            );
+            occurrence.steps &= if event.matched {
+                u32::MAX
+            } else {
+                !positive_steps
+            };
         }
         let clock_skew = self.query.clock_skew.unwrap_or(DEFAULT_CLOCK_SKEW);
-        let proven = pattern.root.evaluate(&marked, Assumptions { clock_skew, absence: expected.certainty });
-        ensure!(proven >= Some(expected.certainty), "the matched events alone give {proven:?}");
+        let proven = pattern.root.evaluate(
+            &marked,
+            Assumptions {
+                clock_skew,
+                absence: expected.certainty,
+            },
+        );
+        ensure!(
+            proven >= Some(expected.certainty),
+            "the matched events alone give {proven:?}"
+        );
         Ok(())
     }
 }
@@ -166,7 +222,11 @@ fn identify_lines(lines: &[Line], expected: &[ExpectedLine]) -> Result<Vec<Occur
     let mut unused: HashMap<_, VecDeque<&ExpectedLine>> = HashMap::new();
     for candidate in expected {
         unused
-            .entry((&candidate.line.node, &candidate.line.path, candidate.line.offset))
+            .entry((
+                &candidate.line.node,
+                &candidate.line.path,
+                candidate.line.offset,
+            ))
             .or_default()
             .push_back(candidate);
     }
@@ -174,11 +234,22 @@ fn identify_lines(lines: &[Line], expected: &[ExpectedLine]) -> Result<Vec<Occur
         let line: &Line = line;
         let candidates = unused.get_mut(&(&line.node, &line.path, line.offset));
         let candidates = candidates.with_context(|| format!("unexpected line {line:?}"))?;
-        let logged = Line { id: String::new(), matched: false, unterminated: false, ..line.clone() };
-        let index = candidates.iter().position(|candidate| candidate.line == logged);
+        let logged = Line {
+            id: String::new(),
+            matched: false,
+            unterminated: false,
+            ..line.clone()
+        };
+        let index = candidates
+            .iter()
+            .position(|candidate| candidate.line == logged);
         let candidate = index.and_then(|index| candidates.remove(index));
-        let describe_error =
-            || format!("got {line:?}, expected {:?}", candidates.front().map(|first| &first.line));
+        let describe_error = || {
+            format!(
+                "got {line:?}, expected {:?}",
+                candidates.front().map(|first| &first.line)
+            )
+        };
         Ok(candidate.with_context(describe_error)?.occurrence)
     };
     lines.iter().map(identify_line).collect()

@@ -11,7 +11,10 @@ pub fn check_order(trace: &Trace, positions: &[(u32, u64)]) -> Result<()> {
     let mut last_events = HashMap::new();
     for (index, (stream, position)) in positions.iter().enumerate() {
         if let Some(previous) = last_events.insert(stream, index) {
-            ensure!(positions[previous].1 < *position, "events {previous} and {index} are not in file order");
+            ensure!(
+                positions[previous].1 < *position,
+                "events {previous} and {index} are not in file order"
+            );
             edges[previous].push(index);
         }
     }
@@ -32,11 +35,19 @@ pub fn check_order(trace: &Trace, positions: &[(u32, u64)]) -> Result<()> {
 /// The indexes of the first event of each parent span and the first event of its child.
 fn find_parent_edges(trace: &Trace) -> Vec<(usize, usize)> {
     let mut first_events = HashMap::new();
-    for (index, event) in trace.events.iter().enumerate().filter(|(_, event)| event.span_id.is_some()) {
+    for (index, event) in trace
+        .events
+        .iter()
+        .enumerate()
+        .filter(|(_, event)| event.span_id.is_some())
+    {
         first_events.entry(&event.span_id).or_insert(index);
     }
     let edges = trace.events.iter().filter_map(|event| {
-        Some((*first_events.get(&event.parent_span_id)?, *first_events.get(&event.span_id)?))
+        Some((
+            *first_events.get(&event.parent_span_id)?,
+            *first_events.get(&event.span_id)?,
+        ))
     });
     edges.collect()
 }
@@ -51,13 +62,23 @@ fn has_path(edges: &[Vec<usize>], start: usize, end: usize) -> bool {
 }
 
 fn check_spans(trace: &Trace) -> Result<()> {
-    let logged: HashSet<&String> = trace.events.iter().filter_map(|event| event.span_id.as_ref()).collect();
+    let logged: HashSet<&String> = trace
+        .events
+        .iter()
+        .filter_map(|event| event.span_id.as_ref())
+        .collect();
     let mut ancestors: Vec<Option<&String>> = Vec::new();
     for span in &trace.spans {
-        ensure!(span.depth as usize <= ancestors.len(), "span {:?} skips a depth", span.span_id);
+        ensure!(
+            span.depth as usize <= ancestors.len(),
+            "span {:?} skips a depth",
+            span.span_id
+        );
         ancestors.truncate(span.depth as usize);
         let parent = span.parent_span_id.as_ref();
-        if parent.is_some_and(|parent| logged.contains(parent)) && span.span_id != span.parent_span_id {
+        if parent.is_some_and(|parent| logged.contains(parent))
+            && span.span_id != span.parent_span_id
+        {
             ensure!(
                 ancestors.contains(&parent),
                 "span {:?} is not below its parent {parent:?}",
@@ -66,7 +87,15 @@ fn check_spans(trace: &Trace) -> Result<()> {
         }
         ancestors.push(span.span_id.as_ref());
     }
-    let listed: HashSet<&String> = trace.spans.iter().filter_map(|span| span.span_id.as_ref()).collect();
-    ensure!(logged.is_subset(&listed), "spans lacks {:?}", logged.difference(&listed));
+    let listed: HashSet<&String> = trace
+        .spans
+        .iter()
+        .filter_map(|span| span.span_id.as_ref())
+        .collect();
+    ensure!(
+        logged.is_subset(&listed),
+        "spans lacks {:?}",
+        logged.difference(&listed)
+    );
     Ok(())
 }

@@ -15,7 +15,12 @@ use std::path::Path;
 /// 2026-03-01T23:59:00Z, so that the logs cross an hour and a day.
 const START: Micros = 1_772_409_540 * SECOND;
 pub(super) const SERVICES: [&str; 4] = ["payment", "checkout", "gateway", "pay-later"];
-pub(super) const ROUTES: [&str; 4] = ["/v2/checkout", "/v2/Checkout/confirm", "/health", "/search results"];
+pub(super) const ROUTES: [&str; 4] = [
+    "/v2/checkout",
+    "/v2/Checkout/confirm",
+    "/health",
+    "/search results",
+];
 /// `#` stands for a number and `@` for a name.
 const MESSAGES: [&str; 12] = [
     "retrying charge, attempt #",
@@ -69,7 +74,10 @@ impl RandomLogs {
             logs.add_trace(rng);
         }
         for stream in &mut logs.streams {
-            stream.pending.make_contiguous().sort_by_key(|(write_time, _)| *write_time);
+            stream
+                .pending
+                .make_contiguous()
+                .sort_by_key(|(write_time, _)| *write_time);
         }
         Ok(logs)
     }
@@ -77,18 +85,24 @@ impl RandomLogs {
     fn add_node(&mut self, rng: &mut StdRng, directory: &Path) -> Result<()> {
         fs::create_dir_all(directory)?;
         let region = choose(rng, &["eu-west", "us-east"]);
-        let config = format!("[labels]\nregion = \"{region}\"\n\n[[source]]\npaths = [\"*.log\"]\n");
+        let config =
+            format!("[labels]\nregion = \"{region}\"\n\n[[source]]\npaths = [\"*.log\"]\n");
         fs::write(directory.join("insitu.toml"), config)?;
         let stream_count = rng.random_range(1..=3);
         for service in SERVICES.sample(rng, stream_count).collect::<Vec<_>>() {
             let file_count = rng.random_range(1..=5);
             let interval = (self.window.end - self.window.start) / file_count;
             self.streams.push(Stream {
-                log: RotatingLog::open(directory.join(format!("{service}.log")), choose(rng, &Scheme::ALL))?,
+                log: RotatingLog::open(
+                    directory.join(format!("{service}.log")),
+                    choose(rng, &Scheme::ALL),
+                )?,
                 logger: choose(rng, &Logger::ALL),
                 service,
                 max_delay: choose(rng, &[0, 0, 2 * SECOND]),
-                pending: (1..file_count).map(|index| (START + index * interval, None)).collect(),
+                pending: (1..file_count)
+                    .map(|index| (START + index * interval, None))
+                    .collect(),
             });
         }
         Ok(())
@@ -99,8 +113,9 @@ impl RandomLogs {
         let trace_id = format!("{:032x}", rng.random::<u128>());
         let start = rng.random_range(self.window.clone()) / GRID * GRID;
         let grid_steps = choose(rng, &[1, 4, 12, 12, 400]);
-        let span_ids: Vec<String> =
-            (0..rng.random_range(1..=6)).map(|_| format!("{:016x}", rng.random::<u64>())).collect();
+        let span_ids: Vec<String> = (0..rng.random_range(1..=6))
+            .map(|_| format!("{:016x}", rng.random::<u64>()))
+            .collect();
         for (index, span_id) in span_ids.iter().enumerate() {
             let mut ids = vec![("trace_id", json!(trace_id)), ("span_id", json!(span_id))];
             if index > 0 && rng.random_bool(0.9) {
@@ -112,9 +127,19 @@ impl RandomLogs {
                 let time = start
                     + rng.random_range(0..grid_steps) * GRID
                     + choose(rng, &[0, 0, 0, 1, -1, 999, 1_000]);
-                let ids = if rng.random_bool(0.9) { ids.clone() } else { Vec::new() };
-                let event = (time + rng.random_range(0..=stream.max_delay), Some(draw_event(rng, time, ids)));
-                stream.pending.extend(std::iter::repeat_n(event, if rng.random_bool(0.03) { 2 } else { 1 }));
+                let ids = if rng.random_bool(0.9) {
+                    ids.clone()
+                } else {
+                    Vec::new()
+                };
+                let event = (
+                    time + rng.random_range(0..=stream.max_delay),
+                    Some(draw_event(rng, time, ids)),
+                );
+                stream.pending.extend(std::iter::repeat_n(
+                    event,
+                    if rng.random_bool(0.03) { 2 } else { 1 },
+                ));
             }
         }
         self.trace_ids.push(trace_id);
@@ -123,11 +148,14 @@ impl RandomLogs {
     /// Performs the writes and rotations that come before `time`.
     pub fn write_until(&mut self, time: Micros) -> Result<()> {
         for stream in &mut self.streams {
-            while let Some((write_time, event)) =
-                stream.pending.pop_front_if(|(write_time, _)| *write_time < time)
+            while let Some((write_time, event)) = stream
+                .pending
+                .pop_front_if(|(write_time, _)| *write_time < time)
             {
                 match event {
-                    Some(event) => stream.log.append(&stream.logger.render(&event, stream.service))?,
+                    Some(event) => stream
+                        .log
+                        .append(&stream.logger.render(&event, stream.service))?,
                     None => stream.log.rotate(write_time / SECOND)?,
                 }
             }
@@ -136,16 +164,38 @@ impl RandomLogs {
     }
 }
 
-fn draw_event(rng: &mut StdRng, time: Micros, mut fields: Vec<(&'static str, Value)>) -> LoggedEvent {
+fn draw_event(
+    rng: &mut StdRng,
+    time: Micros,
+    mut fields: Vec<(&'static str, Value)>,
+) -> LoggedEvent {
     let number_limit = choose(rng, &[4, 300, 100_000]);
     let number = rng.random_range(0..number_limit);
-    let message = choose(rng, &MESSAGES).replace('#', &number.to_string()).replace('@', choose(rng, &NAMES));
+    let message = choose(rng, &MESSAGES)
+        .replace('#', &number.to_string())
+        .replace('@', choose(rng, &NAMES));
     let optional_fields = [
         (
             "status",
-            choose(rng, &[json!(200), json!(200.0), json!(404), json!(500), json!("503"), json!("none")]),
+            choose(
+                rng,
+                &[
+                    json!(200),
+                    json!(200.0),
+                    json!(404),
+                    json!(500),
+                    json!("503"),
+                    json!("none"),
+                ],
+            ),
         ),
-        ("duration_ms", choose(rng, &[json!(number), json!(f64::from(number) / 8.0), json!(-1)])),
+        (
+            "duration_ms",
+            choose(
+                rng,
+                &[json!(number), json!(f64::from(number) / 8.0), json!(-1)],
+            ),
+        ),
         ("route", json!(choose(rng, &ROUTES))),
         ("user", json!(choose(rng, &NAMES))),
         ("http.method", json!(choose(rng, &["GET", "POST"]))),

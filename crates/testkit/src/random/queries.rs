@@ -29,8 +29,16 @@ const GROUP_FIELDS: &[&str] = &[
 ];
 
 const PLAN_CHOICES: [&[&str]; 4] = [
-    &["--plan-owner-count=1", "--plan-owner-count=2", "--plan-owner-count=5"],
-    &["--plan-semi-join=off", "--plan-semi-join=sorted-set", "--plan-semi-join=bloom"],
+    &[
+        "--plan-owner-count=1",
+        "--plan-owner-count=2",
+        "--plan-owner-count=5",
+    ],
+    &[
+        "--plan-semi-join=off",
+        "--plan-semi-join=sorted-set",
+        "--plan-semi-join=bloom",
+    ],
     &["--plan-flat-fan-out=true", "--plan-flat-fan-out=false"],
     &["--plan-direct-shuffle=true", "--plan-direct-shuffle=false"],
 ];
@@ -46,26 +54,53 @@ pub fn draw_plan(rng: &mut StdRng) -> Vec<String> {
 
 pub fn draw_query(rng: &mut StdRng, logs: &RandomLogs) -> Query {
     let operation = match rng.random_range(0..15) {
-        0 => Operation::Trace { trace_id: choose(rng, &logs.trace_ids) },
-        1..=3 => Operation::Search { filter: draw_filter(rng, logs, 3) },
-        4 | 5 => Operation::Stats { filter: draw_filter(rng, logs, 2) },
-        6 if rng.random() => Operation::Fields { filter: draw_filter(rng, logs, 1) },
-        6 => Operation::Values { field: choose(rng, GROUP_FIELDS).into(), filter: draw_filter(rng, logs, 1) },
-        _ => Operation::Traces { pattern: draw_pattern(rng, logs, 2) },
+        0 => Operation::Trace {
+            trace_id: choose(rng, &logs.trace_ids),
+        },
+        1..=3 => Operation::Search {
+            filter: draw_filter(rng, logs, 3),
+        },
+        4 | 5 => Operation::Stats {
+            filter: draw_filter(rng, logs, 2),
+        },
+        6 if rng.random() => Operation::Fields {
+            filter: draw_filter(rng, logs, 1),
+        },
+        6 => Operation::Values {
+            field: choose(rng, GROUP_FIELDS).into(),
+            filter: draw_filter(rng, logs, 1),
+        },
+        _ => Operation::Traces {
+            pattern: draw_pattern(rng, logs, 2),
+        },
     };
-    let mut draw_time = || rng.random_range(logs.window.clone()) / GRID * GRID + choose(rng, &[0, 0, 1]);
+    let mut draw_time =
+        || rng.random_range(logs.window.clone()) / GRID * GRID + choose(rng, &[0, 0, 1]);
     let (first, second) = (draw_time(), draw_time());
-    let windows =
-        [logs.window.start - HOUR..logs.window.end + HOUR, first.min(second)..first.max(second) + GRID];
+    let windows = [
+        logs.window.start - HOUR..logs.window.end + HOUR,
+        first.min(second)..first.max(second) + GRID,
+    ];
     let is_lookup = matches!(operation, Operation::Trace { .. });
     Query {
         grouping: draw_grouping(rng, &operation),
         lookback: choose(rng, &[0, SECOND, MINUTE]),
         margin: choose(rng, &[0, 2 * SECOND, HOUR]),
-        limit: if is_lookup { Some(100) } else { choose(rng, &[Some(0), Some(1), Some(7), Some(100), None]) },
+        limit: if is_lookup {
+            Some(100)
+        } else {
+            choose(rng, &[Some(0), Some(1), Some(7), Some(100), None])
+        },
         clock_skew: Some(choose(rng, &[0, GRID, 2 * GRID, 2 * GRID, 8 * GRID])),
         extra_arguments: draw_plan(rng),
-        ..Query::new(operation, if is_lookup { windows[0].clone() } else { choose(rng, &windows) })
+        ..Query::new(
+            operation,
+            if is_lookup {
+                windows[0].clone()
+            } else {
+                choose(rng, &windows)
+            },
+        )
     }
 }
 
@@ -77,7 +112,10 @@ fn draw_grouping(rng: &mut StdRng, operation: &Operation) -> Grouping {
     };
     let field_count = rng.random_range(0..=max_field_count);
     Grouping {
-        by: GROUP_FIELDS.sample(rng, field_count).map(ToString::to_string).collect(),
+        by: GROUP_FIELDS
+            .sample(rng, field_count)
+            .map(ToString::to_string)
+            .collect(),
         step: choose(rng, &[None, Some(7 * SECOND), Some(MINUTE)]),
         value: value.map(String::from),
         top: choose(rng, &[None, Some(3)]).filter(|_| field_count > 0),
@@ -85,7 +123,11 @@ fn draw_grouping(rng: &mut StdRng, operation: &Operation) -> Grouping {
 }
 
 fn draw_filter(rng: &mut StdRng, logs: &RandomLogs, depth: u32) -> String {
-    let choice = if depth == 0 { u32::MAX } else { rng.random_range(0..8) };
+    let choice = if depth == 0 {
+        u32::MAX
+    } else {
+        rng.random_range(0..8)
+    };
     let mut draw_operand = || draw_filter(rng, logs, depth - 1);
     match choice {
         0 => format!("{} {}", draw_operand(), draw_operand()),
@@ -104,7 +146,11 @@ fn draw_predicate(rng: &mut StdRng, logs: &RandomLogs) -> String {
         16..=18 => format!("service:{}", choose(rng, &SERVICES)),
         19 => format!("route:\"{}\"", choose(rng, &ROUTES).to_uppercase()),
         20 => format!("user:{}", choose(rng, &NAMES).to_lowercase()),
-        21 => format!("{}{}", choose(rng, &["", "trace_id:"]), choose(rng, &logs.trace_ids)),
+        21 => format!(
+            "{}{}",
+            choose(rng, &["", "trace_id:"]),
+            choose(rng, &logs.trace_ids)
+        ),
         22 => rng.random_range(0..300).to_string(),
         _ => "*".into(),
     }
@@ -116,7 +162,10 @@ fn draw_pattern(rng: &mut StdRng, logs: &RandomLogs, depth: u32) -> String {
         let step_count = choose(rng, &[1, 1, 2, 2, 2, 3, 4]);
         return draw_sequence(rng, logs, step_count);
     }
-    let (left, right) = (draw_pattern(rng, logs, depth - 1), draw_pattern(rng, logs, depth - 1));
+    let (left, right) = (
+        draw_pattern(rng, logs, depth - 1),
+        draw_pattern(rng, logs, depth - 1),
+    );
     let operator = choose(rng, &["and", "and not", "or"]);
     if rng.random_bool(0.7) {
         format!("({left}) {operator} ({right})")
@@ -132,7 +181,10 @@ fn draw_sequence(rng: &mut StdRng, logs: &RandomLogs, step_count: u32) -> String
         } else {
             draw_filter(rng, logs, 1)
         };
-        format!("{{{filter}}}{}", choose(rng, &["", "", "", " times 2", " times 2", " times 3"]))
+        format!(
+            "{{{filter}}}{}",
+            choose(rng, &["", "", "", " times 2", " times 2", " times 3"])
+        )
     } else {
         let left_count = rng.random_range(1..step_count);
         format!(
@@ -142,8 +194,10 @@ fn draw_sequence(rng: &mut StdRng, logs: &RandomLogs, step_count: u32) -> String
         )
     };
     if rng.random_bool(0.4) {
-        sequence =
-            format!("({sequence} within {})", format_duration(choose(rng, &[0, 1, 2, 4, 8, 12]) * GRID));
+        sequence = format!(
+            "({sequence} within {})",
+            format_duration(choose(rng, &[0, 1, 2, 4, 8, 12]) * GRID)
+        );
     }
     sequence
 }

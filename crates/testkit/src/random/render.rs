@@ -31,23 +31,33 @@ pub enum Logger {
 }
 
 const LEVELS: [&str; 4] = ["debug", "info", "warning", "error"];
-const STACK_TRACE: &str =
-    "java.net.SocketTimeoutException: read timed out\n\tat com.example.Pool.acquire(Pool.java:42)\n";
+const STACK_TRACE: &str = "java.net.SocketTimeoutException: read timed out\n\tat com.example.Pool.acquire(Pool.java:42)\n";
 
 impl Logger {
-    pub const ALL: [Logger; 6] =
-        [Logger::Json, Logger::Pino, Logger::Logrus, Logger::Java, Logger::Docker, Logger::Cri];
+    pub const ALL: [Logger; 6] = [
+        Logger::Json,
+        Logger::Pino,
+        Logger::Logrus,
+        Logger::Java,
+        Logger::Docker,
+        Logger::Cri,
+    ];
 
     /// The event's bytes with the final newline.
     pub fn render(self, event: &LoggedEvent, service: &str) -> Vec<u8> {
         let time = format_time(event.time);
         let level = LEVELS[event.level];
         let text = match self {
-            Logger::Json => render_json(event, json!({ "ts": time, "level": level, "service": service })),
+            Logger::Json => render_json(
+                event,
+                json!({ "ts": time, "level": level, "service": service }),
+            ),
             Logger::Pino => {
                 let mut event = event.clone();
-                if let Some((_, Value::String(id))) =
-                    event.fields.iter_mut().find(|(name, _)| *name == "trace_id")
+                if let Some((_, Value::String(id))) = event
+                    .fields
+                    .iter_mut()
+                    .find(|(name, _)| *name == "trace_id")
                 {
                     id.make_ascii_uppercase();
                 }
@@ -67,13 +77,25 @@ impl Logger {
             Logger::Java => return render_java(event, &time),
             Logger::Docker => {
                 let inner = render_json(event, json!({ "severity": level.to_uppercase() }));
-                format!("{}\n", json!({ "log": inner, "stream": "stdout", "time": time }))
+                format!(
+                    "{}\n",
+                    json!({ "log": inner, "stream": "stdout", "time": time })
+                )
             }
             Logger::Cri => {
-                let (head, tail) =
-                    (format!("level={level} msg={}", json!(event.message)), render_pairs(event));
-                let cut = if event.has_stack_trace { format!("\n{time} stdout F ") } else { String::new() };
-                format!("{time} stdout {} {head}{cut}{tail}\n", if cut.is_empty() { 'F' } else { 'P' })
+                let (head, tail) = (
+                    format!("level={level} msg={}", json!(event.message)),
+                    render_pairs(event),
+                );
+                let cut = if event.has_stack_trace {
+                    format!("\n{time} stdout F ")
+                } else {
+                    String::new()
+                };
+                format!(
+                    "{time} stdout {} {head}{cut}{tail}\n",
+                    if cut.is_empty() { 'F' } else { 'P' }
+                )
             }
         };
         text.into_bytes()

@@ -47,7 +47,11 @@ impl Operand {
         if self.is_quoted {
             return regex::escape(&self.text);
         }
-        self.text.split('*').map(regex::escape).collect::<Vec<_>>().join(".*")
+        self.text
+            .split('*')
+            .map(regex::escape)
+            .collect::<Vec<_>>()
+            .join(".*")
     }
 
     pub fn compile_phrase(&self) -> Result<Regex> {
@@ -57,7 +61,10 @@ impl Operand {
         };
         let start = get_boundary(self.text.chars().next(), "^");
         let end = get_boundary(self.text.chars().last(), "$");
-        Ok(Regex::new(&format!("{start}(?is:{}){end}", self.to_regex_source()))?)
+        Ok(Regex::new(&format!(
+            "{start}(?is:{}){end}",
+            self.to_regex_source()
+        ))?)
     }
 
     pub fn compile_equality(&self) -> Result<Regex> {
@@ -67,11 +74,14 @@ impl Operand {
     /// An integer equals itself with a fraction of zeros. `None` for any other operand.
     pub fn compile_integer(&self) -> Result<Option<Regex>> {
         let captures = regex::Regex::new(r"^(-?[0-9]+)(\.0+)?$")?.captures(&self.text);
-        Ok(captures.map(|captures| Regex::new(&format!(r"^{}(\.0+)?$", &captures[1]))).transpose()?)
+        Ok(captures
+            .map(|captures| Regex::new(&format!(r"^{}(\.0+)?$", &captures[1])))
+            .transpose()?)
     }
 
     pub fn parse_level(&self) -> Result<Level> {
-        Level::parse(self.text.as_bytes()).with_context(|| format!("{:?} is not a level", self.text))
+        Level::parse(self.text.as_bytes())
+            .with_context(|| format!("{:?} is not a level", self.text))
     }
 }
 
@@ -84,7 +94,9 @@ impl Filter {
             Filter::Not(inner) => !inner.matches(event, file),
             Filter::Word(regex) => event.fields().any(|field| matches_text(regex, field.value)),
             Filter::RawRegex(regex) => regex.is_match(event.raw),
-            Filter::Field(name, test) => get_values(name, event, file).iter().any(|value| test.passes(value)),
+            Filter::Field(name, test) => get_values(name, event, file)
+                .iter()
+                .any(|value| test.passes(value)),
         }
     }
 }
@@ -110,7 +122,11 @@ fn matches_text(regex: &Regex, value: &[u8]) -> bool {
 }
 
 pub fn parse_number(value: &[u8]) -> Option<f64> {
-    str::from_utf8(value).ok()?.parse().ok().filter(|number: &f64| number.is_finite())
+    str::from_utf8(value)
+        .ok()?
+        .parse()
+        .ok()
+        .filter(|number: &f64| number.is_finite())
 }
 
 /// The values of the field `name`: the event's own or, if it has none, the source's.
@@ -123,7 +139,15 @@ pub fn get_values<'a>(name: &str, event: &Event<'a>, file: &'a LogFile) -> Vec<&
         "span_id" => Vec::from_iter(event.span_id),
         "parent_span_id" => Vec::from_iter(event.parent_span_id),
         "node" | "path" => Vec::new(),
-        _ => event.fields().filter(|field| field.name == name.as_bytes()).map(|field| field.value).collect(),
+        _ => event
+            .fields()
+            .filter(|field| field.name == name.as_bytes())
+            .map(|field| field.value)
+            .collect(),
     };
-    if own.is_empty() { Vec::from_iter(file.fields.get(name).map(String::as_bytes)) } else { own }
+    if own.is_empty() {
+        Vec::from_iter(file.fields.get(name).map(String::as_bytes))
+    } else {
+        own
+    }
 }

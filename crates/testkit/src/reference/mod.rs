@@ -74,29 +74,46 @@ impl Reference {
     /// Lists the files once. Later appends are seen, but later rotations are not.
     pub fn open(logs_directory: impl AsRef<Path>) -> Result<Reference> {
         let directory = std::path::absolute(logs_directory)?;
-        let entries = directory.read_dir().with_context(|| format!("cannot list {}", directory.display()))?;
-        let entries: Vec<_> = entries.flatten().filter(|entry| entry.path().is_dir()).collect();
+        let entries = directory
+            .read_dir()
+            .with_context(|| format!("cannot list {}", directory.display()))?;
+        let entries: Vec<_> = entries
+            .flatten()
+            .filter(|entry| entry.path().is_dir())
+            .collect();
         let nodes = entries.par_iter().map(|entry| {
             let node = entry.file_name().to_string_lossy().into_owned();
             sources::find_streams(&node, &entry.path()).map(|streams| (node, streams))
         });
-        Ok(Reference { nodes: nodes.collect::<Result<_>>()?, missing_nodes: BTreeSet::new() })
+        Ok(Reference {
+            nodes: nodes.collect::<Result<_>>()?,
+            missing_nodes: BTreeSet::new(),
+        })
     }
 
     /// The same cluster while `nodes` do not answer.
     pub fn with_missing_nodes(&self, nodes: &[impl AsRef<str>]) -> Reference {
-        Reference { missing_nodes: nodes.iter().map(|node| node.as_ref().into()).collect(), ..self.clone() }
+        Reference {
+            missing_nodes: nodes.iter().map(|node| node.as_ref().into()).collect(),
+            ..self.clone()
+        }
     }
 
     /// The same cluster once `nodes` answer again.
     pub fn with_restored_nodes<'a>(&self, nodes: impl Iterator<Item = &'a str>) -> Reference {
-        Reference { missing_nodes: &self.missing_nodes - &nodes.map(String::from).collect(), ..self.clone() }
+        Reference {
+            missing_nodes: &self.missing_nodes - &nodes.map(String::from).collect(),
+            ..self.clone()
+        }
     }
 
     pub fn evaluate(&self, query: &Query) -> Result<Expected> {
         let mut expected = Expected {
             query: query.clone(),
-            count: Count { exact: self.missing_nodes.is_empty(), ..Count::default() },
+            count: Count {
+                exact: self.missing_nodes.is_empty(),
+                ..Count::default()
+            },
             lines: Vec::new(),
             traces: Vec::new(),
             rows: Rows::new(),
@@ -106,11 +123,22 @@ impl Reference {
         };
         match &query.operation {
             Operation::Search { filter } => self.search_lines(filter, &mut expected)?,
-            Operation::Traces { pattern } => self.search_traces(parse_pattern(pattern)?, &mut expected)?,
+            Operation::Traces { pattern } => {
+                self.search_traces(parse_pattern(pattern)?, &mut expected)?
+            }
             Operation::Trace { trace_id } => self.look_up_trace(trace_id, &mut expected)?,
-            Operation::Stats { filter } => self.aggregate_events(filter, &mut expected, |scanned| {
-                vec![query.grouping.by.iter().map(|name| scanned.get_field(name)).collect()]
-            })?,
+            Operation::Stats { filter } => {
+                self.aggregate_events(filter, &mut expected, |scanned| {
+                    vec![
+                        query
+                            .grouping
+                            .by
+                            .iter()
+                            .map(|name| scanned.get_field(name))
+                            .collect(),
+                    ]
+                })?
+            }
             Operation::Fields { filter } => {
                 self.aggregate_events(filter, &mut expected, |scanned| scanned.list_field_names())?
             }
@@ -133,20 +161,28 @@ impl Reference {
         }
         let filter = syntax::parse_filter(filter)?;
         let limit = expected.query.limit.unwrap_or(usize::MAX);
-        let results = self.scan(&expected.query.window, |result: &mut FileResult, scanned| {
-            if !filter.matches(scanned.event, scanned.file) {
-                return;
-            }
-            result.count += 1;
-            result.lines.extend((limit > 0).then(|| scanned.to_expected_line()));
-            if result.lines.len() > 2 * result.pruned_length {
-                keep_newest(&mut result.lines, limit);
-                result.pruned_length = result.lines.len();
-            }
-        })?;
+        let results = self.scan(
+            &expected.query.window,
+            |result: &mut FileResult, scanned| {
+                if !filter.matches(scanned.event, scanned.file) {
+                    return;
+                }
+                result.count += 1;
+                result
+                    .lines
+                    .extend((limit > 0).then(|| scanned.to_expected_line()));
+                if result.lines.len() > 2 * result.pruned_length {
+                    keep_newest(&mut result.lines, limit);
+                    result.pruned_length = result.lines.len();
+                }
+            },
+        )?;
         expected.count.total = results.iter().map(|result| result.count).sum();
         expected.count.certain = expected.count.total;
-        expected.lines = results.into_iter().flat_map(|result| result.lines).collect();
+        expected.lines = results
+            .into_iter()
+            .flat_map(|result| result.lines)
+            .collect();
         keep_newest(&mut expected.lines, limit);
         Ok(())
     }
@@ -157,14 +193,24 @@ impl Reference {
         window: &Range<Micros>,
         visit: impl Fn(&mut State, ScannedEvent<'_>) + Sync,
     ) -> Result<Vec<State>> {
-        let nodes = self.nodes.iter().filter(|(node, _)| !self.missing_nodes.contains(*node)).zip(0..);
-        let streams = nodes.flat_map(|((_, streams), node)| streams.iter().map(move |stream| (node, stream)));
+        let nodes = self
+            .nodes
+            .iter()
+            .filter(|(node, _)| !self.missing_nodes.contains(*node))
+            .zip(0..);
+        let streams =
+            nodes.flat_map(|((_, streams), node)| streams.iter().map(move |stream| (node, stream)));
         let mut files = Vec::new();
         for ((node, stream_files), stream) in streams.zip(0..) {
             for (file, generation) in stream_files.iter().zip(0u64..) {
                 files.push((
                     file,
-                    Occurrence { node, stream, position: generation << 40, ..Occurrence::default() },
+                    Occurrence {
+                        node,
+                        stream,
+                        position: generation << 40,
+                        ..Occurrence::default()
+                    },
                 ));
             }
         }
@@ -175,13 +221,25 @@ impl Reference {
                 occurrence.time = event.time;
                 occurrence.resolution = event.resolution.as_micros();
                 if window.contains(&event.time) {
-                    visit(&mut state, ScannedEvent { event, file, offset, occurrence });
+                    visit(
+                        &mut state,
+                        ScannedEvent {
+                            event,
+                            file,
+                            offset,
+                            occurrence,
+                        },
+                    );
                 }
                 ControlFlow::Continue(())
             })?;
             Ok(state)
         };
-        files.into_par_iter().with_max_len(1).map(scan_file).collect()
+        files
+            .into_par_iter()
+            .with_max_len(1)
+            .map(scan_file)
+            .collect()
     }
 }
 
@@ -192,7 +250,9 @@ impl ScannedEvent<'_> {
 
     fn get_field(&self, name: &str) -> Option<String> {
         let values = filter::get_values(name, self.event, self.file);
-        values.first().map(|value| String::from_utf8_lossy(value).into_owned())
+        values
+            .first()
+            .map(|value| String::from_utf8_lossy(value).into_owned())
     }
 
     fn to_expected_line(&self) -> ExpectedLine {
@@ -210,7 +270,10 @@ impl ScannedEvent<'_> {
             ..Line::default()
         };
         line.set_bytes(self.event.raw);
-        ExpectedLine { line, occurrence: self.occurrence }
+        ExpectedLine {
+            line,
+            occurrence: self.occurrence,
+        }
     }
 }
 

@@ -68,13 +68,22 @@ pub struct Assumptions {
 
 impl Pattern {
     pub fn get_positive_steps(&self) -> u32 {
-        self.steps.iter().enumerate().filter(|(_, step)| !step.is_negated).map(|(index, _)| 1 << index).sum()
+        self.steps
+            .iter()
+            .enumerate()
+            .filter(|(_, step)| !step.is_negated)
+            .map(|(index, _)| 1 << index)
+            .sum()
     }
 
     /// The time of the latest event that matches a step that is not negated.
     pub fn get_match_time(&self, events: &[Occurrence]) -> Option<Micros> {
         let positive_steps = self.get_positive_steps();
-        events.iter().filter(|event| event.steps & positive_steps != 0).map(|event| event.time).max()
+        events
+            .iter()
+            .filter(|event| event.steps & positive_steps != 0)
+            .map(|event| event.time)
+            .max()
     }
 }
 
@@ -83,12 +92,17 @@ impl Expression {
     pub fn evaluate(&self, events: &[Occurrence], assumptions: Assumptions) -> Option<Certainty> {
         let evaluate = |operand: &Expression| operand.evaluate(events, assumptions);
         match self {
-            Expression::Sequence(sequence) => {
-                [Certainty::Certain, Certainty::Possible].into_iter().find(|&goal| {
-                    Search { sequence, events, goal, clock_skew: assumptions.clock_skew }
-                        .extend_choice(&mut Vec::new())
-                })
-            }
+            Expression::Sequence(sequence) => [Certainty::Certain, Certainty::Possible]
+                .into_iter()
+                .find(|&goal| {
+                    Search {
+                        sequence,
+                        events,
+                        goal,
+                        clock_skew: assumptions.clock_skew,
+                    }
+                    .extend_choice(&mut Vec::new())
+                }),
             Expression::And(left, right) => evaluate(left).min(evaluate(right)),
             Expression::Or(left, right) => evaluate(left).max(evaluate(right)),
             Expression::AndNot(left, right) => evaluate(left).min(match evaluate(right) {
@@ -104,11 +118,12 @@ impl Sequence {
     pub fn append(&mut self, other: Sequence) {
         let shift = self.groups.len();
         self.groups.extend(other.groups);
-        self.limits.extend(other.limits.into_iter().map(|limit| Within {
-            first_group: limit.first_group + shift,
-            last_group: limit.last_group + shift,
-            ..limit
-        }));
+        self.limits
+            .extend(other.limits.into_iter().map(|limit| Within {
+                first_group: limit.first_group + shift,
+                last_group: limit.last_group + shift,
+                ..limit
+            }));
     }
 }
 
@@ -130,13 +145,23 @@ impl Search<'_> {
     fn extend_choice(&self, chosen: &mut Vec<Choice>) -> bool {
         let groups = self.sequence.groups.iter().enumerate();
         let mut slots = groups.flat_map(|(index, group)| std::iter::repeat_n(index, group.count));
-        let Some(group) = slots.nth(chosen.len()) else { return true };
+        let Some(group) = slots.nth(chosen.len()) else {
+            return true;
+        };
         // The events of one group are interchangeable, so only ascending choices are tried.
-        let first_event = chosen.last().filter(|last| last.group == group).map_or(0, |last| last.event + 1);
+        let first_event = chosen
+            .last()
+            .filter(|last| last.group == group)
+            .map_or(0, |last| last.event + 1);
         for event in first_event..self.events.len() {
             let next = Choice { group, event };
-            let matches_step = self.events[event].steps & (1 << self.sequence.groups[group].step) != 0;
-            if matches_step && chosen.iter().all(|&earlier| self.passes_tests(earlier, next)) {
+            let matches_step =
+                self.events[event].steps & (1 << self.sequence.groups[group].step) != 0;
+            if matches_step
+                && chosen
+                    .iter()
+                    .all(|&earlier| self.passes_tests(earlier, next))
+            {
                 chosen.push(next);
                 if self.extend_choice(chosen) {
                     return true;
@@ -149,7 +174,11 @@ impl Search<'_> {
 
     fn passes_tests(&self, earlier: Choice, later: Choice) -> bool {
         let (first, second) = (&self.events[earlier.event], &self.events[later.event]);
-        let skew = if first.node == second.node { 0 } else { self.clock_skew };
+        let skew = if first.node == second.node {
+            0
+        } else {
+            self.clock_skew
+        };
         // The exclusive bounds of the second event's true time minus the first one's.
         let lowest = second.time - (first.time + first.resolution) - skew;
         let highest = (second.time + second.resolution) - first.time + skew;

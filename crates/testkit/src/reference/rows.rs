@@ -25,7 +25,12 @@ pub(super) fn add_to_rows(
     time: Micros,
     value: Option<f64>,
 ) {
-    let row = rows.entry((group, grouping.step.map(|step| time - time.rem_euclid(step)))).or_default();
+    let row = rows
+        .entry((
+            group,
+            grouping.step.map(|step| time - time.rem_euclid(step)),
+        ))
+        .or_default();
     row.count += 1;
     row.values.extend(value);
 }
@@ -39,17 +44,23 @@ impl Reference {
         get_groups: impl Fn(&ScannedEvent<'_>) -> Vec<Group> + Sync,
     ) -> Result<()> {
         let (filter, grouping) = (syntax::parse_filter(filter)?, &expected.query.grouping);
-        let files = self.scan(&expected.query.window, |(count, rows): &mut (u64, Rows), scanned| {
-            if !filter.matches(scanned.event, scanned.file) {
-                return;
-            }
-            *count += 1;
-            let values = grouping.value.iter().flat_map(|name| get_values(name, scanned.event, scanned.file));
-            let value = values.filter_map(parse_number).next();
-            for group in get_groups(&scanned) {
-                add_to_rows(rows, grouping, group, scanned.event.time, value);
-            }
-        })?;
+        let files = self.scan(
+            &expected.query.window,
+            |(count, rows): &mut (u64, Rows), scanned| {
+                if !filter.matches(scanned.event, scanned.file) {
+                    return;
+                }
+                *count += 1;
+                let values = grouping
+                    .value
+                    .iter()
+                    .flat_map(|name| get_values(name, scanned.event, scanned.file));
+                let value = values.filter_map(parse_number).next();
+                for group in get_groups(&scanned) {
+                    add_to_rows(rows, grouping, group, scanned.event.time, value);
+                }
+            },
+        )?;
         for (count, rows) in files {
             expected.count.total += count;
             for (key, row) in rows {
@@ -66,12 +77,24 @@ impl Reference {
 impl ScannedEvent<'_> {
     /// One group for each name that a filter can test on this event.
     pub(super) fn list_field_names(&self) -> Vec<Group> {
-        let canonical =
-            ["time", "level", "message", "trace_id", "span_id", "parent_span_id"].map(String::from);
-        let canonical = canonical.into_iter().filter(|name| name == "time" || self.get_field(name).is_some());
+        let canonical = [
+            "time",
+            "level",
+            "message",
+            "trace_id",
+            "span_id",
+            "parent_span_id",
+        ]
+        .map(String::from);
+        let canonical = canonical
+            .into_iter()
+            .filter(|name| name == "time" || self.get_field(name).is_some());
         let own = self.event.fields().filter(|field| !field.name.is_empty());
         let own = own.map(|field| String::from_utf8_lossy(field.name).into_owned());
-        let names: BTreeSet<String> = canonical.chain(own).chain(self.file.fields.keys().cloned()).collect();
+        let names: BTreeSet<String> = canonical
+            .chain(own)
+            .chain(self.file.fields.keys().cloned())
+            .collect();
         names.into_iter().map(|name| vec![Some(name)]).collect()
     }
 }

@@ -17,10 +17,12 @@ use std::sync::{Arc, LazyLock};
 const CHUNK_BYTES: u64 = 1 << 20;
 
 /// Files that `insitu local` does not take for logs.
-static NOT_A_LOG: LazyLock<Regex> = LazyLock::new(|| compile(r"^(\..*|LICENSE|README.*|.*\.(toml|md|csv))$"));
+static NOT_A_LOG: LazyLock<Regex> =
+    LazyLock::new(|| compile(r"^(\..*|LICENSE|README.*|.*\.(toml|md|csv))$"));
 /// `a.log.1`, `a.log-20270107.gz` and `a.3.log.zst`. Groups 1 and 2 form the live file's name.
-static ROTATED_NAME: LazyLock<Regex> =
-    LazyLock::new(|| compile(r"^(.+?)(?:(?:\.\d[\d-]*)?(\.log))?(?:[.-]\d[\d_T.-]*)?(?:\.gz|\.zst)?$"));
+static ROTATED_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    compile(r"^(.+?)(?:(?:\.\d[\d-]*)?(\.log))?(?:[.-]\d[\d_T.-]*)?(?:\.gz|\.zst)?$")
+});
 /// A Kubernetes pod suffix and an extension.
 static NAME_SUFFIX: LazyLock<Regex> =
     LazyLock::new(|| compile(r"(-[bcdfghj-np-tv-xz2-9]{6,10}-[bcdfghj-np-tv-xz2-9]{5})?(\.\w+)?$"));
@@ -69,7 +71,10 @@ pub fn find_streams(node: &str, directory: &Path) -> Result<Vec<Stream>> {
             .with_context(|| format!("cannot parse {}", config_path.display()))?;
     }
     if config.source.is_empty() {
-        config.source.push(SourceConfig { paths: vec!["**/*".into()], ..SourceConfig::default() });
+        config.source.push(SourceConfig {
+            paths: vec!["**/*".into()],
+            ..SourceConfig::default()
+        });
     }
     let mut streams = BTreeMap::new();
     for source in &config.source {
@@ -86,12 +91,23 @@ pub fn find_streams(node: &str, directory: &Path) -> Result<Vec<Stream>> {
                 let mut fields = config.labels.clone();
                 fields.insert("node".into(), node.into());
                 fields.extend(get_source_fields(source, &live_path, &path)?);
-                let modified = jiff::Timestamp::try_from(fs::metadata(&path)?.modified()?)?.as_microsecond();
-                let file = LogFile { path, fields, format: format.clone(), modified };
-                stream.push(((file.path == live_path, file.read_first_time()?, modified), file));
+                let modified =
+                    jiff::Timestamp::try_from(fs::metadata(&path)?.modified()?)?.as_microsecond();
+                let file = LogFile {
+                    path,
+                    fields,
+                    format: format.clone(),
+                    modified,
+                };
+                stream.push((
+                    (file.path == live_path, file.read_first_time()?, modified),
+                    file,
+                ));
             }
             stream.sort_by_key(|(age, _)| *age);
-            streams.entry(live_path).or_insert(stream.into_iter().map(|(_, file)| file).collect());
+            streams
+                .entry(live_path)
+                .or_insert(stream.into_iter().map(|(_, file)| file).collect());
         }
     }
     Ok(streams.into_values().collect())
@@ -106,13 +122,18 @@ fn group_files(directory: &Path, globs: &[String]) -> Result<BTreeMap<PathBuf, B
         for path in glob::glob(&directory.join(pattern).to_string_lossy())? {
             let path = path?;
             let live_path = get_live_path(&path);
-            if !path.is_file() || NOT_A_LOG.is_match(&get_file_name(&path)) || groups.contains_key(&live_path)
+            if !path.is_file()
+                || NOT_A_LOG.is_match(&get_file_name(&path))
+                || groups.contains_key(&live_path)
             {
                 continue;
             }
-            let siblings =
-                fs::read_dir(path.parent().unwrap_or(directory))?.flatten().map(|entry| entry.path());
-            let members = siblings.filter(|sibling| get_live_path(sibling) == live_path).collect();
+            let siblings = fs::read_dir(path.parent().unwrap_or(directory))?
+                .flatten()
+                .map(|entry| entry.path());
+            let members = siblings
+                .filter(|sibling| get_live_path(sibling) == live_path)
+                .collect();
             groups.insert(live_path, members);
         }
     }
@@ -120,21 +141,42 @@ fn group_files(directory: &Path, globs: &[String]) -> Result<BTreeMap<PathBuf, B
 }
 
 fn get_file_name(path: &Path) -> String {
-    path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+    path.file_name()
+        .unwrap_or_default()
+        .to_string_lossy()
+        .into_owned()
 }
 
-fn get_source_fields(source: &SourceConfig, live_path: &Path, path: &Path) -> Result<Vec<(String, String)>> {
+fn get_source_fields(
+    source: &SourceConfig,
+    live_path: &Path,
+    path: &Path,
+) -> Result<Vec<(String, String)>> {
     let path = path.to_string_lossy();
-    let default_service = NAME_SUFFIX.replace(&get_file_name(live_path), "").into_owned();
-    let mut fields = vec![("path".into(), path.to_string()), ("service".into(), default_service)];
+    let default_service = NAME_SUFFIX
+        .replace(&get_file_name(live_path), "")
+        .into_owned();
+    let mut fields = vec![
+        ("path".into(), path.to_string()),
+        ("service".into(), default_service),
+    ];
     if let Some(pattern) = &source.path_pattern {
         let regex = Regex::new(pattern)?;
         let captures = regex.captures(&path);
-        let get_group =
-            |name: &str| Some((name.to_string(), captures.as_ref()?.name(name)?.as_str().to_string()));
+        let get_group = |name: &str| {
+            Some((
+                name.to_string(),
+                captures.as_ref()?.name(name)?.as_str().to_string(),
+            ))
+        };
         fields.extend(regex.capture_names().flatten().filter_map(get_group));
     }
-    fields.extend(source.service.clone().map(|service| ("service".into(), service)));
+    fields.extend(
+        source
+            .service
+            .clone()
+            .map(|service| ("service".into(), service)),
+    );
     Ok(fields)
 }
 
@@ -149,7 +191,10 @@ impl LogFile {
     }
 
     /// Visits each event with its offset in the uncompressed content.
-    pub fn visit_events(&self, mut visit: impl FnMut(&Event<'_>, u64) -> ControlFlow<()>) -> Result<()> {
+    pub fn visit_events(
+        &self,
+        mut visit: impl FnMut(&Event<'_>, u64) -> ControlFlow<()>,
+    ) -> Result<()> {
         let describe_error = || format!("cannot read {}", self.path.display());
         let mut content = self.open_content().with_context(describe_error)?;
         let mut reader = EventReader::new(self.format.clone(), self.modified, ReadState::default());
@@ -157,8 +202,11 @@ impl LogFile {
         let mut buffer_offset = 0;
         let mut flow = ControlFlow::Continue(());
         loop {
-            let is_end =
-                (&mut content).take(CHUNK_BYTES).read_to_end(&mut buffer).with_context(describe_error)? == 0;
+            let is_end = (&mut content)
+                .take(CHUNK_BYTES)
+                .read_to_end(&mut buffer)
+                .with_context(describe_error)?
+                == 0;
             let length = reader.read(&buffer, is_end, |event| {
                 flow = visit(event, buffer_offset + event.parts[0].start as u64);
                 flow
@@ -173,10 +221,16 @@ impl LogFile {
 
     fn open_content(&self) -> Result<Box<dyn Read>> {
         let file = File::open(&self.path)?;
-        Ok(match self.path.extension().and_then(|extension| extension.to_str()) {
-            Some("gz") => Box::new(flate2::read::MultiGzDecoder::new(file)),
-            Some("zst") => Box::new(zstd::Decoder::new(file)?),
-            _ => Box::new(file),
-        })
+        Ok(
+            match self
+                .path
+                .extension()
+                .and_then(|extension| extension.to_str())
+            {
+                Some("gz") => Box::new(flate2::read::MultiGzDecoder::new(file)),
+                Some("zst") => Box::new(zstd::Decoder::new(file)?),
+                _ => Box::new(file),
+            },
+        )
     }
 }

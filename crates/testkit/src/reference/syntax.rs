@@ -9,17 +9,28 @@ use regex::bytes::Regex;
 use std::cmp::Ordering::{Equal, Greater, Less};
 
 pub fn parse_filter(text: &str) -> Result<Filter> {
-    let mut parser = Parser { rest: text, steps: Vec::new(), is_negated: false };
+    let mut parser = Parser {
+        rest: text,
+        steps: Vec::new(),
+        is_negated: false,
+    };
     let filter = parser.parse_filter_or()?;
     parser.expect_end()?;
     Ok(filter)
 }
 
 pub fn parse_pattern(text: &str) -> Result<Pattern> {
-    let mut parser = Parser { rest: text, steps: Vec::new(), is_negated: false };
+    let mut parser = Parser {
+        rest: text,
+        steps: Vec::new(),
+        is_negated: false,
+    };
     let root = parser.parse_pattern_or()?;
     parser.expect_end()?;
-    Ok(Pattern { steps: parser.steps, root })
+    Ok(Pattern {
+        steps: parser.steps,
+        root,
+    })
 }
 
 struct Parser<'a> {
@@ -31,23 +42,40 @@ struct Parser<'a> {
 
 impl<'a> Parser<'a> {
     fn accept_symbol(&mut self, symbol: &str) -> bool {
-        self.rest.trim_start().strip_prefix(symbol).map(|rest| self.rest = rest).is_some()
+        self.rest
+            .trim_start()
+            .strip_prefix(symbol)
+            .map(|rest| self.rest = rest)
+            .is_some()
     }
 
     fn expect_symbol(&mut self, symbol: &str) -> Result<()> {
-        ensure!(self.accept_symbol(symbol), "expected {symbol} at {:?}", self.rest);
+        ensure!(
+            self.accept_symbol(symbol),
+            "expected {symbol} at {:?}",
+            self.rest
+        );
         Ok(())
     }
 
     fn expect_end(&self) -> Result<()> {
-        ensure!(self.rest.trim().is_empty(), "expected the end at {:?}", self.rest);
+        ensure!(
+            self.rest.trim().is_empty(),
+            "expected the end at {:?}",
+            self.rest
+        );
         Ok(())
     }
 
     /// The text up to whitespace, a bracket, a quote or one of `delimiters`.
     fn peek_token(&self, delimiters: &str) -> &'a str {
-        let is_delimiter = |c: char| c.is_whitespace() || "(){}\"".contains(c) || delimiters.contains(c);
-        self.rest.trim_start().split(is_delimiter).next().unwrap_or_default()
+        let is_delimiter =
+            |c: char| c.is_whitespace() || "(){}\"".contains(c) || delimiters.contains(c);
+        self.rest
+            .trim_start()
+            .split(is_delimiter)
+            .next()
+            .unwrap_or_default()
     }
 
     fn take_token(&mut self, delimiters: &str) -> &'a str {
@@ -100,8 +128,9 @@ impl<'a> Parser<'a> {
             return Ok(Filter::RawRegex(Regex::new(&self.parse_operand("")?.text)?));
         }
         let word = self.parse_operand(":=<>~")?;
-        let operator =
-            [":", "=", "<=", ">=", "<", ">", "~"].into_iter().find(|&op| self.rest.starts_with(op));
+        let operator = [":", "=", "<=", ">=", "<", ">", "~"]
+            .into_iter()
+            .find(|&op| self.rest.starts_with(op));
         match operator {
             Some(operator) => {
                 self.expect_symbol(operator)?;
@@ -117,19 +146,27 @@ impl<'a> Parser<'a> {
         if !self.accept_symbol("\"") {
             let text = self.take_token(delimiters);
             ensure!(!text.is_empty(), "expected a value at {:?}", self.rest);
-            return Ok(Operand { text: text.into(), is_quoted: false });
+            return Ok(Operand {
+                text: text.into(),
+                is_quoted: false,
+            });
         }
         let mut text = String::new();
         let mut characters = self.rest.chars();
         loop {
             match characters.next().context("a quote is not closed")? {
                 '"' => break,
-                '\\' if characters.as_str().starts_with(['"', '\\']) => text.extend(characters.next()),
+                '\\' if characters.as_str().starts_with(['"', '\\']) => {
+                    text.extend(characters.next())
+                }
                 character => text.push(character),
             }
         }
         self.rest = characters.as_str();
-        Ok(Operand { text, is_quoted: true })
+        Ok(Operand {
+            text,
+            is_quoted: true,
+        })
     }
 
     fn parse_pattern_or(&mut self) -> Result<Expression> {
@@ -185,10 +222,23 @@ impl<'a> Parser<'a> {
         self.expect_symbol("{")?;
         let filter = self.parse_filter_or()?;
         self.expect_symbol("}")?;
-        let count = if self.accept_keyword("times") { self.take_token("").parse()? } else { 1 };
-        let group = Group { step: self.steps.len(), count };
-        self.steps.push(Step { filter, is_negated: self.is_negated });
-        Ok(Expression::Sequence(Sequence { groups: vec![group], limits: Vec::new() }))
+        let count = if self.accept_keyword("times") {
+            self.take_token("").parse()?
+        } else {
+            1
+        };
+        let group = Group {
+            step: self.steps.len(),
+            count,
+        };
+        self.steps.push(Step {
+            filter,
+            is_negated: self.is_negated,
+        });
+        Ok(Expression::Sequence(Sequence {
+            groups: vec![group],
+            limits: Vec::new(),
+        }))
     }
 }
 
@@ -213,8 +263,16 @@ fn compile_test(field: &str, operator: &str, operand: &Operand) -> Result<Test> 
         "level" if !operand.has_wildcard() => Test::Level(orderings, operand.parse_level()?),
         _ if !is_equality => Test::Number(orderings, operand.text.parse()?),
         "message" => Test::Text(operand.compile_phrase()?),
-        "trace_id" if !operand.has_wildcard() => Test::TraceId(normalize_trace_id(operand.text.as_bytes())),
-        "service" | "node" | "path" | "span_id" | "parent_span_id" => Test::Text(operand.compile_equality()?),
-        _ => Test::Text(operand.compile_integer()?.map_or_else(|| operand.compile_equality(), Ok)?),
+        "trace_id" if !operand.has_wildcard() => {
+            Test::TraceId(normalize_trace_id(operand.text.as_bytes()))
+        }
+        "service" | "node" | "path" | "span_id" | "parent_span_id" => {
+            Test::Text(operand.compile_equality()?)
+        }
+        _ => Test::Text(
+            operand
+                .compile_integer()?
+                .map_or_else(|| operand.compile_equality(), Ok)?,
+        ),
     })
 }

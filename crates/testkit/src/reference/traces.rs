@@ -33,22 +33,34 @@ impl Reference {
         let mut partitions = vec![(0, 1)];
         while let Some((remainder, modulus)) = partitions.pop() {
             let is_selected = |key: &[u8]| xxh3_64(key) % modulus == remainder;
-            let Some(mut occurrences) = self.collect_occurrences(&pattern, query, is_selected)? else {
+            let Some(mut occurrences) = self.collect_occurrences(&pattern, query, is_selected)?
+            else {
                 partitions.extend([(remainder, 2 * modulus), (remainder + modulus, 2 * modulus)]);
                 continue;
             };
             occurrences.par_sort_by(|left, right| left.key.cmp(&right.key));
             let traces = occurrences.par_chunk_by(|left, right| left.key == right.key);
-            let matches: Vec<_> =
-                traces.filter_map(|trace| self.match_trace(&pattern, query, trace)).collect();
+            let matches: Vec<_> = traces
+                .filter_map(|trace| self.match_trace(&pattern, query, trace))
+                .collect();
             expected.count.total += matches.len() as u64;
-            expected.count.certain +=
-                matches.iter().filter(|trace| trace.certainty == Certainty::Certain).count() as u64;
+            expected.count.certain += matches
+                .iter()
+                .filter(|trace| trace.certainty == Certainty::Certain)
+                .count() as u64;
             for trace in &matches {
-                add_to_rows(&mut expected.rows, &query.grouping, trace.group.clone(), trace.match_time, None);
+                add_to_rows(
+                    &mut expected.rows,
+                    &query.grouping,
+                    trace.group.clone(),
+                    trace.match_time,
+                    None,
+                );
             }
             expected.traces.extend(matches);
-            expected.traces.par_sort_by(|a, b| (b.match_time, &b.key).cmp(&(a.match_time, &a.key)));
+            expected
+                .traces
+                .par_sort_by(|a, b| (b.match_time, &b.key).cmp(&(a.match_time, &a.key)));
             expected.traces.truncate(query.limit.unwrap_or(usize::MAX));
         }
         expected.count.possible = expected.count.total - expected.count.certain;
@@ -81,31 +93,53 @@ impl Reference {
         is_selected: impl Fn(&[u8]) -> bool + Sync,
     ) -> Result<Option<Vec<StepEvent>>> {
         let count = AtomicUsize::new(0);
-        let files = self.scan(&query.get_outer_window(), |occurrences: &mut Vec<StepEvent>, scanned| {
-            let steps = match_steps(pattern, query, &scanned);
-            if steps != 0
-                && let Some(key) = scanned.get_trace_key().filter(|key| is_selected(key))
-                && count.fetch_add(1, Ordering::Relaxed) < MAX_OCCURRENCES_PER_PASS
-            {
-                let value = query.grouping.by.first().and_then(|name| scanned.get_field(name));
-                occurrences.push(StepEvent {
-                    key,
-                    occurrence: Occurrence { steps, ..scanned.occurrence },
-                    value,
-                });
-            }
-        })?;
-        Ok((count.into_inner() <= MAX_OCCURRENCES_PER_PASS).then(|| files.into_iter().flatten().collect()))
+        let files = self.scan(
+            &query.get_outer_window(),
+            |occurrences: &mut Vec<StepEvent>, scanned| {
+                let steps = match_steps(pattern, query, &scanned);
+                if steps != 0
+                    && let Some(key) = scanned.get_trace_key().filter(|key| is_selected(key))
+                    && count.fetch_add(1, Ordering::Relaxed) < MAX_OCCURRENCES_PER_PASS
+                {
+                    let value = query
+                        .grouping
+                        .by
+                        .first()
+                        .and_then(|name| scanned.get_field(name));
+                    occurrences.push(StepEvent {
+                        key,
+                        occurrence: Occurrence {
+                            steps,
+                            ..scanned.occurrence
+                        },
+                        value,
+                    });
+                }
+            },
+        )?;
+        Ok((count.into_inner() <= MAX_OCCURRENCES_PER_PASS)
+            .then(|| files.into_iter().flatten().collect()))
     }
 
-    fn match_trace(&self, pattern: &Pattern, query: &Query, trace: &[StepEvent]) -> Option<ExpectedTrace> {
+    fn match_trace(
+        &self,
+        pattern: &Pattern,
+        query: &Query,
+        trace: &[StepEvent],
+    ) -> Option<ExpectedTrace> {
         let events: Vec<Occurrence> = trace.iter().map(|event| event.occurrence).collect();
-        let match_time = pattern.get_match_time(&events).filter(|time| query.window.contains(time))?;
+        let match_time = pattern
+            .get_match_time(&events)
+            .filter(|time| query.window.contains(time))?;
         let is_absence_certain =
             self.missing_nodes.is_empty() && match_time + DEFAULT_SETTLE <= get_current_time();
         let assumptions = Assumptions {
             clock_skew: query.clock_skew.unwrap_or(DEFAULT_CLOCK_SKEW),
-            absence: if is_absence_certain { Certainty::Certain } else { Certainty::Possible },
+            absence: if is_absence_certain {
+                Certainty::Certain
+            } else {
+                Certainty::Possible
+            },
         };
         let certainty = pattern.root.evaluate(&events, assumptions)?;
         let candidates = trace.iter().filter(|event| {
@@ -114,26 +148,51 @@ impl Reference {
         let latest = candidates.max_by_key(|StepEvent { occurrence, .. }| {
             (occurrence.time, occurrence.stream, occurrence.position)
         });
-        let group = query.grouping.by.iter().map(|_| latest.and_then(|event| event.value.clone())).collect();
-        Some(ExpectedTrace { key: trace[0].key.clone(), certainty, match_time, group, events: Vec::new() })
+        let group = query
+            .grouping
+            .by
+            .iter()
+            .map(|_| latest.and_then(|event| event.value.clone()))
+            .collect();
+        Some(ExpectedTrace {
+            key: trace[0].key.clone(),
+            certainty,
+            match_time,
+            group,
+            events: Vec::new(),
+        })
     }
 
     fn collect_timelines(&self, expected: &mut Expected) -> Result<()> {
         if expected.traces.is_empty() {
             return Ok(());
         }
-        let Expected { query, pattern, traces, .. } = expected;
-        let indexes: HashMap<&[u8], usize> =
-            traces.iter().map(|trace| trace.key.as_slice()).zip(0..).collect();
-        let files =
-            self.scan(&query.get_outer_window(), |lines: &mut Vec<(usize, ExpectedLine)>, scanned| {
-                if let Some(&index) = scanned.get_trace_key().and_then(|key| indexes.get(key.as_slice())) {
+        let Expected {
+            query,
+            pattern,
+            traces,
+            ..
+        } = expected;
+        let indexes: HashMap<&[u8], usize> = traces
+            .iter()
+            .map(|trace| trace.key.as_slice())
+            .zip(0..)
+            .collect();
+        let files = self.scan(
+            &query.get_outer_window(),
+            |lines: &mut Vec<(usize, ExpectedLine)>, scanned| {
+                if let Some(&index) = scanned
+                    .get_trace_key()
+                    .and_then(|key| indexes.get(key.as_slice()))
+                {
                     let mut line = scanned.to_expected_line();
-                    line.occurrence.steps =
-                        pattern.as_ref().map_or(0, |pattern| match_steps(pattern, query, &scanned));
+                    line.occurrence.steps = pattern
+                        .as_ref()
+                        .map_or(0, |pattern| match_steps(pattern, query, &scanned));
                     lines.push((index, line));
                 }
-            })?;
+            },
+        )?;
         for (index, line) in files.into_iter().flatten() {
             traces[index].events.push(line);
         }
@@ -144,7 +203,11 @@ impl Reference {
 /// The mask of the steps that an event of the query's outer window matches.
 fn match_steps(pattern: &Pattern, query: &Query, scanned: &ScannedEvent<'_>) -> u32 {
     let is_in_step_window = query.get_step_window().contains(&scanned.event.time);
-    let steps = pattern.steps.iter().enumerate().filter(|(_, step)| step.is_negated || is_in_step_window);
+    let steps = pattern
+        .steps
+        .iter()
+        .enumerate()
+        .filter(|(_, step)| step.is_negated || is_in_step_window);
     steps
         .filter(|(_, step)| step.filter.matches(scanned.event, scanned.file))
         .map(|(index, _)| 1 << index)

@@ -25,19 +25,33 @@ fn generate_messages(seed: u64) -> Vec<Bytes> {
 }
 
 /// Sends one seed's messages while it expects another's. Each `receive` is first cancelled once.
-async fn exchange_messages(Channel { mut sender, mut receiver }: Channel, send_seed: u64, receive_seed: u64) {
+async fn exchange_messages(
+    Channel {
+        mut sender,
+        mut receiver,
+    }: Channel,
+    send_seed: u64,
+    receive_seed: u64,
+) {
     let sending = async move {
         for message in generate_messages(send_seed) {
             sender.send(message).await.unwrap();
         }
     };
     let receiving = async move {
-        for expected in generate_messages(receive_seed).into_iter().map(Some).chain([None]) {
+        for expected in generate_messages(receive_seed)
+            .into_iter()
+            .map(Some)
+            .chain([None])
+        {
             let result = match receiver.receive().now_or_never() {
                 Some(result) => result,
                 None => receiver.receive().await,
             };
-            assert!(result.unwrap() == expected, "a message of seed {receive_seed} differs");
+            assert!(
+                result.unwrap() == expected,
+                "a message of seed {receive_seed} differs"
+            );
         }
     };
     tokio::join!(sending, receiving);
@@ -62,19 +76,28 @@ async fn unread_channel_stops_its_sender_and_no_other() {
     let peer = server.create_peer();
     let (mut blocked, mut unread) = server.open_pair(&peer).await;
     let mut sent_count = 0;
-    while tokio::time::timeout(Duration::from_millis(200), blocked.sender.send(vec![7; 1024].into()))
-        .await
-        .is_ok()
+    while tokio::time::timeout(
+        Duration::from_millis(200),
+        blocked.sender.send(vec![7; 1024].into()),
+    )
+    .await
+    .is_ok()
     {
         sent_count += 1;
-        assert!(sent_count < 256, "the window does not bound an unread channel");
+        assert!(
+            sent_count < 256,
+            "the window does not bound an unread channel"
+        );
     }
     let (near, far) = server.open_pair(&peer).await;
     tokio::join!(exchange_messages(near, 1, 2), exchange_messages(far, 2, 1));
 
     drop(blocked);
     for _ in 0..sent_count {
-        assert_eq!(unread.receiver.receive().await.unwrap().unwrap().len(), 1024);
+        assert_eq!(
+            unread.receiver.receive().await.unwrap().unwrap().len(),
+            1024
+        );
     }
     assert_eq!(unread.receiver.receive().await.unwrap(), None);
 }
@@ -86,7 +109,10 @@ async fn sent_messages_outlive_the_channel_and_the_network() {
     let (mut near, mut far) = server.open_pair(&peer).await;
     near.sender.send(vec![1; 3 << 20].into()).await.unwrap();
     drop((near, peer));
-    assert_eq!(far.receiver.receive().await.unwrap().unwrap().len(), 3 << 20);
+    assert_eq!(
+        far.receiver.receive().await.unwrap().unwrap().len(),
+        3 << 20
+    );
     assert_eq!(far.receiver.receive().await.unwrap(), None);
     assert!(far.sender.send(Bytes::new()).await.is_err());
 }
@@ -120,6 +146,9 @@ async fn oversized_message_is_not_sent() {
     let mut server = Server::start();
     let peer = server.create_peer();
     let (mut near, _far) = server.open_pair(&peer).await;
-    let result = near.sender.send(vec![0; MAX_MESSAGE_BYTES + 1].into()).await;
+    let result = near
+        .sender
+        .send(vec![0; MAX_MESSAGE_BYTES + 1].into())
+        .await;
     assert!(matches!(result, Err(TransportError::Protocol(_))));
 }

@@ -9,12 +9,22 @@ use std::time::Duration;
 #[tokio::test]
 async fn concurrent_opens_share_one_connection_that_names_the_peer() {
     let mut server = Server::start();
-    let user = TlsNetwork::for_user(server.authority.issue_user_credential("zoë o'x", i64::MAX, 0).unwrap())
-        .unwrap();
+    let user = TlsNetwork::for_user(
+        server
+            .authority
+            .issue_user_credential("zoë o'x", i64::MAX, 0)
+            .unwrap(),
+    )
+    .unwrap();
     let _channels =
-        futures::future::try_join_all((0..20).map(|_| user.open("server", &server.address))).await.unwrap();
+        futures::future::try_join_all((0..20).map(|_| user.open("server", &server.address)))
+            .await
+            .unwrap();
     for _ in 0..20 {
-        assert_eq!(server.incoming.recv().await.unwrap().peer, Peer::User("zoë o'x".into()));
+        assert_eq!(
+            server.incoming.recv().await.unwrap().peer,
+            Peer::User("zoë o'x".into())
+        );
     }
     let (user_counters, server_counters) = (user.get_counters(), server.network.get_counters());
     assert_eq!(server_counters.open_connections.load(Ordering::Relaxed), 1);
@@ -31,7 +41,10 @@ async fn first_open_after_a_restart_connects_again() {
     let peer = server.create_peer();
     let (mut near, _far) = server.open_pair(&peer).await;
     server.incoming.close();
-    assert!(matches!(near.receiver.receive().await, Err(TransportError::Unreachable(_))));
+    assert!(matches!(
+        near.receiver.receive().await,
+        Err(TransportError::Unreachable(_))
+    ));
 
     let socket = std::net::TcpListener::bind(&server.address).unwrap();
     server.incoming = Listener::start(socket, &server.network, server.trust.clone()).unwrap();
@@ -41,8 +54,18 @@ async fn first_open_after_a_restart_connects_again() {
 #[tokio::test]
 async fn another_node_at_the_address_is_not_accepted() {
     let server = Server::start();
-    let error = server.create_peer().open("other", &server.address).await.err().unwrap();
-    assert!(error.to_string().contains(r#"is node "server", not "other""#), "{error}");
+    let error = server
+        .create_peer()
+        .open("other", &server.address)
+        .await
+        .err()
+        .unwrap();
+    assert!(
+        error
+            .to_string()
+            .contains(r#"is node "server", not "other""#),
+        "{error}"
+    );
 }
 
 #[tokio::test]
@@ -65,7 +88,9 @@ async fn renewal_moves_new_channels_and_lets_old_ones_finish() {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     };
-    tokio::time::timeout(Duration::from_secs(60), closing).await.unwrap();
+    tokio::time::timeout(Duration::from_secs(60), closing)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
@@ -73,11 +98,25 @@ async fn delivered_inventory_is_stored_and_retires_a_connected_peer() {
     let mut server = Server::start();
     let peer = server.create_peer();
     server.open_pair(&peer).await;
-    let nodes = vec![Node { name: "peer".into(), retired: Some(0), ..Node::default() }];
-    let signed = server
-        .authority
-        .sign_inventory(Inventory { serial: 5, fingerprint_seed: 0, nodes }, Revocations::new());
-    assert_eq!(peer.deliver_inventory("server", &server.address, &signed).await.unwrap(), 5);
+    let nodes = vec![Node {
+        name: "peer".into(),
+        retired: Some(0),
+        ..Node::default()
+    }];
+    let signed = server.authority.sign_inventory(
+        Inventory {
+            serial: 5,
+            fingerprint_seed: 0,
+            nodes,
+        },
+        Revocations::new(),
+    );
+    assert_eq!(
+        peer.deliver_inventory("server", &server.address, &signed)
+            .await
+            .unwrap(),
+        5
+    );
     assert_eq!(
         std::fs::read(server.directory.path().join("server-inventory")).unwrap(),
         server.trust.export_inventory()

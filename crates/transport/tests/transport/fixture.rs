@@ -22,8 +22,14 @@ pub fn open_trust_store(authority: &Authority, directory: &TempDir, name: &str) 
         installed_inventory: directory.path().join("inventory"),
         adopted_inventory: directory.path().join(format!("{name}-inventory")),
     };
-    std::fs::write(&paths.credential, authority.issue_node_credential(name, i64::MAX).unwrap().to_pem())
-        .unwrap();
+    std::fs::write(
+        &paths.credential,
+        authority
+            .issue_node_credential(name, i64::MAX)
+            .unwrap()
+            .to_pem(),
+    )
+    .unwrap();
     let inventory = authority.sign_inventory(Inventory::default(), Revocations::new());
     std::fs::write(&paths.installed_inventory, inventory.as_bytes()).unwrap();
     Arc::new(TrustStore::open(paths).unwrap())
@@ -37,7 +43,14 @@ impl Server {
         let socket = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = socket.local_addr().unwrap().to_string();
         let incoming = Listener::start(socket, &network, trust.clone()).unwrap();
-        Server { authority, trust, network, address, incoming, directory }
+        Server {
+            authority,
+            trust,
+            network,
+            address,
+            incoming,
+            directory,
+        }
     }
 
     /// The network of another node, named "peer".

@@ -12,18 +12,28 @@ use std::ops::Range;
 const KEY_COUNT: u32 = 10_000;
 /// This tenant has 4.5% of the traffic: about 5 million traces an hour at 1,000 full-size nodes.
 const BROAD_TENANT: Option<u16> = Some(3);
-const BROAD_GATEWAY: Step = Step { service: Some("gateway"), tenant: BROAD_TENANT, ..Step::ANY };
+const BROAD_GATEWAY: Step = Step {
+    service: Some("gateway"),
+    tenant: BROAD_TENANT,
+    ..Step::ANY
+};
 
 const RETRY_STEPS: [Step; 4] = [
     Step::RETRY,
     Step::new("payment", "retrying charge"),
     Step::new("payment", "gateway timeout"),
-    Step { level: Some(Level::Warn), ..Step::RETRY },
+    Step {
+        level: Some(Level::Warn),
+        ..Step::RETRY
+    },
 ];
 const FAILURE_STEPS: [Step; 3] = [
     Step::FAILURE,
     Step::new("checkout", "checkout failed"),
-    Step { min_status: Some(500), ..Step::FAILURE },
+    Step {
+        min_status: Some(500),
+        ..Step::FAILURE
+    },
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
@@ -55,7 +65,10 @@ pub struct QuerySource<'a> {
 
 impl QuerySource<'_> {
     pub fn get_written_until(&self) -> Micros {
-        self.model.history.end.min(get_current_time() - self.write_lag)
+        self.model
+            .history
+            .end
+            .min(get_current_time() - self.write_lag)
     }
 
     pub fn draw_query(&self, class: QueryClass, random: &mut StdRng) -> ModelQuery {
@@ -64,8 +77,10 @@ impl QuerySource<'_> {
         let mut query = match class {
             QueryClass::Flagship => {
                 let steps = vec![choose(&RETRY_STEPS, random), choose(&FAILURE_STEPS, random)];
-                let pattern =
-                    format!("({{}} times 2 within {}ms) then {{}}", random.random_range(1_500..=2_500));
+                let pattern = format!(
+                    "({{}} times 2 within {}ms) then {{}}",
+                    random.random_range(1_500..=2_500)
+                );
                 ModelQuery::traces(&pattern, steps, window)
             }
             QueryClass::Trace => {
@@ -77,20 +92,40 @@ impl QuerySource<'_> {
             ),
             QueryClass::TenantErrors => {
                 let tenant = Some(draw_zipf_rank(TENANT_COUNT.into(), random) as u16);
-                ModelQuery::search(Step { tenant, ..Step::FAILURE }, window)
+                ModelQuery::search(
+                    Step {
+                        tenant,
+                        ..Step::FAILURE
+                    },
+                    window,
+                )
             }
             QueryClass::Broad => ModelQuery::traces("{}", vec![BROAD_GATEWAY], window),
             QueryClass::BroadRare => {
                 ModelQuery::traces("{} then {}", vec![BROAD_GATEWAY, Step::FAILURE], window)
             }
             QueryClass::BroadBroad => {
-                let service = if self.model.fleet.streams.iter().any(|stream| stream.service == "auth") {
+                let service = if self
+                    .model
+                    .fleet
+                    .streams
+                    .iter()
+                    .any(|stream| stream.service == "auth")
+                {
                     "auth"
                 } else {
                     "checkout"
                 };
-                let second_step = Step { service: Some(service), tenant: BROAD_TENANT, ..Step::ANY };
-                ModelQuery::traces("{} then {} within 1s", vec![BROAD_GATEWAY, second_step], window)
+                let second_step = Step {
+                    service: Some(service),
+                    tenant: BROAD_TENANT,
+                    ..Step::ANY
+                };
+                ModelQuery::traces(
+                    "{} then {} within 1s",
+                    vec![BROAD_GATEWAY, second_step],
+                    window,
+                )
             }
             QueryClass::AllTraces => ModelQuery::traces("{}", vec![Step::RECEIVED], window),
         };
@@ -100,7 +135,11 @@ impl QuerySource<'_> {
 
     /// The longest window up to `written_until`, with each bound moved inward by up to a sixtieth of it.
     fn draw_window(&self, written_until: Micros, random: &mut StdRng) -> Range<Micros> {
-        let since = self.model.history.start.max(written_until - self.max_window);
+        let since = self
+            .model
+            .history
+            .start
+            .max(written_until - self.max_window);
         let mut draw_inset =
             || random.random_range(0..=(written_until - since) / 60) / MILLISECOND * MILLISECOND;
         since + draw_inset()..written_until - draw_inset()
@@ -109,10 +148,13 @@ impl QuerySource<'_> {
     /// A key's request lies in the middle of the windows, and stays the same for a minute.
     fn draw_request(&self, written_until: Micros, random: &mut StdRng) -> Request {
         let mut key_random = StdRng::seed_from_u64(draw_zipf_rank(KEY_COUNT, random).into());
-        let length = self.max_window.min(written_until - self.model.history.start);
+        let length = self
+            .max_window
+            .min(written_until - self.model.history.start);
         let age = key_random.random_range(length / 10..=length * 8 / 10);
         let time = (written_until / MINUTE * MINUTE - age).max(written_until - length * 9 / 10);
-        self.model.find_checkout(time, key_random.random::<u32>() as usize)
+        self.model
+            .find_checkout(time, key_random.random::<u32>() as usize)
     }
 }
 

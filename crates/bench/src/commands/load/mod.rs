@@ -45,7 +45,12 @@ pub struct Arguments {
     #[arg(long, value_name = "D", default_value = "3s", value_parser = parse_duration)]
     write_lag: Micros,
     /// The query classes to draw from. Repeat a class to raise its share
-    #[arg(long, value_name = "CLASSES", value_delimiter = ',', default_value = "flagship")]
+    #[arg(
+        long,
+        value_name = "CLASSES",
+        value_delimiter = ',',
+        default_value = "flagship"
+    )]
     mix: Vec<QueryClass>,
     /// The longest window of a query
     #[arg(long, value_name = "D", default_value = "1h", value_parser = parse_duration)]
@@ -54,7 +59,12 @@ pub struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 100)]
     limit: usize,
     /// The number of users. A list runs one stage for each, and compares their throughput
-    #[arg(long, value_name = "COUNTS", value_delimiter = ',', default_value = "20")]
+    #[arg(
+        long,
+        value_name = "COUNTS",
+        value_delimiter = ',',
+        default_value = "20"
+    )]
     users: Vec<usize>,
     /// The time between two queries of one user
     #[arg(long, value_name = "D", default_value = "10s", value_parser = parse_duration)]
@@ -123,13 +133,21 @@ impl Arguments {
             None => {
                 let [since, until] =
                     [self.since, self.until].map(|time| time.unwrap_or_default().as_microsecond());
-                Manifest { config: self.fleet.clone(), since, until, byte_count: 0 }
+                Manifest {
+                    config: self.fleet.clone(),
+                    since,
+                    until,
+                    byte_count: 0,
+                }
             }
         };
         if self.live {
             manifest.until = Micros::MAX;
         }
-        ensure!(manifest.config.gigabytes_per_day > 0.0, "--gigabytes-per-day must be above 0");
+        ensure!(
+            manifest.config.gigabytes_per_day > 0.0,
+            "--gigabytes-per-day must be above 0"
+        );
         ensure!(
             manifest.since < manifest.until.min(get_current_time() - self.write_lag),
             "the history is empty"
@@ -146,23 +164,38 @@ struct Driver<'a> {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    ensure!(arguments.interval > 0 && arguments.window > 0, "--interval and --window must be above 0");
+    ensure!(
+        arguments.interval > 0 && arguments.window > 0,
+        "--interval and --window must be above 0"
+    );
     let model = arguments.load_model()?;
     let get_name = |&index: &usize| {
-        let node =
-            model.fleet.nodes.get(index).with_context(|| format!("--faulty: there is no node {index}"))?;
+        let node = model
+            .fleet
+            .nodes
+            .get(index)
+            .with_context(|| format!("--faulty: there is no node {index}"))?;
         println!("faulty node {index} is {}", node.name);
         Ok(node.name.clone())
     };
-    let faulty_nodes = arguments.faulty.iter().map(get_name).collect::<Result<Vec<String>>>()?;
+    let faulty_nodes = arguments
+        .faulty
+        .iter()
+        .map(get_name)
+        .collect::<Result<Vec<String>>>()?;
     let mut records = arguments.records.as_ref().map(File::create).transpose()?;
     let runtime = tokio::runtime::Runtime::new()?;
     let mut driver = runtime.block_on(Driver::connect(&arguments, &model))?;
     let mut stages = Vec::new();
     for &user_count in &arguments.users {
         let outcomes = runtime.block_on(driver.run_stage(user_count));
-        let stage =
-            StageReport::new(&model, &faulty_nodes, user_count, to_duration(arguments.duration), outcomes);
+        let stage = StageReport::new(
+            &model,
+            &faulty_nodes,
+            user_count,
+            to_duration(arguments.duration),
+            outcomes,
+        );
         stage.print();
         if let Some(file) = &mut records {
             stage.write_records(file)?;
@@ -181,31 +214,54 @@ fn to_duration(micros: Micros) -> Duration {
 
 impl<'a> Driver<'a> {
     async fn connect(arguments: &'a Arguments, model: &'a Model) -> Result<Driver<'a>> {
-        let connection_count =
-            arguments.users.iter().fold(1, |most, &count| count.max(most)).min(arguments.connections.get());
+        let connection_count = arguments
+            .users
+            .iter()
+            .fold(1, |most, &count| count.max(most))
+            .min(arguments.connections.get());
         let configs = arguments.configs.iter().cycle().take(connection_count);
-        let connections = configs.map(|path| Connection::new(Some(path), arguments.plan.to_overrides()));
-        let source = QuerySource { model, max_window: arguments.window, write_lag: arguments.write_lag };
+        let connections =
+            configs.map(|path| Connection::new(Some(path), arguments.plan.to_overrides()));
+        let source = QuerySource {
+            model,
+            max_window: arguments.window,
+            write_lag: arguments.write_lag,
+        };
         let connections = connections.collect::<Result<Vec<_>>>()?;
         if !arguments.no_warm_up {
             let until = source.get_written_until();
             for connection in &connections {
                 connection
-                    .run_query(&ModelQuery::flagship(until - MINUTE..until).query, Instant::now())
+                    .run_query(
+                        &ModelQuery::flagship(until - MINUTE..until).query,
+                        Instant::now(),
+                    )
                     .await?;
             }
         }
-        Ok(Driver { arguments, source, connections, random: StdRng::seed_from_u64(arguments.load_seed) })
+        Ok(Driver {
+            arguments,
+            source,
+            connections,
+            random: StdRng::seed_from_u64(arguments.load_seed),
+        })
     }
 
     /// Each user starts at a random phase, and then sends a query every interval, answered or not.
     async fn run_stage(&mut self, user_count: usize) -> Vec<Outcome> {
-        let Arguments { interval, duration, ref mix, .. } = *self.arguments;
+        let Arguments {
+            interval,
+            duration,
+            ref mix,
+            ..
+        } = *self.arguments;
         let mut schedule = Vec::new();
         for user in 0..user_count {
             let phase = self.random.random_range(0..interval);
             schedule.extend(
-                (phase..duration).step_by(interval as usize).map(|offset| (to_duration(offset), user)),
+                (phase..duration)
+                    .step_by(interval as usize)
+                    .map(|offset| (to_duration(offset), user)),
             );
         }
         schedule.sort_unstable();
@@ -221,7 +277,14 @@ impl<'a> Driver<'a> {
             let connection = self.connections[user % self.connections.len()].clone();
             tasks.spawn(async move {
                 let result = connection.run_query(&query.query, start + offset).await;
-                Outcome { class, user, offset, due_time: start_time + offset, query, result }
+                Outcome {
+                    class,
+                    user,
+                    offset,
+                    due_time: start_time + offset,
+                    query,
+                    result,
+                }
             });
         }
         let mut outcomes = tasks.join_all().await;

@@ -65,16 +65,28 @@ fn check_outcome(model: &Model, faulty_nodes: &[String], outcome: Outcome) -> Ch
         }
         Ok(observation) => {
             let healthy_count = model.fleet.nodes.len().saturating_sub(faulty_nodes.len());
-            let gap_count =
-                observation.uncovered_nodes.iter().filter(|node| !faulty_nodes.contains(&node.name)).count();
+            let gap_count = observation
+                .uncovered_nodes
+                .iter()
+                .filter(|node| !faulty_nodes.contains(&node.name))
+                .count();
             match model.check(&outcome.query, observation) {
-                Err(error) => (Verdict::Wrong, Some(format!("{error:#}: {}", outcome.query.query))),
-                Ok(()) if gap_count * NODES_PER_TOLERATED_GAP > healthy_count => (Verdict::Uncovered, None),
+                Err(error) => (
+                    Verdict::Wrong,
+                    Some(format!("{error:#}: {}", outcome.query.query)),
+                ),
+                Ok(()) if gap_count * NODES_PER_TOLERATED_GAP > healthy_count => {
+                    (Verdict::Uncovered, None)
+                }
                 Ok(()) => (Verdict::Right, None),
             }
         }
     };
-    CheckedOutcome { outcome, verdict, cause }
+    CheckedOutcome {
+        outcome,
+        verdict,
+        cause,
+    }
 }
 
 impl CheckedOutcome {
@@ -83,11 +95,14 @@ impl CheckedOutcome {
     }
 
     fn get_elapsed_ms(&self) -> Option<f64> {
-        self.get_observation().map(|observation| to_milliseconds(observation.elapsed))
+        self.get_observation()
+            .map(|observation| to_milliseconds(observation.elapsed))
     }
 
     fn get_effective_latency(&self) -> f64 {
-        self.get_elapsed_ms().filter(|_| self.verdict == Verdict::Right).unwrap_or(f64::INFINITY)
+        self.get_elapsed_ms()
+            .filter(|_| self.verdict == Verdict::Right)
+            .unwrap_or(f64::INFINITY)
     }
 }
 
@@ -100,38 +115,67 @@ impl StageReport {
         duration: Duration,
         outcomes: Vec<Outcome>,
     ) -> StageReport {
-        let outcomes =
-            outcomes.into_par_iter().map(|outcome| check_outcome(model, faulty_nodes, outcome)).collect();
-        StageReport { user_count, duration, outcomes }
+        let outcomes = outcomes
+            .into_par_iter()
+            .map(|outcome| check_outcome(model, faulty_nodes, outcome))
+            .collect();
+        StageReport {
+            user_count,
+            duration,
+            outcomes,
+        }
     }
 
     pub fn count_wrong_answers(&self) -> usize {
-        self.outcomes.iter().filter(|checked| checked.verdict == Verdict::Wrong).count()
+        self.outcomes
+            .iter()
+            .filter(|checked| checked.verdict == Verdict::Wrong)
+            .count()
     }
 
     /// Right answers per second, over the stage and the time that its last right answer took beyond it.
     fn get_throughput(&self) -> f64 {
-        let right = self.outcomes.iter().filter(|checked| checked.verdict == Verdict::Right);
+        let right = self
+            .outcomes
+            .iter()
+            .filter(|checked| checked.verdict == Verdict::Right);
         let ends: Vec<Duration> = right
             .filter_map(|checked| Some(checked.outcome.offset + checked.get_observation()?.elapsed))
             .collect();
-        ends.len() as f64 / ends.iter().fold(self.duration, |latest, &end| latest.max(end)).as_secs_f64()
+        ends.len() as f64
+            / ends
+                .iter()
+                .fold(self.duration, |latest, &end| latest.max(end))
+                .as_secs_f64()
     }
 
     pub fn print(&self) {
-        let start = self.outcomes.first().map(|checked| checked.outcome.due_time - checked.outcome.offset);
-        let observations = self.outcomes.iter().filter_map(CheckedOutcome::get_observation);
+        let start = self
+            .outcomes
+            .first()
+            .map(|checked| checked.outcome.due_time - checked.outcome.offset);
+        let observations = self
+            .outcomes
+            .iter()
+            .filter_map(CheckedOutcome::get_observation);
         println!(
             "== {} users from {:.3}: {:.2} queries/s offered, {:.2} right answers/s, {} reported in all",
             self.user_count,
             start.unwrap_or_default(),
             self.outcomes.len() as f64 / self.duration.as_secs_f64(),
             self.get_throughput(),
-            format_bytes(observations.map(|observation| observation.network_bytes as f64).sum())
+            format_bytes(
+                observations
+                    .map(|observation| observation.network_bytes as f64)
+                    .sum()
+            )
         );
         let mut classes: BTreeMap<QueryClass, Vec<&CheckedOutcome>> = BTreeMap::new();
         for checked in &self.outcomes {
-            classes.entry(checked.outcome.class).or_default().push(checked);
+            classes
+                .entry(checked.outcome.class)
+                .or_default()
+                .push(checked);
         }
         for (class, outcomes) in classes {
             print_class(class, &outcomes);
@@ -141,8 +185,15 @@ impl StageReport {
 
     fn print_uncovered_nodes(&self) {
         let mut offsets_by_node: BTreeMap<String, Vec<f64>> = BTreeMap::new();
-        for checked in self.outcomes.iter().filter(|checked| checked.verdict != Verdict::Refused) {
-            for node in checked.get_observation().iter().flat_map(|observation| &observation.uncovered_nodes)
+        for checked in self
+            .outcomes
+            .iter()
+            .filter(|checked| checked.verdict != Verdict::Refused)
+        {
+            for node in checked
+                .get_observation()
+                .iter()
+                .flat_map(|observation| &observation.uncovered_nodes)
             {
                 let label = format!(
                     "{} {:?} ({})",
@@ -150,7 +201,10 @@ impl StageReport {
                     node.status,
                     node.reason.as_deref().unwrap_or("no reason")
                 );
-                offsets_by_node.entry(label).or_default().push(checked.outcome.offset.as_secs_f64());
+                offsets_by_node
+                    .entry(label)
+                    .or_default()
+                    .push(checked.outcome.offset.as_secs_f64());
             }
         }
         let mut nodes: Vec<_> = offsets_by_node.into_iter().collect();
@@ -164,7 +218,10 @@ impl StageReport {
             );
         }
         if nodes.len() > MAX_LISTED_NODES {
-            println!("and {} more pairs of a node and a reason", nodes.len() - MAX_LISTED_NODES);
+            println!(
+                "and {} more pairs of a node and a reason",
+                nodes.len() - MAX_LISTED_NODES
+            );
         }
     }
 
@@ -192,29 +249,62 @@ fn print_class(class: QueryClass, outcomes: &[&CheckedOutcome]) {
     for checked in outcomes {
         *verdict_counts.entry(checked.verdict).or_default() += 1;
     }
-    let latencies: Sample = outcomes.iter().map(|checked| checked.get_effective_latency()).collect();
-    println!("{class:?} {verdict_counts:?}: {}", latencies.format_latencies());
-    for &verdict in verdict_counts.keys().filter(|_| latencies.get_max().is_infinite()) {
+    let latencies: Sample = outcomes
+        .iter()
+        .map(|checked| checked.get_effective_latency())
+        .collect();
+    println!(
+        "{class:?} {verdict_counts:?}: {}",
+        latencies.format_latencies()
+    );
+    for &verdict in verdict_counts
+        .keys()
+        .filter(|_| latencies.get_max().is_infinite())
+    {
         let same_verdict = outcomes.iter().filter(|checked| checked.verdict == verdict);
-        let elapsed: Sample = same_verdict.clone().filter_map(|checked| checked.get_elapsed_ms()).collect();
+        let elapsed: Sample = same_verdict
+            .clone()
+            .filter_map(|checked| checked.get_elapsed_ms())
+            .collect();
         println!("  {verdict:?} alone: {}", elapsed.format_latencies());
-        let mut causes: Vec<&String> = same_verdict.filter_map(|checked| checked.cause.as_ref()).collect();
+        let mut causes: Vec<&String> = same_verdict
+            .filter_map(|checked| checked.cause.as_ref())
+            .collect();
         causes.dedup();
-        causes.iter().take(MAX_LISTED_CAUSES).for_each(|cause| println!("    {cause:.700}"));
+        causes
+            .iter()
+            .take(MAX_LISTED_CAUSES)
+            .for_each(|cause| println!("    {cause:.700}"));
     }
-    let right = outcomes.iter().filter(|checked| checked.verdict == Verdict::Right);
-    let observations: Vec<&Observation> = right.filter_map(|checked| checked.get_observation()).collect();
+    let right = outcomes
+        .iter()
+        .filter(|checked| checked.verdict == Verdict::Right);
+    let observations: Vec<&Observation> = right
+        .filter_map(|checked| checked.get_observation())
+        .collect();
     if let Some(last) = observations.last() {
         println!("  {}", format_traffic(&observations));
-        let node_counts = observations.iter().map(|observation| observation.max_timeline_node_count);
-        println!("  widest timeline: {} nodes", node_counts.max().unwrap_or(0));
-        println!("  last: {} matches; {:.200}", last.count, last.plan.as_deref().unwrap_or("no plan"));
+        let node_counts = observations
+            .iter()
+            .map(|observation| observation.max_timeline_node_count);
+        println!(
+            "  widest timeline: {} nodes",
+            node_counts.max().unwrap_or(0)
+        );
+        println!(
+            "  last: {} matches; {:.200}",
+            last.count,
+            last.plan.as_deref().unwrap_or("no plan")
+        );
     }
 }
 
 /// Compares the stages of an overload test.
 pub fn print_throughput(stages: &[StageReport]) {
-    let peak = stages.iter().map(StageReport::get_throughput).fold(0.0, f64::max);
+    let peak = stages
+        .iter()
+        .map(StageReport::get_throughput)
+        .fold(0.0, f64::max);
     for stage in stages.iter().filter(|_| stages.len() > 1) {
         let offered = stage.outcomes.len() as f64 / stage.duration.as_secs_f64();
         println!(

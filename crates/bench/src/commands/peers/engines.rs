@@ -27,7 +27,9 @@ pub struct PeerResult {
 }
 
 fn run_installer(command: &mut Command) -> Result<()> {
-    let status = command.status().with_context(|| format!("cannot run {command:?}"))?;
+    let status = command
+        .status()
+        .with_context(|| format!("cannot run {command:?}"))?;
     ensure!(status.success(), "{command:?} ended with {status}");
     Ok(())
 }
@@ -39,8 +41,18 @@ pub fn install_sql_engines() -> Result<PathBuf> {
     if !python.try_exists()? {
         run_installer(Command::new("python3").args(["-m", "venv"]).arg(&directory))?;
     }
-    let arguments = ["-m", "pip", "install", "--quiet", "--disable-pip-version-check"];
-    run_installer(Command::new(&python).args(arguments).args(PYTHON_REQUIREMENTS.lines()))?;
+    let arguments = [
+        "-m",
+        "pip",
+        "install",
+        "--quiet",
+        "--disable-pip-version-check",
+    ];
+    run_installer(
+        Command::new(&python)
+            .args(arguments)
+            .args(PYTHON_REQUIREMENTS.lines()),
+    )?;
     Ok(python)
 }
 
@@ -67,25 +79,49 @@ impl SqlEngine {
         let database_directory = parent_directory.join(name);
         std::fs::create_dir_all(&database_directory)?;
         let mut command = Command::new(python);
-        command.args(["-c", WORKER_SOURCE, name]).arg(database_directory).arg(thread_count.to_string());
+        command
+            .args(["-c", WORKER_SOURCE, name])
+            .arg(database_directory)
+            .arg(thread_count.to_string());
         command.arg(std::path::absolute(log_directory)?.join("*/*.log*"));
-        let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-        let (requests, replies) = process.stdin.take().zip(process.stdout.take()).context("no pipes")?;
-        let mut engine = SqlEngine { process, requests, replies: BufReader::new(replies) };
-        let LoadTime { seconds, cpu_seconds } = engine.read_reply()?;
+        let mut process = command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()?;
+        let (requests, replies) = process
+            .stdin
+            .take()
+            .zip(process.stdout.take())
+            .context("no pipes")?;
+        let mut engine = SqlEngine {
+            process,
+            requests,
+            replies: BufReader::new(replies),
+        };
+        let LoadTime {
+            seconds,
+            cpu_seconds,
+        } = engine.read_reply()?;
         println!("{name} loaded the logs in {seconds:.0} s, with {cpu_seconds:.0} s of CPU");
         Ok(engine)
     }
 
     /// Runs the worker's query `name` once.
     pub fn run_query(&mut self, name: &str, argument: &str) -> Result<PeerResult> {
-        writeln!(self.requests, "{}", serde_json::json!({ "name": name, "argument": argument }))?;
+        writeln!(
+            self.requests,
+            "{}",
+            serde_json::json!({ "name": name, "argument": argument })
+        )?;
         self.read_reply()
     }
 
     fn read_reply<Reply: DeserializeOwned>(&mut self) -> Result<Reply> {
         let mut line = String::new();
-        ensure!(self.replies.read_line(&mut line)? > 0, "a peer's worker has ended");
+        ensure!(
+            self.replies.read_line(&mut line)? > 0,
+            "a peer's worker has ended"
+        );
         Ok(serde_json::from_str(&line)?)
     }
 }
@@ -138,10 +174,24 @@ impl Ripgrep {
             .args(arguments)
             .arg(log_directory);
         let start = Instant::now();
-        let output = command.output().with_context(|| format!("cannot run {}", self.binary.display()))?;
+        let output = command
+            .output()
+            .with_context(|| format!("cannot run {}", self.binary.display()))?;
         let elapsed_ms = to_milliseconds(start.elapsed());
-        ensure!(output.stderr.is_empty(), "ripgrep failed: {}", String::from_utf8_lossy(&output.stderr));
-        let count = str::from_utf8(&output.stdout)?.lines().map(str::parse::<u64>).sum::<Result<u64, _>>()?;
-        Ok(PeerResult { peer: "ripgrep".to_owned(), elapsed_ms, count, lines: None })
+        ensure!(
+            output.stderr.is_empty(),
+            "ripgrep failed: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        let count = str::from_utf8(&output.stdout)?
+            .lines()
+            .map(str::parse::<u64>)
+            .sum::<Result<u64, _>>()?;
+        Ok(PeerResult {
+            peer: "ripgrep".to_owned(),
+            elapsed_ms,
+            count,
+            lines: None,
+        })
     }
 }

@@ -14,8 +14,7 @@ use insitu_testkit::{Answer, Operation, Query};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-const BROAD_JOIN_PATTERN: &str =
-    r#"{service:gateway "request received"} then {service:checkout "checkout completed"} within 50ms"#;
+const BROAD_JOIN_PATTERN: &str = r#"{service:gateway "request received"} then {service:checkout "checkout completed"} within 50ms"#;
 /// The peers take timestamps as logged, so the nodes' clocks must be close for the broad join to have matches.
 const CLOCK_SKEW_MS: u32 = 4;
 
@@ -52,7 +51,12 @@ struct Case {
 }
 
 impl Case {
-    fn new(name: &'static str, query: Query, sql_argument: Option<&str>, ripgrep_arguments: &[&str]) -> Case {
+    fn new(
+        name: &'static str,
+        query: Query,
+        sql_argument: Option<&str>,
+        ripgrep_arguments: &[&str],
+    ) -> Case {
         let ripgrep_arguments = ripgrep_arguments.iter().map(ToString::to_string).collect();
         Case {
             name,
@@ -68,22 +72,43 @@ fn list_indexed_cases(dataset: &Dataset) -> Vec<Case> {
     let (trace_id, order) = dataset.choose_keys();
     let server_error = r#""level":"error".*"status":[5-9][0-9][0-9]"#;
     vec![
-        Case::new("flagship", Query::traces(FLAGSHIP_PATTERN, window()), Some(""), &[]),
-        Case::new("broad join", Query::traces(BROAD_JOIN_PATTERN, window()), Some(""), &[]),
-        Case::new("trace by ID", Query::trace(&trace_id, window()), Some(&trace_id), &["-F", &trace_id]),
+        Case::new(
+            "flagship",
+            Query::traces(FLAGSHIP_PATTERN, window()),
+            Some(""),
+            &[],
+        ),
+        Case::new(
+            "broad join",
+            Query::traces(BROAD_JOIN_PATTERN, window()),
+            Some(""),
+            &[],
+        ),
+        Case::new(
+            "trace by ID",
+            Query::trace(&trace_id, window()),
+            Some(&trace_id),
+            &["-F", &trace_id],
+        ),
         Case::new(
             "field search",
             Query::search("level:error status>=500", window()),
             Some(""),
             &[server_error],
         ),
-        Case::new("rare token", Query::search(&order, window()), Some(&order), &["-F", &order]),
+        Case::new(
+            "rare token",
+            Query::search(&order, window()),
+            Some(&order),
+            &["-F", &order],
+        ),
     ]
 }
 
 /// Searches that only count, like ripgrep. The SQL engines hold no source lines to scan.
 fn list_scan_cases(dataset: &Dataset) -> Vec<Case> {
-    let count = |filter: &str| Query::search(filter, dataset.model.history.clone()).with_limit(Some(0));
+    let count =
+        |filter: &str| Query::search(filter, dataset.model.history.clone()).with_limit(Some(0));
     let raw_regex = "[0-9]{3}77,.currency";
     vec![
         Case::new(
@@ -92,8 +117,18 @@ fn list_scan_cases(dataset: &Dataset) -> Vec<Case> {
             Some(""),
             &[r#"tenant t-8[0-9]{2}""#],
         ),
-        Case::new("raw regex", count(&format!("~\"{raw_regex}\"")), None, &[raw_regex]),
-        Case::new("substring", count("*c0ffee*"), None, &["-F", "--ignore-case", "c0ffee"]),
+        Case::new(
+            "raw regex",
+            count(&format!("~\"{raw_regex}\"")),
+            None,
+            &[raw_regex],
+        ),
+        Case::new(
+            "substring",
+            count("*c0ffee*"),
+            None,
+            &["-F", "--ignore-case", "c0ffee"],
+        ),
     ]
 }
 
@@ -105,7 +140,10 @@ struct Peers {
 
 pub fn run(mut arguments: Arguments) -> Result<()> {
     let python = (!arguments.no_sql).then(install_sql_engines).transpose()?;
-    let ripgrep = arguments.ripgrep.take().map_or_else(Ripgrep::install, |binary| Ok(Ripgrep { binary }))?;
+    let ripgrep = arguments
+        .ripgrep
+        .take()
+        .map_or_else(Ripgrep::install, |binary| Ok(Ripgrep { binary }))?;
     let options = &mut arguments.testbed.dataset;
     options.fleet.variants = vec![Variant::JsonOnly];
     options.fleet.clock_skew_ms = CLOCK_SKEW_MS;
@@ -116,14 +154,22 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         "the peers load only --variant json-only"
     );
     options.logs = None;
-    let compressed_dataset =
-        (!arguments.no_gzip).then(|| options.prepare_dataset(&Layout::compressed())).transpose()?;
+    let compressed_dataset = (!arguments.no_gzip)
+        .then(|| options.prepare_dataset(&Layout::compressed()))
+        .transpose()?;
 
     let thread_count = system::restrict_cores(arguments.testbed.cores)?;
-    let mut peers = Peers { sql_engines: Vec::new(), ripgrep, thread_count };
+    let mut peers = Peers {
+        sql_engines: Vec::new(),
+        ripgrep,
+        thread_count,
+    };
     if let Some(python) = &python {
         for name in ["clickhouse", "duckdb"] {
-            let parent_directory = arguments.databases.as_deref().unwrap_or(dataset.scratch_directory.path());
+            let parent_directory = arguments
+                .databases
+                .as_deref()
+                .unwrap_or(dataset.scratch_directory.path());
             peers.sql_engines.push(SqlEngine::load(
                 python,
                 name,
@@ -151,7 +197,9 @@ impl Peers {
     fn compare(&mut self, arguments: &Arguments, dataset: &Dataset, cases: &[Case]) -> Result<()> {
         let testbed = arguments.testbed.start_testbed(dataset)?;
         println!("insitu: {}", testbed.describe_index(dataset)?);
-        cases.iter().try_for_each(|case| self.compare_case(&testbed, dataset, case, arguments.repeats))
+        cases
+            .iter()
+            .try_for_each(|case| self.compare_case(&testbed, dataset, case, arguments.repeats))
     }
 
     fn compare_case(
@@ -166,24 +214,47 @@ impl Peers {
         let (mut open_times, mut cli_times) = (Vec::new(), Vec::new());
         let mut peer_times: BTreeMap<String, Vec<f64>> = BTreeMap::new();
         for _ in 0..=repeat_count {
-            for (interface, times) in
-                [(Interface::OpenConnection, &mut open_times), (Interface::CommandLine, &mut cli_times)]
-            {
-                times.push(to_milliseconds(testbed.repeat_query(&case.query, interface, &expected)?.elapsed));
+            for (interface, times) in [
+                (Interface::OpenConnection, &mut open_times),
+                (Interface::CommandLine, &mut cli_times),
+            ] {
+                times.push(to_milliseconds(
+                    testbed
+                        .repeat_query(&case.query, interface, &expected)?
+                        .elapsed,
+                ));
             }
             for result in self.run_case(dataset, case)? {
                 check_agreement(case, &answer, &result)?;
-                peer_times.entry(result.peer).or_default().push(result.elapsed_ms);
+                peer_times
+                    .entry(result.peer)
+                    .or_default()
+                    .push(result.elapsed_ms);
             }
         }
         let drop_warm_up = |times: Vec<f64>| times.into_iter().skip(1).collect::<Sample>();
         let open_times = drop_warm_up(open_times);
-        println!("{} ({}): insitu {open_times}, CLI {}", case.name, expected.count, drop_warm_up(cli_times));
+        println!(
+            "{} ({}): insitu {open_times}, CLI {}",
+            case.name,
+            expected.count,
+            drop_warm_up(cli_times)
+        );
         let describe_peer = |(peer, times): (String, Vec<f64>)| {
             let times = drop_warm_up(times);
-            format!("{peer} {times} {:.1}x", times.get_median() / open_times.get_median())
+            format!(
+                "{peer} {times} {:.1}x",
+                times.get_median() / open_times.get_median()
+            )
         };
-        println!("  {}", peer_times.into_iter().map(describe_peer).collect::<Vec<_>>().join("; "));
+        println!(
+            "  {}",
+            peer_times
+                .into_iter()
+                .map(describe_peer)
+                .collect::<Vec<_>>()
+                .join("; ")
+        );
         Ok(())
     }
 
@@ -206,9 +277,17 @@ impl Peers {
 }
 
 fn check_agreement(case: &Case, answer: &Answer, result: &PeerResult) -> Result<()> {
-    let mut lines: Vec<_> = answer.get_all_lines().map(|line| (line.node.clone(), line.time)).collect();
-    let counts_timeline = result.lines.is_none() && matches!(case.query.operation, Operation::Trace { .. });
-    let count = if counts_timeline { lines.len() as u64 } else { answer.summary.count.total };
+    let mut lines: Vec<_> = answer
+        .get_all_lines()
+        .map(|line| (line.node.clone(), line.time))
+        .collect();
+    let counts_timeline =
+        result.lines.is_none() && matches!(case.query.operation, Operation::Trace { .. });
+    let count = if counts_timeline {
+        lines.len() as u64
+    } else {
+        answer.summary.count.total
+    };
     ensure!(
         result.count == count,
         "{}: {} counts {}, and insitu {count}",

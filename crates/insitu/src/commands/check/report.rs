@@ -26,10 +26,17 @@ impl SourceReport {
 
     /// Why queries would miss some or all of the source's events.
     pub fn find_errors(&self) -> Vec<String> {
-        let problems = self.problems.iter().chain(self.samples.iter().flat_map(|sample| &sample.problems));
-        let mut errors: Vec<_> =
-            problems.map(|problem| format!("{}: {}", escape_path(&problem.path), problem.error)).collect();
-        let mut formats = self.samples.iter().flat_map(|sample| sample.format_counts.keys());
+        let problems = self
+            .problems
+            .iter()
+            .chain(self.samples.iter().flat_map(|sample| &sample.problems));
+        let mut errors: Vec<_> = problems
+            .map(|problem| format!("{}: {}", escape_path(&problem.path), problem.error))
+            .collect();
+        let mut formats = self
+            .samples
+            .iter()
+            .flat_map(|sample| sample.format_counts.keys());
         let cause = if self.samples.is_empty() {
             "no readable log file with content matches the paths"
         } else if self.sum_counts(|sample| sample.event_count) == 0 {
@@ -49,22 +56,55 @@ impl SourceReport {
 
     fn write_stream(&self, output: &mut Formatter<'_>, sample: &StreamSample) -> fmt::Result {
         let generations = &sample.stream.generations;
-        let size = format_bytes(generations.iter().map(|generation| generation.file_size).sum());
+        let size = format_bytes(
+            generations
+                .iter()
+                .map(|generation| generation.file_size)
+                .sum(),
+        );
         let names = generations.iter().rev().take(MAX_LISTED_FILES);
-        let names: Vec<_> =
-            names.map(|file| escape_path(file.path.file_name().unwrap_or_default().as_ref())).collect();
-        let ellipsis = if generations.len() > MAX_LISTED_FILES { ", …" } else { "" };
+        let names: Vec<_> = names
+            .map(|file| escape_path(file.path.file_name().unwrap_or_default().as_ref()))
+            .collect();
+        let ellipsis = if generations.len() > MAX_LISTED_FILES {
+            ", …"
+        } else {
+            ""
+        };
         let format_share = |count: u64| format_share(count, sample.event_count);
-        let formats = sample.format_counts.iter().map(|(&(envelope, format), &count)| {
-            let envelope = envelope.map(|envelope| format!(" in {}", format_variant(envelope)));
-            format!("{}{} {}", format_variant(format), envelope.unwrap_or_default(), format_share(count))
-        });
+        let formats = sample
+            .format_counts
+            .iter()
+            .map(|(&(envelope, format), &count)| {
+                let envelope = envelope.map(|envelope| format!(" in {}", format_variant(envelope)));
+                format!(
+                    "{}{} {}",
+                    format_variant(format),
+                    envelope.unwrap_or_default(),
+                    format_share(count)
+                )
+            });
         writeln!(output, "  {}", escape_path(&sample.stream.path))?;
-        writeln!(output, "    files    {} ({size}): {}{ellipsis}", generations.len(), names.join(", "))?;
-        writeln!(output, "    format   {}", formats.collect::<Vec<_>>().join(", "))?;
+        writeln!(
+            output,
+            "    files    {} ({size}): {}{ellipsis}",
+            generations.len(),
+            names.join(", ")
+        )?;
+        writeln!(
+            output,
+            "    format   {}",
+            formats.collect::<Vec<_>>().join(", ")
+        )?;
         if sample.service_count < sample.event_count {
-            let source_fields = self.source.create_fields(&sample.stream, &sample.stream.path);
-            writeln!(output, "    service  {}", escape_text(&source_fields.service))?;
+            let source_fields = self
+                .source
+                .create_fields(&sample.stream, &sample.stream.path);
+            writeln!(
+                output,
+                "    service  {}",
+                escape_text(&source_fields.service)
+            )?;
         }
         writeln!(
             output,
@@ -89,7 +129,11 @@ impl Display for SourceReport {
             SourcePaths::Globs(globs) => escape_text(&globs.join(", ")).into_owned(),
             SourcePaths::Directory(directory) => escape_path(directory),
         };
-        let zone_origin = if self.config.format.timezone.is_some() { "" } else { " (this host's)" };
+        let zone_origin = if self.config.format.timezone.is_some() {
+            ""
+        } else {
+            " (this host's)"
+        };
         writeln!(output, "source {paths}")?;
         writeln!(
             output,
@@ -112,7 +156,9 @@ impl Display for SourceReport {
                 "  warning: no event has a trace ID, so trace queries skip this source; `fields` names one"
             )?;
         }
-        errors.iter().try_for_each(|error| writeln!(output, "  error: {error}"))
+        errors
+            .iter()
+            .try_for_each(|error| writeln!(output, "  error: {error}"))
     }
 }
 

@@ -1,7 +1,9 @@
 //! Parses the start of a stream's newest files and counts what is recognised.
 
 use crate::output::style::{escape_text, truncate_text};
-use insitu_formats::{EnvelopeFormat, Event, EventReader, Format, LineFormat, ReadState, Role, TimeSource};
+use insitu_formats::{
+    EnvelopeFormat, Event, EventReader, Format, LineFormat, ReadState, Role, TimeSource,
+};
 use insitu_logfiles::{Generation, Problem, ReadError, Stream};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -55,8 +57,11 @@ impl StreamSample {
                 error,
             }));
             // A sample that ends inside the first event still shows that event.
-            let length =
-                bytes.iter().rposition(|&byte| byte == b'\n').filter(|_| !is_end).unwrap_or(bytes.len());
+            let length = bytes
+                .iter()
+                .rposition(|&byte| byte == b'\n')
+                .filter(|_| !is_end)
+                .unwrap_or(bytes.len());
             let state = ReadState::assume_last_day(generation.modified);
             let mut reader = EventReader::new(format.clone(), generation.modified, state);
             reader.read(&bytes[..length], true, |event| {
@@ -74,7 +79,10 @@ impl StreamSample {
         self.level_count += u64::from(event.level.is_some());
         self.service_count += u64::from(event.service.is_some());
         self.trace_id_count += u64::from(event.trace_id.is_some());
-        *self.format_counts.entry((event.envelope, event.format)).or_default() += 1;
+        *self
+            .format_counts
+            .entry((event.envelope, event.format))
+            .or_default() += 1;
         if self.examples.len() < example_count {
             self.examples.push(describe_event(event));
         }
@@ -114,13 +122,24 @@ fn describe_event(event: &Event<'_>) -> Vec<String> {
         .iter()
         .filter_map(|(name, value)| Some(format!(" {name}={}", escape_text((*value)?))))
         .collect();
-    let others = event.fields().filter(|field| field.role == Role::Other && !field.name.is_empty());
+    let others = event
+        .fields()
+        .filter(|field| field.role == Role::Other && !field.name.is_empty());
     let others: Vec<_> = others
-        .map(|field| format!("{}={}", escape_text(field.name), truncate_text(&escape_text(field.value), 40)))
+        .map(|field| {
+            format!(
+                "{}={}",
+                escape_text(field.name),
+                truncate_text(&escape_text(field.value), 40)
+            )
+        })
         .collect();
-    let details = [("message", escape_text(event.message).into_owned()), ("fields", others.join(" "))];
+    let details = [
+        ("message", escape_text(event.message).into_owned()),
+        ("fields", others.join(" ")),
+    ];
     let details = details.into_iter().filter(|(_, text)| !text.is_empty());
-    let details =
-        details.map(|(label, text)| format!("  {label}: {}", truncate_text(&text, MAX_EXAMPLE_WIDTH)));
+    let details = details
+        .map(|(label, text)| format!("  {label}: {}", truncate_text(&text, MAX_EXAMPLE_WIDTH)));
     std::iter::once(time + &canonical).chain(details).collect()
 }

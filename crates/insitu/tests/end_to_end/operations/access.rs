@@ -23,9 +23,16 @@ impl Target {
     fn start() -> Target {
         let installation = Installation::start(&["a"]);
         let load = |path, role| Credential::load(&installation.get_path(path), role).unwrap();
-        let (user, node) =
-            (load("cluster/users/admin/credential.pem", Role::User), load("a/credential.pem", Role::Node));
-        Target { address: installation.read_setting("a", "address"), user, node, installation }
+        let (user, node) = (
+            load("cluster/users/admin/credential.pem", Role::User),
+            load("a/credential.pem", Role::Node),
+        );
+        Target {
+            address: installation.read_setting("a", "address"),
+            user,
+            node,
+            installation,
+        }
     }
 
     #[track_caller]
@@ -38,32 +45,62 @@ impl Target {
     /// Sends `bytes` over TLS and reads until the agent closes the connection.
     fn send_over_tls(&self, credential: Option<&Credential>, protocol_version: u32, bytes: &[u8]) {
         let mut roots = rustls::RootCertStore::empty();
-        roots.add(self.user.authority_certificate.clone().into()).unwrap();
-        #[expect(deprecated, reason = "the default provider is the one that the transport uses")]
+        roots
+            .add(self.user.authority_certificate.clone().into())
+            .unwrap();
+        #[expect(
+            deprecated,
+            reason = "the default provider is the one that the transport uses"
+        )]
         let builder = rustls::ClientConfig::builder().with_root_certificates(roots);
         let mut config = match credential.cloned() {
-            Some(Credential { certificate, private_key, .. }) => builder
-                .with_client_auth_cert(vec![certificate.into()], PrivateKeyDer::Pkcs8(private_key.into()))
+            Some(Credential {
+                certificate,
+                private_key,
+                ..
+            }) => builder
+                .with_client_auth_cert(
+                    vec![certificate.into()],
+                    PrivateKeyDer::Pkcs8(private_key.into()),
+                )
                 .unwrap(),
             None => builder.with_no_client_auth(),
         };
         config.alpn_protocols = vec![format!("insitu/{protocol_version}").into_bytes()];
         let connection =
-            rustls::ClientConnection::new(Arc::new(config), NODE_DNS_NAME.try_into().unwrap()).unwrap();
-        let mut stream = rustls::StreamOwned::new(connection, TcpStream::connect(&self.address).unwrap());
+            rustls::ClientConnection::new(Arc::new(config), NODE_DNS_NAME.try_into().unwrap())
+                .unwrap();
+        let mut stream =
+            rustls::StreamOwned::new(connection, TcpStream::connect(&self.address).unwrap());
         stream.sock.set_read_timeout(Some(TIMEOUT)).unwrap();
-        let error = stream.write_all(bytes).and_then(|()| stream.read_to_end(&mut Vec::new())).unwrap_err();
-        assert_ne!(error.kind(), std::io::ErrorKind::WouldBlock, "the agent kept the connection open");
+        let error = stream
+            .write_all(bytes)
+            .and_then(|()| stream.read_to_end(&mut Vec::new()))
+            .unwrap_err();
+        assert_ne!(
+            error.kind(),
+            std::io::ErrorKind::WouldBlock,
+            "the agent kept the connection open"
+        );
     }
 
     /// Searches with a client that skips the CLI's own checks, and asserts that it gets no data.
     async fn assert_search_fails(&self, credential: &Credential, signer: impl Signer + 'static) {
         let network = Arc::new(TlsNetwork::for_user(credential.clone()).unwrap());
-        let client =
-            insitu_cluster::Client::new(network, Arc::new(signer), vec![("a".into(), self.address.clone())]);
-        let operation = Operation::Search { filter: "*".into(), context: 0 };
-        let mut response =
-            client.run(Request { operation, window: Window::ALL, options: Options::default() });
+        let client = insitu_cluster::Client::new(
+            network,
+            Arc::new(signer),
+            vec![("a".into(), self.address.clone())],
+        );
+        let operation = Operation::Search {
+            filter: "*".into(),
+            context: 0,
+        };
+        let mut response = client.run(Request {
+            operation,
+            window: Window::ALL,
+            options: Options::default(),
+        });
         while let Ok(Some(record)) = response.next_record().await {
             assert!(
                 matches!(&record, Record::Summary(summary) if summary.status == Status::Refused),
@@ -94,7 +131,10 @@ fn connection_without_a_valid_certificate_or_version_is_refused() {
     target.send_over_tls(None, PROTOCOL_VERSION, b"hello");
     target.expect_refusal("no certificates");
 
-    let foreign_user = Authority::generate().unwrap().issue_user_credential("admin", i64::MAX, 1).unwrap();
+    let foreign_user = Authority::generate()
+        .unwrap()
+        .issue_user_credential("admin", i64::MAX, 1)
+        .unwrap();
     target.send_over_tls(Some(&foreign_user), PROTOCOL_VERSION, b"hello");
     target.expect_refusal("another cluster's authority");
 
@@ -109,18 +149,29 @@ fn connection_without_a_valid_certificate_or_version_is_refused() {
 #[tokio::test]
 async fn expired_or_revoked_user_is_refused() {
     let target = Target::start();
-    let authority = Authority::load(&target.installation.get_path("cluster/authority.pem")).unwrap();
-    let expired_user = authority.issue_user_credential("bob", 1_700_000_000_000_000, 1).unwrap();
-    target.assert_search_fails(&expired_user, UserSigner::new(&expired_user).unwrap()).await;
+    let authority =
+        Authority::load(&target.installation.get_path("cluster/authority.pem")).unwrap();
+    let expired_user = authority
+        .issue_user_credential("bob", 1_700_000_000_000_000, 1)
+        .unwrap();
+    target
+        .assert_search_fails(&expired_user, UserSigner::new(&expired_user).unwrap())
+        .await;
     target.expect_refusal("certificate expired");
-    target.assert_search_fails(&target.user, UserSigner::new(&expired_user).unwrap()).await;
+    target
+        .assert_search_fails(&target.user, UserSigner::new(&expired_user).unwrap())
+        .await;
     target.expect_refusal(r#"user \"bob\" expired"#);
 
     let alice = target.installation.add_user("alice", "1d");
     assert_output(&alice.run(&SEARCH_ALL).unwrap(), 0, "line 0 of a");
-    target.installation.expect_audit_line("a", "queries", r#""user":"alice""#);
+    target
+        .installation
+        .expect_audit_line("a", "queries", r#""user":"alice""#);
     assert_output(
-        &target.installation.run_operator_command(&["user", "revoke", "alice"]),
+        &target
+            .installation
+            .run_operator_command(&["user", "revoke", "alice"]),
         0,
         "1 of 1 nodes enforce",
     );
@@ -138,11 +189,16 @@ async fn altered_or_expired_request_is_refused() {
     let create_signer = |fault| FaultySigner(UserSigner::new(&target.user).unwrap(), fault);
     let altering_signer = create_signer(|signer, payload, expiry| {
         let mut request = signer.sign_request(payload, expiry);
-        let position = request.windows(payload.len()).position(|window| window == payload).unwrap();
+        let position = request
+            .windows(payload.len())
+            .position(|window| window == payload)
+            .unwrap();
         request[position + payload.len() / 2] ^= 1;
         request
     });
-    target.assert_search_fails(&target.user, altering_signer).await;
+    target
+        .assert_search_fails(&target.user, altering_signer)
+        .await;
     target.expect_refusal("the signature is wrong");
 
     target
@@ -158,7 +214,9 @@ async fn altered_or_expired_request_is_refused() {
 async fn node_credential_cannot_start_a_query() {
     let target = Target::start();
     // Not even with a user's valid signature, which a node sees whenever that user queries.
-    target.assert_search_fails(&target.node, UserSigner::new(&target.user).unwrap()).await;
+    target
+        .assert_search_fails(&target.node, UserSigner::new(&target.user).unwrap())
+        .await;
     target.expect_refusal("node");
 
     let installation = &target.installation;
@@ -186,9 +244,21 @@ async fn receive_call_as_node(installation: &mut Installation) -> (TlsNetwork, V
     let socket = std::net::TcpListener::bind(installation.read_setting("b", "address")).unwrap();
     let network = TlsNetwork::for_node(trust.clone()).unwrap();
     let mut incoming = insitu_transport::Listener::start(socket, &network, trust).unwrap();
-    installation.admin.run(&["search", "*", "--coordinator=a"]).unwrap();
+    installation
+        .admin
+        .run(&["search", "*", "--coordinator=a"])
+        .unwrap();
     loop {
-        let message = incoming.recv().await.unwrap().channel.receiver.receive().await.unwrap().unwrap();
+        let message = incoming
+            .recv()
+            .await
+            .unwrap()
+            .channel
+            .receiver
+            .receive()
+            .await
+            .unwrap()
+            .unwrap();
         // The other channels are for pings, and have no signed query.
         if message.windows(5).any(|window| window == b"admin") {
             return (network, message.into());
@@ -202,9 +272,15 @@ async fn node_cannot_replay_a_query_that_has_ended() {
     let mut installation = Installation::start(&["a", "b"]);
     let (network, message) = receive_call_as_node(&mut installation).await;
     for _ in 0..LATER_QUERY_COUNT {
-        installation.admin.run(&["search", "node:a", "--coordinator=a"]).unwrap();
+        installation
+            .admin
+            .run(&["search", "node:a", "--coordinator=a"])
+            .unwrap();
     }
-    let mut channel = network.open("a", &installation.read_setting("a", "address")).await.unwrap();
+    let mut channel = network
+        .open("a", &installation.read_setting("a", "address"))
+        .await
+        .unwrap();
     channel.sender.send(message.into()).await.unwrap();
     installation.expect_audit_line("a", "refusals", "already ended");
 }
@@ -213,10 +289,16 @@ async fn node_cannot_replay_a_query_that_has_ended() {
 async fn user_credential_cannot_act_as_a_node() {
     let mut installation = Installation::start(&["a", "b"]);
     let (_, message) = receive_call_as_node(&mut installation).await;
-    let user =
-        Credential::load(&installation.get_path("cluster/users/admin/credential.pem"), Role::User).unwrap();
+    let user = Credential::load(
+        &installation.get_path("cluster/users/admin/credential.pem"),
+        Role::User,
+    )
+    .unwrap();
     let user_network = TlsNetwork::for_user(user).unwrap();
-    let mut channel = user_network.open("a", &installation.read_setting("a", "address")).await.unwrap();
+    let mut channel = user_network
+        .open("a", &installation.read_setting("a", "address"))
+        .await
+        .unwrap();
     channel.sender.send(message.into()).await.unwrap();
     installation.expect_audit_line("a", "refusals", "admin");
 
@@ -239,14 +321,23 @@ async fn oversized_or_malformed_message_is_refused() {
     const OPEN: [u8; 8] = [0; 8];
     let frame_cases: [(&[u8], &str); 3] = [
         (&[0, 0, 0, 0, 99, 0, 0, 0], "unknown frame kind 99"),
-        (&[0, 0, 0, 0, 1, 255, 255, 255], "16777215 bytes exceeds the limit"),
+        (
+            &[0, 0, 0, 0, 1, 255, 255, 255],
+            "16777215 bytes exceeds the limit",
+        ),
         (&OPEN, "channel 0 is already open"),
     ];
     for (frame, reason) in frame_cases {
-        target.send_over_tls(Some(&target.user), PROTOCOL_VERSION, &[&OPEN, frame].concat());
+        target.send_over_tls(
+            Some(&target.user),
+            PROTOCOL_VERSION,
+            &[&OPEN, frame].concat(),
+        );
         target.expect_refusal(reason);
     }
-    target.send_message(&target.user, vec![0; MAX_USER_MESSAGE_BYTES + 1]).await;
+    target
+        .send_message(&target.user, vec![0; MAX_USER_MESSAGE_BYTES + 1])
+        .await;
     target.expect_refusal("exceeds the limit of 1048576 bytes");
     for credential in [&target.user, &target.node] {
         target.send_message(credential, vec![0xff; 100]).await;
@@ -258,10 +349,21 @@ async fn oversized_or_malformed_message_is_refused() {
 fn query_cannot_reach_a_file_outside_the_sources() {
     let target = Target::start();
     write_log(&target.installation.get_path("a/private"), "private");
-    let path_filter = format!("path:\"{}\"", target.installation.get_path("a/private/app.log").display());
+    let path_filter = format!(
+        "path:\"{}\"",
+        target.installation.get_path("a/private/app.log").display()
+    );
     for filter in [&path_filter, "path:*/../private/app.log", "private"] {
-        let answer = target.installation.admin.run_ndjson(&["search", filter, SEARCH_ALL[2]]).unwrap();
-        assert_eq!((answer.exit_code, answer.summary.count.total), (0, 0), "{filter}");
+        let answer = target
+            .installation
+            .admin
+            .run_ndjson(&["search", filter, SEARCH_ALL[2]])
+            .unwrap();
+        assert_eq!(
+            (answer.exit_code, answer.summary.count.total),
+            (0, 0),
+            "{filter}"
+        );
     }
 }
 
@@ -270,6 +372,10 @@ fn query_beyond_the_depth_or_regex_limit_is_a_usage_error() {
     let target = Target::start();
     let deep_filter = format!("{}a{}", "(".repeat(5000), ")".repeat(5000));
     for filter in [&deep_filter, r#"~"((\w{100}){100}){100}""#] {
-        assert_output(&target.installation.admin.run(&["search", filter]).unwrap(), 2, "error");
+        assert_output(
+            &target.installation.admin.run(&["search", filter]).unwrap(),
+            2,
+            "error",
+        );
     }
 }

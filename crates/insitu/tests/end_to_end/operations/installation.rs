@@ -25,7 +25,11 @@ pub struct Installation {
 
 pub fn build_log(node: &str) -> String {
     (0..LINES_PER_NODE).fold(String::new(), |mut log, index| {
-        writeln!(log, r#"{{"time":"2024-05-01T10:00:{index:02}Z","msg":"line {index} of {node}"}}"#).unwrap();
+        writeln!(
+            log,
+            r#"{{"time":"2024-05-01T10:00:{index:02}Z","msg":"line {index} of {node}"}}"#
+        )
+        .unwrap();
         log
     })
 }
@@ -37,14 +41,18 @@ pub fn write_log(directory: &Path, node: &str) {
 
 /// Below the ephemeral ports and those of `insitu local`, so that it stays free while its agent is down.
 pub fn find_free_address() -> String {
-    let socket =
-        (0..1000).find_map(|_| TcpListener::bind(("127.0.0.1", rand::random_range(2000..10_000))).ok());
+    let socket = (0..1000)
+        .find_map(|_| TcpListener::bind(("127.0.0.1", rand::random_range(2000..10_000))).ok());
     socket.unwrap().local_addr().unwrap().to_string()
 }
 
 #[track_caller]
 pub fn assert_output(output: &Output, exit_code: i32, expected: &str) {
-    let text = format!("{}{}", String::from_utf8_lossy(&output.stdout), output.stderr);
+    let text = format!(
+        "{}{}",
+        String::from_utf8_lossy(&output.stdout),
+        output.stderr
+    );
     assert!(
         output.exit_code == exit_code && text.contains(expected),
         "exit code {}:\n{text}",
@@ -55,12 +63,24 @@ pub fn assert_output(output: &Output, exit_code: i32, expected: &str) {
 /// Checks that `answer` has exactly the lines of the nodes that it calls complete, and only real lines of others.
 pub fn check_answer(answer: &Answer) {
     for coverage in &answer.summary.coverage.nodes {
-        let lines = answer.lines.iter().rev().filter(|line| line.node == coverage.node);
-        let (texts, log) =
-            (Vec::from_iter(lines.filter_map(|line| line.text.as_deref())), build_log(&coverage.node));
-        let expected = log.lines().filter(|line| coverage.is_covered() || texts.contains(line));
+        let lines = answer
+            .lines
+            .iter()
+            .rev()
+            .filter(|line| line.node == coverage.node);
+        let (texts, log) = (
+            Vec::from_iter(lines.filter_map(|line| line.text.as_deref())),
+            build_log(&coverage.node),
+        );
+        let expected = log
+            .lines()
+            .filter(|line| coverage.is_covered() || texts.contains(line));
         assert_eq!(texts, Vec::from_iter(expected), "{:?}", answer.summary);
-        assert!(coverage.is_covered() || answer.exit_code == 3, "{:?}", answer.summary);
+        assert!(
+            coverage.is_covered() || answer.exit_code == 3,
+            "{:?}",
+            answer.summary
+        );
     }
 }
 
@@ -84,7 +104,11 @@ impl Installation {
             .unwrap();
         }
         fs::write(root.path().join("inventory.toml"), inventory).unwrap();
-        let installation = Installation { admin, agents: BTreeMap::new(), root };
+        let installation = Installation {
+            admin,
+            agents: BTreeMap::new(),
+            root,
+        };
         assert_output(&installation.run_init(), 0, "inventory 1 has");
         installation
     }
@@ -102,13 +126,19 @@ impl Installation {
     }
 
     pub fn run_init(&self) -> Output {
-        self.run_operator_command(&["init", "--inventory", self.get_path("inventory.toml").to_str().unwrap()])
+        self.run_operator_command(&[
+            "init",
+            "--inventory",
+            self.get_path("inventory.toml").to_str().unwrap(),
+        ])
     }
 
     /// Runs a command on the operator's directory.
     pub fn run_operator_command(&self, arguments: &[&str]) -> Output {
         let directory = self.get_path("cluster");
-        self.admin.run(&[arguments, &["--dir", directory.to_str().unwrap()]].concat()).unwrap()
+        self.admin
+            .run(&[arguments, &["--dir", directory.to_str().unwrap()]].concat())
+            .unwrap()
     }
 
     pub fn add_user(&self, name: &str, lifetime: &str) -> Client {
@@ -117,7 +147,10 @@ impl Installation {
             0,
             "can query",
         );
-        Client { config: self.get_path(&format!("cluster/users/{name}/client.toml")), ..self.admin.clone() }
+        Client {
+            config: self.get_path(&format!("cluster/users/{name}/client.toml")),
+            ..self.admin.clone()
+        }
     }
 
     pub fn copy_node_file(&self, node: &str, file: &str) {
@@ -138,13 +171,19 @@ impl Installation {
 
     /// Returns once the agent accepts queries.
     pub fn start_agent(&mut self, node: &str) {
-        let mut command = self.admin.build_command(&["agent", "--config", "agent.toml"]);
+        let mut command = self
+            .admin
+            .build_command(&["agent", "--config", "agent.toml"]);
         let stderr_path = self.get_path(node).join("stderr");
         command
             .current_dir(self.get_path(node))
             .stdout(Stdio::piped())
             .stderr(fs::File::create(&stderr_path).unwrap());
-        let agent = self.agents.entry(node.into()).insert_entry(command.spawn().unwrap()).into_mut();
+        let agent = self
+            .agents
+            .entry(node.into())
+            .insert_entry(command.spawn().unwrap())
+            .into_mut();
         let is_ready = agent.stdout.take().unwrap().read_exact(&mut [0; 5]).is_ok();
         assert!(is_ready, "{}", fs::read_to_string(stderr_path).unwrap());
     }
@@ -164,22 +203,30 @@ impl Installation {
     }
 
     pub fn read_setting(&self, node: &str, key: &str) -> String {
-        let config: toml::Table =
-            fs::read_to_string(self.get_path(node).join("agent.toml")).unwrap().parse().unwrap();
+        let config: toml::Table = fs::read_to_string(self.get_path(node).join("agent.toml"))
+            .unwrap()
+            .parse()
+            .unwrap();
         config[key].as_str().unwrap().to_owned()
     }
 
     /// The whole HTTP response of the node's monitoring endpoint.
     pub fn fetch_monitoring(&self, node: &str, path: &str) -> String {
-        let mut stream = std::net::TcpStream::connect(self.read_setting(node, "metrics_listen")).unwrap();
-        std::io::Write::write_all(&mut stream, format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+        let mut stream =
+            std::net::TcpStream::connect(self.read_setting(node, "metrics_listen")).unwrap();
+        std::io::Write::write_all(
+            &mut stream,
+            format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes(),
+        )
+        .unwrap();
         std::io::read_to_string(stream).unwrap()
     }
 
     pub fn read_metric(&self, node: &str, name: &str) -> u64 {
         let response = self.fetch_monitoring(node, "/metrics");
-        let value =
-            response.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok());
+        let value = response
+            .lines()
+            .find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok());
         value.unwrap_or_else(|| panic!("no metric {name} in {response}"))
     }
 
@@ -188,8 +235,15 @@ impl Installation {
     pub fn expect_audit_line(&self, node: &str, name: &str, expected: &str) {
         let path = self.get_path(&format!("{node}/state/audit/{name}.ndjson"));
         let read_log = || fs::read_to_string(&path).unwrap_or_default();
-        let result = wait_until("the audit log has the line", TIMEOUT, || Ok(read_log().contains(expected)));
-        assert!(result.is_ok(), "no {expected:?} in {}:\n{}", path.display(), read_log());
+        let result = wait_until("the audit log has the line", TIMEOUT, || {
+            Ok(read_log().contains(expected))
+        });
+        assert!(
+            result.is_ok(),
+            "no {expected:?} in {}:\n{}",
+            path.display(),
+            read_log()
+        );
         fs::remove_file(&path).unwrap();
     }
 }

@@ -10,7 +10,9 @@ use std::sync::mpsc::{TryRecvError, channel};
 
 fn read_tree(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     match fs::read_dir(path) {
-        Ok(entries) => entries.flat_map(|entry| read_tree(&entry.unwrap().path())).collect(),
+        Ok(entries) => entries
+            .flat_map(|entry| read_tree(&entry.unwrap().path()))
+            .collect(),
         Err(_) => BTreeMap::from([(path.to_owned(), fs::read(path).unwrap())]),
     }
 }
@@ -19,14 +21,23 @@ fn read_tree(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 #[track_caller]
 fn wait_for_coverage(installation: &Installation, expected_nodes: &[&str]) {
     for coordinator in expected_nodes {
-        let result = wait_until(&format!("{coordinator} covers {expected_nodes:?}"), TIMEOUT, || {
-            let answer = installation
-                .admin
-                .run_ndjson(&[&SEARCH_ALL[..], &["--coordinator", coordinator]].concat())?;
-            check_answer(&answer);
-            let covered = answer.summary.coverage.nodes.iter().filter(|node| node.is_covered());
-            Ok(covered.map(|node| &node.node).eq(expected_nodes))
-        });
+        let result = wait_until(
+            &format!("{coordinator} covers {expected_nodes:?}"),
+            TIMEOUT,
+            || {
+                let answer = installation
+                    .admin
+                    .run_ndjson(&[&SEARCH_ALL[..], &["--coordinator", coordinator]].concat())?;
+                check_answer(&answer);
+                let covered = answer
+                    .summary
+                    .coverage
+                    .nodes
+                    .iter()
+                    .filter(|node| node.is_covered());
+                Ok(covered.map(|node| &node.node).eq(expected_nodes))
+            },
+        );
         result.unwrap();
     }
 }
@@ -35,22 +46,38 @@ fn wait_for_coverage(installation: &Installation, expected_nodes: &[&str]) {
 fn init_is_idempotent_and_keeps_keys_private() {
     let installation = Installation::create(&["a", "b"]);
     let files = read_tree(&installation.get_path("cluster"));
-    assert_output(&installation.run_init(), 0, "inventory 1 has 2 nodes and is unchanged");
+    assert_output(
+        &installation.run_init(),
+        0,
+        "inventory 1 has 2 nodes and is unchanged",
+    );
     assert_eq!(read_tree(&installation.get_path("cluster")), files);
 
     let authority = fs::read_to_string(installation.get_path("cluster/authority.pem")).unwrap();
     let authority_key = authority.lines().nth(1).unwrap();
     for (path, content) in &files {
         let text = String::from_utf8_lossy(content);
-        assert_eq!(text.contains(authority_key), path.ends_with("authority.pem"), "{path:?}");
+        assert_eq!(
+            text.contains(authority_key),
+            path.ends_with("authority.pem"),
+            "{path:?}"
+        );
         if text.contains("PRIVATE KEY") {
-            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600, "{path:?}");
+            assert_eq!(
+                path.metadata().unwrap().permissions().mode() & 0o777,
+                0o600,
+                "{path:?}"
+            );
         }
     }
 
     let inventory_path = installation.get_path("inventory.toml");
     let inventory = fs::read_to_string(&inventory_path).unwrap();
-    fs::write(inventory_path, inventory + "[[node]]\nname = 'c'\naddress = 'c.invalid:7441'\n").unwrap();
+    fs::write(
+        inventory_path,
+        inventory + "[[node]]\nname = 'c'\naddress = 'c.invalid:7441'\n",
+    )
+    .unwrap();
     assert_output(&installation.run_init(), 0, "inventory 2 has 3 nodes");
     let credential_path = installation.get_path("cluster/nodes/a/credential.pem");
     assert_eq!(fs::read(&credential_path).unwrap(), files[&credential_path]);
@@ -68,7 +95,11 @@ fn cluster_changes_under_query_load_give_no_wrong_answer() {
         let mut answer_count = 0;
         while load_stop.try_recv() == Err(TryRecvError::Empty) {
             let answer = client.run_ndjson(&SEARCH_ALL).unwrap();
-            assert!(answer.summary.coverage.nodes.len() >= 3, "{:?}", answer.summary);
+            assert!(
+                answer.summary.coverage.nodes.len() >= 3,
+                "{:?}",
+                answer.summary
+            );
             check_answer(&answer);
             answer_count += 1;
         }
@@ -76,7 +107,13 @@ fn cluster_changes_under_query_load_give_no_wrong_answer() {
     });
 
     assert_output(
-        &installation.run_operator_command(&["node", "add", "d", "--address", &find_free_address()]),
+        &installation.run_operator_command(&[
+            "node",
+            "add",
+            "d",
+            "--address",
+            &find_free_address(),
+        ]),
         0,
         "nodes/d",
     );
@@ -88,10 +125,18 @@ fn cluster_changes_under_query_load_give_no_wrong_answer() {
         0,
         "3 of 3 nodes enforce inventory 3",
     );
-    assert!(installation.fetch_monitoring("b", "/health").contains("503"));
+    assert!(
+        installation
+            .fetch_monitoring("b", "/health")
+            .contains("503")
+    );
     installation.stop_agent("b");
     wait_for_coverage(&installation, &["a", "c", "d"]);
-    assert_output(&installation.admin.run(&["status"]).unwrap(), 0, "complete: 3/3 nodes\n");
+    assert_output(
+        &installation.admin.run(&["status"]).unwrap(),
+        0,
+        "complete: 3/3 nodes\n",
+    );
 
     let old_expiry = installation.read_metric("a", "insitu_certificate_expiry_seconds");
     assert_output(
@@ -102,7 +147,8 @@ fn cluster_changes_under_query_load_give_no_wrong_answer() {
     for node in ["a", "c", "d"] {
         installation.copy_node_file(node, "credential.pem");
     }
-    let is_renewed = || Ok(installation.read_metric("a", "insitu_certificate_expiry_seconds") > old_expiry);
+    let is_renewed =
+        || Ok(installation.read_metric("a", "insitu_certificate_expiry_seconds") > old_expiry);
     wait_until("the agent has the new credential", TIMEOUT, is_renewed).unwrap();
 
     for node in ["a", "c", "d"] {
@@ -113,8 +159,19 @@ fn cluster_changes_under_query_load_give_no_wrong_answer() {
     drop(load_guard);
     assert!(load.join().unwrap() > 0);
 
-    assert_eq!(installation.admin.run(&SEARCH_ALL).unwrap().exit_code, 3, "the window overlaps b's life");
-    assert_eq!(installation.admin.run(&["search", "*", "--since=0s", "--limit=0"]).unwrap().exit_code, 0);
+    assert_eq!(
+        installation.admin.run(&SEARCH_ALL).unwrap().exit_code,
+        3,
+        "the window overlaps b's life"
+    );
+    assert_eq!(
+        installation
+            .admin
+            .run(&["search", "*", "--since=0s", "--limit=0"])
+            .unwrap()
+            .exit_code,
+        0
+    );
 }
 
 #[test]
@@ -122,7 +179,11 @@ fn revocation_names_a_stopped_node_and_reaches_it_when_it_returns() {
     let mut installation = Installation::start(&["a", "b"]);
     let alice = installation.add_user("alice", "1d");
     installation.stop_agent("b");
-    assert_output(&installation.run_operator_command(&["user", "revoke", "alicia"]), 1, "check the name");
+    assert_output(
+        &installation.run_operator_command(&["user", "revoke", "alicia"]),
+        1,
+        "check the name",
+    );
     assert_output(
         &installation.run_operator_command(&["user", "revoke", "alice"]),
         3,
@@ -134,8 +195,21 @@ fn revocation_names_a_stopped_node_and_reaches_it_when_it_returns() {
         Ok(installation.read_metric("b", "insitu_inventory_serial") == 2)
     })
     .unwrap();
-    assert!(alice.run(&["search", "*", "--coordinator=b"]).unwrap().stderr.contains("revoked"));
-    assert_output(&installation.add_user("alice", "1d").run(&SEARCH_ALL).unwrap(), 0, "line 0 of b");
+    assert!(
+        alice
+            .run(&["search", "*", "--coordinator=b"])
+            .unwrap()
+            .stderr
+            .contains("revoked")
+    );
+    assert_output(
+        &installation
+            .add_user("alice", "1d")
+            .run(&SEARCH_ALL)
+            .unwrap(),
+        0,
+        "line 0 of b",
+    );
 }
 
 #[test]
@@ -153,21 +227,39 @@ fn status_warns_of_a_credential_that_expires_soon() {
 #[test]
 fn status_warns_if_the_own_credential_expires_soon() {
     let installation = Installation::start(&["a"]);
-    assert!(!installation.admin.run(&["status"]).unwrap().stderr.contains("your credential"));
+    assert!(
+        !installation
+            .admin
+            .run(&["status"])
+            .unwrap()
+            .stderr
+            .contains("your credential")
+    );
     assert_output(
         &installation.run_operator_command(&["user", "add", "admin", "--lifetime=2d"]),
         0,
         "can query",
     );
-    assert_output(&installation.admin.run(&["status"]).unwrap(), 0, "your credential expires");
+    assert_output(
+        &installation.admin.run(&["status"]).unwrap(),
+        0,
+        "your credential expires",
+    );
 }
 
 #[test]
 fn agent_reports_health_and_metrics_and_lowers_all_but_its_network_threads() {
     let installation = Installation::start(&["a"]);
     installation.admin.wait_until_indexed().unwrap();
-    assert!(installation.fetch_monitoring("a", "/health").starts_with("HTTP/1.0 200"));
-    assert_eq!(installation.read_metric("a", "insitu_log_bytes"), build_log("a").len() as u64);
+    assert!(
+        installation
+            .fetch_monitoring("a", "/health")
+            .starts_with("HTTP/1.0 200")
+    );
+    assert_eq!(
+        installation.read_metric("a", "insitu_log_bytes"),
+        build_log("a").len() as u64
+    );
     assert!(installation.read_metric("a", "insitu_queries_total") > 0);
     assert!(installation.read_metric("a", "insitu_network_sent_bytes_total") > 0);
 
@@ -176,10 +268,25 @@ fn agent_reports_health_and_metrics_and_lowers_all_but_its_network_threads() {
         let stat = fs::read_to_string(task.unwrap().path().join("stat")).unwrap();
         let (name, fields) = stat.rsplit_once(") ").unwrap();
         let nice: i32 = fields.split(' ').nth(16).unwrap().parse().unwrap();
-        let is_prompt = ["(network", "(log", "(jemalloc"].iter().any(|prefix| name.contains(prefix));
-        assert!(if is_prompt { nice == base_nice } else { nice == (base_nice + 10).min(19) }, "{stat}");
+        let is_prompt = ["(network", "(log", "(jemalloc"]
+            .iter()
+            .any(|prefix| name.contains(prefix));
+        assert!(
+            if is_prompt {
+                nice == base_nice
+            } else {
+                nice == (base_nice + 10).min(19)
+            },
+            "{stat}"
+        );
     }
-    for line in fs::read_to_string(installation.get_path("a/stderr")).unwrap().lines() {
-        assert!(serde_json::from_str::<serde_json::Value>(line).unwrap()["message"].is_string(), "{line}");
+    for line in fs::read_to_string(installation.get_path("a/stderr"))
+        .unwrap()
+        .lines()
+    {
+        assert!(
+            serde_json::from_str::<serde_json::Value>(line).unwrap()["message"].is_string(),
+            "{line}"
+        );
     }
 }

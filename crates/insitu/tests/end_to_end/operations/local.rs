@@ -13,11 +13,23 @@ fn list_searched_nodes(cluster: &LocalCluster) -> Vec<String> {
     let answer = cluster.client.run_ndjson(&SEARCH_ALL).unwrap();
     assert_eq!(answer.exit_code, 0);
     check_answer(&answer);
-    answer.summary.coverage.nodes.into_iter().map(|node| node.node).collect()
+    answer
+        .summary
+        .coverage
+        .nodes
+        .into_iter()
+        .map(|node| node.node)
+        .collect()
 }
 
 fn build_arguments<'a>(logs: &'a Path, state: &'a Path) -> [&'a str; 5] {
-    ["local", "--logs", logs.to_str().unwrap(), "--state", state.to_str().unwrap()]
+    [
+        "local",
+        "--logs",
+        logs.to_str().unwrap(),
+        "--state",
+        state.to_str().unwrap(),
+    ]
 }
 
 #[test]
@@ -27,16 +39,27 @@ fn second_start_keeps_the_ports_and_follows_added_and_removed_nodes() {
     for node in ["kept", "removed"] {
         write_log(&logs.join(node), node);
     }
-    fs::write(logs.join("kept/insitu.toml"), "[[source]]\npaths = ['./app.log']").unwrap();
+    fs::write(
+        logs.join("kept/insitu.toml"),
+        "[[source]]\npaths = ['./app.log']",
+    )
+    .unwrap();
     fs::write(logs.join("kept/other.log"), "not a source\n").unwrap();
     let cluster = LocalCluster::start_with(BINARY, &logs, Some(&state), &[]).unwrap();
     assert_eq!(list_searched_nodes(&cluster), ["kept", "removed"]);
-    assert_output(&cluster.client.run(&build_arguments(&logs, &state)).unwrap(), 1, "another `insitu local`");
+    assert_output(
+        &cluster.client.run(&build_arguments(&logs, &state)).unwrap(),
+        1,
+        "another `insitu local`",
+    );
     // A node's share of the cores depends on the other nodes.
     let read_kept_files = || {
         ["agent.toml", "credential.pem"].map(|file| {
             let text = fs::read_to_string(state.join("nodes/kept").join(file)).unwrap();
-            text.lines().filter(|line| !line.starts_with("network_cores")).collect::<Vec<_>>().join("\n")
+            text.lines()
+                .filter(|line| !line.starts_with("network_cores"))
+                .collect::<Vec<_>>()
+                .join("\n")
         })
     };
     let kept_files = read_kept_files();
@@ -53,7 +76,9 @@ fn second_start_keeps_the_ports_and_follows_added_and_removed_nodes() {
 #[test]
 fn only_the_network_threads_keep_to_an_agents_share_of_the_cores() {
     let logs = tempfile::tempdir().unwrap();
-    ["a", "b"].iter().for_each(|node| write_log(&logs.path().join(node), node));
+    ["a", "b"]
+        .iter()
+        .for_each(|node| write_log(&logs.path().join(node), node));
     let cluster = start_cluster(logs.path());
     assert_eq!(list_searched_nodes(&cluster), ["a", "b"]);
     let core_count = insitu::list_cores().unwrap().len();
@@ -82,16 +107,31 @@ fn agents_end_with_local_however_it_ends() {
     write_log(&logs.join("a"), "a");
     let client = Client::new(BINARY, state.join("client.toml"));
     for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
-        let mut local =
-            client.build_command(&build_arguments(&logs, &state)).stdout(Stdio::piped()).spawn().unwrap();
-        local.stdout.as_mut().unwrap().read_exact(&mut [0; 5]).unwrap();
+        let mut local = client
+            .build_command(&build_arguments(&logs, &state))
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        local
+            .stdout
+            .as_mut()
+            .unwrap()
+            .read_exact(&mut [0; 5])
+            .unwrap();
         let pid_file = fs::File::open(state.join("nodes/a/pid")).unwrap();
         assert!(pid_file.try_lock_shared().is_err());
         kill_process(Pid::from_child(&local), signal).unwrap();
         assert_eq!(local.wait().unwrap().success(), signal != Signal::KILL);
-        let process_directory = Path::new("/proc").join(std::io::read_to_string(&pid_file).unwrap().trim());
-        assert!(signal == Signal::KILL || !process_directory.exists(), "the agent was not reaped");
-        wait_until("the agent has ended", TIMEOUT, || Ok(pid_file.try_lock_shared().is_ok())).unwrap();
+        let process_directory =
+            Path::new("/proc").join(std::io::read_to_string(&pid_file).unwrap().trim());
+        assert!(
+            signal == Signal::KILL || !process_directory.exists(),
+            "the agent was not reaped"
+        );
+        wait_until("the agent has ended", TIMEOUT, || {
+            Ok(pid_file.try_lock_shared().is_ok())
+        })
+        .unwrap();
     }
 }
 
@@ -108,16 +148,29 @@ fn other_users_cannot_read_the_index() {
 #[test]
 fn unusable_directories_are_errors() {
     let installation = Installation::create(&["a"]);
-    let (logs, state) = (installation.get_path("logs"), installation.get_path("state"));
+    let (logs, state) = (
+        installation.get_path("logs"),
+        installation.get_path("state"),
+    );
     let check = |state: &Path, expected| {
-        assert_output(&installation.admin.run(&build_arguments(&logs, state)).unwrap(), 1, expected);
+        assert_output(
+            &installation
+                .admin
+                .run(&build_arguments(&logs, state))
+                .unwrap(),
+            1,
+            expected,
+        );
     };
     check(&state, "cannot read --logs");
     write_log(&logs, "a");
     check(&state, "has no subdirectory");
     write_log(&logs.join("a"), "a");
     check(&logs.join("a/state"), "nothing may be written below --logs");
-    check(&installation.get_path("cluster"), "holds a cluster from `insitu init`");
+    check(
+        &installation.get_path("cluster"),
+        "holds a cluster from `insitu init`",
+    );
     fs::write(logs.join("a/insitu.toml"), "[label]").unwrap();
     check(&state, "insitu.toml: TOML parse error at line 1, column 2");
     assert_eq!(fs::read_dir(logs.join("a")).unwrap().count(), 2);
@@ -128,12 +181,24 @@ fn demo_prints_the_flagship_and_removes_its_files() {
     let _machine = crate::support::reserve_machine();
     let directory = tempfile::tempdir().unwrap();
     let mut command = std::process::Command::new(BINARY);
-    let output = command.args(["demo", "--once"]).env("TMPDIR", directory.path()).output().unwrap();
-    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    let output = command
+        .args(["demo", "--once"])
+        .env("TMPDIR", directory.path())
+        .output()
+        .unwrap();
+    let (stdout, stderr) = (
+        String::from_utf8_lossy(&output.stdout),
+        String::from_utf8_lossy(&output.stderr),
+    );
     assert!(
-        output.status.success() && stderr.contains("showing 2 of") && stderr.contains("24/24 nodes"),
+        output.status.success()
+            && stderr.contains("showing 2 of")
+            && stderr.contains("24/24 nodes"),
         "{stderr}"
     );
-    assert!(stdout.contains("retrying") && stdout.contains("checkout failed"), "{stdout}");
+    assert!(
+        stdout.contains("retrying") && stdout.contains("checkout failed"),
+        "{stdout}"
+    );
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }

@@ -25,13 +25,19 @@ pub struct FingerprintSet {
 impl FingerprintSet {
     pub fn new(fingerprints: &[u64]) -> FingerprintSet {
         let mut may_contain = Box::new([false; FILTER_LENGTH]);
-        fingerprints.iter().for_each(|&fingerprint| may_contain[fingerprint as usize % FILTER_LENGTH] = true);
-        FingerprintSet { fingerprints: fingerprints.iter().copied().collect(), may_contain }
+        fingerprints
+            .iter()
+            .for_each(|&fingerprint| may_contain[fingerprint as usize % FILTER_LENGTH] = true);
+        FingerprintSet {
+            fingerprints: fingerprints.iter().copied().collect(),
+            may_contain,
+        }
     }
 
     #[inline]
     pub fn contains(&self, fingerprint: u64) -> bool {
-        self.may_contain[fingerprint as usize % FILTER_LENGTH] && self.fingerprints.contains(&fingerprint)
+        self.may_contain[fingerprint as usize % FILTER_LENGTH]
+            && self.fingerprints.contains(&fingerprint)
     }
 }
 
@@ -50,20 +56,39 @@ impl TraceLookup {
         traces: &FingerprintSet,
         modified: Micros,
     ) -> Result<Vec<Locator>> {
-        let columns = [Column::Starts, Column::Shapes, Column::Times, Column::Traces];
-        let ranges =
-            reader.read_payloads(&columns.map(|column| block.get_section(column)), work, &mut self.bytes)?;
+        let columns = [
+            Column::Starts,
+            Column::Shapes,
+            Column::Times,
+            Column::Traces,
+        ];
+        let ranges = reader.read_payloads(
+            &columns.map(|column| block.get_section(column)),
+            work,
+            &mut self.bytes,
+        )?;
         let [start_column, shape_column, time_column, trace_column] =
             [0, 1, 2, 3].map(|index| Decoder(&self.bytes[ranges[index].clone()]));
         let rows = find_rows(trace_column, block.row_count as usize, traces)?;
-        locate_rows([start_column, shape_column, time_column], (block, shapes), &rows, modified)
+        locate_rows(
+            [start_column, shape_column, time_column],
+            (block, shapes),
+            &rows,
+            modified,
+        )
     }
 }
 
 #[multiversion(targets("x86_64+avx2"))]
-fn find_rows(mut column: Decoder<'_>, row_count: usize, traces: &FingerprintSet) -> Result<Vec<usize>> {
+fn find_rows(
+    mut column: Decoder<'_>,
+    row_count: usize,
+    traces: &FingerprintSet,
+) -> Result<Vec<usize>> {
     let fingerprint_count = column.read_varint()? as usize;
-    let (fingerprints, _) = column.read_bytes(fingerprint_count.saturating_mul(8))?.as_chunks();
+    let (fingerprints, _) = column
+        .read_bytes(fingerprint_count.saturating_mul(8))?
+        .as_chunks();
     let mut expected_indexes = Vec::new();
     for (index, &fingerprint) in fingerprints.iter().enumerate() {
         if traces.contains(u64::from_le_bytes(fingerprint)) {
@@ -78,17 +103,25 @@ fn find_rows(mut column: Decoder<'_>, row_count: usize, traces: &FingerprintSet)
         for (first_row, codes) in (group_row..).step_by(MASK_LENGTH).zip(codes.as_chunks().0) {
             let first_rows = mask_codes(codes, 1) & !mask_codes(codes, 2);
             let next_seen_count = seen_count + first_rows.count_ones();
-            while expected_indexes.get(seen_expected_count).is_some_and(|&index| index <= next_seen_count) {
+            while expected_indexes
+                .get(seen_expected_count)
+                .is_some_and(|&index| index <= next_seen_count)
+            {
                 seen_expected_count += 1;
             }
             let candidates = &expected_indexes[..seen_expected_count];
             // A smaller code stands for a later trace than the last candidate.
-            let min_code = candidates.last().map(|&index| (seen_count + 2).saturating_sub(index).max(1));
+            let min_code = candidates
+                .last()
+                .map(|&index| (seen_count + 2).saturating_sub(index).max(1));
             let mut mask = min_code.map_or(0, |min_code| mask_codes(codes, min_code));
             while mask != 0 {
                 let bit = mask.trailing_zeros();
                 let row_seen_count = seen_count + (first_rows & ((1 << bit) - 1)).count_ones();
-                if candidates.binary_search(&(row_seen_count + 2).wrapping_sub(codes[bit as usize])).is_ok() {
+                if candidates
+                    .binary_search(&(row_seen_count + 2).wrapping_sub(codes[bit as usize]))
+                    .is_ok()
+                {
                     rows.push(first_row + bit as usize);
                 }
                 mask &= mask - 1;
@@ -131,10 +164,17 @@ fn locate_rows(
         for (length, &shape) in lengths.iter_mut().zip(&shape_ids) {
             *length = length.wrapping_add(shapes[shape as usize].min_length);
         }
-        while let Some(index) = rows.first().map(|row| row - group_row).filter(|&index| index < GROUP_LENGTH)
+        while let Some(index) = rows
+            .first()
+            .map(|row| row - group_row)
+            .filter(|&index| index < GROUP_LENGTH)
         {
             let start = group_start.wrapping_add(sum_values(&lengths[..index]));
-            let end = if index < length_count { start.wrapping_add(lengths[index]) } else { block.length };
+            let end = if index < length_count {
+                start.wrapping_add(lengths[index])
+            } else {
+                block.length
+            };
             ensure(start < end && end <= block.length, "row length")?;
             let difference = Decoder(time_column.0).sum_group(length_count, index)?;
             let (time, attributes) = (
@@ -144,14 +184,21 @@ fn locate_rows(
             locators.push(Locator {
                 offset: block.start.offset + u64::from(start),
                 frames: block.get_frames(start.into()..end.into()),
-                time: if attributes.has(Attributes::USES_MODIFIED) { modified } else { time },
+                time: if attributes.has(Attributes::USES_MODIFIED) {
+                    modified
+                } else {
+                    time
+                },
                 resolution: attributes.resolution,
             });
             rows = &rows[1..];
         }
         let difference = time_column.sum_group(length_count, length_count)?;
         group_time = group_time.wrapping_add(difference.wrapping_mul(time_unit));
-        (group_start, group_row) = (group_start.wrapping_add(sum_values(&lengths)), group_row + GROUP_LENGTH);
+        (group_start, group_row) = (
+            group_start.wrapping_add(sum_values(&lengths)),
+            group_row + GROUP_LENGTH,
+        );
     }
     Ok(locators)
 }

@@ -28,8 +28,13 @@ impl NumberColumns {
         is_needed: impl Fn(u32) -> bool,
     ) -> Result<()> {
         let mut bytes = std::mem::take(&mut self.bytes);
-        let ranges = reader.read_payloads(&[block.get_section(Column::Numbers)], work, &mut bytes)?;
-        let result = self.decode(Decoder(&bytes[ranges[0].clone()]), block.row_count as usize, is_needed);
+        let ranges =
+            reader.read_payloads(&[block.get_section(Column::Numbers)], work, &mut bytes)?;
+        let result = self.decode(
+            Decoder(&bytes[ranges[0].clone()]),
+            block.row_count as usize,
+            is_needed,
+        );
         self.bytes = bytes;
         result
     }
@@ -43,14 +48,18 @@ impl NumberColumns {
         self.ranges.clear();
         self.values.clear();
         while !decoder.0.is_empty() {
-            let (template, count) = (decoder.read_varint()? as usize, decoder.read_varint()? as usize);
+            let (template, count) = (
+                decoder.read_varint()? as usize,
+                decoder.read_varint()? as usize,
+            );
             ensure(
                 template < 1 << 22 && template >= self.ranges.len() && count <= row_count,
                 "number column",
             )?;
             if is_needed(template as u32) {
                 self.ranges.resize(template, 0..0);
-                self.ranges.push(self.values.len()..self.values.len() + count);
+                self.ranges
+                    .push(self.values.len()..self.values.len() + count);
                 decode_column(&mut decoder, count, &mut self.values, &mut self.formats)?;
             } else {
                 decoder.skip_column(count)?;
@@ -63,7 +72,9 @@ impl NumberColumns {
     /// Empty if the column is not loaded, or no row has `template`.
     #[inline]
     pub fn get_column(&self, template: u32) -> &[Decimal] {
-        self.ranges.get(template as usize).map_or(&[], |range| &self.values[range.clone()])
+        self.ranges
+            .get(template as usize)
+            .map_or(&[], |range| &self.values[range.clone()])
     }
 
     /// Sets all numbers of `rows`, which has its shapes.
@@ -76,8 +87,12 @@ impl NumberColumns {
         self.decode(decoder, rows.shapes.len(), |_| true)?;
         rows.extend_first_numbers(shapes);
         for template in rows.list_number_templates(shapes) {
-            let index = self.ranges.get_mut(template as usize).and_then(Iterator::next);
-            rows.numbers.push(self.values[index.ok_or(IndexError::Corrupt("number column"))?]);
+            let index = self
+                .ranges
+                .get_mut(template as usize)
+                .and_then(Iterator::next);
+            rows.numbers
+                .push(self.values[index.ok_or(IndexError::Corrupt("number column"))?]);
         }
         Ok(())
     }

@@ -29,15 +29,20 @@ impl BlockReader {
         columns: &[Column],
     ) -> Result<()> {
         let is_needed = |column: &Column| {
-            (*column == Column::Shapes || columns.contains(column)) && !self.rows.has_column(*column)
+            (*column == Column::Shapes || columns.contains(column))
+                && !self.rows.has_column(*column)
         };
         let columns: Vec<Column> = Column::ALL.into_iter().filter(is_needed).collect();
-        let sections: Vec<Section> = columns.iter().map(|&column| block.get_section(column)).collect();
+        let sections: Vec<Section> = columns
+            .iter()
+            .map(|&column| block.get_section(column))
+            .collect();
         let ranges = reader.read_payloads(&sections, work, &mut self.bytes)?;
         self.payloads.clear();
         self.payloads.extend(columns.into_iter().zip(ranges));
         // The other columns depend on the shapes.
-        self.payloads.sort_by_key(|(column, _)| *column != Column::Shapes);
+        self.payloads
+            .sort_by_key(|(column, _)| *column != Column::Shapes);
         let row_count = block.row_count as usize;
         ensure(row_count > 0, "row count")?;
         for (column, range) in &self.payloads {
@@ -55,9 +60,13 @@ impl BlockReader {
 
     /// The encoded columns of the last load that are the same with any dictionary.
     pub fn list_portable_columns(&self) -> Vec<(Column, &[u8])> {
-        let payloads =
-            self.payloads.iter().filter(|(column, _)| matches!(column, Column::Times | Column::Traces));
-        payloads.map(|(column, range)| (*column, &self.bytes[range.clone()])).collect()
+        let payloads = self
+            .payloads
+            .iter()
+            .filter(|(column, _)| matches!(column, Column::Times | Column::Traces));
+        payloads
+            .map(|(column, range)| (*column, &self.bytes[range.clone()]))
+            .collect()
     }
 }
 
@@ -70,7 +79,9 @@ fn truncate_value(value: i64) -> u32 {
 #[inline]
 pub(super) fn are_all_below(values: &[u32], limit: usize) -> bool {
     // Vectorizes without an instruction for the unsigned maximum.
-    values.iter().fold(true, |is_below, &value| is_below & (value < limit as u32))
+    values
+        .iter()
+        .fold(true, |is_below, &value| is_below & (value < limit as u32))
 }
 
 #[multiversion(targets("x86_64+avx2"))]
@@ -86,7 +97,12 @@ fn decode_shapes(
 
 /// The column has the first start, and then each length minus the minimum of the row's shape.
 #[multiversion(targets("x86_64+avx2"))]
-fn decode_starts(mut decoder: Decoder<'_>, block: &Block, shapes: &[Shape], rows: &mut Rows) -> Result<()> {
+fn decode_starts(
+    mut decoder: Decoder<'_>,
+    block: &Block,
+    shapes: &[Shape],
+    rows: &mut Rows,
+) -> Result<()> {
     let mut start = decoder.read_varint()? & u64::from(u32::MAX);
     decoder.read_column(rows.shapes.len() - 1, &mut rows.starts, truncate_value)?;
     for (slot, &shape) in rows.starts.iter_mut().zip(&rows.shapes) {
@@ -118,7 +134,8 @@ fn decode_traces(mut decoder: Decoder<'_>, row_count: usize, rows: &mut Rows) ->
     let count = decoder.read_varint()? as usize;
     rows.fingerprints.push(0);
     let (fingerprints, _) = decoder.read_bytes(count.saturating_mul(8))?.as_chunks();
-    rows.fingerprints.extend(fingerprints.iter().copied().map(u64::from_le_bytes));
+    rows.fingerprints
+        .extend(fingerprints.iter().copied().map(u64::from_le_bytes));
     decoder.read_column(row_count, &mut rows.traces, truncate_value)?;
     let (mut seen_count, mut new_counts) = (0u32, [0u8; 128]);
     for codes in rows.traces.chunks_mut(new_counts.len()) {
@@ -132,7 +149,10 @@ fn decode_traces(mut decoder: Decoder<'_>, row_count: usize, rows: &mut Rows) ->
         }
         seen_count += u32::from(new_counts[codes.len() - 1]);
     }
-    ensure(are_all_below(&rows.traces, rows.fingerprints.len()), "trace index")
+    ensure(
+        are_all_below(&rows.traces, rows.fingerprints.len()),
+        "trace index",
+    )
 }
 
 /// Replaces each of `bytes` with the sum up to it, which is right while that is below 256. One multiplication
@@ -141,7 +161,9 @@ fn decode_traces(mut decoder: Decoder<'_>, row_count: usize, rows: &mut Rows) ->
 fn sum_prefixes(bytes: &mut [u8]) {
     let mut total = 0;
     for word in bytes.as_chunks_mut().0 {
-        let sums = u64::from_le_bytes(*word).wrapping_add(total).wrapping_mul(0x0101_0101_0101_0101);
+        let sums = u64::from_le_bytes(*word)
+            .wrapping_add(total)
+            .wrapping_mul(0x0101_0101_0101_0101);
         (*word, total) = (sums.to_le_bytes(), sums >> 56);
     }
 }

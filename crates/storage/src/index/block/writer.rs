@@ -29,7 +29,10 @@ impl BlockWriter {
         shapes: &[Shape],
         encoded: &[(Column, &[u8])],
     ) -> Result<Block> {
-        let mut block = Block { position: writer.position, ..block.clone() };
+        let mut block = Block {
+            position: writer.position,
+            ..block.clone()
+        };
         for column in Column::ALL {
             self.bytes.clear();
             match column {
@@ -56,9 +59,19 @@ impl BlockWriter {
 
     fn encode_starts(&mut self, rows: &Rows, shapes: &[Shape]) {
         write_varint(&mut self.bytes, rows.starts[0].into());
-        let lengths = rows.starts.windows(2).map(|pair| i64::from(pair[1] - pair[0]));
-        let min_lengths = rows.shapes.iter().map(|&shape| i64::from(shapes[shape as usize].min_length));
-        self.write_values(lengths.zip(min_lengths).map(|(length, min_length)| length - min_length));
+        let lengths = rows
+            .starts
+            .windows(2)
+            .map(|pair| i64::from(pair[1] - pair[0]));
+        let min_lengths = rows
+            .shapes
+            .iter()
+            .map(|&shape| i64::from(shapes[shape as usize].min_length));
+        self.write_values(
+            lengths
+                .zip(min_lengths)
+                .map(|(length, min_length)| length - min_length),
+        );
     }
 
     fn encode_times(&mut self, times: &[Micros]) {
@@ -80,7 +93,11 @@ impl BlockWriter {
             .for_each(|fingerprint| self.bytes.extend_from_slice(&fingerprint.to_le_bytes()));
         let mut seen_count = 0;
         self.write_values(rows.traces.iter().map(|&index| {
-            let code = if index == 0 { 0 } else { seen_count + 2 - i64::from(index) };
+            let code = if index == 0 {
+                0
+            } else {
+                seen_count + 2 - i64::from(index)
+            };
             seen_count += i64::from(code == 1);
             code
         }));
@@ -89,17 +106,29 @@ impl BlockWriter {
     /// Each number template has a column of mantissas and one of formats.
     fn encode_numbers(&mut self, rows: &Rows, shapes: &[Shape]) {
         let mut columns = std::mem::take(&mut self.number_columns);
-        for (template, &number) in rows.list_number_templates(shapes).into_iter().zip(&rows.numbers) {
+        for (template, &number) in rows
+            .list_number_templates(shapes)
+            .into_iter()
+            .zip(&rows.numbers)
+        {
             if columns.len() <= template as usize {
                 columns.resize(template as usize + 1, Vec::new());
             }
             columns[template as usize].push(number);
         }
-        for (template, column) in columns.iter_mut().enumerate().filter(|(_, column)| !column.is_empty()) {
+        for (template, column) in columns
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, column)| !column.is_empty())
+        {
             write_varint(&mut self.bytes, template as u64);
             write_varint(&mut self.bytes, column.len() as u64);
             self.write_values(column.iter().map(|number| (number.0 >> FORMAT_BITS) as i64));
-            self.write_values(column.drain(..).map(|number| (number.0 % (1 << FORMAT_BITS)) as i64));
+            self.write_values(
+                column
+                    .drain(..)
+                    .map(|number| (number.0 % (1 << FORMAT_BITS)) as i64),
+            );
         }
         self.number_columns = columns;
     }

@@ -31,13 +31,16 @@ impl Budget {
     pub fn new(log_bytes: u64, rows: &[Row]) -> Budget {
         let mut recent = [0; RECENT_COUNT];
         let is_new = |row: &&Row| {
-            std::mem::replace(&mut recent[row.fingerprint as usize % RECENT_COUNT], row.fingerprint)
-                != row.fingerprint
+            std::mem::replace(
+                &mut recent[row.fingerprint as usize % RECENT_COUNT],
+                row.fingerprint,
+            ) != row.fingerprint
         };
-        let (row_count, trace_count) = (rows.len() as u64, rows.iter().filter(is_new).count() as u64);
+        let (row_count, trace_count) =
+            (rows.len() as u64, rows.iter().filter(is_new).count() as u64);
         let required_bytes = (row_count * ROW_BITS + trace_count * TRACE_BITS) / 8;
-        let total_bytes =
-            (log_bytes * TARGET_SHARE / 10_000).max(required_bytes + row_count * MIN_OPTIONAL_ROW_BITS / 8);
+        let total_bytes = (log_bytes * TARGET_SHARE / 10_000)
+            .max(required_bytes + row_count * MIN_OPTIONAL_ROW_BITS / 8);
         Budget {
             template_bytes: log_bytes * TEMPLATE_SHARE / 10_000 + BASE_BYTES,
             column_bytes: (total_bytes - required_bytes) * 3 / 4 + BASE_BYTES,

@@ -86,8 +86,14 @@ impl Collector {
             effect_cache: ShortCache::default(),
         };
         let targets = FieldKey::ANONYMOUS | FieldKey::ANY_VALUE;
-        collector
-            .create_field(FieldKey { targets, occurrence: MAX_OCCURRENCE, ..FieldKey::default() }, false);
+        collector.create_field(
+            FieldKey {
+                targets,
+                occurrence: MAX_OCCURRENCE,
+                ..FieldKey::default()
+            },
+            false,
+        );
         collector
     }
 
@@ -111,16 +117,25 @@ impl Collector {
     /// Keeps the first `row_count` rows. What the others added to values and tokens does no harm.
     pub fn discard_rows(&mut self, row_count: usize) {
         self.rows.truncate(row_count);
-        let discarded_ids = self.value_ids.drain(self.rows.last().map_or(0, |row| row.values_end as usize)..);
-        let number_count = discarded_ids.filter(|&id| self.values[id as usize].kind == Kind::Number).count();
+        let discarded_ids = self
+            .value_ids
+            .drain(self.rows.last().map_or(0, |row| row.values_end as usize)..);
+        let number_count = discarded_ids
+            .filter(|&id| self.values[id as usize].kind == Kind::Number)
+            .count();
         self.numbers.truncate(self.numbers.len() - number_count);
     }
 
     /// Sets the count of each value. Call it after the last row.
     pub fn count_values(&mut self) {
         let mut counts = vec![0; self.values.len()];
-        self.value_ids.iter().for_each(|&id| counts[id as usize] += 1);
-        self.values.iter_mut().zip(counts).for_each(|(value, count)| value.count = count);
+        self.value_ids
+            .iter()
+            .for_each(|&id| counts[id as usize] += 1);
+        self.values
+            .iter_mut()
+            .zip(counts)
+            .for_each(|(value, count)| value.count = count);
     }
 
     /// Adds `logged`, a value of `event`, to the field `index`. Returns its ID, unless it adds only words.
@@ -149,11 +164,25 @@ impl Collector {
 
     /// Adds each value of `event`, whose bytes are in `buffer`. Returns whether one is its timestamp.
     #[inline(never)]
-    fn add_values(&mut self, event: &Event<'_>, buffer: &[u8], context: &mut StreamContext) -> bool {
-        let (layout, start) = (self.find_layout(event, &mut context.layouts), self.value_ids.len());
+    fn add_values(
+        &mut self,
+        event: &Event<'_>,
+        buffer: &[u8],
+        context: &mut StreamContext,
+    ) -> bool {
+        let (layout, start) = (
+            self.find_layout(event, &mut context.layouts),
+            self.value_ids.len(),
+        );
         for (step, logged) in layout.steps.iter().zip(event.fields) {
-            let id =
-                self.take_step(step.field as usize, step.action, logged, event, buffer, &mut context.scratch);
+            let id = self.take_step(
+                step.field as usize,
+                step.action,
+                logged,
+                event,
+                buffer,
+                &mut context.scratch,
+            );
             self.value_ids.extend(id);
         }
         if let Some(skeleton) = event.skeleton {
@@ -171,7 +200,9 @@ impl Collector {
         context: &mut StreamContext,
     ) {
         let event = located.event;
-        let (has_time_field, pattern) = match event.skeleton.and_then(|skeleton| context.plans.find(skeleton))
+        let (has_time_field, pattern) = match event
+            .skeleton
+            .and_then(|skeleton| context.plans.find(skeleton))
         {
             Some(plan) => {
                 self.follow_plan(plan, event, located.buffer, &mut context.scratch);
@@ -179,37 +210,60 @@ impl Collector {
             }
             None => (self.add_values(event, located.buffer, context), NO_PATTERN),
         };
-        let mut values = event.fields.iter().rev().map(|field| field.value).filter(|value| !value.is_empty());
-        let is_in_raw =
-            |text: &[u8]| text.as_ptr().addr().wrapping_sub(event.raw.as_ptr().addr()) < event.raw.len();
+        let mut values = event
+            .fields
+            .iter()
+            .rev()
+            .map(|field| field.value)
+            .filter(|value| !value.is_empty());
+        let is_in_raw = |text: &[u8]| {
+            text.as_ptr().addr().wrapping_sub(event.raw.as_ptr().addr()) < event.raw.len()
+        };
         // The values of a skeleton are parts of one text.
         let is_borrowed = if event.skeleton.is_some() {
             values.next().is_none_or(is_in_raw)
         } else {
             values.all(is_in_raw)
         };
-        let fingerprint = event.trace_id.and_then(|id| fingerprint_trace_id(self.fingerprint_seed, id));
+        let fingerprint = event
+            .trace_id
+            .and_then(|id| fingerprint_trace_id(self.fingerprint_seed, id));
         let flags = [
             (Attributes::HAS_FINGERPRINT, fingerprint.is_some()),
             (Attributes::HAS_TRACE_ID, event.trace_id.is_some()),
             (Attributes::HAS_SPAN_ID, event.span_id.is_some()),
-            (Attributes::HAS_PARENT_SPAN_ID, event.parent_span_id.is_some()),
+            (
+                Attributes::HAS_PARENT_SPAN_ID,
+                event.parent_span_id.is_some(),
+            ),
             (Attributes::HAS_TIME_FIELD, has_time_field),
-            (Attributes::USES_MODIFIED, event.time_source == TimeSource::Modified),
+            (
+                Attributes::USES_MODIFIED,
+                event.time_source == TimeSource::Modified,
+            ),
             (
                 Attributes::IS_VERBATIM,
                 event.parts.len() == 1 && (is_borrowed || has_only_simple_escapes(event.raw)),
             ),
-            (Attributes::IS_BORROWED, event.parts.len() == 1 && is_borrowed),
+            (
+                Attributes::IS_BORROWED,
+                event.parts.len() == 1 && is_borrowed,
+            ),
             (Attributes::IS_CONTIGUOUS, event.parts.len() == 1),
         ];
-        let flags = flags.iter().fold(0, |flags, &(flag, is_set)| flags | (flag * u16::from(is_set)));
+        let flags = flags.iter().fold(0, |flags, &(flag, is_set)| {
+            flags | (flag * u16::from(is_set))
+        });
         self.rows.push(Row {
             start: (located.locator.offset - block_offset) as u32,
             pattern,
             time: event.time,
             fingerprint: fingerprint.unwrap_or(0),
-            attributes: Attributes { level: event.level, resolution: event.resolution, flags },
+            attributes: Attributes {
+                level: event.level,
+                resolution: event.resolution,
+                flags,
+            },
             values_end: self.value_ids.len() as u32,
         });
     }
@@ -217,10 +271,18 @@ impl Collector {
 
 /// Whether `raw` is one line in which no escape or colour code can hide a letter or digit.
 fn has_only_simple_escapes(raw: &[u8]) -> bool {
-    let is_simple =
-        |index: usize| matches!(raw[index..], [b'\\', b'"' | b'\\' | b'/' | b'n' | b't' | b'r', ..]);
+    let is_simple = |index: usize| {
+        matches!(
+            raw[index..],
+            [b'\\', b'"' | b'\\' | b'/' | b'n' | b't' | b'r', ..]
+        )
+    };
     // Most escapes are of quotes.
-    let match_block =
-        |block| mask_any(block, [0x1b, b'\n']) | mask_any(block, [b'\\']) & !(mask_any(block, [b'"']) >> 1);
-    search_each(raw, 0, match_block, |index| (!is_simple(index)).then_some(())).is_none()
+    let match_block = |block| {
+        mask_any(block, [0x1b, b'\n']) | mask_any(block, [b'\\']) & !(mask_any(block, [b'"']) >> 1)
+    };
+    search_each(raw, 0, match_block, |index| {
+        (!is_simple(index)).then_some(())
+    })
+    .is_none()
 }

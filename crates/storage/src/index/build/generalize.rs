@@ -77,7 +77,11 @@ impl Mapping {
     /// Equal for the mappings of one template. It has no empty slice, because `memcmp` with AVX-512 takes
     /// hundreds of cycles for the dangling pointer of one.
     pub fn get_template_key(&self) -> (usize, Kind, Option<&[u8]>) {
-        (self.field, self.kind, Some(self.text.as_slice()).filter(|text| !text.is_empty()))
+        (
+            self.field,
+            self.kind,
+            Some(self.text.as_slice()).filter(|text| !text.is_empty()),
+        )
     }
 }
 
@@ -105,11 +109,21 @@ impl FieldPlan {
     /// The plans of all fields that have values, each with as much detail as its values suggest.
     pub fn create_all(collector: &Collector) -> Vec<FieldPlan> {
         let mut value_ids = vec![Vec::new(); collector.fields.len()];
-        for (id, value) in collector.values.iter().enumerate().filter(|(_, value)| value.count > 0) {
+        for (id, value) in collector
+            .values
+            .iter()
+            .enumerate()
+            .filter(|(_, value)| value.count > 0)
+        {
             value_ids[value.field].push(id as u32);
         }
-        let fields = value_ids.into_iter().enumerate().filter(|(_, ids)| !ids.is_empty());
-        fields.map(|(index, ids)| FieldPlan::new(collector, index, ids)).collect()
+        let fields = value_ids
+            .into_iter()
+            .enumerate()
+            .filter(|(_, ids)| !ids.is_empty());
+        fields
+            .map(|(index, ids)| FieldPlan::new(collector, index, ids))
+            .collect()
     }
 
     fn new(collector: &Collector, index: usize, value_ids: Vec<u32>) -> FieldPlan {
@@ -118,16 +132,25 @@ impl FieldPlan {
         for value in value_ids.iter().map(|&id| &collector.values[id as usize]) {
             let number = parse_exact_number(value);
             row_count += value.count;
-            number_count += if value.kind == Kind::Number || number.is_some() { value.count } else { 0 };
+            number_count += if value.kind == Kind::Number || number.is_some() {
+                value.count
+            } else {
+                0
+            };
             number_bits |= number.map_or(0, |number| number.0 >> FORMAT_BITS);
         }
         let has_choices = field.allows_choices()
             && !field.has_overflowed
             && number_count <= row_count / 2
             && value_ids.len() < (row_count - row_count / 8) as usize
-            && value_ids.iter().all(|&id| collector.values[id as usize].kind == Kind::Exact);
-        let (column_count, max_number) =
-            if has_choices { (row_count, value_ids.len() as u64) } else { (number_count, number_bits) };
+            && value_ids
+                .iter()
+                .all(|&id| collector.values[id as usize].kind == Kind::Exact);
+        let (column_count, max_number) = if has_choices {
+            (row_count, value_ids.len() as u64)
+        } else {
+            (number_count, number_bits)
+        };
         let is_fixed_set = !field.has_overflowed
             && field.exact_count <= MAX_EXACT_VALUES
             && (!has_choices || value_ids.len() <= MAX_FIELD_TEMPLATES)
@@ -135,7 +158,11 @@ impl FieldPlan {
             && (number_count < row_count || field.exact_count <= MAX_EXACT_NUMBERS);
         FieldPlan {
             index,
-            detail: if is_fixed_set { Detail::Exact } else { Detail::Choice },
+            detail: if is_fixed_set {
+                Detail::Exact
+            } else {
+                Detail::Choice
+            },
             value_ids,
             mappings: Vec::new(),
             row_count,
@@ -145,20 +172,28 @@ impl FieldPlan {
             is_ordinary: field.key.targets & (FieldKey::MESSAGE | FieldKey::SERVICE) == 0,
             has_choices,
             words: None,
-            column_bytes: (u64::from(column_count) * u64::from((max_number | 1).ilog2() + 1)).div_ceil(8),
+            column_bytes: (u64::from(column_count) * u64::from((max_number | 1).ilog2() + 1))
+                .div_ceil(8),
         }
     }
 
     /// The first detail that may give at most `max_count` templates.
     pub fn get_first_detail(&self, collector: &Collector, max_count: usize) -> Detail {
-        let values = self.value_ids.iter().map(|&id| &collector.values[id as usize]);
+        let values = self
+            .value_ids
+            .iter()
+            .map(|&id| &collector.values[id as usize]);
         // Masking cannot join these with each other.
         let is_masked = |value: &&Value| match value.kind {
             Kind::Exact => find_digit(&value.text, 0) == value.text.len(),
             kind => matches!(kind, Kind::Masked | Kind::Prefix),
         };
         let is_too_varied = !self.has_choices && values.filter(is_masked).nth(max_count).is_some();
-        if is_too_varied { Detail::Masked.reduce() } else { self.detail }
+        if is_too_varied {
+            Detail::Masked.reduce()
+        } else {
+            self.detail
+        }
     }
 
     /// Maps the field's values with `detail`.
@@ -169,7 +204,11 @@ impl FieldPlan {
             detail
         };
         (self.detail, self.mappings) = (detail, Vec::new());
-        let values: Vec<&Value> = self.value_ids.iter().map(|&id| &collector.values[id as usize]).collect();
+        let values: Vec<&Value> = self
+            .value_ids
+            .iter()
+            .map(|&id| &collector.values[id as usize])
+            .collect();
         if detail == Detail::Choice {
             let create_choice = |index| Mapping {
                 number: Some(Decimal::from_integer(index)),
@@ -180,28 +219,49 @@ impl FieldPlan {
                 (1, values.iter().map(|value| value.text.len()).sum());
             return;
         }
-        let min_count = if let Detail::Frequent(min_count) = detail { min_count } else { 0 };
-        let mut words = self.words.take().unwrap_or_else(|| FieldWords::new(&values));
+        let min_count = if let Detail::Frequent(min_count) = detail {
+            min_count
+        } else {
+            0
+        };
+        let mut words = self
+            .words
+            .take()
+            .unwrap_or_else(|| FieldWords::new(&values));
         if min_count > 0 {
             words.count_rows(&values);
         }
         let map_value = |index: usize, detail, max_length| {
             self.map_value(values[index], words.get_words(index), detail, max_length)
         };
-        let mut mappings: Vec<Mapping> =
-            (0..values.len()).map(|index| map_value(index, detail, usize::MAX)).collect();
-        if min_count > 0 && values.iter().any(|value| value.text.len() > SHORT_TEMPLATE_BYTES) {
+        let mut mappings: Vec<Mapping> = (0..values.len())
+            .map(|index| map_value(index, detail, usize::MAX))
+            .collect();
+        if min_count > 0
+            && values
+                .iter()
+                .any(|value| value.text.len() > SHORT_TEMPLATE_BYTES)
+        {
             // A long template must have more rows to pay for its bytes, and else tries its start alone.
-            for (index, (row_count, _)) in summarize_templates(&values, &mappings).into_iter().enumerate() {
+            for (index, (row_count, _)) in summarize_templates(&values, &mappings)
+                .into_iter()
+                .enumerate()
+            {
                 if values[index].text.len() > SHORT_TEMPLATE_BYTES
                     && (row_count as usize)
-                        < min_count as usize * mappings[index].text.len().div_ceil(2 * SHORT_TEMPLATE_BYTES)
+                        < min_count as usize
+                            * mappings[index]
+                                .text
+                                .len()
+                                .div_ceil(2 * SHORT_TEMPLATE_BYTES)
                 {
                     mappings[index] = map_value(index, detail, SHORT_TEMPLATE_BYTES);
                 }
             }
         }
-        for (index, (row_count, only_text)) in summarize_templates(&values, &mappings).into_iter().enumerate()
+        for (index, (row_count, only_text)) in summarize_templates(&values, &mappings)
+            .into_iter()
+            .enumerate()
         {
             match (mappings[index].kind, only_text) {
                 (Kind::Exact | Kind::Masked | Kind::Prefix, _) if row_count < min_count => {
@@ -214,19 +274,27 @@ impl FieldPlan {
             }
         }
         let templates: HashSet<_> = mappings.iter().map(Mapping::get_template_key).collect();
-        (self.template_count, self.template_bytes) =
-            (templates.len(), templates.iter().map(|(_, _, text)| text.map_or(0, <[u8]>::len)).sum());
+        (self.template_count, self.template_bytes) = (
+            templates.len(),
+            templates
+                .iter()
+                .map(|(_, _, text)| text.map_or(0, <[u8]>::len))
+                .sum(),
+        );
         (self.mappings, self.words) = (mappings, Some(words));
     }
 
     /// Completes the mappings, once the detail is final.
     pub fn collect_variables(&mut self, collector: &Collector) {
-        let Some(words) = self.words.take() else { return };
+        let Some(words) = self.words.take() else {
+            return;
+        };
         for (index, (mapping, &id)) in self.mappings.iter_mut().zip(&self.value_ids).enumerate() {
             let value = &collector.values[id as usize];
             // In a masked text, a word with a digit is a placeholder.
             let is_variable = |word: &&Word| {
-                (word.count < mapping.min_word_count || word.get_range().start >= mapping.covered_length)
+                (word.count < mapping.min_word_count
+                    || word.get_range().start >= mapping.covered_length)
                     && (value.kind == Kind::Exact || word.count > 0)
             };
             for word in words.get_words(index).iter().filter(is_variable) {
@@ -254,23 +322,33 @@ impl FieldPlan {
         }
     }
 
-    fn map_value(&self, value: &Value, words: &[Word], detail: Detail, max_length: usize) -> Mapping {
+    fn map_value(
+        &self,
+        value: &Value,
+        words: &[Word],
+        detail: Detail,
+        max_length: usize,
+    ) -> Mapping {
         if detail == Detail::Exact && value.kind == Kind::Exact {
             return self.create_mapping(Kind::Exact, value.text.to_vec());
         }
-        let mut mapping =
-            Mapping { variables: value.variables, ..self.create_mapping(Kind::Text, Vec::new()) };
+        let mut mapping = Mapping {
+            variables: value.variables,
+            ..self.create_mapping(Kind::Text, Vec::new())
+        };
         let has_column = self.column_bytes > 0 && !self.has_choices && detail < Detail::Words;
         mapping.number = parse_exact_number(value).filter(|_| has_column);
         let (text, rest) = match value.text.len() > max_length {
             true => split_prefix(&value.text, max_length),
             false => (&*value.text, &[][..]),
         };
-        (mapping.covered_length, mapping.min_word_count) = (text.len(), detail.get_min_word_count());
+        (mapping.covered_length, mapping.min_word_count) =
+            (text.len(), detail.get_min_word_count());
         let mut has_variable = false;
         if detail < Detail::Words && mapping.number.is_none() {
-            let is_variable =
-                |word: &&Word| word.count < mapping.min_word_count && word.get_range().start < text.len();
+            let is_variable = |word: &&Word| {
+                word.count < mapping.min_word_count && word.get_range().start < text.len()
+            };
             has_variable = mask_words(text, words.iter().filter(is_variable), &mut mapping.text);
         }
         mapping.kind = match value.kind {
@@ -294,7 +372,11 @@ impl FieldPlan {
 }
 
 /// Appends `text` to `output` with a placeholder for each of `variables`, and returns whether there is one.
-fn mask_words<'a>(text: &[u8], variables: impl Iterator<Item = &'a Word>, output: &mut Vec<u8>) -> bool {
+fn mask_words<'a>(
+    text: &[u8],
+    variables: impl Iterator<Item = &'a Word>,
+    output: &mut Vec<u8>,
+) -> bool {
     let mut copied_length = 0;
     output.reserve_exact(text.len());
     for range in variables.map(|word| word.get_range()) {
@@ -310,20 +392,36 @@ fn mask_words<'a>(text: &[u8], variables: impl Iterator<Item = &'a Word>, output
 }
 
 /// For each of `values`, the rows of its template, and the one text that they all have, if any.
-fn summarize_templates<'a>(values: &[&'a Value], mappings: &[Mapping]) -> Vec<(u32, Option<&'a [u8]>)> {
+fn summarize_templates<'a>(
+    values: &[&'a Value],
+    mappings: &[Mapping],
+) -> Vec<(u32, Option<&'a [u8]>)> {
     let (mut indexes, mut groups) = (HashMap::with_capacity(values.len()), Vec::new());
     let add_value = |(value, mapping): (&&'a Value, _)| {
-        let text = if value.kind == Kind::Exact { Some(&*value.text) } else { value.only_text.as_deref() };
-        let index = *indexes.entry(Mapping::get_template_key(mapping)).or_insert(groups.len());
+        let text = if value.kind == Kind::Exact {
+            Some(&*value.text)
+        } else {
+            value.only_text.as_deref()
+        };
+        let index = *indexes
+            .entry(Mapping::get_template_key(mapping))
+            .or_insert(groups.len());
         groups.resize(groups.len().max(index + 1), (0, text));
         let (row_count, only_text) = groups[index];
         groups[index] = (row_count + value.count, text.filter(|_| only_text == text));
         index
     };
     let group_indexes: Vec<usize> = values.iter().zip(mappings).map(add_value).collect();
-    group_indexes.into_iter().map(|index| groups[index]).collect()
+    group_indexes
+        .into_iter()
+        .map(|index| groups[index])
+        .collect()
 }
 
 fn parse_exact_number(value: &Value) -> Option<Decimal> {
-    if value.kind == Kind::Exact { Decimal::parse(&value.text) } else { None }
+    if value.kind == Kind::Exact {
+        Decimal::parse(&value.text)
+    } else {
+        None
+    }
 }

@@ -15,8 +15,13 @@ impl<'a> Padded<'a> {
     #[inline(always)]
     pub fn new(text: &'a [u8], buffer: &'a [u8], scratch: &'a mut Vec<u8>) -> Padded<'a> {
         let offset = text.as_ptr().addr().wrapping_sub(buffer.as_ptr().addr());
-        let bytes = buffer.get(offset..).and_then(|rest| rest.get(..text.len() + PADDING_BYTES));
-        Padded { bytes: bytes.unwrap_or_else(|| copy_with_padding(text, scratch)), text }
+        let bytes = buffer
+            .get(offset..)
+            .and_then(|rest| rest.get(..text.len() + PADDING_BYTES));
+        Padded {
+            bytes: bytes.unwrap_or_else(|| copy_with_padding(text, scratch)),
+            text,
+        }
     }
 
     #[inline(always)]
@@ -27,21 +32,35 @@ impl<'a> Padded<'a> {
     /// The `N` bytes from `index` on. `index` is at most the length, and `N` at most [`PADDING_BYTES`].
     #[inline(always)]
     pub fn load<const N: usize>(self, index: usize) -> &'a [u8; N] {
-        self.bytes[index..index + N].try_into().expect("the range has N bytes")
+        self.bytes[index..index + N]
+            .try_into()
+            .expect("the range has N bytes")
     }
 
     /// The first `length` of the 16 bytes from `index` on, and then zeros. `length` is from -32 to 32.
     #[inline(always)]
     pub fn load_exact(self, index: usize, length: isize) -> u128 {
         static MASKS: [[u8; PADDING_BYTES]; 2] = [[u8::MAX; PADDING_BYTES], [0; PADDING_BYTES]];
-        let masks = Padded { bytes: MASKS.as_flattened(), text: &[] };
+        let masks = Padded {
+            bytes: MASKS.as_flattened(),
+            text: &[],
+        };
         let mask = masks.load(PADDING_BYTES.wrapping_sub_signed(length));
         u128::from_le_bytes(*self.load(index)) & u128::from_le_bytes(*mask)
     }
 
     pub fn split_at(self, index: usize) -> (Padded<'a>, Padded<'a>) {
         let (first, second) = self.text.split_at(index);
-        (Padded { text: first, ..self }, Padded { bytes: &self.bytes[index..], text: second })
+        (
+            Padded {
+                text: first,
+                ..self
+            },
+            Padded {
+                bytes: &self.bytes[index..],
+                text: second,
+            },
+        )
     }
 }
 

@@ -28,15 +28,25 @@ impl Shapes {
         for plan in &mut plans {
             let max_count = MAX_FIELD_TEMPLATES + if plan.is_message { row_count / 16 } else { 0 };
             plan.apply(collector, plan.get_first_detail(collector, max_count));
-            while plan.template_count > max_count || plan.template_bytes as u64 > budget.template_bytes {
+            while plan.template_count > max_count
+                || plan.template_bytes as u64 > budget.template_bytes
+            {
                 plan.apply(collector, plan.detail.reduce());
             }
         }
-        let mut shapes =
-            Shapes { plans, template_ids: Vec::new(), shapes: Vec::new(), shape_ids: Vec::new() };
+        let mut shapes = Shapes {
+            plans,
+            template_ids: Vec::new(),
+            shapes: Vec::new(),
+            shape_ids: Vec::new(),
+        };
         loop {
-            let message_count: usize =
-                shapes.plans.iter().filter(|plan| plan.is_message).map(|plan| plan.template_count).sum();
+            let message_count: usize = shapes
+                .plans
+                .iter()
+                .filter(|plan| plan.is_message)
+                .map(|plan| plan.template_count)
+                .sum();
             let max_count = 512 + (4 * message_count).min(row_count / 12);
             shapes.number_templates(collector);
             if shapes.group_rows(collector, max_count) {
@@ -47,7 +57,10 @@ impl Shapes {
                 break;
             }
         }
-        shapes.plans.iter_mut().for_each(|plan| plan.collect_variables(collector));
+        shapes
+            .plans
+            .iter_mut()
+            .for_each(|plan| plan.collect_variables(collector));
         shapes
     }
 
@@ -55,11 +68,14 @@ impl Shapes {
         let mut ids: HashMap<_, u32> =
             HashMap::from_iter([((ANONYMOUS_FIELD, Kind::Text, None), ANONYMOUS_TEMPLATE)]);
         self.template_ids.resize(collector.values.len(), 0);
-        for (&value_id, mapping) in
-            self.plans.iter().flat_map(|plan| plan.value_ids.iter().zip(&plan.mappings))
+        for (&value_id, mapping) in self
+            .plans
+            .iter()
+            .flat_map(|plan| plan.value_ids.iter().zip(&plan.mappings))
         {
             let next_id = ids.len() as u32;
-            self.template_ids[value_id as usize] = *ids.entry(mapping.get_template_key()).or_insert(next_id);
+            self.template_ids[value_id as usize] =
+                *ids.entry(mapping.get_template_key()).or_insert(next_id);
         }
     }
 
@@ -68,7 +84,9 @@ impl Shapes {
         let (mut table, mut start) = (ShapeTable::default(), 0);
         let template_ids = self.template_ids.as_slice();
         // Direct-mapped: a pattern, the attributes and the templates that vary, with their shape.
-        let slot_count = (8 * collector.patterns.len()).next_power_of_two().min(MAX_PATTERN_SLOTS);
+        let slot_count = (8 * collector.patterns.len())
+            .next_power_of_two()
+            .min(MAX_PATTERN_SLOTS);
         let mut pattern_slots = vec![((NO_PATTERN, Attributes::default(), [0; 4]), 0); slot_count];
         self.shape_ids.clear();
         for row in &collector.rows {
@@ -77,11 +95,17 @@ impl Shapes {
             let mut find_shape = || table.find_shape(row.attributes, value_ids, template_ids);
             let id = match collector.patterns.get(row.pattern as usize) {
                 Some(&[a, b, c, d]) => {
-                    let get_template = |index: u8| template_ids[value_ids[usize::from(index)] as usize];
-                    let varying = [get_template(a), get_template(b), get_template(c), get_template(d)];
+                    let get_template =
+                        |index: u8| template_ids[value_ids[usize::from(index)] as usize];
+                    let varying = [
+                        get_template(a),
+                        get_template(b),
+                        get_template(c),
+                        get_template(d),
+                    ];
                     let key = (row.pattern, row.attributes, varying);
-                    let slot =
-                        &mut pattern_slots[hash_templates(row.pattern, &varying) as usize & (slot_count - 1)];
+                    let slot = &mut pattern_slots
+                        [hash_templates(row.pattern, &varying) as usize & (slot_count - 1)];
                     if slot.0 != key {
                         *slot = (key, find_shape());
                     }
@@ -118,15 +142,24 @@ impl Shapes {
         }
         optional.sort_by_key(|plan| plan.row_count);
         optional.truncate(optional.len().div_ceil(2));
-        optional.into_iter().for_each(|plan| plan.apply(collector, Detail::Anonymous));
+        optional
+            .into_iter()
+            .for_each(|plan| plan.apply(collector, Detail::Anonymous));
         true
     }
 
     /// Reduces the templates of the fields that have the most, if that is at least `min_count`.
-    fn reduce_variety(&mut self, collector: &Collector, is_ordinary: bool, min_count: usize) -> bool {
-        let is_candidate =
-            |plan: &&mut FieldPlan| plan.is_ordinary == is_ordinary && plan.template_count >= min_count;
-        let mut candidates: Vec<&mut FieldPlan> = self.plans.iter_mut().filter(is_candidate).collect();
+    fn reduce_variety(
+        &mut self,
+        collector: &Collector,
+        is_ordinary: bool,
+        min_count: usize,
+    ) -> bool {
+        let is_candidate = |plan: &&mut FieldPlan| {
+            plan.is_ordinary == is_ordinary && plan.template_count >= min_count
+        };
+        let mut candidates: Vec<&mut FieldPlan> =
+            self.plans.iter_mut().filter(is_candidate).collect();
         candidates.sort_by_key(|plan| Reverse(plan.template_count));
         candidates.truncate(candidates.len().div_ceil(8));
         for plan in &mut candidates {
@@ -151,8 +184,17 @@ struct ShapeTable {
 impl ShapeTable {
     /// The ID of a row's shape, which is created if it is new. `template_ids` is by value ID.
     #[inline(never)]
-    fn find_shape(&mut self, attributes: Attributes, value_ids: &[u32], template_ids: &[u32]) -> u32 {
-        let ShapeTable { shapes, ids, templates } = self;
+    fn find_shape(
+        &mut self,
+        attributes: Attributes,
+        value_ids: &[u32],
+        template_ids: &[u32],
+    ) -> u32 {
+        let ShapeTable {
+            shapes,
+            ids,
+            templates,
+        } = self;
         templates.clear();
         templates.extend(value_ids.iter().map(|&id| template_ids[id as usize]));
         if templates.contains(&ANONYMOUS_TEMPLATE) {
@@ -163,10 +205,12 @@ impl ShapeTable {
         let is_match = |&(_, id): &(u64, u32)| {
             shapes[id as usize].0 == attributes && shapes[id as usize].1 == *templates
         };
-        let entry = ids.entry(hash, is_match, |&(hash, _)| hash).or_insert_with(|| {
-            shapes.push((attributes, templates.clone()));
-            (hash, shapes.len() as u32 - 1)
-        });
+        let entry = ids
+            .entry(hash, is_match, |&(hash, _)| hash)
+            .or_insert_with(|| {
+                shapes.push((attributes, templates.clone()));
+                (hash, shapes.len() as u32 - 1)
+            });
         entry.get().1
     }
 }
@@ -174,16 +218,25 @@ impl ShapeTable {
 #[inline(always)]
 fn hash_templates(tag: u32, templates: &[u32]) -> u64 {
     let mix = |hash: u64, &[low, high]: &[u32; 2]| {
-        (hash ^ (u64::from(high) << 32 | u64::from(low))).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
+        (hash ^ (u64::from(high) << 32 | u64::from(low)))
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+            .rotate_left(29)
     };
     let (pairs, rest) = templates.as_chunks();
-    mix(pairs.iter().fold(mix(0, &[tag, rest.first().copied().unwrap_or(0)]), mix), &[0; 2])
+    mix(
+        pairs
+            .iter()
+            .fold(mix(0, &[tag, rest.first().copied().unwrap_or(0)]), mix),
+        &[0; 2],
+    )
 }
 
 /// Keeps the smallest numeric columns that fit in `max_bytes`.
 fn limit_columns(plans: &mut [FieldPlan], mut max_bytes: u64) {
-    let mut plans: Vec<&mut FieldPlan> =
-        plans.iter_mut().filter(|plan| plan.detail > Detail::Exact).collect();
+    let mut plans: Vec<&mut FieldPlan> = plans
+        .iter_mut()
+        .filter(|plan| plan.detail > Detail::Exact)
+        .collect();
     plans.sort_by_key(|plan| plan.column_bytes);
     for plan in plans {
         match max_bytes.checked_sub(plan.column_bytes) {

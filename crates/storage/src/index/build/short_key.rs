@@ -15,9 +15,20 @@ impl ShortKey {
     #[inline(always)]
     pub fn new(text: Padded<'_>, tag: u32) -> Option<ShortKey> {
         let length = Some(text.get_text().len()).filter(|&length| length <= MAX_KEY_BYTES)?;
-        let (low, high) = (text.load_exact(0, length as isize), text.load_exact(16, length as isize - 16));
-        let words = [low as u64, (low >> 64) as u64, high as u64, (high >> 64) as u64];
-        Some(ShortKey { words, tag_and_length: u64::from(tag) << 32 | length as u64 })
+        let (low, high) = (
+            text.load_exact(0, length as isize),
+            text.load_exact(16, length as isize - 16),
+        );
+        let words = [
+            low as u64,
+            (low >> 64) as u64,
+            high as u64,
+            (high >> 64) as u64,
+        ];
+        Some(ShortKey {
+            words,
+            tag_and_length: u64::from(tag) << 32 | length as u64,
+        })
     }
 
     #[inline(always)]
@@ -39,7 +50,16 @@ struct Slot<T>(ShortKey, T);
 
 impl<T: Copy + Default, const N: usize> Default for ShortCache<T, N> {
     fn default() -> ShortCache<T, N> {
-        let slots = vec![Slot(ShortKey { words: [0; 4], tag_and_length: u64::MAX }, T::default()); N];
+        let slots = vec![
+            Slot(
+                ShortKey {
+                    words: [0; 4],
+                    tag_and_length: u64::MAX
+                },
+                T::default()
+            );
+            N
+        ];
         ShortCache(slots.try_into().ok().expect("there are N slots"))
     }
 }
@@ -48,7 +68,11 @@ impl<T: Copy, const N: usize> ShortCache<T, N> {
     #[inline(always)]
     pub fn get(&self, key: ShortKey) -> Option<&T> {
         let Slot(known, value) = &self.0[key.get_slot(N)];
-        let difference = known.words.iter().zip(key.words).fold(0, |bits, (known, word)| bits | known ^ word);
+        let difference = known
+            .words
+            .iter()
+            .zip(key.words)
+            .fold(0, |bits, (known, word)| bits | known ^ word);
         (difference | known.tag_and_length ^ key.tag_and_length == 0).then_some(value)
     }
 

@@ -36,7 +36,10 @@ impl Token {
     }
 
     fn to_entry(self) -> Entry {
-        Entry::new(self.get_key(), (self.0 >> CLASS_BITS) as u32 % (1 << BLOCK_BITS))
+        Entry::new(
+            self.get_key(),
+            (self.0 >> CLASS_BITS) as u32 % (1 << BLOCK_BITS),
+        )
     }
 }
 
@@ -71,7 +74,10 @@ impl Tokens {
         word: &[u8],
         alphabet: Alphabet,
     ) -> Option<Token> {
-        Some(Tokens::find_class(variables, field, word, alphabet)?.with_key(get_word_key(word, alphabet)))
+        Some(
+            Tokens::find_class(variables, field, word, alphabet)?
+                .with_key(get_word_key(word, alphabet)),
+        )
     }
 
     /// Like [`Tokens::classify`], but the token has no key yet.
@@ -89,14 +95,20 @@ impl Tokens {
             return None;
         }
         variables.indexed.insert(word, alphabet);
-        Some(Token((field as u64) << LENGTH_BITS | u64::from(get_length_class(word, alphabet))))
+        Some(Token(
+            (field as u64) << LENGTH_BITS | u64::from(get_length_class(word, alphabet)),
+        ))
     }
 
     #[inline(always)]
     pub fn add(&mut self, token: Token) {
         (self.added_count, self.last_added) = (self.added_count + 1, token);
         let token = Token(token.0 | (self.block as u64) << CLASS_BITS);
-        if std::mem::replace(&mut self.recent[token.get_key() as usize % RECENT_COUNT], token) != token {
+        if std::mem::replace(
+            &mut self.recent[token.get_key() as usize % RECENT_COUNT],
+            token,
+        ) != token
+        {
             self.tokens.push(token);
         }
     }
@@ -117,23 +129,30 @@ impl Tokens {
         while let excess_bits @ 1.. = self.estimate_bits(|_, _| {}).saturating_sub(8 * max_bytes) {
             let mut class_bits: HashMap<u32, u64> = HashMap::default();
             self.estimate_bits(|class, bits| *class_bits.entry(class).or_default() += bits);
-            let mut classes: Vec<(u64, u32)> =
-                class_bits.into_iter().map(|(class, bits)| (bits, class)).collect();
+            let mut classes: Vec<(u64, u32)> = class_bits
+                .into_iter()
+                .map(|(class, bits)| (bits, class))
+                .collect();
             classes.sort_unstable();
             // Classes can share words, so the saving may be smaller than their sum, and the loop repeats.
             let mut saved_bits = 0;
             while saved_bits < excess_bits
                 && let Some((bits, class)) = classes.pop()
             {
-                dropped_lengths[(class >> LENGTH_BITS) as usize] |= 1 << (class % (1 << LENGTH_BITS));
+                dropped_lengths[(class >> LENGTH_BITS) as usize] |=
+                    1 << (class % (1 << LENGTH_BITS));
                 saved_bits += bits;
             }
             self.tokens.retain(|token| {
                 let class = token.get_class();
-                dropped_lengths[(class >> LENGTH_BITS) as usize] >> (class % (1 << LENGTH_BITS)) & 1 == 0
+                dropped_lengths[(class >> LENGTH_BITS) as usize] >> (class % (1 << LENGTH_BITS)) & 1
+                    == 0
             });
         }
-        (self.tokens.into_iter().map(Token::to_entry).collect(), dropped_lengths)
+        (
+            self.tokens.into_iter().map(Token::to_entry).collect(),
+            dropped_lengths,
+        )
     }
 
     /// The size of the directory. `visit` gets each entry's size, with the first class that has the entry.

@@ -6,8 +6,8 @@ use super::padded::{PADDING_BYTES, Padded};
 use super::tokens::{Token, Tokens};
 use crate::index::dictionary::PLACEHOLDER;
 use crate::index::words::{
-    Alphabet, DIGITS, HEX_DIGITS, LETTERS, SHORT_WORD_BYTES, Variables, fold_short_word, get_alphabet,
-    get_short_word_key, is_hex_id, visit_words,
+    Alphabet, DIGITS, HEX_DIGITS, LETTERS, SHORT_WORD_BYTES, Variables, fold_short_word,
+    get_alphabet, get_short_word_key, is_hex_id, visit_words,
 };
 use insitu_formats::Event;
 use insitu_formats::scan::{is_lowercase_hex, match_range};
@@ -30,8 +30,9 @@ pub struct WordSlot {
 impl WordSlot {
     #[inline(always)]
     pub fn get_token(&self, text: Padded<'_>) -> Token {
-        self.class
-            .with_key(get_short_word_key(fold_short_word(text.load_exact(self.start, self.length as isize))))
+        self.class.with_key(get_short_word_key(fold_short_word(
+            text.load_exact(self.start, self.length as isize),
+        )))
     }
 }
 
@@ -46,9 +47,17 @@ pub fn find_word_slots(text: &[u8], field: usize, event: &Event<'_>) -> Option<V
         }
         if word.len() < SHORT_WORD_BYTES {
             let class = Tokens::find_class(&mut Variables::default(), field, word, alphabet);
-            let slot = class.map(|class| WordSlot { start: range.start, length: word.len(), class });
-            slots.iter_mut().zip(slot).for_each(|(slots, slot)| slots.push(slot));
-        } else if !(is_hex_id(word, alphabet) && alphabet & LETTERS != 0 && is_own_id(word, event)) {
+            let slot = class.map(|class| WordSlot {
+                start: range.start,
+                length: word.len(),
+                class,
+            });
+            slots
+                .iter_mut()
+                .zip(slot)
+                .for_each(|(slots, slot)| slots.push(slot));
+        } else if !(is_hex_id(word, alphabet) && alphabet & LETTERS != 0 && is_own_id(word, event))
+        {
             slots = None;
         }
     });
@@ -58,7 +67,9 @@ pub fn find_word_slots(text: &[u8], field: usize, event: &Event<'_>) -> Option<V
 /// Whether `word` is the very text that supplies one of the event's IDs.
 fn is_own_id(word: &[u8], event: &Event<'_>) -> bool {
     let ids = [event.trace_id, event.span_id, event.parent_span_id];
-    find_id(word, ids).and_then(|index| ids[index]).is_some_and(|id| std::ptr::eq(id, word))
+    find_id(word, ids)
+        .and_then(|index| ids[index])
+        .is_some_and(|id| std::ptr::eq(id, word))
 }
 
 /// One bit for each of up to [`WINDOW_BYTES`] bytes.
@@ -75,7 +86,13 @@ impl Window {
     fn new(text: Padded<'_>, start: usize) -> Window {
         let length = WINDOW_BYTES.min(text.get_text().len() - start);
         let mut window = Window::default();
-        for (index, &chunk) in text.load::<WINDOW_BYTES>(start).as_chunks().0.iter().enumerate() {
+        for (index, &chunk) in text
+            .load::<WINDOW_BYTES>(start)
+            .as_chunks()
+            .0
+            .iter()
+            .enumerate()
+        {
             let (chunk, shift) = (u8x16::from_array(chunk), 16 * index);
             let get_bits = |matches: u8x16| u64::from(matches.to_bitmask()) << shift;
             window.digits |= get_bits(match_range(chunk, b'0', b'9'));
@@ -108,8 +125,17 @@ pub struct VariableCollector<'a> {
 }
 
 impl<'a> VariableCollector<'a> {
-    pub fn new(tokens: &'a mut Tokens, field: usize, event: &'a Event<'a>) -> VariableCollector<'a> {
-        VariableCollector { tokens, field, event, variables: Variables::default() }
+    pub fn new(
+        tokens: &'a mut Tokens,
+        field: usize,
+        event: &'a Event<'a>,
+    ) -> VariableCollector<'a> {
+        VariableCollector {
+            tokens,
+            field,
+            event,
+            variables: Variables::default(),
+        }
     }
 
     /// Adds all words of `text`.
@@ -129,7 +155,11 @@ impl<'a> VariableCollector<'a> {
     /// Adds the words of `text` that have a digit. If there are any, returns `text` with a placeholder for
     /// each, in `buffer`.
     #[inline]
-    pub fn mask_digits<'b>(&mut self, text: Padded<'_>, buffer: &'b mut Vec<u8>) -> Option<&'b [u8]> {
+    pub fn mask_digits<'b>(
+        &mut self,
+        text: Padded<'_>,
+        buffer: &'b mut Vec<u8>,
+    ) -> Option<&'b [u8]> {
         let text_length = text.get_text().len();
         if buffer.len() < text_length + PADDING_BYTES {
             buffer.resize(text_length + PADDING_BYTES, 0);
@@ -175,8 +205,11 @@ impl<'a> VariableCollector<'a> {
                 let below = starts.wrapping_sub(1) & !starts;
                 // The addition's carry stops at the end of the word.
                 let after = words.wrapping_add(below + 1) & !words;
-                let start =
-                    if IS_ALL { starts.trailing_zeros() } else { ((!words & below) << 1 | 1).ilog2() };
+                let start = if IS_ALL {
+                    starts.trailing_zeros()
+                } else {
+                    ((!words & below) << 1 | 1).ilog2()
+                };
                 let (bits, end) = (after - (1 << start), after.trailing_zeros());
                 starts &= !bits;
                 let range = position + start as usize..position + end as usize;
@@ -209,10 +242,21 @@ impl<'a> VariableCollector<'a> {
         if word.len() >= SHORT_WORD_BYTES {
             return self.add_long_word(word, has_digit && has_letter);
         }
-        let letters = if has_letter { text_letters.unwrap_or_else(|| get_alphabet(word)) } else { 0 };
+        let letters = if has_letter {
+            text_letters.unwrap_or_else(|| get_alphabet(word))
+        } else {
+            0
+        };
         let alphabet = letters & LETTERS | if has_digit { DIGITS } else { 0 };
         if let Some(class) = Tokens::find_class(&mut self.variables, self.field, word, alphabet) {
-            self.tokens.add(WordSlot { start: range.start, length: word.len(), class }.get_token(text));
+            self.tokens.add(
+                WordSlot {
+                    start: range.start,
+                    length: word.len(),
+                    class,
+                }
+                .get_token(text),
+            );
         }
     }
 
@@ -221,19 +265,36 @@ impl<'a> VariableCollector<'a> {
     fn add_long_word(&mut self, word: &[u8], is_mixed: bool) {
         let (chunks, rest) = word.as_chunks();
         let is_hex = is_mixed && rest.is_empty() && chunks.iter().all(is_lowercase_hex);
-        self.add_word(word, if is_hex { HEX_DIGITS } else { get_alphabet(word) });
+        self.add_word(
+            word,
+            if is_hex {
+                HEX_DIGITS
+            } else {
+                get_alphabet(word)
+            },
+        );
     }
 
     /// The event's trace ID is already in the trace directory, and span IDs would fill the word directory.
     #[inline(always)]
     fn add_word(&mut self, word: &[u8], alphabet: Alphabet) {
-        let ids = [self.event.trace_id, self.event.span_id, self.event.parent_span_id];
-        let id_index = if is_hex_id(word, alphabet) { find_id(word, ids) } else { None };
+        let ids = [
+            self.event.trace_id,
+            self.event.span_id,
+            self.event.parent_span_id,
+        ];
+        let id_index = if is_hex_id(word, alphabet) {
+            find_id(word, ids)
+        } else {
+            None
+        };
         match id_index {
             Some(0) => self.variables.indexed.insert(word, alphabet),
             Some(_) => self.variables.unindexed.insert(word, alphabet),
             None => {
-                if let Some(token) = Tokens::classify(&mut self.variables, self.field, word, alphabet) {
+                if let Some(token) =
+                    Tokens::classify(&mut self.variables, self.field, word, alphabet)
+                {
                     self.tokens.add(token);
                 }
             }
@@ -263,7 +324,8 @@ fn find_id(word: &[u8], ids: [Option<&[u8]>; 3]) -> Option<usize> {
 #[inline(always)]
 fn copy_range(text: Padded<'_>, range: Range<usize>, output: &mut [u8], position: usize) -> usize {
     let end = position + (range.end - range.start);
-    output[position..position + SHORT_COPY_BYTES].copy_from_slice(text.load::<SHORT_COPY_BYTES>(range.start));
+    output[position..position + SHORT_COPY_BYTES]
+        .copy_from_slice(text.load::<SHORT_COPY_BYTES>(range.start));
     if range.end - range.start > SHORT_COPY_BYTES {
         output[position..end].copy_from_slice(&text.get_text()[range]);
     }

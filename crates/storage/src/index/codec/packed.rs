@@ -38,15 +38,26 @@ pub fn write_column(output: &mut Vec<u8>, values: &[i64]) {
 
 /// The values of `group` from `length` on equal its minimum.
 #[inline(always)]
-fn write_group(output: &mut Vec<u8>, group: &[i64; GROUP_LENGTH], length: usize, packer: BitPacker4x) {
+fn write_group(
+    output: &mut Vec<u8>,
+    group: &[i64; GROUP_LENGTH],
+    length: usize,
+    packer: BitPacker4x,
+) {
     let min = group.iter().copied().fold(i64::MAX, i64::min);
     let (mut distances, mut low_bits) = ([0; GROUP_LENGTH], [0; GROUP_LENGTH]);
-    distances.iter_mut().zip(group).for_each(|(distance, value)| *distance = value.wrapping_sub(min) as u64);
+    distances
+        .iter_mut()
+        .zip(group)
+        .for_each(|(distance, value)| *distance = value.wrapping_sub(min) as u64);
     let (width, exception_count) = choose_width(&distances, length);
     write_signed(output, min);
     output.extend([width as u8, exception_count as u8]);
     let (start, mask) = (output.len(), (1 << width) - 1);
-    low_bits.iter_mut().zip(&distances).for_each(|(low, distance)| *low = (distance & mask) as u32);
+    low_bits
+        .iter_mut()
+        .zip(&distances)
+        .for_each(|(low, distance)| *low = (distance & mask) as u32);
     output.resize(start + get_packed_size(GROUP_LENGTH, width), 0);
     packer.compress(&low_bits, &mut output[start..], width as u8);
     output.truncate(start + get_packed_size(length, width));
@@ -59,7 +70,9 @@ fn write_group(output: &mut Vec<u8>, group: &[i64; GROUP_LENGTH], length: usize,
         output.extend_from_slice(&indexes[..count]);
         write_fixed_column(
             output,
-            indexes[..count].iter().map(|&index| distances[usize::from(index)] >> width),
+            indexes[..count]
+                .iter()
+                .map(|&index| distances[usize::from(index)] >> width),
         );
     }
 }
@@ -67,11 +80,20 @@ fn write_group(output: &mut Vec<u8>, group: &[i64; GROUP_LENGTH], length: usize,
 /// The width that makes the first `length` of `distances` smallest, and its number of exceptions.
 #[inline(always)]
 fn choose_width(distances: &[u64; GROUP_LENGTH], length: usize) -> (u32, usize) {
-    let full_width = u64::BITS - distances.iter().fold(0, |union, distance| union | distance).leading_zeros();
+    let full_width = u64::BITS
+        - distances
+            .iter()
+            .fold(0, |union, distance| union | distance)
+            .leading_zeros();
     let (mut best, mut best_size) = ((0, 0), usize::MAX);
     for width in (0..=full_width.min(MAX_WIDTH)).rev() {
-        let count = if width == full_width { 0 } else { count_exceptions(distances, width) };
-        let exception_size = count * (1 + (full_width - width).div_ceil(u8::BITS) as usize) + count.min(1);
+        let count = if width == full_width {
+            0
+        } else {
+            count_exceptions(distances, width)
+        };
+        let exception_size =
+            count * (1 + (full_width - width).div_ceil(u8::BITS) as usize) + count.min(1);
         let size = get_packed_size(length, width) + exception_size;
         if size < best_size {
             (best, best_size) = ((width, count), size);
@@ -86,7 +108,10 @@ fn choose_width(distances: &[u64; GROUP_LENGTH], length: usize) -> (u32, usize) 
 
 #[inline(always)]
 fn count_exceptions(distances: &[u64; GROUP_LENGTH], width: u32) -> usize {
-    distances.iter().map(|distance| usize::from(distance >> width != 0)).sum()
+    distances
+        .iter()
+        .map(|distance| usize::from(distance >> width != 0))
+        .sum()
 }
 
 /// The parts of an encoded group.
@@ -118,7 +143,10 @@ impl Group<'_> {
         let index = usize::from(self.exception_indexes[ordinal]);
         ensure(index < length, "exception index")?;
         let mask = !u64::MAX.unbounded_shl(8 * self.exception_size as u32);
-        Ok((index, (load_word(&self.high_bits[ordinal * self.exception_size..]) & mask) << self.width))
+        Ok((
+            index,
+            (load_word(&self.high_bits[ordinal * self.exception_size..]) & mask) << self.width,
+        ))
     }
 }
 
@@ -129,11 +157,25 @@ impl<'a> Decoder<'a> {
         let (width, exception_count) = (u32::from(header[0]), usize::from(header[1]));
         let low_bits = self.read_bytes(get_packed_size(length, width))?;
         let exception_indexes = self.read_bytes(exception_count)?;
-        let exception_size = if exception_count > 0 { usize::from(self.read_bytes(1)?[0]) } else { 0 };
-        ensure(width <= MAX_WIDTH && exception_size <= size_of::<u64>(), "column width")?;
+        let exception_size = if exception_count > 0 {
+            usize::from(self.read_bytes(1)?[0])
+        } else {
+            0
+        };
+        ensure(
+            width <= MAX_WIDTH && exception_size <= size_of::<u64>(),
+            "column width",
+        )?;
         let high_bits = self.0;
         self.read_bytes(exception_count * exception_size)?;
-        Ok(Group { min, width, low_bits, exception_indexes, exception_size, high_bits })
+        Ok(Group {
+            min,
+            width,
+            low_bits,
+            exception_indexes,
+            exception_size,
+            high_bits,
+        })
     }
 
     pub fn skip_column(&mut self, count: usize) -> Result<()> {
@@ -142,7 +184,11 @@ impl<'a> Decoder<'a> {
 
     /// Decodes the low 32 bits of the next group, which has `length` values. The rest of `values` becomes 0.
     #[inline(always)]
-    pub fn read_narrow_group(&mut self, length: usize, values: &mut [u32; GROUP_LENGTH]) -> Result<()> {
+    pub fn read_narrow_group(
+        &mut self,
+        length: usize,
+        values: &mut [u32; GROUP_LENGTH],
+    ) -> Result<()> {
         if length > 0 {
             let group = self.read_group(length)?;
             group.unpack(BitPacker4x::new(), values);
@@ -171,7 +217,10 @@ impl<'a> Decoder<'a> {
             let (index, high_bits) = group.get_exception(ordinal, length)?;
             sum = sum.wrapping_add(if index < count { high_bits } else { 0 });
         }
-        Ok(group.min.wrapping_mul(count as i64).wrapping_add(sum as i64))
+        Ok(group
+            .min
+            .wrapping_mul(count as i64)
+            .wrapping_add(sum as i64))
     }
 
     /// Appends `convert` applied to each of `count` values to `output`. It may be called for other values too.
@@ -188,7 +237,11 @@ impl<'a> Decoder<'a> {
         for length in list_group_lengths(count) {
             let (group, start) = (self.read_group(length)?, output.len());
             group.unpack(packer, &mut low_bits);
-            output.extend(low_bits[..length].iter().map(|&low| convert(group.min.wrapping_add(low.into()))));
+            output.extend(
+                low_bits[..length]
+                    .iter()
+                    .map(|&low| convert(group.min.wrapping_add(low.into()))),
+            );
             for ordinal in 0..group.exception_indexes.len() {
                 let (index, high_bits) = group.get_exception(ordinal, length)?;
                 let distance = high_bits | u64::from(low_bits[index]);
@@ -201,7 +254,8 @@ impl<'a> Decoder<'a> {
 
 #[inline(always)]
 fn list_group_lengths(count: usize) -> impl Iterator<Item = usize> {
-    (0..count.div_ceil(GROUP_LENGTH)).map(move |index| GROUP_LENGTH.min(count - index * GROUP_LENGTH))
+    (0..count.div_ceil(GROUP_LENGTH))
+        .map(move |index| GROUP_LENGTH.min(count - index * GROUP_LENGTH))
 }
 
 #[cfg(test)]
@@ -212,24 +266,33 @@ mod tests {
     #[test]
     fn columns_round_trip_at_every_width_and_length() {
         let mut random = StdRng::seed_from_u64(1);
-        for (width, length) in (0..64).flat_map(|width| (0..=260).map(move |length| (width, length))) {
+        for (width, length) in
+            (0..64).flat_map(|width| (0..=260).map(move |length| (width, length)))
+        {
             let outlier_share = [0.0, 0.02, 0.3][length % 3];
             let generate_value = |_| {
-                let shift =
-                    if random.random_bool(outlier_share) { random.random_range(0..64) } else { width };
+                let shift = if random.random_bool(outlier_share) {
+                    random.random_range(0..64)
+                } else {
+                    width
+                };
                 (random.random::<u64>() >> shift) as i64
             };
             let values: Vec<i64> = (0..length).map(generate_value).collect();
             let (mut bytes, mut decoded) = (Vec::new(), Vec::new());
             write_column(&mut bytes, &values);
             let (mut reading, mut skipping) = (Decoder(&bytes), Decoder(&bytes));
-            reading.read_column(length, &mut decoded, |value| value).unwrap();
+            reading
+                .read_column(length, &mut decoded, |value| value)
+                .unwrap();
             skipping.skip_column(length).unwrap();
             assert_eq!(decoded, values, "width {width}, length {length}");
             let (mut narrowing, mut summing, mut narrow) =
                 (Decoder(&bytes), Decoder(&bytes), [1; GROUP_LENGTH]);
             for group in values.chunks(GROUP_LENGTH) {
-                narrowing.read_narrow_group(group.len(), &mut narrow).unwrap();
+                narrowing
+                    .read_narrow_group(group.len(), &mut narrow)
+                    .unwrap();
                 assert_eq!(
                     narrow,
                     std::array::from_fn(|index| group.get(index).map_or(0, |&value| value as u32))
@@ -238,7 +301,10 @@ mod tests {
                 let expected_sum = group[..count].iter().copied().fold(0, i64::wrapping_add);
                 assert_eq!(summing.sum_group(group.len(), count).unwrap(), expected_sum);
             }
-            assert!(reading.0.is_empty() && skipping.0.is_empty(), "width {width}, length {length}");
+            assert!(
+                reading.0.is_empty() && skipping.0.is_empty(),
+                "width {width}, length {length}"
+            );
         }
     }
 

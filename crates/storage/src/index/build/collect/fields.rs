@@ -46,7 +46,10 @@ impl Collector {
                 Some(repeat) => repeat,
                 None if self.is_full(targets) => return ANONYMOUS_FIELD,
                 None => {
-                    let key = FieldKey { occurrence: field.key.occurrence + 1, ..field.key.clone() };
+                    let key = FieldKey {
+                        occurrence: field.key.occurrence + 1,
+                        ..field.key.clone()
+                    };
                     let repeat = self.create_field(key, is_opaque);
                     *self.fields[index].repeat.insert(repeat)
                 }
@@ -61,22 +64,36 @@ impl Collector {
             field.key.targets == targets && field.is_opaque == is_opaque && *field.key.name == *name
         };
         let hash = hash_text(name, targets);
-        match self.field_indexes.find(hash, |&index| is_match(&self.fields[index])) {
+        match self
+            .field_indexes
+            .find(hash, |&index| is_match(&self.fields[index]))
+        {
             Some(&index) => index,
             None if self.is_full(targets) => ANONYMOUS_FIELD,
             None => {
-                let index =
-                    self.create_field(FieldKey { name: name.into(), targets, occurrence: 0 }, is_opaque);
-                let get_hash =
-                    |&index: &usize| hash_text(&self.fields[index].key.name, self.fields[index].key.targets);
-                *self.field_indexes.insert_unique(hash, index, get_hash).get()
+                let index = self.create_field(
+                    FieldKey {
+                        name: name.into(),
+                        targets,
+                        occurrence: 0,
+                    },
+                    is_opaque,
+                );
+                let get_hash = |&index: &usize| {
+                    hash_text(&self.fields[index].key.name, self.fields[index].key.targets)
+                };
+                *self
+                    .field_indexes
+                    .insert_unique(hash, index, get_hash)
+                    .get()
             }
         }
     }
 
     /// The anonymous field cannot stand for the message or the service.
     fn is_full(&self, targets: u8) -> bool {
-        self.fields.len() >= MAX_FIELD_COUNT && targets & (FieldKey::MESSAGE | FieldKey::SERVICE) == 0
+        self.fields.len() >= MAX_FIELD_COUNT
+            && targets & (FieldKey::MESSAGE | FieldKey::SERVICE) == 0
     }
 
     pub(super) fn create_field(&mut self, key: FieldKey, is_opaque: bool) -> usize {

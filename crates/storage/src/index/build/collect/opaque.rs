@@ -30,14 +30,16 @@ impl OpaqueSummary {
             _ => false,
         };
         if is_id {
-            let is_trace_id =
-                logged.role == Role::TraceId && event.trace_id.is_some_and(|id| std::ptr::eq(id, text));
+            let is_trace_id = logged.role == Role::TraceId
+                && event.trace_id.is_some_and(|id| std::ptr::eq(id, text));
             (self.last_id != (text.len(), is_trace_id)).then(|| self.add_id(text, is_trace_id))
         } else if let uuid = text.strip_prefix(b"req-").unwrap_or(text)
             && compact_uuid(uuid).is_some()
         {
-            let is_covered =
-                std::mem::replace(&mut self.has_uuids[usize::from(uuid.len() < text.len())], true);
+            let is_covered = std::mem::replace(
+                &mut self.has_uuids[usize::from(uuid.len() < text.len())],
+                true,
+            );
             (!is_covered).then(|| summarize_uuids(text))
         } else {
             let last_text = &mut self.last_texts[text.len() % FORM_COUNT];
@@ -49,7 +51,11 @@ impl OpaqueSummary {
     fn add_id(&mut self, text: &[u8], is_trace_id: bool) -> Variables {
         self.last_id = (text.len(), is_trace_id);
         let mut variables = Variables::default();
-        let words = if is_trace_id { &mut variables.indexed } else { &mut variables.unindexed };
+        let words = if is_trace_id {
+            &mut variables.indexed
+        } else {
+            &mut variables.unindexed
+        };
         words.insert(text, HEX_DIGITS);
         words.insert(text, HEX_DIGITS & !DIGITS);
         variables
@@ -61,8 +67,12 @@ impl OpaqueSummary {
 fn summarize_uuids(text: &[u8]) -> Variables {
     let mut variables = Variables::default();
     visit_words(text, |range, alphabet| {
-        variables.unindexed.insert(&text[range.clone()], alphabet | HEX_DIGITS);
-        variables.unindexed.insert(&text[range], HEX_DIGITS & !DIGITS);
+        variables
+            .unindexed
+            .insert(&text[range.clone()], alphabet | HEX_DIGITS);
+        variables
+            .unindexed
+            .insert(&text[range], HEX_DIGITS & !DIGITS);
     });
     variables
 }
@@ -70,8 +80,16 @@ fn summarize_uuids(text: &[u8]) -> Variables {
 #[inline(never)]
 fn summarize_text(text: &[u8], last_text: &mut Vec<u8>) -> Variables {
     let mut variables = Variables::default();
-    let widen = |alphabet| if alphabet & DIGITS == 0 { alphabet } else { alphabet | DIGITS };
-    visit_words(text, |range, alphabet| variables.unindexed.insert(&text[range], widen(alphabet)));
+    let widen = |alphabet| {
+        if alphabet & DIGITS == 0 {
+            alphabet
+        } else {
+            alphabet | DIGITS
+        }
+    };
+    visit_words(text, |range, alphabet| {
+        variables.unindexed.insert(&text[range], widen(alphabet))
+    });
     text.clone_into(last_text);
     variables
 }
@@ -80,7 +98,8 @@ fn summarize_text(text: &[u8], last_text: &mut Vec<u8>) -> Variables {
 fn differs_only_in_digits(left: &[u8], right: &[u8]) -> bool {
     let is_alike = |left: &[u8; 16], right: &[u8; 16]| {
         let (left, right) = (u8x16::from_array(*left), u8x16::from_array(*right));
-        (left.simd_eq(right) | match_range(left, b'0', b'9') & match_range(right, b'0', b'9')).to_bitmask()
+        (left.simd_eq(right) | match_range(left, b'0', b'9') & match_range(right, b'0', b'9'))
+            .to_bitmask()
             == 0xffff
     };
     left.len() == right.len()
@@ -94,9 +113,8 @@ fn differs_only_in_digits(left: &[u8], right: &[u8]) -> bool {
                         .zip(right.as_chunks().0)
                         .all(|(left, right)| is_alike(left, right))
             }
-            _ => left
-                .iter()
-                .zip(right)
-                .all(|(left, right)| left == right || left.is_ascii_digit() && right.is_ascii_digit()),
+            _ => left.iter().zip(right).all(|(left, right)| {
+                left == right || left.is_ascii_digit() && right.is_ascii_digit()
+            }),
         }
 }

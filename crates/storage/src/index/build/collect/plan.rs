@@ -44,9 +44,18 @@ struct Repetition {
 impl Plan {
     /// Adds the plan's pattern to `patterns`, unless too many of its value IDs vary.
     pub fn register_pattern(&mut self, patterns: &mut Vec<Pattern>) {
-        let varying = self.repetitions.iter().filter(|repetition| repetition.action == Action::AddValue);
-        let (mut indexes, mut pattern) = (varying.map(|repetition| repetition.id_index), Pattern::default());
-        pattern.iter_mut().zip(&mut indexes).for_each(|(slot, index)| *slot = index);
+        let varying = self
+            .repetitions
+            .iter()
+            .filter(|repetition| repetition.action == Action::AddValue);
+        let (mut indexes, mut pattern) = (
+            varying.map(|repetition| repetition.id_index),
+            Pattern::default(),
+        );
+        pattern
+            .iter_mut()
+            .zip(&mut indexes)
+            .for_each(|(slot, index)| *slot = index);
         if indexes.next().is_none() && !self.value_ids.is_empty() {
             self.pattern = patterns.len() as u32;
             patterns.push(pattern);
@@ -62,15 +71,21 @@ impl PlanCache {
     /// The plan of `skeleton`, which counts a row. `None` if it has to be created.
     #[inline(always)]
     pub fn find(&mut self, skeleton: &Skeleton) -> Option<&Plan> {
-        let plan = self.0.get_mut(skeleton.get_id() as usize % CACHE_SLOT_COUNT)?.as_mut()?;
+        let plan = self
+            .0
+            .get_mut(skeleton.get_id() as usize % CACHE_SLOT_COUNT)?
+            .as_mut()?;
         plan.row_count += 1;
-        (plan.skeleton_id == skeleton.get_id() && plan.row_count < plan.renewal_row_count).then_some(plan)
+        (plan.skeleton_id == skeleton.get_id() && plan.row_count < plan.renewal_row_count)
+            .then_some(plan)
     }
 
     pub fn insert(&mut self, mut plan: Plan) {
         let index = plan.skeleton_id as usize % CACHE_SLOT_COUNT;
         self.0.resize_with(self.0.len().max(index + 1), || None);
-        let previous = self.0[index].take().filter(|previous| previous.skeleton_id == plan.skeleton_id);
+        let previous = self.0[index]
+            .take()
+            .filter(|previous| previous.skeleton_id == plan.skeleton_id);
         plan.row_count = previous.map_or(1, |previous| previous.row_count);
         plan.renewal_row_count = plan.row_count.saturating_mul(RENEWAL_FACTOR);
         self.0[index] = Some(plan);
@@ -105,7 +120,9 @@ impl Collector {
                 (_, Variability::Any, _) => None,
                 // The summary of a timestamp or an ID covers all digits.
                 (Action::Summarize, ..) => Some(Vec::new()),
-                (Action::AddValue, Variability::Constant, Some(value)) if value.kind == Kind::Exact => {
+                (Action::AddValue, Variability::Constant, Some(value))
+                    if value.kind == Kind::Exact =>
+                {
                     Some(Vec::new())
                 }
                 (Action::AddValue, variability, Some(value))
@@ -118,8 +135,10 @@ impl Collector {
             };
             match word_slots {
                 Some(word_slots) => {
-                    plan.counted_fields.extend((step.action == Action::AddValue).then_some(step.field));
-                    plan.word_slots.extend((!word_slots.is_empty()).then_some((value_index, word_slots)));
+                    plan.counted_fields
+                        .extend((step.action == Action::AddValue).then_some(step.field));
+                    plan.word_slots
+                        .extend((!word_slots.is_empty()).then_some((value_index, word_slots)));
                 }
                 None => {
                     let (value_index, id_index) = (value_index as u8, id_index as u8);
@@ -147,16 +166,27 @@ impl Collector {
     ) {
         let start = self.value_ids.len();
         self.value_ids.extend_from_slice(&plan.value_ids);
-        plan.counted_fields.iter().for_each(|&index| self.fields[index as usize].row_count += 1);
-        for &Repetition { value_index, id_index, field, action } in &plan.repetitions {
+        plan.counted_fields
+            .iter()
+            .for_each(|&index| self.fields[index as usize].row_count += 1);
+        for &Repetition {
+            value_index,
+            id_index,
+            field,
+            action,
+        } in &plan.repetitions
+        {
             let logged = &event.fields[usize::from(value_index)];
-            if let Some(id) = self.take_step(field as usize, action, logged, event, buffer, scratch) {
+            if let Some(id) = self.take_step(field as usize, action, logged, event, buffer, scratch)
+            {
                 self.value_ids[start + usize::from(id_index)] = id;
             }
         }
         for (value_index, word_slots) in &plan.word_slots {
             let text = Padded::new(event.fields[*value_index].value, buffer, scratch);
-            word_slots.iter().for_each(|slot| self.tokens.add(slot.get_token(text)));
+            word_slots
+                .iter()
+                .for_each(|slot| self.tokens.add(slot.get_token(text)));
         }
     }
 }

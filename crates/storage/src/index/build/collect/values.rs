@@ -33,9 +33,13 @@ impl Field {
     }
 
     fn get_max_template_bytes(&self) -> usize {
-        let is_varied =
-            self.template_bytes > SAMPLE_BYTES && self.value_ids.len() > self.row_count as usize / 2;
-        if is_varied { SHORT_TEMPLATE_BYTES } else { MAX_TEMPLATE_BYTES }
+        let is_varied = self.template_bytes > SAMPLE_BYTES
+            && self.value_ids.len() > self.row_count as usize / 2;
+        if is_varied {
+            SHORT_TEMPLATE_BYTES
+        } else {
+            MAX_TEMPLATE_BYTES
+        }
     }
 
     fn accepts_choice(&self, text: &[u8]) -> bool {
@@ -74,7 +78,12 @@ pub struct Effect {
 /// Splits `text`, which is longer than `max_length`, before a separator.
 pub fn split_prefix(text: &[u8], max_length: usize) -> (&[u8], &[u8]) {
     let is_separator = |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric();
-    text.split_at(text[..=max_length].iter().rposition(is_separator).unwrap_or(0))
+    text.split_at(
+        text[..=max_length]
+            .iter()
+            .rposition(is_separator)
+            .unwrap_or(0),
+    )
 }
 
 impl Collector {
@@ -94,23 +103,35 @@ impl Collector {
     fn insert_value(&mut self, field: usize, kind: Kind, text: &[u8]) -> u32 {
         self.fields[field].template_bytes += text.len();
         let id = self.create_value(field, kind, text.into());
-        let get_hash =
-            |&id: &u32| hash_text(&self.values[id as usize].text, self.values[id as usize].kind as u8);
-        *self.fields[field].value_ids.insert_unique(hash_text(text, kind as u8), id, get_hash).get()
+        let get_hash = |&id: &u32| {
+            hash_text(
+                &self.values[id as usize].text,
+                self.values[id as usize].kind as u8,
+            )
+        };
+        *self.fields[field]
+            .value_ids
+            .insert_unique(hash_text(text, kind as u8), id, get_hash)
+            .get()
     }
 
     #[inline(always)]
     fn find_value(&self, field: usize, kind: Kind, text: &[u8]) -> Option<u32> {
-        let is_match =
-            |&id: &u32| self.values[id as usize].kind == kind && *self.values[id as usize].text == *text;
-        self.fields[field].value_ids.find(hash_text(text, kind as u8), is_match).copied()
+        let is_match = |&id: &u32| {
+            self.values[id as usize].kind == kind && *self.values[id as usize].text == *text
+        };
+        self.fields[field]
+            .value_ids
+            .find(hash_text(text, kind as u8), is_match)
+            .copied()
     }
 
     /// Adds `text` to the field `index` of the current row, and returns its value ID.
     #[inline(always)]
     pub(super) fn add_value(&mut self, index: usize, text: Padded<'_>, event: &Event<'_>) -> u32 {
         self.fields[index].row_count += 1;
-        let Some(effect) = ShortKey::new(text, index as u32).and_then(|key| self.effect_cache.get(key))
+        let Some(effect) =
+            ShortKey::new(text, index as u32).and_then(|key| self.effect_cache.get(key))
         else {
             return self.add_uncached_value(index, text, event);
         };
@@ -133,7 +154,9 @@ impl Collector {
     ) -> u32 {
         let field = &mut self.fields[index];
         if let Some(variables) = field.summary.add(logged, event) {
-            self.values[field.text_id as usize].variables.extend(variables);
+            self.values[field.text_id as usize]
+                .variables
+                .extend(variables);
         }
         field.text_id
     }
@@ -188,13 +211,20 @@ impl Collector {
 
     #[inline(never)]
     fn add_long_value(&mut self, index: usize, text: Padded<'_>, event: &Event<'_>) -> u32 {
-        let (prefix, _) = split_prefix(text.get_text(), self.fields[index].get_max_template_bytes());
+        let (prefix, _) =
+            split_prefix(text.get_text(), self.fields[index].get_max_template_bytes());
         let (prefix, rest) = text.split_at(prefix.len());
         let (id, _) = self.add_template(index, [Kind::Prefix; 2], prefix, event);
         self.add_text(index, id, rest, event)
     }
 
-    fn add_number(&mut self, index: usize, number: Decimal, text: Padded<'_>, event: &Event<'_>) -> u32 {
+    fn add_number(
+        &mut self,
+        index: usize,
+        number: Decimal,
+        text: Padded<'_>,
+        event: &Event<'_>,
+    ) -> u32 {
         self.numbers.push(number);
         self.fields[index].number_bits |= number.0 >> FORMAT_BITS;
         self.add_text(index, self.fields[index].number_id, text, event)
@@ -202,10 +232,18 @@ impl Collector {
 
     /// Adds all words of `text` to the variables of the value `id`.
     #[inline(never)]
-    pub(super) fn add_text(&mut self, index: usize, id: u32, text: Padded<'_>, event: &Event<'_>) -> u32 {
+    pub(super) fn add_text(
+        &mut self,
+        index: usize,
+        id: u32,
+        text: Padded<'_>,
+        event: &Event<'_>,
+    ) -> u32 {
         let mut collector = VariableCollector::new(&mut self.tokens, index, event);
         collector.add_words(text);
-        self.values[id as usize].variables.extend(collector.variables);
+        self.values[id as usize]
+            .variables
+            .extend(collector.variables);
         id
     }
 
@@ -235,7 +273,10 @@ impl Collector {
         let mut collector = VariableCollector::new(&mut self.tokens, index, event);
         let masked = collector.mask_digits(text, &mut buffer);
         let variables = collector.variables;
-        let (kind, template) = (kinds[usize::from(masked.is_some())], masked.unwrap_or(text.get_text()));
+        let (kind, template) = (
+            kinds[usize::from(masked.is_some())],
+            masked.unwrap_or(text.get_text()),
+        );
         let known_id = self.find_value(index, kind, template);
         let id = known_id.unwrap_or_else(|| self.insert_value(index, kind, template));
         self.values[id as usize].variables.extend(variables);

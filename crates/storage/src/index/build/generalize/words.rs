@@ -34,11 +34,19 @@ impl FieldWords {
         for value in values {
             visit_words(&value.text, |range, alphabet| {
                 let count = u32::from(alphabet & DIGITS == 0);
-                words.push(Word { start: range.start as u16, end: range.end as u16, count });
+                words.push(Word {
+                    start: range.start as u16,
+                    end: range.end as u16,
+                    count,
+                });
             });
             starts.push(words.len() as u32);
         }
-        FieldWords { words, starts, is_counted: false }
+        FieldWords {
+            words,
+            starts,
+            is_counted: false,
+        }
     }
 
     pub fn get_words(&self, value_index: usize) -> &[Word] {
@@ -53,16 +61,21 @@ impl FieldWords {
         // A word's count is first its index in `counts`, whose first entry is for the words with digits.
         let (mut indexes, mut counts) = (HashMap::<&[u8], u32>::default(), vec![0u32]);
         for (value, range) in values.iter().zip(self.starts.windows(2)) {
-            for word in
-                self.words[range[0] as usize..range[1] as usize].iter_mut().filter(|word| word.count > 0)
+            for word in self.words[range[0] as usize..range[1] as usize]
+                .iter_mut()
+                .filter(|word| word.count > 0)
             {
-                word.count = *indexes.entry(&value.text[word.get_range()]).or_insert_with(|| {
-                    counts.push(0);
-                    counts.len() as u32 - 1
-                });
+                word.count = *indexes
+                    .entry(&value.text[word.get_range()])
+                    .or_insert_with(|| {
+                        counts.push(0);
+                        counts.len() as u32 - 1
+                    });
                 counts[word.count as usize] += value.count;
             }
         }
-        self.words.iter_mut().for_each(|word| word.count = counts[word.count as usize]);
+        self.words
+            .iter_mut()
+            .for_each(|word| word.count = counts[word.count as usize]);
     }
 }
