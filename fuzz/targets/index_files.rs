@@ -5,9 +5,9 @@
 //! wrong here, since it is the checksums that prevent that.
 #![no_main]
 
-use insitu_query::aggregate::AggregateSpec;
+use insitu_model::aggregate::AggregateSpec;
+use insitu_model::store::{LineSearch, LogStore, StepScan};
 use insitu_query::fingerprint_trace_id;
-use insitu_query::store::{LineSearch, LogStore, StepScan};
 use insitu_query::syntax::parse_filter;
 use insitu_query::time::Window;
 use insitu_storage::{IndexConfig, SourceConfig, SourcePaths, StoreConfig, open_store};

@@ -2,8 +2,8 @@
 #![no_main]
 
 use insitu_join::{Clocks, IdFilter, JoinRequest, MatchContext, join_batches, read_fingerprints};
+use insitu_model::store::Work;
 use insitu_query::pattern::Pattern;
-use insitu_query::store::Work;
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::Window;
 use std::sync::LazyLock;

@@ -2,8 +2,8 @@
 
 use crate::observation::Observation;
 use anyhow::Result;
-use insitu_query::aggregate::{AggregateSpec, GroupBy};
-use insitu_query::request::{Operation, Options, PlanOverrides, Request};
+use insitu_model::aggregate::{AggregateSpec, GroupBy};
+use insitu_model::request::{Operation, Options, PlanOverrides, Request};
 use insitu_query::time::Window;
 use insitu_testkit::{Grouping, Query};
 use std::path::Path;

@@ -2,9 +2,9 @@
 
 use crate::statistics::{Sample, format_bytes};
 use anyhow::{Context, Result};
-use insitu_query::coverage::{self, Round};
-use insitu_query::record;
-use insitu_query::record::{Line, Record};
+use insitu_model::coverage::{self, Round};
+use insitu_model::record;
+use insitu_model::record::{Line, Record};
 use insitu_testkit::Answer;
 use insitu_testkit::answer::{self, NodeStatus, Status};
 use serde::Serialize;

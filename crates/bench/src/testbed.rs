@@ -7,7 +7,7 @@ use crate::observation::Observation;
 use crate::statistics::{Sample, format_bytes, to_milliseconds};
 use crate::system;
 use anyhow::{Result, ensure};
-use insitu_query::request::PlanOverrides;
+use insitu_model::request::PlanOverrides;
 use insitu_testkit::answer::Status;
 use insitu_testkit::{LocalCluster, Query};
 use rustix::process::Pid;

@@ -2,12 +2,12 @@
 
 use crate::runner::Runner;
 use futures::future::join_all;
+use insitu_model::aggregate::{AggregateSpec, GroupBy};
+use insitu_model::record::{NodeReport, Record, Status, Summary};
+use insitu_model::request::{Operation, Options, Request};
+use insitu_model::store::StoreStatus;
 use insitu_query::Micros;
-use insitu_query::aggregate::{AggregateSpec, GroupBy};
 use insitu_query::filter::{CANONICAL_FIELDS, Filter, Predicate, Target, Test};
-use insitu_query::record::{NodeReport, Record, Status, Summary};
-use insitu_query::request::{Operation, Options, Request};
-use insitu_query::store::StoreStatus;
 use insitu_query::syntax::{parse_filter, parse_pattern, quote_value};
 use insitu_query::time::{SECOND, to_timestamp};
 use std::collections::BTreeSet;

@@ -9,11 +9,11 @@ mod returned_lines;
 mod skipped_lines;
 
 use crate::runner::{Runner, Stop};
+use insitu_model::aggregate::AggregateSpec;
+use insitu_model::coverage::{Coverage, Round};
+use insitu_model::record::{EventId, Line, LineKey, Progress, Record, Status, Summary};
+use insitu_model::request::{Operation, Options, Request};
 use insitu_query::Micros;
-use insitu_query::aggregate::AggregateSpec;
-use insitu_query::coverage::{Coverage, Round};
-use insitu_query::record::{EventId, Line, LineKey, Progress, Record, Status, Summary};
-use insitu_query::request::{Operation, Options, Request};
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window, get_current_time};
 use returned_lines::ReturnedLines;
 use skipped_lines::SkippedLines;

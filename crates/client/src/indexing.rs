@@ -2,10 +2,10 @@
 
 use crate::runner::{Runner, Stop};
 use foldhash::HashMap;
+use insitu_model::coverage::Round;
+use insitu_model::record::{NodeReport, Progress, Record, Status, Summary};
+use insitu_model::request::Request;
 use insitu_query::Micros;
-use insitu_query::coverage::Round;
-use insitu_query::record::{NodeReport, Progress, Record, Status, Summary};
-use insitu_query::request::Request;
 use std::time::Duration;
 use tokio::time::Instant;
 

@@ -14,10 +14,10 @@ mod runner;
 pub use tokio_util::sync::CancellationToken;
 
 use insitu_cluster::{Client, ClientError};
+use insitu_model::aggregate::AggregateSpec;
+use insitu_model::record::Record;
+use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
-use insitu_query::aggregate::AggregateSpec;
-use insitu_query::record::Record;
-use insitu_query::request::{Operation, Request};
 use insitu_query::time::{Window, choose_step};
 use runner::{Runner, Stop};
 use tokio::sync::mpsc;

@@ -1,10 +1,10 @@
 //! Finds the untraced events that a trace's nodes logged during its seconds.
 
 use crate::runner::{Runner, Stop};
+use insitu_model::coverage::NodeStatus;
+use insitu_model::record::{Line, Record, Status, Summary, Trace};
+use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
-use insitu_query::coverage::NodeStatus;
-use insitu_query::record::{Line, Record, Status, Summary, Trace};
-use insitu_query::request::{Operation, Request};
 use insitu_query::syntax::quote_value;
 use insitu_query::time::{SECOND, Window};
 use std::collections::BTreeSet;

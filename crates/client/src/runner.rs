@@ -2,8 +2,8 @@
 
 use futures::FutureExt;
 use insitu_cluster::{Client, ClientError};
-use insitu_query::record::{Record, Summary};
-use insitu_query::request::Request;
+use insitu_model::record::{Record, Summary};
+use insitu_model::request::Request;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 

@@ -2,8 +2,8 @@
 
 use insitu_client::arguments::*;
 use insitu_client::{Extension, Query};
-use insitu_query::aggregate::GroupBy;
-use insitu_query::request::Operation;
+use insitu_model::aggregate::GroupBy;
+use insitu_model::request::Operation;
 use insitu_query::time::{HOUR, MINUTE, Window};
 
 /// 2027-01-08T10:15:00Z.

@@ -10,10 +10,10 @@ use crate::runtime::{JobKind, run_blocking};
 use insitu_join::{
     Clocks, JoinRequest, JoinResult, MatchContext, count_useful_threads, join_passes,
 };
+use insitu_model::coverage::GapReason;
+use insitu_model::request::Operation;
 use insitu_query::Micros;
-use insitu_query::coverage::GapReason;
 use insitu_query::pattern::Pattern;
-use insitu_query::request::Operation;
 use insitu_query::time::Window;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;

@@ -1,9 +1,9 @@
 //! The clock, randomness and threads, behind a trait so that the protocol can run in a simulation.
 
 use futures::future::BoxFuture;
+use insitu_model::coverage::GapReason;
+use insitu_model::store::Work;
 use insitu_query::Micros;
-use insitu_query::coverage::GapReason;
-use insitu_query::store::Work;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};

@@ -1,8 +1,8 @@
 //! A request's operation with its text parsed.
 
+use insitu_model::request::Operation;
 use insitu_query::filter::Filter;
 use insitu_query::pattern::Pattern;
-use insitu_query::request::Operation;
 use insitu_query::syntax::{SyntaxError, parse_filter, parse_pattern};
 
 /// A node reads all context lines of a match at once.

@@ -3,8 +3,8 @@
 use insitu_join::{
     BatchWriter, Clocks, IdFilter, JoinRequest, MatchContext, get_existence_steps, join_batches,
 };
-use insitu_query::aggregate::AggregateSpec;
-use insitu_query::store::{Tuple, TupleRun, Work};
+use insitu_model::aggregate::AggregateSpec;
+use insitu_model::store::{Tuple, TupleRun, Work};
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::{SECOND, Window};
 use insitu_query::{Micros, Resolution};

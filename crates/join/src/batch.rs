@@ -14,10 +14,10 @@
 //! The header is a [`Header`] in postcard's encoding. Each slice but the first has the index of its first record
 //! in 2 bytes, and a group offset has 4. Integers in brackets are LEB128, and the others are little-endian.
 
+use insitu_model::store::Tuple;
+use insitu_model::varint::write_varint;
 use insitu_query::pattern::StepMask;
-use insitu_query::store::Tuple;
 use insitu_query::time::MILLISECOND;
-use insitu_query::varint::write_varint;
 use insitu_query::{Micros, Resolution};
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 use crate::batch::{Header, MAX_SLICE_BITS, WORD_BYTES, count_fingerprint_bits, get_mask};
 use crate::clocks::TraceEvent;
 use crate::{DecodeError, scale_hash};
-use insitu_query::varint::read_varint;
+use insitu_model::varint::read_varint;
 use multiversion::multiversion;
 use std::ops::Range;
 

@@ -4,8 +4,8 @@ use crate::batch::{
     FieldLayout, Header, MAX_BATCH_TUPLES, MAX_SLICE_BITS, count_fingerprint_bits, encode_batch,
 };
 use crate::{scale_hash, select_indexes};
+use insitu_model::store::{Tuple, TupleRun};
 use insitu_query::pattern::StepMask;
-use insitu_query::store::{Tuple, TupleRun};
 use parking_lot::Mutex;
 use std::borrow::Cow;
 use std::ops::Range;

@@ -1,8 +1,8 @@
 //! Tests the order and the distance of two events, given what is known of their clocks.
 
 use crate::constraints::PairTest;
+use insitu_model::record::Certainty;
 use insitu_query::pattern::StepMask;
-use insitu_query::record::Certainty;
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution};
 use serde::{Deserialize, Serialize};

@@ -3,10 +3,10 @@
 use crate::evaluator::Verdict;
 use crate::owner::{JoinRequest, Pass};
 use crate::steps::get_positive_steps;
+use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
+use insitu_model::record::Count;
 use insitu_query::Micros;
-use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_query::pattern::StepMask;
-use insitu_query::record::Count;
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;

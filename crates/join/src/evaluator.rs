@@ -4,9 +4,9 @@ use crate::clocks::{Clocks, TraceEvent};
 use crate::large_search;
 use crate::small_search::{self, SmallSearch};
 use crate::steps::get_positive_steps;
+use insitu_model::record::Certainty;
 use insitu_query::Micros;
 use insitu_query::pattern::{Expression, Group, Pattern, Sequence, StepMask};
-use insitu_query::record::Certainty;
 use insitu_query::time::Window;
 use serde::{Deserialize, Serialize};
 

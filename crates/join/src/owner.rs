@@ -11,10 +11,10 @@ use crate::evaluator::{Evaluator, MatchContext, Outcome};
 use crate::steps::{could_match, get_repeated_steps, get_required_steps};
 use crate::trace_table::{TraceSteps, TraceTable};
 use crate::{DecodeError, select_indexes};
+use insitu_model::aggregate::AggregateSpec;
+use insitu_model::store::Work;
 use insitu_query::Micros;
-use insitu_query::aggregate::AggregateSpec;
 use insitu_query::pattern::StepMask;
-use insitu_query::store::Work;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 

@@ -1,8 +1,8 @@
 //! What a pattern needs of each of its steps.
 
+use insitu_model::request::Options;
+use insitu_model::store::StepScan;
 use insitu_query::pattern::{Expression, Pattern, StepMask};
-use insitu_query::request::Options;
-use insitu_query::store::StepScan;
 use insitu_query::time::Window;
 
 /// The range in which a negated step must have no match.

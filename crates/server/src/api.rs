@@ -16,10 +16,10 @@ use insitu_client::arguments::{
 };
 use insitu_client::{CancellationToken, run_query};
 use insitu_cluster::Client;
-use insitu_query::display::EventParser;
-use insitu_query::ndjson::write_record;
-use insitu_query::record::Record;
-use insitu_query::request::Request;
+use insitu_model::display::EventParser;
+use insitu_model::ndjson::write_record;
+use insitu_model::record::Record;
+use insitu_model::request::Request;
 use serde_json::json;
 use std::io;
 use tokio::sync::mpsc;

@@ -10,7 +10,7 @@ use crate::layout::{Part, split_content};
 use crate::scan_cache::{Head, ScanCache};
 use insitu_formats::{Micros, ReadState};
 use insitu_logfiles::ReadError;
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use insitu_query::time::{DAY, HOUR};
 use std::ops::ControlFlow;
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! Finds frame boundaries inside a plain file without parsing it from its start.
 
 use crate::content::{Content, Cursor, parse_events};
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use std::sync::Arc;
 
 /// The bytes before a boundary from which its frame and the parser's state are derived.

@@ -3,7 +3,7 @@
 use crate::source::Source;
 use insitu_formats::{Event, EventReader, Micros, ReadState, Resolution, TimeSource};
 use insitu_logfiles::{ContentMark, ContentReader, Generation, ReadError};
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use insitu_query::time::{SECOND, Window};
 use serde::{Deserialize, Serialize};
 use std::ops::{ControlFlow, Range};

@@ -18,7 +18,7 @@ pub mod words;
 use block::Block;
 use codec::Result;
 use foldhash::HashMap;
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use lru::LruCache;
 use parking_lot::Mutex;
 use segment::{Extent, Segment, ShapeTable};

@@ -14,7 +14,7 @@ use crate::store::Shared;
 use compaction::Compaction;
 use disk::{Disk, WriteError};
 use foldhash::{HashMap, HashSet};
-use insitu_query::store::{StoreStatus, Work};
+use insitu_model::store::{StoreStatus, Work};
 use jobs::Jobs;
 use parking_lot::{Condvar, Mutex};
 use std::panic::{AssertUnwindSafe, catch_unwind};

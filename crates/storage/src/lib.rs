@@ -1,6 +1,6 @@
 //! One node's index and its answers to queries. Knows nothing of the network.
 //!
-//! [`open_store`] returns a [`LogStore`](insitu_query::store::LogStore). The data takes this way:
+//! [`open_store`] returns a [`LogStore`](insitu_model::store::LogStore). The data takes this way:
 //!
 //! - `content` reads the bytes and events of one generation of a log, and `boundary` finds where a parse
 //!   can start inside it.

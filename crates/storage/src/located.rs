@@ -3,7 +3,7 @@
 use crate::content::{Content, LocatedEvent, Locator, READ_BYTES, Reader, parse_events};
 use insitu_formats::{EventReader, ReadState};
 use insitu_logfiles::ReadError;
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use std::ops::Range;
 use std::sync::Arc;
 

@@ -5,7 +5,7 @@ use crate::layout::{LogFile, Part};
 use crate::scan_cache::ScanCache;
 use insitu_formats::{Micros, ReadState, TimeSource};
 use insitu_logfiles::ReadError;
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use std::sync::Arc;
 
 /// The lengths of a file's end that are searched for a timestamp, in turn.

@@ -24,13 +24,13 @@ mod verify;
 
 use crate::layout::{Layout, LogFile, SegmentUse};
 use crate::store::Shared;
-use insitu_query::Micros;
-use insitu_query::aggregate::{Aggregate, AggregateSpec};
-use insitu_query::filter::{Filter, Target};
-use insitu_query::record::{Line, LineKey};
-use insitu_query::store::{
+use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::record::{Line, LineKey};
+use insitu_model::store::{
     FoundLines, LineSearch, Snapshot, SnapshotReport, StepCounts, StepScan, TupleRun, Work,
 };
+use insitu_query::Micros;
+use insitu_query::filter::{Filter, Target};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use report::Findings;

@@ -5,7 +5,7 @@ use crate::content::{Content, Cursor, EventStream, LocatedEvent, Stage, TimeRang
 use foldhash::{HashMap, HashSet};
 use insitu_formats::{Micros, ReadState, TimeSource};
 use insitu_logfiles::{ContentMark, Generation, ReadError};
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

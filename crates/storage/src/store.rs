@@ -10,8 +10,8 @@ use crate::query::NodeSnapshot;
 use crate::scan_cache::ScanCache;
 use crate::source::Source;
 use insitu_logfiles::Catalog;
+use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_query::Micros;
-use insitu_query::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_query::time::Window;
 use std::sync::Arc;
 

@@ -3,10 +3,10 @@
 use super::common::{CommonArguments, parse_positive_duration};
 use super::{ArgumentError, BuildQuery};
 use crate::{Extension, Query};
-use insitu_query::aggregate::{AggregateSpec, GroupBy};
-use insitu_query::ndjson::parse_line_id;
-use insitu_query::record::LineKey;
-use insitu_query::request::Operation;
+use insitu_model::aggregate::{AggregateSpec, GroupBy};
+use insitu_model::ndjson::parse_line_id;
+use insitu_model::record::LineKey;
+use insitu_model::request::Operation;
 use insitu_query::syntax::{parse_filter, parse_pattern};
 use insitu_query::time::{Window, parse_time};
 use insitu_query::{Micros, normalize_trace_id};

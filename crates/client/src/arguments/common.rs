@@ -1,8 +1,8 @@
 //! The flags that every query command has.
 
 use super::ArgumentError;
+use insitu_model::request::{Operation, Options, PlanOverrides, Request, SemiJoin};
 use insitu_query::Micros;
-use insitu_query::request::{Operation, Options, PlanOverrides, Request, SemiJoin};
 use insitu_query::time::{DAY, HOUR, TimeError, Window, parse_duration, parse_time, to_timestamp};
 use jiff::ZonedDateTime;
 

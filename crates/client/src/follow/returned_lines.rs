@@ -4,7 +4,7 @@
 //! before it in its file, and the line's offset stands for all of them.
 
 use foldhash::HashMap;
-use insitu_query::record::LineKey;
+use insitu_model::record::LineKey;
 use std::collections::BTreeSet;
 
 #[derive(Default)]
@@ -52,7 +52,7 @@ impl ReturnedLines {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use insitu_query::record::EventId;
+    use insitu_model::record::EventId;
 
     #[test]
     fn a_sweep_covers_only_the_lines_before_those_returned_when_it_began() {

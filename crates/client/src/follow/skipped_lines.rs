@@ -2,7 +2,7 @@
 
 use super::{Counts, floor_time};
 use foldhash::HashMap;
-use insitu_query::record::{Line, LineKey};
+use insitu_model::record::{Line, LineKey};
 use insitu_query::time::SECOND;
 
 pub struct SkippedLines {

@@ -1,8 +1,8 @@
 //! Bounds the scans and the memory of all queries on one node.
 
 use crate::config::{Limits, Metrics};
+use insitu_model::coverage::GapReason;
 use insitu_query::Micros;
-use insitu_query::coverage::GapReason;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -11,7 +11,7 @@ use crate::protocol::{
 };
 use crate::runtime::to_duration;
 use crate::timing::run_until;
-use insitu_query::coverage::GapReason;
+use insitu_model::coverage::GapReason;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc::unbounded_channel;

@@ -6,7 +6,7 @@ use crate::protocol::{Hello, NodeIndex, Ping, Pong, Wire};
 use crate::runtime::{JobKind, run_blocking};
 use crate::timing::{Ticker, run_until, run_with};
 use futures::FutureExt;
-use insitu_query::coverage::GapReason;
+use insitu_model::coverage::GapReason;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;

@@ -7,7 +7,7 @@ use super::session::Session;
 use super::used_queries::UsedQueries;
 use crate::config::{Limits, Metrics};
 use crate::protocol::NodeIndex;
-use insitu_query::coverage::GapReason;
+use insitu_model::coverage::GapReason;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;

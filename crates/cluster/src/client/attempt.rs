@@ -6,7 +6,7 @@ use crate::runtime::to_micros;
 use crate::timing::{MAX_HEDGE_DELAY, POLLS_PER_HEDGE_DELAY, Ticker};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use insitu_query::record::{Line, Record};
+use insitu_model::record::{Line, Record};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio_util::sync::CancellationToken;

@@ -1,9 +1,9 @@
 //! Makes the last coordinator's summary true of all the records that the user has.
 
 use crate::protocol::Resume;
-use insitu_query::coverage::{NodeStatus, Round};
-use insitu_query::record::{Status, Summary};
-use insitu_query::request::{Operation, Request};
+use insitu_model::coverage::{NodeStatus, Round};
+use insitu_model::record::{Status, Summary};
+use insitu_model::request::{Operation, Request};
 
 /// `resume` describes the records before `summary`. With `is_resumed`, another coordinator may have sent them.
 pub(super) fn amend_summary(
@@ -62,9 +62,9 @@ fn may_lack_matches(summary: &Summary, request: &Request, resume: &Resume) -> bo
 mod tests {
     use super::*;
     use crate::protocol::Cursor;
-    use insitu_query::coverage::Coverage;
-    use insitu_query::record::{Count, Stats};
-    use insitu_query::request::Options;
+    use insitu_model::coverage::Coverage;
+    use insitu_model::record::{Count, Stats};
+    use insitu_model::request::Options;
     use insitu_query::time::{HOUR, Window};
 
     fn amend(status: Status, total: u64, until: i64) -> Summary {

@@ -3,9 +3,9 @@
 use super::Coordinator;
 use crate::agent::find_node;
 use crate::protocol::{CompactKey, Cursor, KeyPage, NodeIndex, Output, Task};
-use insitu_query::coverage::Round;
+use insitu_model::coverage::Round;
+use insitu_model::record::{Line, LineKey, Record};
 use insitu_query::filter::{Filter, Predicate, Target};
-use insitu_query::record::{Line, LineKey, Record};
 use insitu_trust::Node;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -22,10 +22,10 @@ use crate::protocol::{Call, Cursor, NodeIndex, Output, Reply, Task, ToClient};
 use crate::runtime::to_duration;
 use crate::timing::{run_until, run_with};
 use coverage::CoverageTracker;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::record::{Count, Plan, Progress, Record, Stats, Status, Summary};
+use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
-use insitu_query::coverage::{GapReason, Round};
-use insitu_query::record::{Count, Plan, Progress, Record, Stats, Status, Summary};
-use insitu_query::request::{Operation, Request};
 use insitu_trust::Inventory;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -264,7 +264,7 @@ impl<'a> Coordinator<'a> {
         async move {
             match deadline {
                 Some(deadline) => {
-                    drop(run_until(interrupt.cancelled(), sleep_until(deadline)).await)
+                    run_until(interrupt.cancelled(), sleep_until(deadline)).await;
                 }
                 None => interrupt.cancelled().await,
             }

@@ -2,7 +2,7 @@
 //! thresholds.
 
 use crate::leaf::ENCODED_TUPLE_BYTES;
-use insitu_query::request::{PlanOverrides, SemiJoin};
+use insitu_model::request::{PlanOverrides, SemiJoin};
 
 /// Up to this many tuples, the coordinator joins them all.
 const MAX_COORDINATOR_TUPLES: u64 = 250_000;

@@ -6,10 +6,10 @@ use crate::owner::borrow_batches;
 use crate::protocol::{Batch, NodeIndex, NodeTuples, Output, SemiJoinFilter, Task};
 use crate::runtime::{JobKind, run_blocking};
 use insitu_join::{IdFilter, choose_source_steps, read_fingerprints};
+use insitu_model::coverage::Round;
+use insitu_model::request::SemiJoin;
 use insitu_query::Micros;
-use insitu_query::coverage::Round;
 use insitu_query::pattern::StepMask;
-use insitu_query::request::SemiJoin;
 use std::collections::BTreeMap;
 use std::fmt::Write;
 

@@ -3,10 +3,10 @@
 use super::Coordinator;
 use crate::protocol::{NodeIndex, Task};
 use crate::runtime::{JobKind, run_blocking};
+use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::coverage::Round;
+use insitu_model::record::{Count, NodeReport, Record};
 use insitu_query::Micros;
-use insitu_query::aggregate::{Aggregate, AggregateSpec};
-use insitu_query::coverage::Round;
-use insitu_query::record::{Count, NodeReport, Record};
 use std::collections::BTreeMap;
 
 impl Coordinator<'_> {

@@ -6,9 +6,9 @@ use crate::owner::Matcher;
 use crate::protocol::{NodeIndex, TraceLines, TraceSize};
 use foldhash::HashMap;
 use insitu_join::{Match, TraceEvent, Winner, find_match};
+use insitu_model::record::{Certainty, ContentFields, Line, Trace};
+use insitu_model::timeline::stitch_timeline;
 use insitu_query::normalize_trace_id;
-use insitu_query::record::{Certainty, ContentFields, Line, Trace};
-use insitu_query::timeline::stitch_timeline;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

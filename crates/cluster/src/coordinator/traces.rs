@@ -11,9 +11,9 @@ use crate::protocol::{Call, Cursor, JoinTask, NodeIndex, Partition, Reply, Task}
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use insitu_join::JoinResult;
+use insitu_model::aggregate::AggregateSpec;
+use insitu_model::coverage::{GapReason, Round};
 use insitu_query::Micros;
-use insitu_query::aggregate::AggregateSpec;
-use insitu_query::coverage::{GapReason, Round};
 use insitu_query::pattern::StepMask;
 use std::sync::Arc;
 use tokio::time::Instant;

@@ -1,8 +1,8 @@
 //! Sums the time, the network bytes and the disk reads of each round of a query.
 
 use crate::protocol::{NodeIndex, Reply};
-use insitu_query::coverage::Round;
-use insitu_query::record::{RoundStats, Stats};
+use insitu_model::coverage::Round;
+use insitu_model::record::{RoundStats, Stats};
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -8,7 +8,7 @@ use crate::timing::{Silence, Ticker, Timing};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use insitu_query::coverage::GapReason;
+use insitu_model::coverage::GapReason;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;

@@ -9,7 +9,7 @@ use crate::protocol::{
 };
 use crate::runtime::{to_duration, to_micros};
 use crate::timing::{Silence, Ticker, run_until};
-use insitu_query::coverage::GapReason;
+use insitu_model::coverage::GapReason;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;

@@ -8,7 +8,7 @@ use crate::timing::run_until;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use insitu_query::coverage::GapReason;
+use insitu_model::coverage::GapReason;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

@@ -2,9 +2,9 @@
 
 use super::Leaf;
 use crate::protocol::{CompactKey, KeyPage, NodeKeys, Output, TraceSize};
-use insitu_query::coverage::GapReason;
-use insitu_query::record::LineKey;
-use insitu_query::store::LineSearch;
+use insitu_model::coverage::GapReason;
+use insitu_model::record::LineKey;
+use insitu_model::store::LineSearch;
 
 /// The size of these events predicts how many more fit the byte budget.
 const FIRST_READ_EVENTS: usize = 32;

@@ -8,7 +8,7 @@ use crate::fanout::CallControl;
 use crate::protocol::{Batch, Output, Partition, Reply};
 use crate::timing::run_until;
 use insitu_join::MAX_PARTITIONS;
-use insitu_query::coverage::GapReason;
+use insitu_model::coverage::GapReason;
 use insitu_query::pattern::StepMask;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;

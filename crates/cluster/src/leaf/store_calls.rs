@@ -3,8 +3,8 @@
 use crate::agent::session::Session;
 use crate::runtime::{JobKind, run_blocking};
 use crate::timing::{SUSPECT_TIMEOUT, Ticker, run_until};
-use insitu_query::coverage::GapReason;
-use insitu_query::store::Work;
+use insitu_model::coverage::GapReason;
+use insitu_model::store::Work;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;

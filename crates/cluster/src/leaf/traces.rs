@@ -3,7 +3,7 @@
 use super::{Leaf, get_timeline_window};
 use crate::protocol::{FetchMode, NodeIndex, Output, TraceSize};
 use insitu_join::TraceEvent;
-use insitu_query::record::Line;
+use insitu_model::record::Line;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;

@@ -12,10 +12,10 @@ pub(crate) use wire::{Wire, WireError, WireReader, WireWriter, decode, encode};
 
 use bytes::Bytes;
 use insitu_join::ClockOffset;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::record::{Line, LineKey, Progress, Record};
+use insitu_model::request::Request;
 use insitu_query::Micros;
-use insitu_query::coverage::{GapReason, Round};
-use insitu_query::record::{Line, LineKey, Progress, Record};
-use insitu_query::request::Request;
 use serde::{Deserialize, Serialize};
 
 /// A node's index in the inventory.

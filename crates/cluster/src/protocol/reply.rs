@@ -3,11 +3,11 @@
 use super::{FetchMode, NodeIndex, Task, TraceLines};
 use bytes::Bytes;
 use insitu_join::{ClockOffset, JoinResult, TraceEvent};
+use insitu_model::aggregate::Aggregate;
+use insitu_model::coverage::GapReason;
+use insitu_model::record::{EventId, Line, NodeHealth, RunningQuery};
+use insitu_model::store::SnapshotReport;
 use insitu_query::Micros;
-use insitu_query::aggregate::Aggregate;
-use insitu_query::coverage::GapReason;
-use insitu_query::record::{EventId, Line, NodeHealth, RunningQuery};
-use insitu_query::store::SnapshotReport;
 use insitu_trust::Node;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;

@@ -3,9 +3,9 @@
 use super::{CompactKey, NodeIndex};
 use bytes::Bytes;
 use insitu_join::ClockOffset;
+use insitu_model::record::{EventId, LineKey};
+use insitu_model::request::Operation;
 use insitu_query::pattern::StepMask;
-use insitu_query::record::{EventId, LineKey};
-use insitu_query::request::Operation;
 use insitu_query::{Micros, fingerprint_trace_id};
 use serde::{Deserialize, Serialize};
 

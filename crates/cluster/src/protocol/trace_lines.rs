@@ -1,7 +1,7 @@
 //! The fetched lines of traces, and how a large set of lines is split into messages.
 
 use super::TraceSize;
-use insitu_query::record::Line;
+use insitu_model::record::Line;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 

@@ -4,7 +4,7 @@
 //! does not hold up the other channels of its connection. Between machines, each chunk is compressed.
 
 use bytes::Bytes;
-use insitu_query::coverage::GapReason;
+use insitu_model::coverage::GapReason;
 use insitu_transport::{Channel, MAX_PAYLOAD_BYTES, Receiver, Sender, TransportError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -6,10 +6,10 @@ use crate::store::{Event, FINGERPRINT_SEED, Logs, Store};
 use insitu_cluster::{
     AgentConfig, Client, ClientError, Limits, Metrics, Response, Runtime, run_agent_on,
 };
+use insitu_model::coverage::{GapReason, NodeStatus};
+use insitu_model::record::{Line, Record, Summary, Trace};
+use insitu_model::request::{Operation, Options, Request};
 use insitu_query::Micros;
-use insitu_query::coverage::{GapReason, NodeStatus};
-use insitu_query::record::{Line, Record, Summary, Trace};
-use insitu_query::request::{Operation, Options, Request};
 use insitu_query::time::{MILLISECOND, SECOND, Window};
 use insitu_transport::Peer;
 use insitu_trust::{Inventory, Node, Signer, TrustError, VerifiedRequest, Verifier};

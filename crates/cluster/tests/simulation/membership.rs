@@ -3,8 +3,8 @@
 use crate::checker::check_answer;
 use crate::fleet::*;
 use insitu_cluster::Limits;
-use insitu_query::coverage::{GapReason, NodeStatus};
-use insitu_query::record::Status;
+use insitu_model::coverage::{GapReason, NodeStatus};
+use insitu_model::record::Status;
 use insitu_query::time::{SECOND, Window};
 use insitu_transport::Peer;
 use insitu_trust::{Inventory, Verifier};

@@ -4,8 +4,8 @@
 use crate::fleet::*;
 use crate::store::Event;
 use insitu_cluster::Limits;
-use insitu_query::record::{Stats, Status};
-use insitu_query::request::{PlanOverrides, SemiJoin};
+use insitu_model::record::{Stats, Status};
+use insitu_model::request::{PlanOverrides, SemiJoin};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use std::ops::Range;

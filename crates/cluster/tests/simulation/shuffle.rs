@@ -3,8 +3,8 @@
 use crate::fleet::*;
 use crate::store::Event;
 use insitu_cluster::Limits;
-use insitu_query::coverage::GapReason;
-use insitu_query::record::Status;
+use insitu_model::coverage::GapReason;
+use insitu_model::record::Status;
 use insitu_query::time::SECOND;
 use std::sync::atomic::Ordering::Relaxed;
 

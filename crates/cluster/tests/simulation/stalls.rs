@@ -3,9 +3,9 @@
 use crate::checker::check_answer;
 use crate::fleet::*;
 use futures::future::{join, join_all};
-use insitu_query::coverage::GapReason;
-use insitu_query::record::{Record, Status};
-use insitu_query::request::{Request, SemiJoin};
+use insitu_model::coverage::GapReason;
+use insitu_model::record::{Record, Status};
+use insitu_model::request::{Request, SemiJoin};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,10 +1,10 @@
 //! A log store in memory, with one stream whose lines hold one word each.
 
 use crate::runtime::START_TIME;
-use insitu_query::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::record::{ContentFields, EventId, Line, LineKey};
+use insitu_model::store::*;
 use insitu_query::filter::{Filter, Predicate, Target};
-use insitu_query::record::{ContentFields, EventId, Line, LineKey};
-use insitu_query::store::*;
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution, fingerprint_trace_id};
 use parking_lot::Mutex;

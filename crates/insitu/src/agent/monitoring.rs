@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use insitu_query::store::{LogStore, StoreStatus};
+use insitu_model::store::{LogStore, StoreStatus};
 use insitu_query::time::SECOND;
 use insitu_transport::TrafficCounters;
 use insitu_trust::{TrustStore, Verifier, get_current_time};

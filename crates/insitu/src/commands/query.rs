@@ -5,7 +5,7 @@ use crate::config::ClientSetup;
 use crate::output::{Chunk, Console, OutputArguments, Renderer, finish_output, print_error};
 use insitu_client::arguments::BuildQuery;
 use insitu_client::{CancellationToken, Extension, run_query};
-use insitu_query::record::Record;
+use insitu_model::record::Record;
 use jiff::ZonedDateTime;
 use std::io;
 use std::path::PathBuf;

@@ -3,8 +3,8 @@
 use crate::ExitStatus;
 use crate::output::{Console, OutputArguments, Renderer, finish_output};
 use anyhow::Context;
-use insitu_query::ndjson::ResultReader;
-use insitu_query::request::{Operation, Options, Request};
+use insitu_model::ndjson::ResultReader;
+use insitu_model::request::{Operation, Options, Request};
 use insitu_query::time::Window;
 use jiff::tz::TimeZone;
 use std::fs::File;

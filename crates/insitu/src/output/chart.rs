@@ -1,10 +1,10 @@
 //! Counts over time, one character per bucket.
 
 use super::style::{ACCENT, DIM, Terminal, format_count};
+use insitu_model::aggregate::Row;
+use insitu_model::record::Summary;
+use insitu_model::request::Request;
 use insitu_query::Micros;
-use insitu_query::aggregate::Row;
-use insitu_query::record::Summary;
-use insitu_query::request::Request;
 use insitu_query::time::{Window, choose_step, format_duration};
 
 const MAX_COLUMNS: i64 = 60;

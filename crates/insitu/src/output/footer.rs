@@ -5,11 +5,11 @@ use super::style::{DIM, ERROR, PLAIN, Terminal, WARNING};
 use super::style::{
     escape_text, format_count, format_elapsed, format_quantity, format_variant, truncate_text,
 };
+use insitu_model::aggregate::GroupBy;
+use insitu_model::coverage::{Coverage, GapReason, NodeCoverage, NodeStatus};
+use insitu_model::record::{Progress, Status, Summary};
+use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
-use insitu_query::aggregate::GroupBy;
-use insitu_query::coverage::{Coverage, GapReason, NodeCoverage, NodeStatus};
-use insitu_query::record::{Progress, Status, Summary};
-use insitu_query::request::{Operation, Request};
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::{MILLISECOND, MINUTE};
 

@@ -5,10 +5,10 @@ use super::style::{
     ACCENT, BOLD, DIM, HIGHLIGHT, PLAIN, Terminal, WARNING, escape_lines, escape_text,
 };
 use anstyle::Style;
-use insitu_query::display::EventParser;
+use insitu_model::display::EventParser;
+use insitu_model::record::{Line, Record};
+use insitu_model::request::{Operation, Request};
 use insitu_query::filter::{RequiredWord, Test};
-use insitu_query::record::{Line, Record};
-use insitu_query::request::{Operation, Request};
 use insitu_query::syntax::parse_filter;
 use insitu_query::words::{find_words, with_folded_case};
 use std::io::{self, Write};

@@ -4,11 +4,11 @@ use super::lines::{LineWriter, MAX_CONTEXT_LINES};
 use super::style::{BOLD, Terminal, escape_lines};
 use super::{Chunk, Format, OutputArguments, chart, folding, footer, reports, rows, timeline};
 use crate::ExitStatus;
+use insitu_model::aggregate::Row;
+use insitu_model::ndjson;
+use insitu_model::record::{Line, NodeReport, Progress, Record, RunningQuery, Status, Summary};
+use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
-use insitu_query::aggregate::Row;
-use insitu_query::ndjson;
-use insitu_query::record::{Line, NodeReport, Progress, Record, RunningQuery, Status, Summary};
-use insitu_query::request::{Operation, Request};
 use jiff::tz::TimeZone;
 use std::io::{self, Write};
 

@@ -6,8 +6,8 @@ use super::style::{
 };
 use super::table::Align::{Left, Right};
 use super::table::Table;
+use insitu_model::record::{NodeReport, Plan, RunningQuery};
 use insitu_query::Micros;
-use insitu_query::record::{NodeReport, Plan, RunningQuery};
 use insitu_query::time::{DAY, MILLISECOND, get_current_time};
 use jiff::tz::TimeZone;
 

@@ -5,10 +5,10 @@ use super::chart::{
 };
 use super::style::{Terminal, escape_text, format_count, format_number, truncate_text};
 use super::table::{Align, Table};
+use insitu_model::aggregate::{GroupBy, Row, ValueSummary};
+use insitu_model::record::Summary;
+use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
-use insitu_query::aggregate::{GroupBy, Row, ValueSummary};
-use insitu_query::record::Summary;
-use insitu_query::request::{Operation, Request};
 use insitu_query::time::{SECOND, format_utc};
 
 const MAX_VALUE_WIDTH: usize = 100;

@@ -7,10 +7,10 @@ use super::style::{
     escape_lines, escape_text, format_count, format_elapsed, format_quantity, truncate_text,
 };
 use foldhash::{HashMap, HashSet};
-use insitu_query::display::{EventParser, EventText};
-use insitu_query::record::{Certainty, Line, Span, Trace};
+use insitu_model::display::{EventParser, EventText};
+use insitu_model::record::{Certainty, Line, Span, Trace};
+use insitu_model::timeline::SpanKey;
 use insitu_query::time::MILLISECOND;
-use insitu_query::timeline::SpanKey;
 use insitu_query::{Level, Micros};
 use std::collections::BTreeSet;
 use std::io::{self, Write};

@@ -3,9 +3,9 @@
 use super::slack::TraceSlack;
 use crate::clocks::{Clocks, TraceEvent};
 use crate::constraints::PairTest;
+use insitu_model::record::Certainty;
 use insitu_query::Micros;
 use insitu_query::pattern::Sequence;
-use insitu_query::record::Certainty;
 use std::ops::Range;
 
 /// A search stops after this many steps, plus [`SEARCH_STEPS_PER_EVENT`].

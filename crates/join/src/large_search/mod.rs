@@ -13,9 +13,9 @@ use crate::clocks::{Clocks, TraceEvent};
 use crate::evaluator::Outcome;
 use bursts::{Preference, find_burst};
 use context::Search;
+use insitu_model::record::Certainty;
 use insitu_query::Micros;
 use insitu_query::pattern::Sequence;
-use insitu_query::record::Certainty;
 use searcher::Searcher;
 
 /// Finds the most certain match in `events`, which are in time order, and appends it to `witness`.

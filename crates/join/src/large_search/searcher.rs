@@ -4,9 +4,9 @@
 use super::context::Search;
 use super::pruning::retain_followed_candidates;
 use crate::constraints::{PairTest, iterate_constraints};
+use insitu_model::record::Certainty;
 use insitu_query::Micros;
 use insitu_query::pattern::Sequence;
-use insitu_query::record::Certainty;
 use std::ops::Range;
 
 /// How many events at the end of a `within` are tested in advance against an event at its start.

@@ -3,9 +3,9 @@ use insitu_join::{
     BatchWriter, Clocks, IdFilter, JoinRequest, JoinResult, TraceEvent, Winner, find_match,
     get_existence_steps, join_batches, join_passes, read_fingerprints,
 };
+use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
+use insitu_model::store::{Tuple, TupleRun, Work};
 use insitu_query::Resolution;
-use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
-use insitu_query::store::{Tuple, TupleRun, Work};
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::SECOND;
 use parking_lot::Mutex;

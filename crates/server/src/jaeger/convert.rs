@@ -1,10 +1,10 @@
 //! A timeline as a Jaeger trace. Each event becomes a log record of its span.
 
+use insitu_model::coverage::NodeStatus;
+use insitu_model::display::EventParser;
+use insitu_model::record::{Line, Span, Status, Summary, Trace};
+use insitu_model::timeline::SpanKey;
 use insitu_query::Level;
-use insitu_query::coverage::NodeStatus;
-use insitu_query::display::EventParser;
-use insitu_query::record::{Line, Span, Status, Summary, Trace};
-use insitu_query::timeline::SpanKey;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 use std::collections::HashMap;

@@ -4,7 +4,7 @@ mod packed;
 
 pub use packed::{GROUP_LENGTH, write_column};
 
-use insitu_query::varint::{read_varint, write_varint};
+use insitu_model::varint::{read_varint, write_varint};
 
 /// An index file cannot be read, or is not what was written.
 #[derive(Debug, thiserror::Error)]

@@ -5,8 +5,8 @@
 
 use super::codec::{BitReader, BitWriter, Decoder, Result, ensure};
 use super::section::{Section, SectionReader, SectionWriter};
-use insitu_query::store::Work;
-use insitu_query::varint::write_varint;
+use insitu_model::store::Work;
+use insitu_model::varint::write_varint;
 use serde::{Deserialize, Serialize};
 use std::io::Write;
 use std::ops::Range;

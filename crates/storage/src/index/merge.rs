@@ -8,7 +8,7 @@ use super::dictionary::{Dictionary, DictionaryBuilder};
 use super::directory_merge::{Member, merge_trace_directories, merge_word_directories};
 use super::segment::{Extent, Segment, SegmentWriter};
 use crate::layout::SegmentUse;
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use std::io::Write;
 
 struct Input<'a> {

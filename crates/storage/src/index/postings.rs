@@ -6,7 +6,7 @@ use super::codec::{Decoder, Result, ensure};
 use super::dictionary::{Dictionary, Shape};
 use super::section::{Section, SectionWriter};
 use super::stored_rows::{encode_details, encode_keys};
-use insitu_query::varint::write_varint;
+use insitu_model::varint::write_varint;
 use serde::{Deserialize, Serialize};
 use std::io::Write;
 

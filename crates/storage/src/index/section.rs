@@ -1,7 +1,7 @@
 //! Checksummed byte ranges of an index file.
 
 use super::codec::{IndexError, Result, ensure};
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs::File;

@@ -14,7 +14,7 @@ use super::directory::Directory;
 use super::postings::{ListSections, PostingsWriter};
 use super::section::{Section, SectionReader, SectionWriter};
 use crate::scan_cache::{Chunk, Head};
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::{Read, Seek, Write};

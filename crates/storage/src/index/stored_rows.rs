@@ -7,7 +7,7 @@ use super::codec::{Decoder, Result, ensure, write_fixed_column};
 use super::decimal::Decimal;
 use super::dictionary::Shape;
 use insitu_formats::Micros;
-use insitu_query::varint::write_varint;
+use insitu_model::varint::write_varint;
 
 pub struct RowKey {
     /// The number of stored rows of all lists before it in the block.

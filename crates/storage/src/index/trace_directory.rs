@@ -7,7 +7,7 @@ use super::codec::Result;
 use super::directory::Entry;
 use super::segment::Segment;
 use foldhash::HashMap;
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use std::ops::Range;
 use std::sync::Arc;
 

@@ -6,7 +6,7 @@ use crate::index::build::{SegmentBuilder, Stop};
 use crate::index::trace_directory::group_by_directory;
 use crate::layout::{Layout, SegmentUse};
 use crate::store::Shared;
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use std::sync::Arc;
 
 /// About an hour of a busy node. It bounds the memory of a merge and of a query's plan.

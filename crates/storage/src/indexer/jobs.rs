@@ -12,7 +12,7 @@ use crate::store::Shared;
 use foldhash::{HashMap, HashSet};
 use insitu_formats::Micros;
 use insitu_logfiles::{Generation, ReadError};
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use insitu_query::time::SECOND;
 use parking_lot::Mutex;
 use std::sync::Arc;

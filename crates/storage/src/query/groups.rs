@@ -7,8 +7,8 @@ use crate::index::block::Rows;
 use crate::index::decimal::Decimal;
 use foldhash::HashMap;
 use insitu_formats::{Micros, Resolution};
-use insitu_query::aggregate::AggregateSpec;
-use insitu_query::store::Tuple;
+use insitu_model::aggregate::AggregateSpec;
+use insitu_model::store::Tuple;
 use insitu_query::time::Window;
 
 /// Rows with more projected numbers hardly repeat.

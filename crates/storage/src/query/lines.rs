@@ -11,8 +11,8 @@ use crate::pool::{COMPRESSED_BLOCK_COST, Cost, TASK_COST};
 use foldhash::HashMap;
 use insitu_formats::Event;
 use insitu_logfiles::ReadError;
+use insitu_model::record::{self, ContentFields, EventId, Line, LineKey};
 use insitu_query::filter::Filter;
-use insitu_query::record::{self, ContentFields, EventId, Line, LineKey};
 use insitu_query::time::Window;
 use std::ops::Range;
 

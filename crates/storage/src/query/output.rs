@@ -9,7 +9,7 @@ use super::task::BlockTask;
 use super::verify::Verifier;
 use crate::index::codec::Result;
 use crate::layout::LogFile;
-use insitu_query::store::Tuple;
+use insitu_model::store::Tuple;
 use insitu_query::time::Window;
 
 pub struct Output<'a> {

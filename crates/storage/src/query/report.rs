@@ -6,9 +6,9 @@ use crate::layout::LogFile;
 use insitu_formats::TimeSource;
 use insitu_formats::limits::MIN_CUT_BYTES;
 use insitu_logfiles::{Problem, ReadError};
+use insitu_model::coverage::{Gap, GapReason};
+use insitu_model::store::SnapshotReport;
 use insitu_query::Micros;
-use insitu_query::coverage::{Gap, GapReason};
-use insitu_query::store::SnapshotReport;
 use insitu_query::time::{HOUR, Window};
 use std::collections::BTreeSet;
 

@@ -4,10 +4,10 @@ use super::NodeSnapshot;
 use super::select::{Projection, Selection};
 use super::sinks::NewestSink;
 use crate::content::Locator;
+use insitu_model::record::{EventId, LineKey};
+use insitu_model::store::{FoundLines, LineSearch};
 use insitu_query::Micros;
 use insitu_query::filter::Filter;
-use insitu_query::record::{EventId, LineKey};
-use insitu_query::store::{FoundLines, LineSearch};
 use std::sync::Arc;
 
 /// About 1 MB. The lines of a longer page are dense enough to share the cost of decoding their blocks.

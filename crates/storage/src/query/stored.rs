@@ -7,7 +7,7 @@ use crate::index::codec::{Result, ensure};
 use crate::index::postings::{StoredList, read_stored_list};
 use crate::index::section::Section;
 use crate::index::stored_rows::{RowKey, decode_keys};
-use insitu_query::store::{Tuple, Work};
+use insitu_model::store::{Tuple, Work};
 use std::collections::BTreeSet;
 use std::ops::Range;
 

@@ -6,9 +6,9 @@ use crate::index::codec::Result;
 use crate::index::directory::Entry;
 use crate::layout::SegmentUse;
 use foldhash::HashMap;
+use insitu_model::store::Work;
 use insitu_query::filter::SourceFields;
 use insitu_query::pattern::StepMask;
-use insitu_query::store::Work;
 use std::ops::Deref;
 
 /// Past this many verdicts, further blocks share the verdicts that hold for any block.

@@ -1,7 +1,7 @@
 //! Content that changes in a way that no sample of its file shows.
 
 use crate::support::{Node, append, compress_gzip, list_gaps, mark_idle, search_lines};
-use insitu_query::coverage::GapReason;
+use insitu_model::coverage::GapReason;
 use insitu_query::time::{SECOND, Window};
 use std::fs::File;
 use std::os::unix::fs::FileExt;

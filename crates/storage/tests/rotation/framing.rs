@@ -1,7 +1,7 @@
 //! Events whose bytes are awkward, or are split between index segments or files.
 
 use crate::support::{Node, append, compress_gzip, list_gaps, mark_idle, search_lines};
-use insitu_query::record::Line;
+use insitu_model::record::Line;
 use insitu_query::time::Window;
 use std::fs;
 

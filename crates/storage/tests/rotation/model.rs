@@ -5,8 +5,8 @@
 use crate::model_log::{ModelEvent, ModelLog, format_trace_id, get_event_time};
 use crate::support::{FINGERPRINT_SEED, Node, list_gaps, search_lines};
 use insitu_formats::fingerprint_trace_id;
-use insitu_query::record::{EventId, Line};
-use insitu_query::store::{Snapshot, StepScan};
+use insitu_model::record::{EventId, Line};
+use insitu_model::store::{Snapshot, StepScan};
 use insitu_query::syntax::parse_filter;
 use insitu_query::time::Window;
 use insitu_testkit::damage_files;

@@ -1,9 +1,9 @@
 //! One node's directories and store.
 
 use insitu_formats::FormatConfig;
-use insitu_query::coverage::{Gap, GapReason};
-use insitu_query::record::Line;
-use insitu_query::store::{LineSearch, LogStore, Snapshot, StepScan};
+use insitu_model::coverage::{Gap, GapReason};
+use insitu_model::record::Line;
+use insitu_model::store::{LineSearch, LogStore, Snapshot, StepScan};
 use insitu_query::syntax::parse_filter;
 use insitu_query::time::Window;
 use insitu_storage::{IndexConfig, SourceConfig, SourcePaths, StoreConfig, open_store};

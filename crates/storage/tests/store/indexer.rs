@@ -2,7 +2,7 @@
 
 use crate::random::LogGenerator;
 use crate::support::*;
-use insitu_query::store::LogStore;
+use insitu_model::store::LogStore;
 use insitu_storage::{IndexConfig, StoreConfig, open_store};
 use rand::prelude::*;
 use std::fs::{self, OpenOptions};
@@ -215,7 +215,7 @@ fn the_budget_keeps_the_newest_content() {
     );
     assert_eq!(count_matches(&*store, "retrying").0, 4_000);
     // The scan above has recorded the times of the unindexed chunks.
-    let work = std::sync::Arc::new(insitu_query::store::Work::default());
+    let work = std::sync::Arc::new(insitu_model::store::Work::default());
     let window = insitu_query::time::Window {
         since: (1_700_000_000_000 + 190_000 * 10) * 1_000,
         until: i64::MAX,
@@ -340,7 +340,7 @@ fn a_long_file_is_indexed_from_its_end_and_scanned_in_pieces() {
     let store = node.open();
     assert_eq!(count_matches(&*store, "retrying").0, 4_400);
     // The scan above has recorded the times of the unindexed chunks.
-    let work = std::sync::Arc::new(insitu_query::store::Work::default());
+    let work = std::sync::Arc::new(insitu_model::store::Work::default());
     let window = insitu_query::time::Window {
         since: 0,
         until: (1_700_000_000_000 + 1_000 * 10) * 1_000,

@@ -3,7 +3,7 @@
 use crate::indexer::{Node, create_content, get_trace_id};
 use crate::support::*;
 use insitu_formats::fingerprint_trace_id;
-use insitu_query::store::{LogStore, Work};
+use insitu_model::store::{LogStore, Work};
 use insitu_query::time::Window;
 use std::fs;
 use std::ops::ControlFlow;

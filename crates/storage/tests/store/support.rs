@@ -1,10 +1,10 @@
 //! Opens stores, and collects everything that a snapshot says about a filter in a comparable form.
 
 use insitu_formats::FormatConfig;
-use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy};
-use insitu_query::record::ContentFields;
-use insitu_query::record::{Line, LineKey};
-use insitu_query::store::{LineSearch, LogStore, Snapshot, StepCounts, StepScan, Work};
+use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
+use insitu_model::record::ContentFields;
+use insitu_model::record::{Line, LineKey};
+use insitu_model::store::{LineSearch, LogStore, Snapshot, StepCounts, StepScan, Work};
 use insitu_query::syntax::parse_filter;
 use insitu_query::time::{SECOND, Window};
 use insitu_storage::{IndexConfig, SourceConfig, SourcePaths, StoreConfig, open_store};

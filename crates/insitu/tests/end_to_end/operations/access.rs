@@ -1,8 +1,8 @@
 //! Each kind of unauthorized or malformed input is refused and logged, and the agent keeps serving.
 
 use super::installation::*;
-use insitu_query::record::{Record, Status};
-use insitu_query::request::{Operation, Options, Request};
+use insitu_model::record::{Record, Status};
+use insitu_model::request::{Operation, Options, Request};
 use insitu_query::time::Window;
 use insitu_transport::{MAX_USER_MESSAGE_BYTES, Network, PROTOCOL_VERSION, TlsNetwork};
 use insitu_trust::{Authority, Credential, NODE_DNS_NAME, Role, Signer, UserSigner};

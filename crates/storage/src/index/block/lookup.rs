@@ -9,7 +9,7 @@ use crate::index::dictionary::{Attributes, Shape};
 use crate::index::section::SectionReader;
 use foldhash::HashSet;
 use insitu_formats::Micros;
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use multiversion::multiversion;
 
 const FILTER_LENGTH: usize = 1 << 13;

@@ -5,7 +5,7 @@ use crate::index::codec::{Decoder, IndexError, Result, ensure};
 use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::Shape;
 use crate::index::section::SectionReader;
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use std::ops::Range;
 
 /// The columns of one block at a time. Each has the values of the rows with its template, in file order.

@@ -4,7 +4,7 @@ use super::{Block, Column, NumberColumns, Rows};
 use crate::index::codec::{Decoder, Result, ensure};
 use crate::index::dictionary::Shape;
 use crate::index::section::{Section, SectionReader};
-use insitu_query::store::Work;
+use insitu_model::store::Work;
 use multiversion::multiversion;
 use std::ops::Range;
 

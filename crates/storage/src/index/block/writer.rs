@@ -6,7 +6,7 @@ use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::Shape;
 use crate::index::section::SectionWriter;
 use insitu_formats::Micros;
-use insitu_query::varint::write_varint;
+use insitu_model::varint::write_varint;
 use std::io::Write;
 
 /// Encodes blocks, and keeps its buffers between them.

@@ -1,9 +1,9 @@
 //! The tree of a trace's spans.
 
-use crate::Micros;
 use crate::record::{Line, Span};
-use crate::time::{MILLISECOND, Window};
 use foldhash::HashMap;
+use insitu_query::Micros;
+use insitu_query::time::{MILLISECOND, Window};
 
 /// How far outside its inferred parent a span may lie: the default bound on clock skew.
 const CLOCK_TOLERANCE: Micros = 500 * MILLISECOND;

@@ -1,9 +1,9 @@
 //! What a client asks. Filters and patterns travel as text, and each agent parses them.
 
-use crate::Micros;
 use crate::aggregate::{AggregateSpec, GroupBy};
 use crate::record::LineKey;
-use crate::time::{HOUR, MINUTE, SECOND, Window};
+use insitu_query::Micros;
+use insitu_query::time::{HOUR, MINUTE, SECOND, Window};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

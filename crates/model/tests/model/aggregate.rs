@@ -1,5 +1,5 @@
-use insitu_query::aggregate::{Aggregate, AggregateSpec, GroupBy, PERCENTILE_ERROR, Row};
-use insitu_query::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus};
+use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy, PERCENTILE_ERROR, Row};
+use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus};
 use insitu_query::time::Window;
 use rand::prelude::*;
 

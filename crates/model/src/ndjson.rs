@@ -6,12 +6,12 @@ mod summary;
 
 pub use events::{format_line_id, parse_line_id};
 
-use crate::Micros;
 use crate::display::EventParser;
 use crate::record::{Progress, Record};
 use crate::request::Request;
-use crate::time::format_utc;
 use events::{JsonLine, JsonTrace};
+use insitu_query::Micros;
+use insitu_query::time::format_utc;
 use reports::{JsonNode, JsonRow, JsonRunningQuery};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::io::{self, BufRead, Write};

@@ -1,10 +1,10 @@
 //! The rows of a finished aggregate.
 
 use super::{ABSENT_LENGTH, Aggregate, AggregateSpec, Cell, GroupBy, ValueSummary};
-use crate::Micros;
 use crate::coverage::Coverage;
-use crate::time::Window;
 use foldhash::HashMap;
+use insitu_query::Micros;
+use insitu_query::time::Window;
 use serde::{Deserialize, Serialize};
 
 /// The limit on rows that exist only to mark an empty bucket as partial.

@@ -1,7 +1,7 @@
 //! Which nodes and time ranges a result covers.
 
-use crate::Micros;
-use crate::time::Window;
+use insitu_query::Micros;
+use insitu_query::time::Window;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,8 +9,8 @@ mod sketch;
 pub use rows::Row;
 pub use sketch::{PERCENTILE_ERROR, ValueSummary};
 
-use crate::Micros;
 use foldhash::fast::FixedState;
+use insitu_query::Micros;
 use serde::{Deserialize, Serialize};
 use sketch::Sketch;
 use std::hash::BuildHasher;

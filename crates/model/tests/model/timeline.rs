@@ -1,6 +1,6 @@
 use crate::build_line;
-use insitu_query::record::{ContentFields, Line, LineContent};
-use insitu_query::timeline::stitch_timeline;
+use insitu_model::record::{ContentFields, Line, LineContent};
+use insitu_model::timeline::stitch_timeline;
 use rand::prelude::*;
 use std::collections::HashMap;
 

@@ -1,13 +1,13 @@
 //! The JSON form of aggregate rows, node reports and running queries.
 
 use super::JsonTime;
-use crate::Micros;
 use crate::aggregate::{Row, ValueSummary};
 use crate::coverage::GapReason;
 use crate::record::{NodeHealth, NodeReport, RunningQuery};
 use crate::request::Request;
 use crate::store::StoreStatus;
-use crate::time::MILLISECOND;
+use insitu_query::Micros;
+use insitu_query::time::MILLISECOND;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 

@@ -6,10 +6,10 @@ pub use content::{ContentFields, LineContent};
 
 use crate::aggregate::Row;
 use crate::coverage::{Coverage, GapReason, Round};
-use crate::pattern::StepMask;
 use crate::store::StoreStatus;
-use crate::{Level, Micros, Resolution};
 use compact_str::CompactString;
+use insitu_query::pattern::StepMask;
+use insitu_query::{Level, Micros, Resolution};
 use serde::{Deserialize, Serialize};
 
 /// A result is a stream of records that ends with one `Summary`.

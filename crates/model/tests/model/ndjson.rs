@@ -1,13 +1,13 @@
 use crate::build_line;
-use insitu_query::aggregate::{AggregateSpec, GroupBy, Row};
-use insitu_query::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
-use insitu_query::ndjson::{ResultReader, format_line_id, parse_line_id, write_record};
-use insitu_query::record::{
+use insitu_model::aggregate::{AggregateSpec, GroupBy, Row};
+use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
+use insitu_model::ndjson::{ResultReader, format_line_id, parse_line_id, write_record};
+use insitu_model::record::{
     Certainty, ContentFields, Count, EventId, Line, Record, Stats, Status, Summary, Trace,
 };
-use insitu_query::request::{Operation, Options, Request};
+use insitu_model::request::{Operation, Options, Request};
+use insitu_model::timeline::stitch_timeline;
 use insitu_query::time::{MINUTE, SECOND, Window};
-use insitu_query::timeline::stitch_timeline;
 use serde_json::{Value, json};
 
 fn build_result(window: Window) -> (Request, Vec<Record>) {

@@ -3,11 +3,11 @@
 
 use crate::aggregate::{Aggregate, AggregateSpec};
 use crate::coverage::Gap;
-use crate::filter::Filter;
-use crate::pattern::StepMask;
 use crate::record::{Line, LineKey};
-use crate::time::Window;
-use crate::{Micros, Resolution};
+use insitu_query::filter::Filter;
+use insitu_query::pattern::StepMask;
+use insitu_query::time::Window;
+use insitu_query::{Micros, Resolution};
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
 use std::sync::Arc;

@@ -1,12 +1,12 @@
 //! The JSON form of the summary, which also records the query.
 
 use super::{JsonTime, format_line_id, parse_line_id};
-use crate::Micros;
 use crate::aggregate::{AggregateSpec, GroupBy};
 use crate::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use crate::record::{Count, LineKey, Plan, Stats, Status, Summary};
 use crate::request::{Operation, Options, Request};
-use crate::time::{Window, format_duration, get_current_time, parse_duration};
+use insitu_query::Micros;
+use insitu_query::time::{Window, format_duration, get_current_time, parse_duration};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]

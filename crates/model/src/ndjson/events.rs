@@ -2,12 +2,12 @@
 
 use super::{JsonTime, is_false};
 use crate::display::EventParser;
-use crate::pattern::{MAX_STEPS, StepMask};
 use crate::record::{Certainty, ContentFields, EventId, Line, LineKey, Part, Span, Trace};
-use crate::{Level, Resolution};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use compact_str::CompactString;
+use insitu_query::pattern::{MAX_STEPS, StepMask};
+use insitu_query::{Level, Resolution};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt::Display;
 
