@@ -86,7 +86,9 @@ impl Observation {
         let describe_uncovered = |node: &coverage::NodeCoverage| {
             let status = match node.status {
                 coverage::NodeStatus::Missing => NodeStatus::Missing,
-                coverage::NodeStatus::Partial => NodeStatus::Partial,
+                coverage::NodeStatus::Partial | coverage::NodeStatus::Pending => {
+                    NodeStatus::Partial
+                }
                 coverage::NodeStatus::Complete | coverage::NodeStatus::Excluded => return None,
             };
             let reason = node.reason.or(node.gaps.last().map(|gap| gap.reason));

@@ -60,7 +60,9 @@ pub enum Extension {
     WaitIndexed { timeout: Option<Micros> },
 }
 
-/// Sends the records of `query` to `output` in batches, and last the summary. Once `interrupt` is cancelled,
+/// Sends the records of `query` to `output` in batches, and last the final summary. With
+/// `options.revisions`, and without an extension, each earlier revision's records and summary come first.
+/// Once `interrupt` is cancelled,
 /// the query ends with what it has covered. Closing `output` cancels it on every node, and is not an error.
 pub async fn run_query(
     client: &Client,
@@ -73,7 +75,9 @@ pub async fn run_query(
         output: &output,
         interrupt,
     };
-    let request = &query.request;
+    let mut request = query.request.clone();
+    request.options.revisions &= query.extension.is_none();
+    let request = &request;
     let run = async {
         let mut summary = match &query.extension {
             None => runner.stream(request.clone()).await?,

@@ -30,13 +30,14 @@ impl Runner<'_> {
             .map_err(|_| Stop::OutputClosed)
     }
 
-    /// Sends every record of `request` to the output, except the summary.
+    /// Sends every record of `request` to the output, except the final summary.
     pub async fn stream(&self, request: Request) -> Result<Summary, Stop> {
         self.run(request, Some).await
     }
 
-    /// The records of `request`, without progress reports.
-    pub async fn collect(&self, request: Request) -> Result<(Vec<Record>, Summary), Stop> {
+    /// The records of the final revision of `request`, without progress reports.
+    pub async fn collect(&self, mut request: Request) -> Result<(Vec<Record>, Summary), Stop> {
+        request.options.revisions = false;
         let mut records = Vec::new();
         let keep_record = |record| {
             records.extend(Some(record).filter(|record| !matches!(record, Record::Progress(_))));
@@ -46,7 +47,7 @@ impl Runner<'_> {
         Ok((records, summary))
     }
 
-    /// Sends what `map_record` makes of each record of `request` to the output, except the summary.
+    /// Sends what `map_record` makes of each record of `request` to the output, except the final summary.
     pub async fn run(
         &self,
         request: Request,
@@ -72,7 +73,9 @@ impl Runner<'_> {
                     Some(Ok(None)) => {
                         break Some(Err(ClientError("the result has no summary".to_owned())));
                     }
-                    Some(Ok(Some(Record::Summary(summary)))) => break Some(Ok(*summary)),
+                    Some(Ok(Some(Record::Summary(summary)))) if summary.is_final => {
+                        break Some(Ok(*summary));
+                    }
                     Some(Ok(Some(record))) => {
                         event_count += if let Record::Trace(trace) = &record {
                             trace.events.len()

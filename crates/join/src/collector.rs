@@ -42,6 +42,7 @@ impl JoinResult {
         let total = possible + certain_if_covered + certain;
         let certain = certain + if is_covered { certain_if_covered } else { 0 };
         Count {
+            estimate: None,
             total,
             certain,
             possible: total - certain,

@@ -20,6 +20,10 @@ pub struct NodeCoverage {
     pub reason: Option<GapReason>,
     pub ranges: Vec<Window>,
     pub gaps: Vec<Gap>,
+    /// The services that the node last reported. Empty if the node is complete, or if none are known.
+    pub services: Vec<String>,
+    /// The paths of the unread archives that the node judged by their dates to lie outside the window.
+    pub assumed: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,12 +33,17 @@ pub enum NodeStatus {
     Partial,
     Missing,
     Excluded,
+    /// The query still waits for some of the node's ranges. It never occurs in a final summary.
+    Pending,
 }
 
 impl NodeStatus {
     /// Whether the result may lack some of the node's matches.
     pub fn is_failed(self) -> bool {
-        matches!(self, NodeStatus::Partial | NodeStatus::Missing)
+        matches!(
+            self,
+            NodeStatus::Partial | NodeStatus::Missing | NodeStatus::Pending
+        )
     }
 }
 
@@ -67,6 +76,8 @@ pub enum GapReason {
     Gone,
     /// The only reason that leaves a node complete.
     BeforeOldestLog,
+    /// A later revision may cover the range. It never occurs in a final summary.
+    Pending,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

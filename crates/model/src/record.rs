@@ -12,7 +12,8 @@ use insitu_query::pattern::StepMask;
 use insitu_query::{Level, Micros, Resolution};
 use serde::{Deserialize, Serialize};
 
-/// A result is a stream of records that ends with one `Summary`.
+/// A result is a sequence of revisions. Each is a stream of records that ends with a `Summary`, and replaces the
+/// revision before it. Without [`crate::request::Options::revisions`] there is only the final one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
     Line(Line),
@@ -83,6 +84,8 @@ pub struct Trace {
     pub reason: Option<String>,
     pub match_time: Micros,
     pub is_truncated: bool,
+    /// The revision has no pending, lost or `fetch` gap, so no node can have further lines of the trace.
+    pub is_whole: bool,
     /// In pre-order.
     pub spans: Vec<Span>,
     pub events: Vec<Line>,
@@ -149,6 +152,10 @@ pub struct Progress {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
+    /// Counts the result's revisions from 1.
+    pub revision: u32,
+    /// No further revision follows.
+    pub is_final: bool,
     pub status: Status,
     pub reason: Option<String>,
     pub retry_after_ms: Option<u64>,
@@ -180,6 +187,16 @@ pub struct Count {
     pub certain: u64,
     pub possible: u64,
     pub exact: bool,
+    /// For the whole window, from a sample. `None` once the count is exact.
+    pub estimate: Option<Estimate>,
+}
+
+/// An estimated count and its 95% confidence interval.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Estimate {
+    pub value: u64,
+    pub low: u64,
+    pub high: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

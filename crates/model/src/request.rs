@@ -78,6 +78,9 @@ pub struct Options {
     pub clock_skew: Option<Micros>,
     pub max_timeline_events: u32,
     pub explain: bool,
+    /// Returns every revision of a search, pattern query, trace lookup or aggregate, instead of only the final
+    /// one. An export, which has no `limit`, has only the final one.
+    pub revisions: bool,
     /// Overrides of the planner's choices, for tests and benchmarks.
     pub plan: PlanOverrides,
 }
@@ -94,6 +97,7 @@ impl Default for Options {
             clock_skew: None,
             max_timeline_events: 100_000,
             explain: false,
+            revisions: false,
             plan: PlanOverrides::default(),
         }
     }

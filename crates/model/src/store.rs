@@ -130,6 +130,8 @@ pub struct SnapshotReport {
     pub snapshot_time: Micros,
     pub gaps: Vec<Gap>,
     pub notices: Vec<String>,
+    /// See [`crate::coverage::NodeCoverage::assumed`].
+    pub assumed: Vec<String>,
 }
 
 /// Shared between a query and the store that works for it.

@@ -125,6 +125,7 @@ impl CommonArguments {
                 .max_timeline_events
                 .unwrap_or(defaults.max_timeline_events),
             explain: self.explain,
+            revisions: false,
             plan: PlanOverrides {
                 owner_count: self.plan_owner_count,
                 semi_join: self.plan_semi_join,

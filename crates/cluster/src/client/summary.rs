@@ -92,6 +92,8 @@ mod tests {
             lost: Vec::new(),
         };
         let mut summary = Summary {
+            revision: 1,
+            is_final: true,
             status,
             reason: None,
             retry_after_ms: None,

@@ -329,6 +329,8 @@ impl CoverageTracker {
         };
         let reason = reason.or(node.retired.map(|_| GapReason::Retired));
         NodeCoverage {
+            services: Vec::new(),
+            assumed: Vec::new(),
             node: node.name.clone(),
             status,
             reason,
@@ -369,6 +371,8 @@ pub(super) fn build_refused_coverage(
     now: Micros,
 ) -> Coverage {
     let build_node = |node: &Node| NodeCoverage {
+        services: Vec::new(),
+        assumed: Vec::new(),
         node: node.name.clone(),
         status: NodeStatus::Missing,
         reason: Some(GapReason::Overloaded),

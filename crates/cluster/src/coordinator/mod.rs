@@ -348,7 +348,12 @@ impl<'a> Coordinator<'a> {
     }
 
     /// Waits while the client is behind.
-    async fn emit(&mut self, records: Vec<Record>) {
+    async fn emit(&mut self, mut records: Vec<Record>) {
+        for record in &mut records {
+            if let Record::Trace(trace) = record {
+                trace.is_whole = self.coverage.is_complete();
+            }
+        }
         let lost = self.coverage.list_losses();
         if std::mem::replace(&mut self.announced_lost_count, lost.len()) != lost.len() {
             self.output.send(ToClient::Lost(lost)).await.ok();
@@ -382,6 +387,8 @@ impl<'a> Coordinator<'a> {
             rounds: self.usage.list_round_stats(),
         };
         Summary {
+            revision: 1,
+            is_final: true,
             status,
             reason: findings.truncation,
             retry_after_ms: None,
@@ -439,6 +446,8 @@ async fn run_call<T>(session: &Session, call: impl Future<Output = T>, stopper: 
 fn build_refusal(agent: &Agent, request: &Request, reason: String) -> Record {
     let inventory = agent.verifier.get_inventory();
     Record::Summary(Box::new(Summary {
+        revision: 1,
+        is_final: true,
         status: Status::Refused,
         reason: Some(reason),
         retry_after_ms: Some(agent.config.limits.queue_timeout_ms),

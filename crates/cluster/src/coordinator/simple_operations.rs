@@ -95,6 +95,7 @@ impl Coordinator<'_> {
             total,
             certain: total,
             possible: 0,
+            estimate: None,
             exact: true,
         };
     }

@@ -177,6 +177,7 @@ impl TimelineBuilder {
         });
         let (events, spans) = stitch_timeline(lines);
         Trace {
+            is_whole: true,
             trace_id,
             certainty,
             reason,

@@ -257,6 +257,7 @@ impl Snapshot for StoreSnapshot {
 
     fn get_report(&self, _: Window) -> SnapshotReport {
         SnapshotReport {
+            assumed: Vec::new(),
             snapshot_time: START_TIME,
             ..SnapshotReport::default()
         }

@@ -253,6 +253,8 @@ pub(super) struct JsonTrace {
     start: JsonTime,
     end: JsonTime,
     truncated: bool,
+    /// Absent in the saved results of 0.2.0.
+    whole: Option<bool>,
     spans: Vec<JsonSpan>,
     events: Vec<JsonLine>,
 }
@@ -272,6 +274,7 @@ impl JsonTrace {
             start: JsonTime(start),
             end: JsonTime(end),
             truncated: trace.is_truncated,
+            whole: Some(trace.is_whole),
             spans: trace.spans.into_iter().map(JsonSpan::from).collect(),
             events: trace.events.into_iter().map(convert_event).collect(),
         }
@@ -286,6 +289,7 @@ impl From<JsonTrace> for Trace {
             reason: trace.reason,
             match_time: trace.match_time.0,
             is_truncated: trace.truncated,
+            is_whole: trace.whole.unwrap_or(true),
             spans: trace.spans.into_iter().map(Span::from).collect(),
             events: trace.events.into_iter().map(Line::from).collect(),
         }

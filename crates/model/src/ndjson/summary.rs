@@ -3,7 +3,7 @@
 use super::{JsonTime, format_line_id, parse_line_id};
 use crate::aggregate::{AggregateSpec, GroupBy};
 use crate::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
-use crate::record::{Count, LineKey, Plan, Stats, Status, Summary};
+use crate::record::{Count, Estimate, LineKey, Plan, Stats, Status, Summary};
 use crate::request::{Operation, Options, Request};
 use insitu_query::Micros;
 use insitu_query::time::{Window, format_duration, get_current_time, parse_duration};
@@ -11,11 +11,16 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct JsonSummary {
+    /// This and `final` are absent in the saved results of 0.2.0.
+    revision: Option<u32>,
+    #[serde(rename = "final")]
+    is_final: Option<bool>,
     status: Status,
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     retry_after_ms: Option<u64>,
+    #[serde(with = "JsonCount")]
     count: Count,
     returned: u64,
     notices: Vec<String>,
@@ -28,6 +33,17 @@ pub(super) struct JsonSummary {
     stats: Stats,
     #[serde(skip_serializing_if = "Option::is_none")]
     plan: Option<Plan>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Count")]
+struct JsonCount {
+    total: u64,
+    certain: u64,
+    possible: u64,
+    exact: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    estimate: Option<Estimate>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +63,10 @@ struct JsonNodeCoverage {
     reason: Option<GapReason>,
     ranges: Vec<JsonRange>,
     gaps: Vec<JsonGap>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    services: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    assumed: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,6 +145,8 @@ impl JsonCoverage {
                 .map(|range| JsonRange::new(range, end))
                 .collect(),
             gaps: node.gaps.into_iter().map(convert_gap).collect(),
+            services: node.services,
+            assumed: node.assumed,
         });
         let JsonRange {
             from: since,
@@ -165,6 +187,8 @@ impl JsonCoverage {
                 .map(JsonRange::into_window)
                 .collect(),
             gaps: node.gaps.into_iter().map(convert_gap).collect(),
+            services: node.services,
+            assumed: node.assumed,
         });
         Coverage {
             window: JsonRange {
@@ -336,6 +360,8 @@ impl JsonQuery {
 impl JsonSummary {
     pub fn new(summary: Summary, request: &Request) -> JsonSummary {
         JsonSummary {
+            revision: Some(summary.revision),
+            is_final: Some(summary.is_final),
             status: summary.status,
             reason: summary.reason,
             retry_after_ms: summary.retry_after_ms,
@@ -353,6 +379,8 @@ impl JsonSummary {
 
     pub fn into_parts(self) -> (Request, Summary) {
         let summary = Summary {
+            revision: self.revision.unwrap_or(1),
+            is_final: self.is_final.unwrap_or(true),
             status: self.status,
             reason: self.reason,
             retry_after_ms: self.retry_after_ms,

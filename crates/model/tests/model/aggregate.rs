@@ -12,6 +12,8 @@ fn build_coverage(gaps: &[(i64, i64, GapReason)]) -> Coverage {
         detail: None,
     });
     let node = NodeCoverage {
+        services: Vec::new(),
+        assumed: Vec::new(),
         node: "a".into(),
         status: NodeStatus::Partial,
         reason: None,

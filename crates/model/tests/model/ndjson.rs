@@ -26,6 +26,7 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
         ..build_line("a", 0, SECOND)
     }]);
     let trace = Trace {
+        is_whole: false,
         trace_id: "5e41".into(),
         certainty: Certainty::Possible,
         reason: Some("skew".into()),
@@ -46,6 +47,8 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
         until: MINUTE,
     }];
     let node = NodeCoverage {
+        services: Vec::new(),
+        assumed: Vec::new(),
         node: "a".into(),
         status: NodeStatus::Partial,
         reason: Some(GapReason::Stalled),
@@ -53,10 +56,13 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
         gaps: vec![gap],
     };
     let summary = Summary {
+        revision: 1,
+        is_final: true,
         status: Status::Partial,
         reason: None,
         retry_after_ms: None,
         count: Count {
+            estimate: None,
             total: 1,
             certain: 0,
             possible: 1,

@@ -169,6 +169,7 @@ impl NodeSnapshot {
             .chain(self.findings.lock().notices.clone())
             .collect();
         SnapshotReport {
+            assumed: Vec::new(),
             snapshot_time: self.time,
             gaps,
             notices,
