@@ -1,30 +1,44 @@
-//! Positioned reads of one open file that leave the page cache as they found it.
+//! Positioned reads of one open file that take no lock of its writer and leave the page cache as they found it.
+//!
+//! journal/writer-locks.md lists the locks that each system call takes.
+
+mod file_system;
+mod mapped;
+mod nul_runs;
+mod page_cache;
 
 use crate::mark::ContentMark;
 use crate::stamp::Stamp;
-use rustix::fs::{Advice, Mode, OFlags, SeekFrom};
-use rustix::io::{Errno, ReadWriteFlags};
+use file_system::FileSystem;
+use page_cache::ScanReader;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 use std::fs::File;
-use std::io::{self, IoSliceMut};
-use std::num::NonZeroU64;
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
-/// Reads through one descriptor beyond this total are a scan, whose pages are not worth caching.
+/// A read of this length, or any read after `SCAN_BYTES` through one descriptor, is part of a scan, whose pages
+/// are not worth caching.
+const SCAN_READ_LENGTH: u64 = 128 << 10;
 const SCAN_BYTES: u64 = 1 << 20;
-/// `RWF_DONTCACHE` (Linux 6.14): evicts the pages that the read had to bring in, and no others.
-const DONT_CACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
-
-const MIN_PADDING_LENGTH: u64 = 64;
-const PADDING_READ_LENGTH: u64 = 64 << 10;
+/// A file that has not changed for this long is assumed to have no writer.
+const WRITER_TIMEOUT: Duration = Duration::from_secs(3600);
+/// How long an append may take from setting the modification time to setting the size. The kernel throttles a
+/// writer of dirty pages for up to 200 ms at a time.
+const APPEND_TIMEOUT: Duration = Duration::from_millis(250);
+const APPEND_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 pub(crate) struct LogFile {
     file: File,
+    file_system: FileSystem,
+    /// `read` would block the file's writer, so reads copy from a mapping.
+    is_mapped: bool,
     bytes_read: AtomicU64,
-    supports_dont_cache: AtomicBool,
-    supports_no_wait: AtomicBool,
+    scan_reader: ScanReader,
 }
 
 impl LogFile {
@@ -33,12 +47,21 @@ impl LogFile {
         // and checked symlinks, so NOFOLLOW refuses one that has taken the name since.
         let flags =
             OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
-        let file = rustix::fs::open(path, flags, Mode::empty())?.into();
+        // Updating the access time joins a journal transaction. Only the owner and root may set NOATIME.
+        let file = match rustix::fs::open(path, flags | OFlags::NOATIME, Mode::empty()) {
+            Err(Errno::PERM) => rustix::fs::open(path, flags, Mode::empty()),
+            result => result,
+        };
+        let file = File::from(file?);
+        let stamp = Stamp::from(rustix::fs::fstat(&file)?);
+        let file_system = FileSystem::detect(&file, stamp.device)?;
+        let is_mapped = file_system.locks_inode_on_read && stamp.get_age() < WRITER_TIMEOUT;
         Ok(Arc::new(LogFile {
             file,
+            file_system,
+            is_mapped,
             bytes_read: 0.into(),
-            supports_dont_cache: true.into(),
-            supports_no_wait: true.into(),
+            scan_reader: ScanReader::new(!is_mapped),
         }))
     }
 
@@ -46,18 +69,36 @@ impl LogFile {
         Ok(rustix::fs::fstat(&self.file)?.into())
     }
 
+    /// Returns the stamp after an append that has set the modification time of `stamp` but not yet its size.
+    /// Returns `stamp` if there is no such append. Polls, because waiting for the inode lock would also take it.
+    pub fn wait_for_append(&self, stamp: Stamp) -> io::Result<Stamp> {
+        let deadline = Instant::now() + APPEND_TIMEOUT.saturating_sub(stamp.get_age());
+        loop {
+            let is_expired = Instant::now() >= deadline;
+            let current = self.get_stamp()?;
+            if is_expired || (current.size, current.modified) != (stamp.size, stamp.modified) {
+                return Ok(current);
+            }
+            std::thread::sleep(APPEND_POLL_INTERVAL);
+        }
+    }
+
     /// Fills `buffer`, and returns less only at the end of the file.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let length = buffer.len() as u64;
-        let is_scan = self.bytes_read.fetch_add(length, Relaxed) + length >= SCAN_BYTES;
+        let total_length = self.bytes_read.fetch_add(length, Relaxed) + length;
+        let is_scan = length >= SCAN_READ_LENGTH || total_length >= SCAN_BYTES;
         let mut filled = 0;
         while filled < buffer.len() {
-            let (position, rest) = (offset + filled as u64, &mut buffer[filled..]);
-            match if is_scan {
-                self.read_uncached(position, rest)
+            let position = offset + filled as u64;
+            let rest = &mut buffer[filled..];
+            let result = if is_scan {
+                let read = |rest: &mut [u8]| self.read_once(position, rest);
+                self.scan_reader.read_at(&self.file, position, rest, read)
             } else {
-                self.file.read_at(rest, position)
-            } {
+                self.read_once(position, rest)
+            };
+            match result {
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -67,105 +108,19 @@ impl LogFile {
         Ok(filled)
     }
 
-    fn read_uncached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        if let Some(result) =
-            self.read_with_flag(offset, buffer, DONT_CACHE, &self.supports_dont_cache)
+    fn read_once(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        // A copy from a mapping reports a truncation or an I/O error only as EFAULT. `pread` names the cause.
+        if self.is_mapped
+            && let Ok(count) = mapped::read_at(&self.file, offset, buffer)
         {
-            return result;
+            return Ok(count);
         }
-        // Older kernels: find out whether the range is cached, and evict it afterwards if it was not. Pages
-        // from readahead would pass for the application's, so readahead is turned off.
-        rustix::fs::fadvise(&self.file, 0, None, Advice::Random)?;
-        match self.read_with_flag(
-            offset,
-            buffer,
-            ReadWriteFlags::NOWAIT,
-            &self.supports_no_wait,
-        ) {
-            Some(Err(error)) if error.kind() == io::ErrorKind::WouldBlock => {}
-            Some(result) => return result,
-            None => return self.file.read_at(buffer, offset),
-        }
-        let count = self.file.read_at(buffer, offset)?;
-        let start = offset - offset % rustix::param::page_size() as u64;
-        let length = NonZeroU64::new(offset + count as u64 - start).unwrap_or(NonZeroU64::MIN);
-        rustix::fs::fadvise(&self.file, start, Some(length), Advice::DontNeed)?;
-        Ok(count)
-    }
-
-    /// `None` if the kernel or the file system lacks `flag`.
-    fn read_with_flag(
-        &self,
-        offset: u64,
-        buffer: &mut [u8],
-        flag: ReadWriteFlags,
-        is_supported: &AtomicBool,
-    ) -> Option<io::Result<usize>> {
-        if is_supported.load(Relaxed) {
-            match rustix::io::preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, flag) {
-                Err(Errno::OPNOTSUPP | Errno::NOSYS) => is_supported.store(false, Relaxed),
-                result => return Some(result.map_err(io::Error::from)),
-            }
-        }
-        None
+        self.file.read_at(buffer, offset)
     }
 
     /// Marks the file's own bytes, which for a compressed file are not its content.
     pub fn read_mark(&self, offset: u64) -> io::Result<Option<ContentMark>> {
         ContentMark::read(offset, |start, buffer| self.read_at(start, buffer))
-    }
-
-    /// The offset of the NUL bytes that a preallocated file ends with, or `size` if it has only a few.
-    /// `previous_offset` is the last result for this size, which saves reading all the padding again.
-    pub fn find_padding(&self, size: u64, previous_offset: Option<u64>) -> io::Result<u64> {
-        let mut end = size;
-        if self
-            .find_last_data(size.saturating_sub(MIN_PADDING_LENGTH), size)?
-            .is_some()
-        {
-            return Ok(size);
-        }
-        if let Some(mut start) = previous_offset.filter(|&offset| offset > 0) {
-            while let Some(data_end) =
-                self.find_last_data(start, size.min(start + PADDING_READ_LENGTH))?
-            {
-                start = data_end;
-            }
-            end = start;
-        }
-        let hole_end = self.skip_hole(0, size);
-        while end > hole_end {
-            let start = end.saturating_sub(PADDING_READ_LENGTH);
-            match self.find_last_data(start, end)? {
-                Some(data_end) => return Ok(data_end),
-                None => end = start,
-            }
-        }
-        Ok(0)
-    }
-
-    /// The offset after the last byte from `start` to `end` that is not NUL.
-    fn find_last_data(&self, start: u64, end: u64) -> io::Result<Option<u64>> {
-        let mut buffer = vec![0; (end - start) as usize];
-        self.read_at(start, &mut buffer)?;
-        Ok(buffer
-            .iter()
-            .rposition(|&byte| byte != 0)
-            .map(|index| start + index as u64 + 1))
-    }
-
-    /// Returns after a write that is in progress. `SEEK_DATA` takes the inode lock that the write holds.
-    pub fn wait_for_write(&self) {
-        self.skip_hole(0, 0);
-    }
-
-    /// The end of the hole at `offset`, or `offset` if the file system knows of none.
-    pub fn skip_hole(&self, offset: u64, size: u64) -> u64 {
-        match rustix::fs::seek(&self.file, SeekFrom::Data(offset)) {
-            Ok(data_offset) => data_offset.min(size),
-            Err(Errno::NXIO) => size,
-            Err(_) => offset,
-        }
     }
 }
 

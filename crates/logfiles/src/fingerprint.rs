@@ -54,11 +54,10 @@ impl Fingerprint {
     ) -> Result<Fingerprint, ReadError> {
         let mut stamp = file.get_stamp()?;
         if previous.is_some_and(|known| {
-            known.stamp.size == stamp.size && known.stamp.modified != stamp.modified
+            known.get_used_size() == stamp.size && known.stamp.modified != stamp.modified
         }) {
             // An append sets the modification time before the size, and must not pass for an overwrite.
-            file.wait_for_write();
-            stamp = file.get_stamp()?;
+            stamp = file.wait_for_append(stamp)?;
         }
         if !stamp.is_regular_file {
             return Err(ReadError::Gone);
@@ -79,6 +78,7 @@ impl Fingerprint {
         let read_anchor = |offset| file.read_mark(offset)?.ok_or(ReadError::Gone);
         let end_anchor = read_anchor(used_size)?;
         let mut marks = Arc::default();
+        let mut min_start = 0;
         if let Some(previous) = previous.filter(|previous| previous.can_precede(&stamp, used_size))
             && previous.has_anchors(file)?
         {
@@ -92,10 +92,11 @@ impl Fingerprint {
                 });
             }
             marks = previous.marks.clone();
+            min_start = previous.start;
         }
 
         let decoded_end = Arc::default();
-        let (start, prefix) = read_prefix(file, used_size, compression, &decoded_end)?;
+        let (start, prefix) = read_prefix(file, min_start, used_size, compression, &decoded_end)?;
         let head = &prefix[..prefix.len().min(HEAD_LENGTH)];
         let start_anchor = match compression {
             None => mark_head(start, head),
@@ -149,9 +150,19 @@ impl Fingerprint {
 
     /// Whether this file, which has the name and the samples of `earlier`, may differ from it elsewhere.
     pub fn may_be_edit_of(&self, earlier: &Fingerprint) -> bool {
-        let is_written_in_full =
-            self.compression.is_none() && self.get_used_size() == self.stamp.size;
-        is_written_in_full && self.stamp.modified != earlier.stamp.modified
+        match self.compression {
+            None => {
+                self.get_used_size() == self.stamp.size
+                    && self.stamp.modified != earlier.stamp.modified
+            }
+            Some(_) => {
+                let has_grown =
+                    self.stamp.inode == earlier.stamp.inode && self.stamp.size > earlier.stamp.size;
+                earlier.compression.is_some()
+                    && !has_grown
+                    && self.get_archive_key() != earlier.get_archive_key()
+            }
+        }
     }
 
     /// Whether both describe one file, which has at most grown between them.
@@ -285,8 +296,10 @@ fn detect_compression(file: &LogFile) -> Result<Option<Compression>, ReadError> 
 }
 
 /// The offset of the first byte of content that is not NUL, and up to `PREFIX_LENGTH` bytes from there.
+/// Only NUL bytes precede `start`.
 fn read_prefix(
     file: &Arc<LogFile>,
+    mut start: u64,
     file_size: u64,
     compression: Option<Compression>,
     decoded_end: &Arc<Mutex<Option<DecodedEnd>>>,
@@ -302,7 +315,6 @@ fn read_prefix(
         })
     });
     let mut prefix = vec![0; PREFIX_LENGTH];
-    let mut start = 0;
     loop {
         let length = match &mut decompressor {
             None => file.read_at(start, clip_buffer(&mut prefix, start, file_size))?,
@@ -322,7 +334,7 @@ fn read_prefix(
         }
         start += hole_length as u64;
         if compression.is_none() {
-            start = file.skip_hole(start, file_size);
+            start = file.skip_hole(start, file_size)?;
         }
     }
 }

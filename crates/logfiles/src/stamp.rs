@@ -1,11 +1,11 @@
 //! File metadata that proves, without a read, that a file has not changed.
 
-use rustix::fs::{AtFlags, CWD, FileType, Stat};
+use rustix::fs::{AtFlags, CWD, FileType, Stat, Statx, StatxFlags, makedev};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 const SECOND_NANOS: i64 = 1_000_000_000;
 /// Twice the longest kernel tick, which is the step of file timestamps before Linux 6.13.
@@ -22,10 +22,25 @@ pub(crate) struct Stamp {
     pub is_regular_file: bool,
 }
 
+fn to_nanos(seconds: i64, nanos: i64) -> i64 {
+    seconds.saturating_mul(SECOND_NANOS).saturating_add(nanos)
+}
+
+impl From<Statx> for Stamp {
+    fn from(stat: Statx) -> Stamp {
+        Stamp {
+            device: makedev(stat.stx_dev_major, stat.stx_dev_minor),
+            inode: stat.stx_ino,
+            size: stat.stx_size,
+            modified: to_nanos(stat.stx_mtime.tv_sec, stat.stx_mtime.tv_nsec.into()),
+            changed: to_nanos(stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec.into()),
+            is_regular_file: FileType::from_raw_mode(stat.stx_mode.into()).is_file(),
+        }
+    }
+}
+
 impl From<Stat> for Stamp {
     fn from(stat: Stat) -> Stamp {
-        let to_nanos =
-            |seconds: i64, nanos: i64| seconds.saturating_mul(SECOND_NANOS).saturating_add(nanos);
         Stamp {
             device: stat.st_dev as _,
             inode: stat.st_ino as _,
@@ -43,8 +58,12 @@ impl Stamp {
     }
 
     /// Follows symlinks. A relative `path` saves the kernel the walk to `directory`.
+    ///
+    /// A network file system asks its server instead of its attribute cache, which is up to 60 s old. If a
+    /// directory has changed, that also invalidates its cached entries.
     pub fn read_at(directory: impl AsFd, path: &Path) -> io::Result<Stamp> {
-        Ok(rustix::fs::statat(directory, path, AtFlags::empty())?.into())
+        let flags = AtFlags::STATX_FORCE_SYNC;
+        Ok(rustix::fs::statx(directory, path, flags, StatxFlags::BASIC_STATS)?.into())
     }
 
     /// Whether any change from now on gives another stamp. A second change within one step of the file
@@ -62,6 +81,11 @@ impl Stamp {
     /// Whether the file changed within the last few seconds.
     pub fn is_recent(&self) -> bool {
         self.get_age_nanos().saturating_abs() < 5 * SECOND_NANOS
+    }
+
+    /// The time between the last change and now, which a file server's clock can put in either order.
+    pub fn get_age(&self) -> Duration {
+        Duration::from_nanos(self.get_age_nanos().unsigned_abs())
     }
 
     pub fn get_modified_micros(&self) -> i64 {

@@ -2,7 +2,8 @@
 
 use crate::support::*;
 use rustix::fs::{Advice, fadvise};
-use std::fs::File;
+use std::fs::{File, FileTimes};
+use std::time::UNIX_EPOCH;
 
 #[test]
 fn scan_of_a_cold_file_leaves_it_cold() {
@@ -22,4 +23,16 @@ fn scan_of_a_cold_file_leaves_it_cold() {
         second > first / 2,
         "the first scan read {first} bytes from the disk, and the second {second}"
     );
+}
+
+#[test]
+fn reading_leaves_the_access_time_unchanged() {
+    let logs = LogDirectory::new();
+    let content = generate_lines(0..100);
+    logs.write("a.log", &content);
+    let file = File::open(logs.get_path("a.log")).unwrap();
+    file.set_times(FileTimes::new().set_accessed(UNIX_EPOCH))
+        .unwrap();
+    assert_content(&logs.open_catalog(), &content);
+    assert_eq!(file.metadata().unwrap().accessed().unwrap(), UNIX_EPOCH);
 }
