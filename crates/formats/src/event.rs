@@ -47,7 +47,10 @@ pub enum Role {
     Level,
     Message,
     Service,
+    /// The source of [`Event::trace_id`], which is the request ID if the event has no trace ID.
     TraceId,
+    /// The request ID of an event that also has a trace ID.
+    RequestId,
     SpanId,
     ParentSpanId,
     Other,
@@ -115,7 +118,14 @@ pub struct Event<'a> {
     pub message: &'a [u8],
     pub service: Option<&'a [u8]>,
     /// As logged, without its carrier (`traceparent`, X-Ray, `0x`) and with hex digits in lower case.
+    /// It is the first trace ID or, if the event has none, its request ID. See [`Event::trace_ids`].
     pub trace_id: Option<&'a [u8]>,
+    /// Whether `trace_id` is a trace ID, and not the request ID.
+    pub has_trace_id: bool,
+    /// The further traces that the event names, all distinct. They are spelled as `trace_id` is.
+    pub more_trace_ids: &'a [&'a [u8]],
+    /// Spelled as `trace_id` is. Counters and placeholders are not IDs.
+    pub request_id: Option<&'a [u8]>,
     pub span_id: Option<&'a [u8]>,
     pub parent_span_id: Option<&'a [u8]>,
     /// See [`Event::fields`].
@@ -131,6 +141,12 @@ impl<'a> Event<'a> {
     /// values of the fields with those roles.
     pub fn fields(&self) -> impl Iterator<Item = Field<'a>> + '_ {
         self.fields.iter().copied()
+    }
+
+    /// The IDs of all traces that the event is in. It is empty if the event has only a request ID.
+    pub fn trace_ids(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let first = self.trace_id.filter(|_| self.has_trace_id);
+        first.into_iter().chain(self.more_trace_ids.iter().copied())
     }
 
     /// Whether the size limit may have ended the event, so that the next event has the rest. Of several lines,

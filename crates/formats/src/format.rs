@@ -1,15 +1,17 @@
 //! The parsing options of one source.
 
 use crate::Role;
+use crate::context::FileContext;
 use crate::time::clock::DateOrder;
 use jiff::tz::TimeZone;
 use regex::bytes::Regex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Changes whenever the same bytes would give other events. An index of another version counts as absent.
-pub const PARSER_VERSION: u32 = 2;
+pub const PARSER_VERSION: u32 = 3;
 
 /// Formats that `auto` recognises line by line, so naming one changes nothing.
 const RECOGNISED_FORMATS: [&str; 14] = [
@@ -17,12 +19,13 @@ const RECOGNISED_FORMATS: [&str; 14] = [
     "postgres", "otlp", "haproxy", "ltsv",
 ];
 
-const CANONICAL_NAMES: [(&str, Role); 7] = [
+const CANONICAL_NAMES: [(&str, Role); 8] = [
     ("time", Role::Time),
     ("level", Role::Level),
     ("message", Role::Message),
     ("service", Role::Service),
     ("trace_id", Role::TraceId),
+    ("request_id", Role::RequestId),
     ("span_id", Role::SpanId),
     ("parent_span_id", Role::ParentSpanId),
 ];
@@ -63,6 +66,9 @@ pub struct Format {
     pub(crate) configured_names: Vec<(Vec<u8>, Role)>,
     pub(crate) zone: TimeZone,
     pub(crate) date_order: Option<DateOrder>,
+    pub(crate) context: FileContext,
+    /// Without the context.
+    config_digest: u64,
     digest: u64,
 }
 
@@ -96,11 +102,31 @@ impl Format {
             configured_names,
             zone,
             date_order,
+            context: FileContext::default(),
+            config_digest: digest,
             digest,
         })
     }
 
-    /// A hash of everything that decides the parse: parser version, config and effective time zone.
+    /// The format of one file, which every read of that file must use.
+    pub fn with_context(&self, context: FileContext) -> Arc<Format> {
+        Arc::new(Format {
+            digest: xxh3_64(format!("{:?}", (self.config_digest, &context.layout)).as_bytes()),
+            context,
+            ..self.clone()
+        })
+    }
+
+    /// The format of the file that starts with `head`. See [`FileContext::detect`].
+    pub fn for_file(&self, head: &[u8]) -> Arc<Format> {
+        self.with_context(FileContext::detect(head))
+    }
+
+    pub fn get_context(&self) -> &FileContext {
+        &self.context
+    }
+
+    /// A hash of everything that decides the parse: parser version, config, effective time zone and file context.
     pub fn get_digest(&self) -> u64 {
         self.digest
     }

@@ -29,6 +29,7 @@
 //! assert_eq!(length, log.len());
 //! ```
 
+mod context;
 mod escape;
 mod event;
 mod fields;
@@ -45,6 +46,7 @@ mod text;
 mod time;
 mod trace_id;
 
+pub use context::{CONTEXT_BYTES, FileContext};
 pub use event::{EnvelopeFormat, Event, Field, LineFormat, Micros, Resolution, Role, TimeSource};
 pub use format::{Format, FormatConfig, FormatError, PARSER_VERSION};
 pub use level::Level;

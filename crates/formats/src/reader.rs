@@ -144,6 +144,7 @@ impl EventReader {
                 self.arena.reset();
                 let mut record = Record::new(&self.arena, &mut self.classifier.names);
                 batch_record.add_fields(&mut record, raw);
+                record.assign_trace_role();
                 let part =
                     part.start + batch_record.range.start..part.start + batch_record.range.end;
                 let parts = std::slice::from_ref(&part);
@@ -259,6 +260,7 @@ impl TextParser<'_> {
         let mut created = None;
         if skeleton.is_none() {
             parse::add_fields(&mut record, &self.classifier.format.syntax, text);
+            record.assign_trace_role();
             if let Some(key) = key.filter(|&key| admission.count_miss(key, table)) {
                 created = table
                     .create_skeleton(key, &record, text)
@@ -298,7 +300,10 @@ fn emit_event(
         level: canonical.level,
         message: canonical.message.unwrap_or_default(),
         service: canonical.service,
-        trace_id: canonical.trace_id,
+        trace_id: canonical.trace_id.or(canonical.request_id),
+        has_trace_id: canonical.trace_id.is_some(),
+        more_trace_ids: &record.more_trace_ids,
+        request_id: canonical.request_id,
         span_id: canonical.span_id,
         parent_span_id: canonical.parent_span_id,
         fields: &record.fields,

@@ -56,8 +56,8 @@ pub struct Skeleton {
     time_origin: TimeOrigin,
 }
 
-/// The message, the service, and the trace, span and parent span IDs.
-type CanonicalRanges = [Option<Range<usize>>; 5];
+/// The message, the service, and the trace, span, parent span and request IDs.
+type CanonicalRanges = [Option<Range<usize>>; 6];
 
 struct FieldPattern {
     name: Box<[u8]>,
@@ -112,14 +112,18 @@ fn locate_canonical_values(canonical: &Canonical<'_>, text: &[u8]) -> Option<Can
         trace_id,
         span_id,
         parent_span_id,
+        request_id,
         ..
     } = *canonical;
     let mut ranges = CanonicalRanges::default();
-    for (range, value) in
-        ranges
-            .iter_mut()
-            .zip([message, service, trace_id, span_id, parent_span_id])
-    {
+    for (range, value) in ranges.iter_mut().zip([
+        message,
+        service,
+        trace_id,
+        span_id,
+        parent_span_id,
+        request_id,
+    ]) {
         if let Some(value) = value {
             *range = Some(locate(text, value)?);
         }
@@ -281,6 +285,7 @@ impl Skeleton {
             canonical.span_id,
             canonical.parent_span_id,
         ) = (get_value(2), get_value(3), get_value(4));
+        canonical.request_id = get_value(5);
         (canonical.level, record.format) = (self.level, self.format);
         record
             .fields

@@ -162,17 +162,12 @@ fn add_header<'a>(
         }
     }
     if let Some(ids) = header.ids {
-        let id_priority = if ids.span_id.is_some() {
-            priority::NESTED
+        let (role, id_priority) = if ids.span_id.is_some() {
+            (Role::TraceId, priority::NESTED)
         } else {
-            priority::LAST_RESORT
+            (Role::RequestId, priority::LAST_RESORT)
         };
-        record.add(
-            b"",
-            ids.trace_id,
-            true,
-            Meaning::new(Role::TraceId, id_priority),
-        );
+        record.add(b"", ids.trace_id, true, Meaning::new(role, id_priority));
         if let Some(span_id) = ids.span_id {
             record.add(b"", span_id, true, Meaning::new(Role::SpanId, id_priority));
         }

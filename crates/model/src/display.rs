@@ -117,7 +117,7 @@ fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
     let (mut header, mut fields) = (String::new(), String::new());
     for field in event
         .fields()
-        .filter(|field| field.role == Role::Other && !field.is_derived)
+        .filter(|field| matches!(field.role, Role::Other | Role::RequestId) && !field.is_derived)
     {
         let value = field.value.trim_ascii();
         if field.name.is_empty() {

@@ -1,7 +1,7 @@
 //! Reads one generation's bytes and events.
 
 use crate::source::Source;
-use insitu_formats::{Event, EventReader, Micros, ReadState, Resolution, TimeSource};
+use insitu_formats::{Event, EventReader, Format, Micros, ReadState, Resolution, TimeSource};
 use insitu_logfiles::{ContentMark, ContentReader, Generation, ReadError};
 use insitu_model::store::Work;
 use insitu_query::time::{SECOND, Window};
@@ -133,6 +133,8 @@ pub fn parse_events(
 pub struct Content {
     pub generation: Arc<Generation>,
     pub source: Arc<Source>,
+    /// The source's format with the context of this file, once [`crate::scan_cache::ScanCache::get_format`] has set it.
+    pub format: Arc<Format>,
     /// No writer is in the middle of a line, so an unterminated last line is an event.
     pub is_settled: bool,
     /// Set if the last frame continues in later generations. These bytes read as if they followed the end.
@@ -157,6 +159,7 @@ impl Content {
             generation.is_compressed || now.abs_diff(generation.modified) >= SETTLE_TIME as u64;
         Content {
             generation,
+            format: source.format.clone(),
             source,
             is_settled,
             continuation: None,
@@ -182,7 +185,7 @@ impl Content {
     }
 
     pub fn create_parser(&self, state: ReadState) -> EventReader {
-        EventReader::new(self.source.format.clone(), self.generation.modified, state)
+        EventReader::new(self.format.clone(), self.generation.modified, state)
     }
 
     pub fn open_reader(&self, work: &Arc<Work>) -> Reader {

@@ -182,6 +182,7 @@ impl Layout {
                     shared.sources[stream.source_index].clone(),
                     time,
                 );
+                content.format = shared.scan_cache.get_format(&content, &segments, work);
                 let mut parts = split_content(&content, &segments, work);
                 let mut head = find_head(shared, &content, &parts, work);
                 if head.is_date_assumed {
@@ -276,7 +277,7 @@ pub fn split_content(content: &Content, segments: &SegmentSet, work: &Work) -> V
         let chunk = &extent.chunk;
         if chunk.start.offset < cursor.offset
             || extent.segment.is_damaged()
-            || extent.format_digest != content.source.format.get_digest()
+            || extent.format_digest != content.format.get_digest()
             || !content.has_dates_of(&chunk.start)
             || chunk.is_last_frame && !content.is_final_at(chunk.end.offset)
             || !generation.has_mark_with_progress(&chunk.mark, &report_progress)
@@ -379,10 +380,7 @@ fn read_continuation(
     let (mut reader, mut max_length) = (content.open_reader(work), HEAD_BYTES);
     loop {
         let mut head = reader.read_prefix(content.generation.start, max_length)?;
-        let length = content
-            .source
-            .format
-            .measure_continuation(Some(frame), &head);
+        let length = content.format.measure_continuation(Some(frame), &head);
         let has_next_line = head[length..].trim_ascii_start().contains(&b'\n');
         if has_next_line || head.len() < max_length || max_length >= MAX_FRAME_BYTES {
             head.truncate(length);

@@ -2,8 +2,9 @@
 //! time and run in parallel. It is kept in memory only.
 
 use crate::content::{Content, Cursor, EventStream, LocatedEvent, Stage, TimeRange, parse_events};
+use crate::index::SegmentSet;
 use foldhash::{HashMap, HashSet};
-use insitu_formats::{Micros, ReadState, TimeSource};
+use insitu_formats::{CONTEXT_BYTES, Format, Micros, ReadState, TimeSource};
 use insitu_logfiles::{ContentMark, Generation, ReadError};
 use insitu_model::store::Work;
 use parking_lot::Mutex;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 const CHUNK_BYTES: u64 = 2 << 20;
 /// A shorter tail of a plain file is parsed again, so that a slow log does not get a chunk per query.
@@ -80,7 +82,7 @@ impl Head {
             first_time,
             order_times: times.last().map(|&latest| [times[times.len() / 2], latest]),
             is_date_assumed: has_assumed_start && first_time.is_some(),
-            could_continue: content.source.format.measure_continuation(None, bytes) > 0
+            could_continue: content.format.measure_continuation(None, bytes) > 0
                 || (bytes.len() == HEAD_BYTES && !bytes.contains(&b'\n')),
             is_final: bytes.len() == max_length,
         }
@@ -116,6 +118,8 @@ struct Entry {
     /// The file as it was when `chunks` was last checked against it, and `head` was read.
     generation: Arc<Generation>,
     head: Option<Head>,
+    /// The format that `head` and `chunks` were parsed with.
+    format: Option<Arc<Format>>,
     assumed_start: Option<Micros>,
     /// Set once the end of `generation` has been read.
     tail_time: Option<Option<Micros>>,
@@ -153,6 +157,7 @@ impl ScanCache {
         let create_entry = || Entry {
             generation: generation.clone(),
             head: None,
+            format: None,
             assumed_start: None,
             tail_time: None,
             unrelated_predecessor: None,
@@ -176,6 +181,55 @@ impl ScanCache {
             entry.chunks.retain(|_, chunk| is_listed(&&*chunk));
         }
         access(entry)
+    }
+
+    /// The source's format with the context of the file, which is read only if neither this cache nor `segments`
+    /// has it. A read error becomes a gap when the file is scanned.
+    pub fn get_format(
+        &self,
+        content: &Content,
+        segments: &SegmentSet,
+        work: &Arc<Work>,
+    ) -> Arc<Format> {
+        let generation = &content.generation;
+        let length = generation
+            .length
+            .map_or(0, |length| length.saturating_sub(generation.start));
+        let is_current = |format: &Arc<Format>| format.get_context().is_current(length);
+        if let Some(format) = self
+            .access(generation, |entry| entry.format.clone())
+            .filter(is_current)
+        {
+            return format;
+        }
+        let report_progress = || _ = work.progress.fetch_add(1, Ordering::Relaxed);
+        let indexed_format = segments
+            .get_extents(generation.id)
+            .last()
+            .and_then(|extent| {
+                let format = content.source.format.with_context(extent.context.clone());
+                let is_valid = format.get_digest() == extent.format_digest
+                    && is_current(&format)
+                    && generation.has_mark_with_progress(&extent.chunk.mark, &report_progress);
+                is_valid.then_some(format)
+            });
+        let read_format = || {
+            let head = content
+                .open_reader(work)
+                .read_prefix(generation.start, CONTEXT_BYTES);
+            Some(content.source.format.for_file(&head.ok()?))
+        };
+        let Some(format) = indexed_format.or_else(read_format) else {
+            return content.source.format.for_file(b"");
+        };
+        self.access(generation, |entry| {
+            let previous = entry.format.replace(format.clone());
+            if previous.is_none_or(|previous| previous.get_digest() != format.get_digest()) {
+                entry.head = None;
+                entry.chunks.clear();
+            }
+        });
+        format
     }
 
     pub fn get_head(&self, content: &Content, work: &Arc<Work>) -> Result<Head, ReadError> {

@@ -20,6 +20,7 @@ pub struct Canonical<'a> {
     pub message: Option<&'a [u8]>,
     pub service: Option<&'a [u8]>,
     pub trace_id: Option<&'a [u8]>,
+    pub request_id: Option<&'a [u8]>,
     pub span_id: Option<&'a [u8]>,
     pub parent_span_id: Option<&'a [u8]>,
     /// The span and parent span in the trace ID's carrier, which dedicated fields override.
@@ -38,6 +39,7 @@ impl<'a> Canonical<'a> {
             Role::TraceId if is_canonical(value) => {
                 (self.trace_id, self.carried_span_ids) = (Some(value), [None; 2])
             }
+            Role::RequestId if is_canonical(value) => self.request_id = Some(value),
             Role::SpanId if is_canonical(value) => self.span_id = Some(value),
             Role::ParentSpanId if is_canonical(value) => self.parent_span_id = Some(value),
             _ => return None,
@@ -65,6 +67,9 @@ impl<'a> Canonical<'a> {
                 let carrier = split_carrier(value)?;
                 self.trace_id = Some(spell_id(carrier.trace_id, arena)?);
                 self.carried_span_ids = [carrier.span_id, carrier.parent_span_id];
+            }
+            Role::RequestId => {
+                self.request_id = Some(spell_id(split_carrier(value)?.trace_id, arena)?)
             }
             Role::SpanId => self.span_id = Some(spell_id(value, arena)?),
             Role::ParentSpanId => self.parent_span_id = Some(spell_id(value, arena)?),

@@ -156,8 +156,8 @@ fn match_id_name(folded: &str) -> Option<Meaning> {
         }
         "trace" => trace(CARRIER).with(Encoding::LongId),
         "requestid" | "xrequestid" | "httpxrequestid" | "httprequestid" | "correlationid"
-        | "xcorrelationid" | "awsrequestid" => trace(FALLBACK),
-        "reqid" | "httpreqid" => trace(LAST_RESORT).with(Encoding::LongId),
+        | "xcorrelationid" | "awsrequestid" => Meaning::new(Role::RequestId, FALLBACK),
+        "reqid" | "httpreqid" => Meaning::new(Role::RequestId, LAST_RESORT).with(Encoding::LongId),
         "spanid" | "@sp" | "otelspanid" | "xb3spanid" | "logginggoogleapiscom/spanid" => {
             Meaning::new(Role::SpanId, USUAL)
         }

@@ -17,6 +17,7 @@ const CANONICAL_ROLES: [Role; ROLE_COUNT] = [
     Role::Message,
     Role::Service,
     Role::TraceId,
+    Role::RequestId,
     Role::SpanId,
     Role::ParentSpanId,
 ];
@@ -50,6 +51,8 @@ pub struct Record<'a> {
     pub names: &'a mut NameTable,
     pub fields: ArenaVec<'a, Field<'a>>,
     pub canonical: Canonical<'a>,
+    /// The valid trace IDs that rank as high as the first.
+    pub more_trace_ids: ArenaVec<'a, &'a [u8]>,
     suppliers: Suppliers,
     pub format: LineFormat,
     pub envelope: Option<EnvelopeFormat>,
@@ -67,6 +70,7 @@ impl<'a> Record<'a> {
             fields: ArenaVec::with_capacity_in(32, arena),
             canonical: Canonical::default(),
             suppliers: Suppliers::default(),
+            more_trace_ids: ArenaVec::new_in(arena),
             format: LineFormat::Json,
             envelope: None,
             passed_over: ArenaVec::new_in(arena),
@@ -98,12 +102,21 @@ impl<'a> Record<'a> {
 
     pub fn restore(&mut self, checkpoint: Checkpoint<'a>) {
         self.fields.truncate(checkpoint.field_count);
+        self.more_trace_ids.clear();
         (self.canonical, self.suppliers) = (checkpoint.canonical, checkpoint.suppliers);
         // A removed field may have taken the role of an earlier one.
         for role in CANONICAL_ROLES {
             if self.get_priority(role) > 0 {
                 self.fields[self.suppliers.field_indexes[role as usize] as usize].role = role;
             }
+        }
+    }
+
+    /// Gives the request ID's field the role of the trace ID, if the event has none. Call it after the last field.
+    pub fn assign_trace_role(&mut self) {
+        if self.get_priority(Role::TraceId) == 0 && self.get_priority(Role::RequestId) > 0 {
+            self.fields[self.suppliers.field_indexes[Role::RequestId as usize] as usize].role =
+                Role::TraceId;
         }
     }
 
@@ -213,6 +226,9 @@ impl<'a> Record<'a> {
         }
         let index = &mut self.suppliers.field_indexes[role as usize];
         if current_priority > 0 {
+            if role == Role::TraceId {
+                self.more_trace_ids.clear();
+            }
             let field_index = *index as usize;
             self.fields[field_index].role = Role::Other;
             self.passed_over.push(Candidate {
@@ -247,6 +263,19 @@ impl<'a> Record<'a> {
             return false;
         }
         if meaning.priority <= self.get_priority(meaning.role) {
+            if meaning.role == Role::TraceId
+                && meaning.priority == self.get_priority(Role::TraceId)
+                && !self.is_full()
+            {
+                let mut other = Canonical::default();
+                other.decode(value, meaning, self.arena);
+                let is_new = |id: &&[u8]| {
+                    Some(*id) != self.canonical.trace_id && !self.more_trace_ids.contains(id)
+                };
+                let id = other.trace_id.filter(is_new);
+                self.more_trace_ids.extend(id);
+                self.depends_on_digits = true;
+            }
             return false;
         }
         let is_valid = self.canonical.decode(value, meaning, self.arena).is_some();

@@ -93,7 +93,7 @@ impl Variation {
         };
         match role {
             Role::Message | Role::Service | Role::Other => {}
-            Role::TraceId | Role::SpanId | Role::ParentSpanId
+            Role::TraceId | Role::RequestId | Role::SpanId | Role::ParentSpanId
                 if self.ids.iter().any(is_whole_value) => {}
             _ => self.fix(text, range),
         }

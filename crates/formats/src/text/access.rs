@@ -118,7 +118,7 @@ fn add_combined_fields<'a>(
             b"request_id",
             id,
             true,
-            Meaning::new(Role::TraceId, priority::FALLBACK),
+            Meaning::new(Role::RequestId, priority::FALLBACK),
         );
     }
 }

@@ -244,7 +244,7 @@ fn add_id_after_label<'a>(
     let meaning = record.names.look_up(key).meaning;
     if !matches!(
         meaning.role,
-        Role::TraceId | Role::SpanId | Role::ParentSpanId
+        Role::TraceId | Role::RequestId | Role::SpanId | Role::ParentSpanId
     ) || meaning.priority <= record.get_priority(meaning.role)
     {
         return None;
@@ -277,19 +277,19 @@ fn add_unlabelled_id<'a>(record: &mut Record<'a>, text: &'a [u8]) {
         &text[..text.len().saturating_sub(MIN_BYTES_AFTER_DASH)],
     ) {
         let rest = &text[dash + 1..];
-        let (range, id_priority) = match &text[..dash] {
+        let (range, role, id_priority) = match &text[..dash] {
             [.., b'r', b'e', b'q'] if rest.get(..36).is_some_and(is_uuid) => {
-                (dash - 3..dash + 37, priority::FALLBACK)
+                (dash - 3..dash + 37, Role::RequestId, priority::FALLBACK)
             }
             [.., b'0', b'0']
                 if rest.len() >= 52 && is_hex(&rest[..32]) && is_hex(&rest[33..49]) =>
             {
-                (dash - 2..dash + 53, priority::CARRIER)
+                (dash - 2..dash + 53, Role::TraceId, priority::CARRIER)
             }
             [.., b'R', b'o', b'o', b't', b'=', b'1']
                 if is_hex(&rest[..8]) && is_hex(&rest[9..33]) =>
             {
-                (dash - 6..dash + 34, priority::CARRIER)
+                (dash - 6..dash + 34, Role::TraceId, priority::CARRIER)
             }
             _ => continue,
         };
@@ -299,12 +299,7 @@ fn add_unlabelled_id<'a>(record: &mut Record<'a>, text: &'a [u8]) {
             .flatten()
             .any(|&byte| is_word_byte(byte))
         {
-            return record.add(
-                b"",
-                &text[range],
-                true,
-                Meaning::new(Role::TraceId, id_priority),
-            );
+            return record.add(b"", &text[range], true, Meaning::new(role, id_priority));
         }
     }
 }

@@ -96,7 +96,11 @@ impl Clock {
             .year()
             .max(1970) as u32;
         Clock {
-            zone: format.zone.clone(),
+            zone: if format.context.layout.is_utc {
+                TimeZone::UTC
+            } else {
+                format.zone.clone()
+            },
             date_order: format.date_order,
             modified,
             modified_year,

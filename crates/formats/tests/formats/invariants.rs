@@ -25,6 +25,9 @@ pub struct OwnedEvent {
     pub message: String,
     pub service: Option<String>,
     pub trace_id: Option<String>,
+    /// All trace IDs, without the request ID.
+    pub trace_ids: Vec<String>,
+    pub request_id: Option<String>,
     pub span_id: Option<String>,
     pub parent_span_id: Option<String>,
     pub fields: Vec<OwnedField>,
@@ -50,6 +53,8 @@ pub fn copy_event(event: &Event, offset: usize) -> OwnedEvent {
         message: copy(event.message),
         service: event.service.map(copy),
         trace_id: event.trace_id.map(copy),
+        trace_ids: event.trace_ids().map(copy).collect(),
+        request_id: event.request_id.map(copy),
         span_id: event.span_id.map(copy),
         parent_span_id: event.parent_span_id.map(copy),
         fields: fields.collect(),

@@ -30,7 +30,7 @@ pub fn read_with(
     bytes: impl AsRef<[u8]>,
 ) -> Vec<OwnedEvent> {
     check_invariants(
-        &Arc::new(Format::new(config).unwrap()),
+        &Format::new(config).unwrap().for_file(bytes.as_ref()),
         parse_time(modified),
         bytes.as_ref(),
         7,
@@ -83,6 +83,8 @@ pub fn get_field(event: &OwnedEvent, name: &str) -> String {
         "message" => Some(event.message.clone()),
         "service" => event.service.clone(),
         "trace_id" => event.trace_id.clone(),
+        "trace_ids" => Some(event.trace_ids.join("|")).filter(|ids| !ids.is_empty()),
+        "request" => event.request_id.clone(),
         "span_id" => event.span_id.clone(),
         "parent_span_id" => event.parent_span_id.clone(),
         _ => {

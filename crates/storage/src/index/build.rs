@@ -152,7 +152,8 @@ impl SegmentBuilder {
         let content = &stream.reader.content;
         self.extents.push(Extent {
             generation: content.generation.id,
-            format_digest: content.source.format.get_digest(),
+            format_digest: content.format.get_digest(),
+            context: content.format.get_context().clone(),
             chunk: Chunk {
                 start,
                 end,

@@ -24,7 +24,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Ends every segment. Its last byte is the format's version, and a file of another version counts as absent.
-const MAGIC: [u8; 8] = *b"insitu\0\x07";
+const MAGIC: [u8; 8] = *b"insitu\0\x08";
 /// The position of the header, and then [`MAGIC`].
 const FOOTER_BYTES: usize = 4 + MAGIC.len();
 
@@ -34,6 +34,7 @@ pub struct Extent {
     pub generation: u64,
     /// Of the format that parsed the range.
     pub format_digest: u64,
+    pub context: insitu_formats::FileContext,
     pub chunk: Chunk,
     pub blocks: Range<u32>,
     pub head: Head,
@@ -45,6 +46,7 @@ impl Extent {
         self.blocks.end = next.blocks.end;
         self.chunk.times = self.chunk.times.merge(next.chunk.times);
         (self.chunk.end, self.chunk.mark, self.head) = (next.chunk.end, next.chunk.mark, next.head);
+        self.context = next.context;
     }
 }
 

@@ -4,7 +4,7 @@
 
 use crate::time::Micros;
 use anyhow::{Context, Result};
-use insitu_formats::{Event, EventReader, Format, FormatConfig, ReadState};
+use insitu_formats::{CONTEXT_BYTES, Event, EventReader, Format, FormatConfig, ReadState};
 use regex::Regex;
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -197,8 +197,16 @@ impl LogFile {
     ) -> Result<()> {
         let describe_error = || format!("cannot read {}", self.path.display());
         let mut content = self.open_content().with_context(describe_error)?;
-        let mut reader = EventReader::new(self.format.clone(), self.modified, ReadState::default());
         let mut buffer = Vec::new();
+        (&mut content)
+            .take(CONTEXT_BYTES as u64)
+            .read_to_end(&mut buffer)
+            .with_context(describe_error)?;
+        let mut reader = EventReader::new(
+            self.format.for_file(&buffer),
+            self.modified,
+            ReadState::default(),
+        );
         let mut buffer_offset = 0;
         let mut flow = ControlFlow::Continue(());
         loop {

@@ -63,7 +63,7 @@ impl StreamSample {
                 .filter(|_| !is_end)
                 .unwrap_or(bytes.len());
             let state = ReadState::assume_last_day(generation.modified);
-            let mut reader = EventReader::new(format.clone(), generation.modified, state);
+            let mut reader = EventReader::new(format.for_file(&bytes), generation.modified, state);
             reader.read(&bytes[..length], true, |event| {
                 sample.add_event(event, example_count);
                 ControlFlow::Continue(())
@@ -122,9 +122,9 @@ fn describe_event(event: &Event<'_>) -> Vec<String> {
         .iter()
         .filter_map(|(name, value)| Some(format!(" {name}={}", escape_text((*value)?))))
         .collect();
-    let others = event
-        .fields()
-        .filter(|field| field.role == Role::Other && !field.name.is_empty());
+    let others = event.fields().filter(|field| {
+        matches!(field.role, Role::Other | Role::RequestId) && !field.name.is_empty()
+    });
     let others: Vec<_> = others
         .map(|field| {
             format!(
