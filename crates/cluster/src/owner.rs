@@ -107,7 +107,7 @@ pub(crate) struct Matcher {
     window: Window,
     settled_until: Micros,
     has_gaps: bool,
-    clocks: Clocks,
+    pub clocks: Clocks,
 }
 
 impl Matcher {

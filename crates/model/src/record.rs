@@ -7,6 +7,7 @@ pub use content::{ContentFields, LineContent};
 use crate::aggregate::Row;
 use crate::coverage::{Coverage, GapReason, Round};
 use crate::store::StoreStatus;
+use crate::timeline::LoggedDuration;
 use compact_str::CompactString;
 use insitu_query::pattern::StepMask;
 use insitu_query::{Level, Micros, Resolution};
@@ -60,6 +61,29 @@ pub struct Line {
     pub is_matched: bool,
     /// The event is returned only as a neighbour of a matching line.
     pub is_context: bool,
+    /// The duration that the event states.
+    pub duration: Option<LoggedDuration>,
+    /// The default until the line is stitched into a timeline.
+    pub placement: Placement,
+}
+
+impl Line {
+    /// The start and the end of what the event reports, if it happened at `time`.
+    pub fn get_range(&self, time: Micros) -> (Micros, Micros) {
+        self.duration
+            .map_or((time, time), |duration| duration.get_range(time))
+    }
+}
+
+/// An event's position in its timeline.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// An index into [`Trace::spans`].
+    pub span: u32,
+    /// The time from the trace's start, corrected for clock skew.
+    pub offset: Micros,
+    /// The failure began with this event.
+    pub is_first_error: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +116,24 @@ pub struct Trace {
 }
 
 impl Trace {
-    /// The earliest and the latest timestamp.
+    /// The corrected time from the trace's start to its end, or `None` if it has one event that states no duration.
+    pub fn get_duration(&self) -> Option<Micros> {
+        let span_ends = (self.spans.iter()).filter_map(|span| Some(span.offset + span.duration?));
+        let has_several_events = self.events.len() > 1;
+        let events = self.events.iter().filter(|_| has_several_events);
+        span_ends
+            .chain(events.map(|event| event.placement.offset))
+            .max()
+    }
+
+    /// The event at which the failure began.
+    pub fn get_first_error(&self) -> Option<&Line> {
+        self.events
+            .iter()
+            .find(|event| event.placement.is_first_error)
+    }
+
+    /// The earliest and the latest timestamp, as logged.
     pub fn get_time_range(&self) -> (Micros, Micros) {
         let times = || self.events.iter().map(|event| event.key.time);
         (
@@ -111,8 +152,24 @@ pub struct Span {
     pub depth: u32,
     pub start: Micros,
     pub end: Micros,
-    /// The logs name no parent, so the span's position comes from timestamps.
+    /// The logs name no parent that has events, so the span's parent comes from timestamps.
     pub is_inferred: bool,
+    /// The time from the trace's start to the span's, corrected for clock skew.
+    pub offset: Micros,
+    /// `None` if the span has one event that states no duration.
+    pub duration: Option<Micros>,
+    /// `None` if the node's times are taken as logged.
+    pub correction: Option<ClockCorrection>,
+}
+
+/// The source of the shift between a node's logged times and its offsets in a timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClockCorrection {
+    /// The agents' measurement of the node's clock.
+    Measured,
+    /// The smallest shift that puts the node's spans inside their parents.
+    Inferred,
 }
 
 /// One node's row of `insitu status`.

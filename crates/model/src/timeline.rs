@@ -1,24 +1,120 @@
 //! Stitches one trace's lines from many streams into a timeline.
 //!
-//! Clocks differ between nodes, so the lines are never sorted by time: streams are merged by their heads.
+//! Clocks differ between nodes, so logged times are only a start. `spans` groups the lines by span, `clocks`
+//! corrects each node's times, `nesting` finds the parents that the logs do not name, `merge` orders the lines, and
+//! `first_error` finds where a failure began.
 
+mod clocks;
+mod first_error;
+mod logged_duration;
 mod merge;
+mod nesting;
 mod spans;
 
-pub use spans::SpanKey;
+pub use clocks::NodeClock;
+pub use first_error::{ErrorEvent, find_first_error};
+pub use logged_duration::{LoggedDuration, find_logged_duration};
 
-use crate::record::{Line, Span};
+use crate::record::{Line, Placement, Span};
+use clocks::Schedule;
+use insitu_query::{Level, Micros};
 use spans::SpanTree;
 
 /// Merges `lines`, given in any order, so that each stream keeps file order and a parent span's first
-/// event precedes its children's unless file order forbids it. Also returns the spans in pre-order.
-pub fn stitch_timeline(mut lines: Vec<Line>) -> (Vec<Line>, Vec<Span>) {
+/// event precedes its children's unless file order forbids it. Sets each line's [`Placement`], and also returns the
+/// spans in pre-order. `get_clock` takes a node's name and the time of one of its lines.
+pub fn stitch_timeline(
+    mut lines: Vec<Line>,
+    get_clock: &dyn Fn(&str, Micros) -> NodeClock,
+) -> (Vec<Line>, Vec<Span>) {
     lines.sort_unstable_by(|left, right| get_file_position(left).cmp(&get_file_position(right)));
-    let tree = SpanTree::build(&lines);
-    let order = merge::merge_streams(&lines, &tree);
-    let spans = tree.list_spans(&lines, &order);
+    let mut tree = SpanTree::build(&lines);
+    let mut schedule = Schedule::new(&lines, &tree, get_clock);
+    if nesting::infer_parents(&mut tree, &schedule) {
+        schedule.fit_children(&lines, &tree);
+    }
+    let order = merge::merge_streams(&lines, &schedule.times, &tree.logged);
+    let (spans, span_indexes) = tree.list_spans(&lines, &order, &schedule);
+    let first_error = find_first_error_line(&lines, &tree, &schedule);
+    let line_spans = tree.line_spans;
+    let start = schedule.get_start();
+    for (index, line) in lines.iter_mut().enumerate() {
+        line.placement = Placement {
+            span: span_indexes[line_spans[index]],
+            offset: schedule.times[index] - start,
+            is_first_error: first_error == Some(index),
+        };
+    }
     permute_lines(&mut lines, order);
     (lines, spans)
+}
+
+/// Places the events of a result that was saved without offsets, at their logged times.
+pub fn place_as_logged(lines: &mut [Line], spans: &mut [Span]) {
+    let start = lines.iter().map(|line| line.key.time).min().unwrap_or(0);
+    let mut span_indexes = foldhash::HashMap::default();
+    for (span, index) in spans.iter_mut().zip(0..) {
+        span.offset = span.start - start;
+        span.duration = Some(span.end - span.start).filter(|duration| *duration > 0);
+        let key = (span.span_id.as_deref()).ok_or((span.node.as_str(), span.service.as_str()));
+        span_indexes.insert(key, index);
+    }
+    let errors = lines.iter().filter(|line| is_error(line));
+    let first_error = errors.map(|line| &line.key).min().cloned();
+    let placements = Vec::from_iter(lines.iter().map(|line| {
+        let source = (line.key.node.as_str(), line.content.get_service());
+        let span = span_indexes.get(&line.content.get_span_id().ok_or(source));
+        Placement {
+            span: span.copied().unwrap_or(0),
+            offset: line.key.time - start,
+            is_first_error: first_error.as_ref() == Some(&line.key),
+        }
+    }));
+    for (line, placement) in lines.iter_mut().zip(placements) {
+        line.placement = placement;
+    }
+}
+
+fn is_error(line: &Line) -> bool {
+    line.level >= Some(Level::Error)
+}
+
+/// A timeline knows the spans between two errors, so an error's parent is the nearest ancestor with an error.
+fn find_first_error_line(lines: &[Line], tree: &SpanTree, schedule: &Schedule) -> Option<usize> {
+    let indexes = Vec::from_iter((0..lines.len()).filter(|index| is_error(&lines[*index])));
+    if indexes.len() < 2 {
+        return indexes.first().copied();
+    }
+    let mut has_error = vec![false; tree.spans.len()];
+    for index in &indexes {
+        has_error[tree.line_spans[*index]] = true;
+    }
+    let mut failed_ancestors = vec![None; tree.spans.len()];
+    for span in tree.list_top_down() {
+        if let Some(parent) = tree.spans[span].parent {
+            failed_ancestors[span] = if has_error[parent] {
+                Some(parent as u64)
+            } else {
+                failed_ancestors[parent]
+            };
+        }
+    }
+    let errors = Vec::from_iter(indexes.iter().map(|index| {
+        let line = &lines[*index];
+        let span = tree.line_spans[*index];
+        let node = tree.spans[span].node;
+        ErrorEvent {
+            time: line.key.time,
+            resolution: line.resolution,
+            clock: schedule.get_fitted_clock(node),
+            node: node as u32,
+            stream: line.stream,
+            position: line.position,
+            span: Some(span as u64),
+            parent: failed_ancestors[span],
+        }
+    }));
+    find_first_error(&errors).map(|error| indexes[error])
 }
 
 /// Moves the line at `order[i]` to index `i`, in place, since a large trace's lines take tens of megabytes.

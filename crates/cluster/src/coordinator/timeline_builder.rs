@@ -7,8 +7,8 @@ use crate::protocol::{NodeIndex, TraceLines, TraceSize};
 use foldhash::HashMap;
 use insitu_join::{Match, TraceEvent, Winner, find_match};
 use insitu_model::record::{Certainty, ContentFields, Line, Trace};
-use insitu_model::timeline::stitch_timeline;
-use insitu_query::normalize_trace_id;
+use insitu_model::timeline::{NodeClock, stitch_timeline};
+use insitu_query::{Micros, normalize_trace_id};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -155,6 +155,24 @@ impl TimelineBuilder {
         }
     }
 
+    fn get_clock(&self, node: &str, time: Micros) -> NodeClock {
+        let Subject::Pattern(matcher) = &self.subject else {
+            let skew = self.session.get_request().options.clock_skew;
+            return NodeClock::new(
+                None,
+                false,
+                skew.unwrap_or(self.session.agent.config.clock_skew),
+            );
+        };
+        let index = self.node_indexes.get(node);
+        let offset = index.and_then(|index| matcher.clocks.offsets.get(*index as usize)?.as_ref());
+        NodeClock::new(
+            offset.map(|offset| (offset.low, offset.high)),
+            offset.is_some_and(|offset| offset.covers(time)),
+            matcher.clocks.skew,
+        )
+    }
+
     fn build_trace(&self, winner: &Winner, mut lines: Vec<Line>, reason: Option<String>) -> Trace {
         let trace_id = lines.first().and_then(|line| line.content.get_trace_id());
         let trace_id = trace_id.map_or_else(
@@ -175,7 +193,7 @@ impl TimelineBuilder {
                 "the events that decide the match could not all be fetched".into()
             })
         });
-        let (events, spans) = stitch_timeline(lines);
+        let (events, spans) = stitch_timeline(lines, &|node, time| self.get_clock(node, time));
         Trace {
             is_whole: true,
             trace_id,

@@ -116,6 +116,8 @@ impl Logs {
             steps: 0,
             is_matched: false,
             is_context: false,
+            duration: None,
+            placement: Default::default(),
         }
     }
 }

@@ -6,12 +6,11 @@ use super::style::{ACCENT, BOLD, DIM, ERROR, PLAIN, Terminal, WARNING};
 use super::style::{
     escape_lines, escape_text, format_count, format_elapsed, format_quantity, truncate_text,
 };
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use insitu_model::display::{EventParser, EventText};
-use insitu_model::record::{Certainty, Line, Span, Trace};
-use insitu_model::timeline::SpanKey;
+use insitu_model::record::{Certainty, ClockCorrection, Line, Span, Trace};
 use insitu_query::time::MILLISECOND;
-use insitu_query::{Level, Micros};
+use insitu_query::{Micros, Resolution};
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 
@@ -30,12 +29,11 @@ struct Event<'a> {
     line: &'a Line,
     span: Option<&'a Span>,
     text: EventText,
-    is_first_error: bool,
 }
 
 impl Event<'_> {
     fn is_pinned(&self) -> bool {
-        self.line.is_matched || self.is_first_error
+        self.line.is_matched || self.line.placement.is_first_error
     }
 
     fn get_depth(&self) -> u32 {
@@ -50,7 +48,7 @@ impl Event<'_> {
 struct Waterfall<'a> {
     terminal: &'a Terminal,
     events: Vec<Event<'a>>,
-    time_range: (Micros, Micros),
+    duration: Micros,
     source_width: usize,
     is_full: bool,
 }
@@ -63,16 +61,6 @@ pub fn write_timeline(
     trace: &Trace,
     max_rows: Option<usize>,
 ) -> io::Result<()> {
-    let spans: HashMap<_, _> = trace
-        .spans
-        .iter()
-        .map(|span| (SpanKey::from_span(span), span))
-        .collect();
-    let errors = trace
-        .events
-        .iter()
-        .filter(|line| line.level >= Some(Level::Error));
-    let first_error = errors.map(|line| &line.key).min();
     let mut parse_text = |line| {
         let mut text = parser.parse_line(line);
         if max_rows.is_some() {
@@ -83,9 +71,8 @@ pub fn write_timeline(
     let events: Vec<Event<'_>> = (trace.events.iter())
         .map(|line| Event {
             line,
-            span: spans.get(&SpanKey::from_line(line)).copied(),
+            span: trace.spans.get(line.placement.span as usize),
             text: parse_text(line),
-            is_first_error: Some(&line.key) == first_error,
         })
         .collect();
     let is_full = max_rows.is_none();
@@ -110,7 +97,7 @@ pub fn write_timeline(
     let waterfall = Waterfall {
         terminal,
         events,
-        time_range: trace.get_time_range(),
+        duration: trace.get_duration().unwrap_or(0),
         source_width,
         is_full,
     };
@@ -140,7 +127,7 @@ pub fn write_timeline(
 fn fold_timeline(events: &[Event<'_>], max_rows: usize) -> Vec<Entry> {
     let pinned_events = events.iter().filter(|event| event.is_pinned());
     let pinned_spans: HashSet<_> = pinned_events
-        .map(|event| SpanKey::from_line(event.line))
+        .map(|event| event.line.placement.span)
         .collect();
     let candidates = events.iter().map(|event| Candidate {
         service: event.line.content.get_service(),
@@ -153,7 +140,7 @@ fn fold_timeline(events: &[Event<'_>], max_rows: usize) -> Vec<Entry> {
             .unwrap_or(&event.text.fields),
         depth: event.get_depth(),
         is_pinned: event.is_pinned(),
-        is_in_pinned_span: pinned_spans.contains(&SpanKey::from_line(event.line)),
+        is_in_pinned_span: pinned_spans.contains(&event.line.placement.span),
     });
     fold_events(&candidates.collect::<Vec<_>>(), max_rows)
 }
@@ -203,19 +190,31 @@ fn describe_repeats(lines: &[&Line]) -> String {
         .collect()
 }
 
+fn has_whole_seconds(trace: &Trace) -> bool {
+    (trace.events.iter()).any(|line| line.resolution == Resolution::Second)
+}
+
+/// `16.0 ms`, or `≈16.0 ms` if a timestamp in whole seconds makes it an estimate.
+pub fn format_trace_duration(trace: &Trace) -> String {
+    match trace.get_duration() {
+        None => "unknown duration".to_owned(),
+        Some(duration) if has_whole_seconds(trace) => format!("≈{}", format_elapsed(duration)),
+        Some(duration) => format_elapsed(duration),
+    }
+}
+
 fn write_heading(
     output: &mut impl Write,
     terminal: &Terminal,
     trace: &Trace,
     is_folded: bool,
 ) -> io::Result<()> {
-    let (start, end) = trace.get_time_range();
     writeln!(
         output,
         "{}  {}  {}  {}",
         terminal.paint(BOLD, format_args!("trace {}", escape_text(&trace.trace_id))),
-        terminal.format_time(start, 3),
-        format_elapsed(end - start),
+        terminal.format_time(trace.get_time_range().0, 3),
+        format_trace_duration(trace),
         describe_events(trace.events.iter()),
     )?;
     if trace.certainty == Certainty::Possible {
@@ -239,8 +238,8 @@ fn write_heading(
             terminal.paint(WARNING, "TRUNCATED: the trace has more events")
         )?;
     }
-    let is_clock_step =
-        |pair: &[Line]| pair[1].key.time < pair[0].key.time && pair[1].key.node != pair[0].key.node;
+    let has_correction =
+        |correction| (trace.spans.iter()).any(|span| span.correction == Some(correction));
     let has_match = trace.events.iter().any(|line| line.is_matched);
     let notes = [
         (
@@ -248,20 +247,22 @@ fn write_heading(
             "certain match",
         ),
         (has_match, "* matched"),
-        (
-            trace
-                .events
-                .iter()
-                .any(|line| line.level >= Some(Level::Error)),
-            "! first error",
-        ),
+        (trace.get_first_error().is_some(), "! first error"),
         (
             trace.spans.iter().any(|span| span.is_inferred),
             "nesting inferred from timestamps",
         ),
         (
-            trace.events.windows(2).any(is_clock_step),
-            "offsets by each node's own clock",
+            has_correction(ClockCorrection::Measured),
+            "offsets corrected by measured clocks",
+        ),
+        (
+            has_correction(ClockCorrection::Inferred),
+            "offsets shifted to fit spans in their parents",
+        ),
+        (
+            has_whole_seconds(trace),
+            "≈ some timestamps have a resolution of 1 s",
         ),
         (is_folded, "folded: --full shows all"),
     ];
@@ -279,17 +280,17 @@ fn write_heading(
 impl Waterfall<'_> {
     /// The extent of the spans of `group`, with a mark at each event.
     fn format_bar(&self, group: &[usize]) -> String {
-        let (start, end) = self.time_range;
-        let to_cell = |time: Micros| {
-            let fraction = (time - start) as f64 / (end - start).max(1) as f64;
+        let to_cell = |offset: Micros| {
+            let fraction = offset as f64 / self.duration.max(1) as f64;
             ((fraction * BAR_WIDTH as f64) as usize).min(BAR_WIDTH - 1)
         };
         let mut cells = [' '; BAR_WIDTH];
         let events = group.iter().map(|index| &self.events[*index]);
         for span in events.clone().filter_map(|event| event.span) {
-            (to_cell(span.start)..=to_cell(span.end)).for_each(|cell| cells[cell] = '─');
+            let end = span.offset + span.duration.unwrap_or(0);
+            (to_cell(span.offset)..=to_cell(end)).for_each(|cell| cells[cell] = '─');
         }
-        events.for_each(|event| cells[to_cell(event.line.key.time)] = '●');
+        events.for_each(|event| cells[to_cell(event.line.placement.offset)] = '●');
         cells.iter().collect()
     }
 
@@ -338,8 +339,15 @@ impl Waterfall<'_> {
             output,
             "{}{}{:>9.1} {} {:source_width$} {} {}{}{}{}",
             terminal.paint(BOLD, if event.line.is_matched { '*' } else { ' ' }),
-            terminal.paint(ERROR, if event.is_first_error { '!' } else { ' ' }),
-            (event.line.key.time - self.time_range.0) as f64 / MILLISECOND as f64,
+            terminal.paint(
+                ERROR,
+                if event.line.placement.is_first_error {
+                    '!'
+                } else {
+                    ' '
+                }
+            ),
+            event.line.placement.offset as f64 / MILLISECOND as f64,
             terminal.paint(DIM, self.format_bar(group)),
             terminal.paint(ACCENT, event.format_source()),
             terminal.format_level(event.line.level),

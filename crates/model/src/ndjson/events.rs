@@ -2,12 +2,15 @@
 
 use super::{JsonTime, is_false};
 use crate::display::EventParser;
-use crate::record::{Certainty, ContentFields, EventId, Line, LineKey, Part, Span, Trace};
+use crate::record::{
+    Certainty, ClockCorrection, ContentFields, EventId, Line, LineKey, Part, Placement, Span, Trace,
+};
+use crate::timeline::place_as_logged;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use compact_str::CompactString;
 use insitu_query::pattern::{MAX_STEPS, StepMask};
-use insitu_query::{Level, Resolution};
+use insitu_query::{Level, Micros, Resolution};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt::Display;
 
@@ -63,6 +66,23 @@ impl TryFrom<String> for Base64 {
     }
 }
 
+/// A duration as a number of milliseconds.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(from = "f64", into = "f64")]
+struct JsonMillis(Micros);
+
+impl From<JsonMillis> for f64 {
+    fn from(duration: JsonMillis) -> f64 {
+        duration.0 as f64 / 1e3
+    }
+}
+
+impl From<f64> for JsonMillis {
+    fn from(milliseconds: f64) -> JsonMillis {
+        JsonMillis((milliseconds * 1e3).round() as Micros)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct JsonLine {
     id: JsonLineId,
@@ -95,6 +115,16 @@ pub(super) struct JsonLine {
     /// The indexes of the steps whose filter the event matches.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     steps: Vec<usize>,
+    /// Set for the events of a trace: an index into its `spans`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    span: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    offset_ms: Option<JsonMillis>,
+    #[serde(default, skip_serializing_if = "is_false")]
+    first_error: bool,
+    /// The event of a trace has a timestamp in whole seconds.
+    #[serde(default, skip_serializing_if = "is_false")]
+    whole_second: bool,
 }
 
 impl JsonLine {
@@ -134,6 +164,10 @@ impl JsonLine {
             message,
             fields,
             matched: None,
+            span: None,
+            offset_ms: None,
+            first_error: false,
+            whole_second: false,
             steps: (0..MAX_STEPS)
                 .filter(|step| line.steps >> step & 1 == 1)
                 .collect(),
@@ -164,7 +198,11 @@ impl From<JsonLine> for Line {
             },
             stream: 0,
             position: 0,
-            resolution: Resolution::default(),
+            resolution: if line.whole_second {
+                Resolution::Second
+            } else {
+                Resolution::default()
+            },
             level: line.level,
             content: content.into(),
             parts: line.parts,
@@ -172,6 +210,12 @@ impl From<JsonLine> for Line {
             steps: steps.map(|step| 1 << step).sum::<StepMask>(),
             is_matched: line.matched == Some(true),
             is_context: line.context,
+            duration: None,
+            placement: Placement {
+                span: line.span.unwrap_or(0),
+                offset: line.offset_ms.map_or(0, |offset| offset.0),
+                is_first_error: line.first_error,
+            },
         }
     }
 }
@@ -187,57 +231,45 @@ struct JsonSpan {
     end: JsonTime,
     #[serde(default, skip_serializing_if = "is_false")]
     inferred: bool,
+    /// Absent in the results of release 0.2.0.
+    offset_ms: Option<JsonMillis>,
+    duration_ms: Option<JsonMillis>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    clock: Option<ClockCorrection>,
 }
 
 impl From<Span> for JsonSpan {
-    fn from(
-        Span {
-            span_id,
-            parent_span_id,
-            service,
-            node,
-            depth,
-            start,
-            end,
-            is_inferred,
-        }: Span,
-    ) -> JsonSpan {
-        let (start, end) = (JsonTime(start), JsonTime(end));
+    fn from(span: Span) -> JsonSpan {
         JsonSpan {
-            span_id,
-            parent_span_id,
-            service,
-            node,
-            depth,
-            start,
-            end,
-            inferred: is_inferred,
+            span_id: span.span_id,
+            parent_span_id: span.parent_span_id,
+            service: span.service,
+            node: span.node,
+            depth: span.depth,
+            start: JsonTime(span.start),
+            end: JsonTime(span.end),
+            inferred: span.is_inferred,
+            offset_ms: Some(JsonMillis(span.offset)),
+            duration_ms: span.duration.map(JsonMillis),
+            clock: span.correction,
         }
     }
 }
 
 impl From<JsonSpan> for Span {
-    fn from(
-        JsonSpan {
-            span_id,
-            parent_span_id,
-            service,
-            node,
-            depth,
-            start,
-            end,
-            inferred,
-        }: JsonSpan,
-    ) -> Span {
+    fn from(span: JsonSpan) -> Span {
         Span {
-            span_id,
-            parent_span_id,
-            service,
-            node,
-            depth,
-            start: start.0,
-            end: end.0,
-            is_inferred: inferred,
+            span_id: span.span_id,
+            parent_span_id: span.parent_span_id,
+            service: span.service,
+            node: span.node,
+            depth: span.depth,
+            start: span.start.0,
+            end: span.end.0,
+            is_inferred: span.inferred,
+            offset: span.offset_ms.map_or(0, |offset| offset.0),
+            duration: span.duration_ms.map(|duration| duration.0),
+            correction: span.clock,
         }
     }
 }
@@ -252,6 +284,7 @@ pub(super) struct JsonTrace {
     match_time: JsonTime,
     start: JsonTime,
     end: JsonTime,
+    duration_ms: Option<JsonMillis>,
     truncated: bool,
     /// Absent in the saved results of 0.2.0.
     whole: Option<bool>,
@@ -264,9 +297,14 @@ impl JsonTrace {
         let (start, end) = trace.get_time_range();
         let convert_event = |line: Line| JsonLine {
             matched: Some(line.is_matched),
+            span: Some(line.placement.span),
+            offset_ms: Some(JsonMillis(line.placement.offset)),
+            first_error: line.placement.is_first_error,
+            whole_second: line.resolution == Resolution::Second,
             ..JsonLine::new(line, parser.as_deref_mut())
         };
         JsonTrace {
+            duration_ms: trace.get_duration().map(JsonMillis),
             trace_id: trace.trace_id,
             certainty: trace.certainty,
             reason: trace.reason,
@@ -283,6 +321,12 @@ impl JsonTrace {
 
 impl From<JsonTrace> for Trace {
     fn from(trace: JsonTrace) -> Trace {
+        let has_offsets = trace.spans.iter().all(|span| span.offset_ms.is_some());
+        let mut spans = Vec::from_iter(trace.spans.into_iter().map(Span::from));
+        let mut events = Vec::from_iter(trace.events.into_iter().map(Line::from));
+        if !has_offsets {
+            place_as_logged(&mut events, &mut spans);
+        }
         Trace {
             trace_id: trace.trace_id,
             certainty: trace.certainty,
@@ -290,8 +334,8 @@ impl From<JsonTrace> for Trace {
             match_time: trace.match_time.0,
             is_truncated: trace.truncated,
             is_whole: trace.whole.unwrap_or(true),
-            spans: trace.spans.into_iter().map(Span::from).collect(),
-            events: trace.events.into_iter().map(Line::from).collect(),
+            spans,
+            events,
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Merges streams by their heads, holding a head back until its span's parent has had an event.
 
-use super::spans::SpanTree;
+use super::spans::LoggedTree;
 use crate::record::{Line, LineKey};
+use insitu_query::Micros;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
@@ -17,17 +18,19 @@ struct SpanState {
 
 struct Merger<'a> {
     lines: &'a [Line],
-    tree: &'a SpanTree<'a>,
+    /// The corrected time of each line.
+    times: &'a [Micros],
+    tree: &'a LoggedTree,
     /// The lines of each stream that are not in the timeline yet.
     streams: Vec<Range<usize>>,
     spans: Vec<SpanState>,
-    ready: BinaryHeap<Reverse<(&'a LineKey, usize)>>,
+    ready: BinaryHeap<Reverse<((Micros, &'a LineKey), usize)>>,
     blocked: BTreeSet<usize>,
 }
 
 /// The timeline as indexes into `lines`, which are sorted by stream and file position.
-pub(super) fn merge_streams(lines: &[Line], tree: &SpanTree<'_>) -> Vec<usize> {
-    let mut merger = Merger::new(lines, tree);
+pub(super) fn merge_streams(lines: &[Line], times: &[Micros], tree: &LoggedTree) -> Vec<usize> {
+    let mut merger = Merger::new(lines, times, tree);
     let mut order = Vec::with_capacity(lines.len());
     while let Some(stream) = merger
         .ready
@@ -41,7 +44,7 @@ pub(super) fn merge_streams(lines: &[Line], tree: &SpanTree<'_>) -> Vec<usize> {
 }
 
 impl<'a> Merger<'a> {
-    fn new(lines: &'a [Line], tree: &'a SpanTree<'a>) -> Merger<'a> {
+    fn new(lines: &'a [Line], times: &'a [Micros], tree: &'a LoggedTree) -> Merger<'a> {
         let mut streams: Vec<Range<usize>> = Vec::new();
         let mut spans = vec![SpanState::default(); tree.parents.len()];
         for chunk in lines
@@ -57,6 +60,7 @@ impl<'a> Merger<'a> {
         }
         let mut merger = Merger {
             lines,
+            times,
             tree,
             streams,
             spans,
@@ -82,6 +86,11 @@ impl<'a> Merger<'a> {
             .map(|other| (parent, *other))
     }
 
+    fn get_head_key(&self, stream: usize) -> (Micros, &'a LineKey) {
+        let head = self.streams[stream].start;
+        (self.times[head], &self.lines[head].key)
+    }
+
     fn schedule_head(&mut self, stream: usize) {
         if self.streams[stream].is_empty() {
             return;
@@ -90,10 +99,8 @@ impl<'a> Merger<'a> {
             self.spans[parent].waiting_streams.push(stream);
             self.blocked.insert(stream);
         } else {
-            self.ready.push(Reverse((
-                &self.lines[self.streams[stream].start].key,
-                stream,
-            )));
+            self.ready
+                .push(Reverse((self.get_head_key(stream), stream)));
         }
     }
 
@@ -123,7 +130,7 @@ impl<'a> Merger<'a> {
             stream = self.find_blocker(stream).map_or(stream, |(_, other)| other);
         }
         let cycle = path.into_iter().skip_while(|member| *member != stream);
-        let released = cycle.min_by_key(|member| &self.lines[self.streams[*member].start].key)?;
+        let released = cycle.min_by_key(|member| self.get_head_key(*member))?;
         self.blocked.take(&released)
     }
 }

@@ -1,116 +1,253 @@
 //! The tree of a trace's spans.
 
+use super::clocks::Schedule;
 use crate::record::{Line, Span};
 use foldhash::HashMap;
-use insitu_query::Micros;
-use insitu_query::time::{MILLISECOND, Window};
+use insitu_query::{Micros, Resolution};
+use std::cmp::Reverse;
+use std::ops::Range;
 
-/// How far outside its inferred parent a span may lie: the default bound on clock skew.
-const CLOCK_TOLERANCE: Micros = 500 * MILLISECOND;
-
-/// Identifies a span within its trace. The events of one service and node that name no span share one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum SpanKey<'a> {
-    Logged(&'a str),
-    Unnamed { node: &'a str, service: &'a str },
-}
-
-impl<'a> SpanKey<'a> {
-    pub fn from_line(line: &'a Line) -> SpanKey<'a> {
-        let get_unnamed = || SpanKey::Unnamed {
-            node: &line.key.node,
-            service: line.content.get_service(),
-        };
-        line.content
-            .get_span_id()
-            .map_or_else(get_unnamed, SpanKey::Logged)
-    }
-
-    pub fn from_span(span: &'a Span) -> SpanKey<'a> {
-        let unnamed = SpanKey::Unnamed {
-            node: &span.node,
-            service: &span.service,
-        };
-        span.span_id.as_deref().map_or(unnamed, SpanKey::Logged)
-    }
-}
-
-pub(super) struct SpanTree<'a> {
+/// The parents that the logs name. All lines with one span ID are one span here, whichever service wrote them.
+pub(super) struct LoggedTree {
     /// The span index of each line.
     pub line_spans: Vec<usize>,
     /// The parent of each span, if it has events. There are no cycles.
     pub parents: Vec<Option<usize>>,
-    logged_parents: Vec<Option<&'a str>>,
 }
 
-impl<'a> SpanTree<'a> {
-    pub fn build(lines: &'a [Line]) -> SpanTree<'a> {
-        let mut indexes: HashMap<SpanKey<'a>, usize> = HashMap::default();
-        let mut logged_parents: Vec<Option<&str>> = Vec::new();
-        let mut line_spans = Vec::with_capacity(lines.len());
-        for line in lines {
-            let index = *indexes.entry(SpanKey::from_line(line)).or_insert_with(|| {
-                logged_parents.push(None);
-                logged_parents.len() - 1
-            });
-            logged_parents[index] =
-                logged_parents[index].or_else(|| line.content.get_parent_span_id());
-            line_spans.push(index);
+/// The events of one service on one node that have the same span ID, or none.
+pub(super) struct TreeSpan {
+    /// An index into [`SpanTree::node_lines`].
+    pub node: usize,
+    pub parent: Option<usize>,
+    pub is_inferred: bool,
+    pub has_id: bool,
+    /// The index of a line that names the parent's ID. That parent may have no events.
+    pub parent_id_line: Option<usize>,
+    /// The earliest and the latest time by the node's clock, logged durations included.
+    pub extent: (Micros, Micros),
+    /// The span has several events or a logged duration.
+    pub has_duration: bool,
+    /// The coarsest resolution of its timestamps.
+    pub resolution: Resolution,
+    first_line: usize,
+}
+
+impl TreeSpan {
+    pub fn is_coarse(&self) -> bool {
+        self.resolution == Resolution::Second
+    }
+}
+
+pub(super) struct SpanTree {
+    pub logged: LoggedTree,
+    /// The index into `spans` of each line.
+    pub line_spans: Vec<usize>,
+    /// There are no cycles of parents.
+    pub spans: Vec<TreeSpan>,
+    /// The lines of each node.
+    pub node_lines: Vec<Range<usize>>,
+}
+
+impl SpanTree {
+    /// `lines` are sorted by node.
+    pub fn build(lines: &[Line]) -> SpanTree {
+        let mut tree = SpanTree {
+            logged: LoggedTree {
+                line_spans: Vec::with_capacity(lines.len()),
+                parents: Vec::new(),
+            },
+            line_spans: Vec::with_capacity(lines.len()),
+            spans: Vec::new(),
+            node_lines: Vec::new(),
+        };
+        let mut indexes = HashMap::default();
+        for chunk in lines.chunk_by(|left, right| left.key.node == right.key.node) {
+            let start = tree.line_spans.len();
+            indexes.clear();
+            for line in chunk {
+                let key = (line.content.get_span_id(), line.content.get_service());
+                let span = *indexes.entry(key).or_insert(tree.spans.len());
+                tree.add_line(line, span);
+            }
+            tree.node_lines.push(start..tree.line_spans.len());
         }
-        let find_parent = |id: &Option<&'a str>| indexes.get(&SpanKey::Logged((*id)?)).copied();
-        let mut parents: Vec<_> = logged_parents.iter().map(find_parent).collect();
-        break_cycles(&mut parents);
-        SpanTree {
-            line_spans,
-            parents,
-            logged_parents,
-        }
+        tree.link_parents(lines);
+        tree
     }
 
-    /// The spans in pre-order, with siblings in the order of their first events and the largest tree first.
-    /// `order` is the timeline as indexes into `lines`.
-    pub fn list_spans(&self, lines: &[Line], order: &[usize]) -> Vec<Span> {
-        let mut spans: Vec<Option<Span>> = vec![None; self.parents.len()];
-        let mut children = vec![Vec::new(); self.parents.len()];
-        let mut roots = Vec::new();
-        for (line, index) in order
-            .iter()
-            .map(|line| (&lines[*line], self.line_spans[*line]))
-        {
-            let span = spans[index].get_or_insert_with(|| {
-                self.parents[index]
-                    .map_or(&mut roots, |parent| &mut children[parent])
-                    .push(index);
-                Span {
-                    span_id: line.content.get_span_id().map(Into::into),
-                    parent_span_id: self.logged_parents[index].map(Into::into),
-                    service: line.content.get_service().into(),
-                    node: line.key.node.clone(),
-                    depth: 0,
-                    start: line.key.time,
-                    end: line.key.time,
-                    is_inferred: false,
-                }
+    fn add_line(&mut self, line: &Line, span_index: usize) {
+        let line_index = self.line_spans.len();
+        let (start, end) = line.get_range(line.key.time);
+        if span_index == self.spans.len() {
+            self.spans.push(TreeSpan {
+                node: self.node_lines.len(),
+                parent: None,
+                is_inferred: false,
+                has_id: line.content.get_span_id().is_some(),
+                parent_id_line: None,
+                extent: (start, end),
+                has_duration: false,
+                resolution: line.resolution,
+                first_line: line_index,
             });
-            span.start = span.start.min(line.key.time);
-            span.end = span.end.max(line.key.time);
         }
-        let mut listed = Vec::with_capacity(spans.len());
-        let mut stack: Vec<(usize, u32)> = roots.into_iter().rev().map(|root| (root, 0)).collect();
-        while let Some((index, depth)) = stack.pop() {
-            listed.extend(spans[index].take().map(|span| Span { depth, ..span }));
-            stack.extend(
-                children[index]
-                    .iter()
-                    .rev()
-                    .map(|child| (*child, depth + 1)),
-            );
+        let span = &mut self.spans[span_index];
+        span.extent = (span.extent.0.min(start), span.extent.1.max(end));
+        span.resolution = span.resolution.max(line.resolution);
+        span.has_duration |= line.duration.is_some()
+            || span.extent.0 < span.extent.1
+            || (span.first_line != line_index && !span.is_coarse());
+        if span.parent_id_line.is_none() && line.content.get_parent_span_id().is_some() {
+            span.parent_id_line = Some(line_index);
         }
-        if listed.len() > 1 && self.logged_parents.iter().all(Option::is_none) {
-            infer_depths(&mut listed);
-            return listed;
+        self.line_spans.push(span_index);
+    }
+
+    /// Sets the logged parents. With B3, a caller and its callee log one span ID. Then the callee's span is a child
+    /// of the caller's, and the parent of the calls that name this ID.
+    fn link_parents(&mut self, lines: &[Line]) {
+        let mut ids: HashMap<&str, usize> = HashMap::default();
+        let mut groups: Vec<usize> = Vec::with_capacity(self.spans.len());
+        for (index, span) in self.spans.iter().enumerate() {
+            let id = lines[span.first_line].content.get_span_id();
+            groups.push(id.map_or(index, |id| *ids.entry(id).or_insert(index)));
         }
-        nest_orphan_roots(&listed)
+        // A group is named by its first span, and `parents` has an unused entry for each other span.
+        let mut parent_id_lines = vec![None; groups.len()];
+        for (span, group) in self.spans.iter().zip(&groups) {
+            parent_id_lines[*group] = parent_id_lines[*group].or(span.parent_id_line);
+        }
+        let mut parents = Vec::from_iter(parent_id_lines.iter().map(|line: &Option<usize>| {
+            let id = lines[(*line)?].content.get_parent_span_id()?;
+            ids.get(id).copied()
+        }));
+        break_cycles(&mut parents);
+
+        let get_source =
+            |span: &TreeSpan| (span.node, lines[span.first_line].content.get_service());
+        let members: HashMap<_, usize> = (self.spans.iter().enumerate())
+            .map(|(index, span)| ((groups[index], get_source(span)), index))
+            .collect();
+        let find_local_parent = |index: usize| {
+            let key = (parents[groups[index]]?, get_source(&self.spans[index]));
+            members.get(&key).copied()
+        };
+        let get_caller_rank = |index: usize| {
+            let (start, end) = self.spans[index].extent;
+            (
+                find_local_parent(index).is_some(),
+                end - start,
+                Reverse(start),
+            )
+        };
+        let mut callers = Vec::from_iter(0..groups.len());
+        let mut callees = callers.clone();
+        for (index, group) in groups
+            .iter()
+            .copied()
+            .enumerate()
+            .filter(|(index, group)| index != group)
+        {
+            if get_caller_rank(index) > get_caller_rank(callers[group]) {
+                callers[group] = index;
+            }
+            if get_caller_rank(index) <= get_caller_rank(callees[group]) {
+                callees[group] = index;
+            }
+        }
+        let span_parents = Vec::from_iter(groups.iter().enumerate().map(|(index, group)| {
+            if callers[*group] != index {
+                return Some(callers[*group]);
+            }
+            find_local_parent(index).or(parents[*group].map(|parent| callees[parent]))
+        }));
+        for (index, span) in self.spans.iter_mut().enumerate() {
+            span.parent = span_parents[index];
+            span.parent_id_line = parent_id_lines[groups[index]];
+        }
+        self.logged.line_spans = self.line_spans.iter().map(|span| groups[*span]).collect();
+        self.logged.parents = parents;
+    }
+
+    /// All spans, each after its parent.
+    pub fn list_top_down(&self) -> Vec<usize> {
+        let spans = self.list_pre_order(0..self.spans.len());
+        spans.into_iter().map(|(span, _)| span).collect()
+    }
+
+    /// Each span with its depth. Siblings keep their order in `spans`, which has every span once.
+    fn list_pre_order(&self, spans: impl DoubleEndedIterator<Item = usize>) -> Vec<(usize, u32)> {
+        let mut first_children = vec![None; self.spans.len()];
+        let mut next_siblings = vec![None; self.spans.len()];
+        let mut first_root = None;
+        for span in spans.rev() {
+            let parent = self.spans[span].parent;
+            let first = parent.map_or(&mut first_root, |parent| &mut first_children[parent]);
+            next_siblings[span] = first.replace(span);
+        }
+        let mut listed = Vec::with_capacity(self.spans.len());
+        let mut stack = Vec::from_iter(first_root.map(|root| (root, 0)));
+        while let Some((span, depth)) = stack.pop() {
+            listed.push((span, depth));
+            stack.extend(next_siblings[span].map(|sibling| (sibling, depth)));
+            stack.extend(first_children[span].map(|child| (child, depth + 1)));
+        }
+        listed
+    }
+
+    /// The spans in pre-order, with siblings in the order of their first events, and the index in that list of each
+    /// span of the tree. `order` is the timeline as indexes into `lines`.
+    pub fn list_spans(
+        &self,
+        lines: &[Line],
+        order: &[usize],
+        schedule: &Schedule,
+    ) -> (Vec<Span>, Vec<u32>) {
+        let mut logged_ranges: Vec<Option<(Micros, Micros)>> = vec![None; self.spans.len()];
+        let mut by_first_event = Vec::with_capacity(self.spans.len());
+        for line in order {
+            let span = self.line_spans[*line];
+            let time = lines[*line].key.time;
+            let range = logged_ranges[span].get_or_insert_with(|| {
+                by_first_event.push(span);
+                (time, time)
+            });
+            *range = (range.0.min(time), range.1.max(time));
+        }
+        let pre_order = self.list_pre_order(by_first_event.into_iter());
+        // A span has begun when its first child does, even if it logs nothing until later.
+        let mut starts = Vec::from_iter(schedule.extents.iter().map(|extent| extent.0));
+        for (span, _) in pre_order.iter().rev() {
+            if let Some(parent) = self.spans[*span].parent {
+                starts[parent] = starts[parent].min(starts[*span]);
+            }
+        }
+        let trace_start = schedule.get_start();
+        let mut listed_indexes = vec![0; self.spans.len()];
+        let mut listed = Vec::with_capacity(self.spans.len());
+        for (index, depth) in pre_order {
+            let span = &self.spans[index];
+            let line = &lines[span.first_line];
+            let parent_span_id =
+                (span.parent_id_line).and_then(|line| lines[line].content.get_parent_span_id());
+            let (start, end) = logged_ranges[index].unwrap_or_default();
+            listed_indexes[index] = listed.len() as u32;
+            listed.push(Span {
+                span_id: line.content.get_span_id().map(Into::into),
+                parent_span_id: parent_span_id.map(Into::into),
+                service: line.content.get_service().into(),
+                node: line.key.node.clone(),
+                depth,
+                start,
+                end,
+                is_inferred: span.is_inferred,
+                offset: starts[index] - trace_start,
+                duration: (span.has_duration).then(|| schedule.extents[index].1 - starts[index]),
+                correction: schedule.get_correction(span.node),
+            });
+        }
+        (listed, listed_indexes)
     }
 }
 
@@ -127,54 +264,5 @@ fn break_cycles(parents: &mut [Option<usize>]) {
             visiting_walk[span] = Some(walk);
             current = parents[span];
         }
-    }
-}
-
-/// Moves the largest tree to the front. A root that logs no parent, and whose time lies within that tree's root,
-/// is taken to come from a service that does not log parents, and is nested under it.
-fn nest_orphan_roots(spans: &[Span]) -> Vec<Span> {
-    let mut trees: Vec<&[Span]> = spans.chunk_by(|_, next| next.depth > 0).collect();
-    let largest = (0..trees.len())
-        .rev()
-        .max_by_key(|index| trees[*index].len());
-    let Some(main) = largest
-        .map(|index| trees.remove(index))
-        .filter(|main| main.len() > 1)
-    else {
-        return spans.to_vec();
-    };
-    let extent = Window {
-        since: main[0].start,
-        until: main[0].end,
-    }
-    .widen(CLOCK_TOLERANCE, CLOCK_TOLERANCE);
-    let is_orphan = |root: &Span| {
-        root.parent_span_id.is_none() && extent.contains(root.start) && extent.contains(root.end)
-    };
-    let (orphans, others): (Vec<&[Span]>, _) =
-        trees.into_iter().partition(|tree| is_orphan(&tree[0]));
-    let nest_span = |span: Span| Span {
-        depth: span.depth + 1,
-        is_inferred: span.depth == 0,
-        ..span
-    };
-    main.iter()
-        .cloned()
-        .chain(orphans.concat().into_iter().map(nest_span))
-        .chain(others.concat())
-        .collect()
-}
-
-/// Nests each span under the latest earlier span whose time range contains its own.
-fn infer_depths(spans: &mut [Span]) {
-    let mut ancestors = Vec::new();
-    for span in spans {
-        while ancestors
-            .pop_if(|(start, end)| span.start < *start || *end <= span.end)
-            .is_some()
-        {}
-        span.depth = ancestors.len() as u32;
-        span.is_inferred = true;
-        ancestors.push((span.start, span.end));
     }
 }

@@ -3,6 +3,7 @@
 mod aggregate;
 mod ndjson;
 mod timeline;
+mod timeline_offsets;
 
 use insitu_model::record::{ContentFields, EventId, Line, LineKey};
 use insitu_query::Resolution;
@@ -36,5 +37,7 @@ fn build_line(node: &str, position: u64, time: i64) -> Line {
         steps: 0,
         is_matched: false,
         is_context: false,
+        duration: None,
+        placement: Default::default(),
     }
 }

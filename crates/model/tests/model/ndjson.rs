@@ -6,7 +6,7 @@ use insitu_model::record::{
     Certainty, ContentFields, Count, EventId, Line, Record, Stats, Status, Summary, Trace,
 };
 use insitu_model::request::{Operation, Options, Request};
-use insitu_model::timeline::stitch_timeline;
+use insitu_model::timeline::{NodeClock, stitch_timeline};
 use insitu_query::time::{MINUTE, SECOND, Window};
 use serde_json::{Value, json};
 
@@ -20,11 +20,14 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
         pattern: "{a}".into(),
         aggregate: Some(aggregate),
     };
-    let (events, spans) = stitch_timeline(vec![Line {
-        is_matched: true,
-        steps: 0b101,
-        ..build_line("a", 0, SECOND)
-    }]);
+    let (events, spans) = stitch_timeline(
+        vec![Line {
+            is_matched: true,
+            steps: 0b101,
+            ..build_line("a", 0, SECOND)
+        }],
+        &|_, _| NodeClock::default(),
+    );
     let trace = Trace {
         is_whole: false,
         trace_id: "5e41".into(),

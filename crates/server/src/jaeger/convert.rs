@@ -3,33 +3,30 @@
 use insitu_model::coverage::NodeStatus;
 use insitu_model::display::EventParser;
 use insitu_model::record::{Line, Span, Status, Summary, Trace};
-use insitu_model::timeline::SpanKey;
-use insitu_query::Level;
+use insitu_query::{Level, Micros, Resolution};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
-use std::collections::HashMap;
+use std::collections::HashSet;
 
 const MAX_OPERATION_NAME_CHARACTERS: usize = 80;
 const MAX_NAMED_NODES: usize = 50;
 
 pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
-    let mut events_by_span: HashMap<SpanKey<'_>, Vec<&Line>> = HashMap::new();
+    let mut events_by_span: Vec<Vec<&Line>> = vec![Vec::new(); trace.spans.len()];
     for event in &trace.events {
-        events_by_span
-            .entry(SpanKey::from_line(event))
-            .or_default()
-            .push(event);
+        events_by_span[event.placement.span as usize].push(event);
     }
+    let start = get_start_time(trace);
+    let mut used_ids = HashSet::new();
     let mut parser = EventParser::default();
     let mut processes = Map::new();
     let mut ancestor_ids: Vec<String> = Vec::new();
     let mut spans = Vec::new();
-    for (index, span) in trace.spans.iter().enumerate() {
-        let events = events_by_span
-            .remove(&SpanKey::from_span(span))
-            .unwrap_or_default();
+    for (index, (span, events)) in trace.spans.iter().zip(events_by_span).enumerate() {
+        // Jaeger needs distinct IDs, but a callee can log its caller's.
+        let logged_id = span.span_id.as_ref().filter(|id| used_ids.insert(*id));
         // A generated ID counts down, because loggers that number their spans count up.
-        let span_id = span.span_id.as_ref().map_or_else(
+        let span_id = logged_id.map_or_else(
             || format!("{:016x}", u64::MAX - index as u64),
             ToString::to_string,
         );
@@ -56,15 +53,24 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
             "processID": process_id,
             "operationName": events.first().map(|event| get_operation_name(event, &mut parser)),
             "references": Vec::from_iter(parent),
-            "startTime": span.start,
-            "duration": span.end - span.start,
+            "startTime": start + span.offset,
+            "duration": span.duration.unwrap_or(0),
             "tags": tags,
-            "logs": Vec::from_iter(events.into_iter().map(convert_event)),
+            "logs": Vec::from_iter(events.into_iter().map(|event| convert_event(event, start))),
             "warnings": warnings,
         }));
         ancestor_ids.push(span_id);
     }
     json!({ "traceID": trace.trace_id, "spans": spans, "processes": processes })
+}
+
+/// The time that offsets count from, by the clock of the first event with a precise timestamp.
+fn get_start_time(trace: &Trace) -> Micros {
+    let events = trace.events.iter();
+    let first = events.min_by_key(|event| event.resolution == Resolution::Second);
+    first.map_or(trace.match_time, |event| {
+        event.key.time - event.placement.offset
+    })
 }
 
 pub(super) fn describe_coverage(summary: &Summary) -> String {
@@ -121,13 +127,13 @@ fn get_operation_name(event: &Line, parser: &mut EventParser) -> String {
         .collect()
 }
 
-fn convert_event(event: &Line) -> Value {
+fn convert_event(event: &Line, trace_start: Micros) -> Value {
     let mut fields = vec![
         create_tag("line", String::from_utf8_lossy(event.content.get_text())),
         create_tag("path", event.content.get_path()),
     ];
     fields.extend(event.level.map(|level| create_tag("level", level)));
-    json!({ "timestamp": event.key.time, "fields": fields })
+    json!({ "timestamp": trace_start + event.placement.offset, "fields": fields })
 }
 
 fn create_tag(key: &str, value: impl Serialize) -> Value {

@@ -11,7 +11,8 @@ use crate::pool::{COMPRESSED_BLOCK_COST, Cost, TASK_COST};
 use foldhash::HashMap;
 use insitu_formats::Event;
 use insitu_logfiles::ReadError;
-use insitu_model::record::{self, ContentFields, EventId, Line, LineKey};
+use insitu_model::record::{self, ContentFields, EventId, Line, LineKey, Placement};
+use insitu_model::timeline::find_logged_duration;
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
 use std::ops::Range;
@@ -310,6 +311,8 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
         steps: 0,
         is_matched: false,
         is_context: false,
+        duration: find_logged_duration(event),
+        placement: Placement::default(),
     }
 }
 

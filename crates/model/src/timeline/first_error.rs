@@ -1,0 +1,83 @@
+//! Finds the error at which a failure began.
+
+use super::NodeClock;
+use foldhash::HashMap;
+use insitu_query::{Micros, Resolution};
+
+/// An event of one trace whose level is `error` or higher.
+#[derive(Clone, Copy, Debug)]
+pub struct ErrorEvent {
+    /// As logged.
+    pub time: Micros,
+    pub resolution: Resolution,
+    pub clock: NodeClock,
+    pub node: u32,
+    pub stream: u32,
+    /// Increases in file order within the stream.
+    pub position: u64,
+    /// Any number that identifies the span within the trace.
+    pub span: Option<u64>,
+    /// The `span` of the caller.
+    pub parent: Option<u64>,
+}
+
+impl ErrorEvent {
+    fn get_earliest_time(&self) -> Micros {
+        self.time.saturating_sub(self.clock.offset)
+    }
+
+    /// Ranking by this time keeps a proxy's whole-second timestamp behind the precise ones of that second.
+    fn get_latest_time(&self) -> Micros {
+        (self.get_earliest_time()).saturating_add(self.resolution.as_micros() - 1)
+    }
+
+    fn get_rank(&self) -> impl Ord + use<> {
+        (
+            self.get_latest_time(),
+            self.node,
+            self.stream,
+            self.position,
+        )
+    }
+
+    fn is_certainly_before(&self, other: &ErrorEvent) -> bool {
+        if (self.node, self.stream) == (other.node, other.stream) {
+            return self.position < other.position;
+        }
+        let tolerance = self
+            .clock
+            .get_tolerance(other.clock, self.node == other.node);
+        self.get_latest_time().saturating_add(tolerance) < other.get_earliest_time()
+    }
+}
+
+/// The index of the error that caused the others: the earliest by corrected time, unless one of its callees has an
+/// error that the clocks do not prove to be later. The result does not depend on the order of `errors`.
+pub fn find_first_error(errors: &[ErrorEvent]) -> Option<usize> {
+    let mut callee_errors: HashMap<u64, Vec<usize>> = HashMap::default();
+    for (index, error) in errors.iter().enumerate() {
+        if let Some(parent) = error.parent {
+            callee_errors.entry(parent).or_default().push(index);
+        }
+    }
+    let mut first = find_earliest(errors, 0..errors.len())?;
+    // Each span is visited once, so a cycle of parents ends.
+    while let Some(callees) = (errors[first].span).and_then(|span| callee_errors.remove(&span)) {
+        let causes = callees.iter().copied();
+        let causes = causes.filter(|callee| !errors[first].is_certainly_before(&errors[*callee]));
+        first = find_earliest(errors, causes).unwrap_or(first);
+    }
+    Some(first)
+}
+
+/// The first candidate in file order, in the stream of the candidate with the earliest corrected time.
+fn find_earliest(
+    errors: &[ErrorEvent],
+    candidates: impl Iterator<Item = usize> + Clone,
+) -> Option<usize> {
+    let earliest = (candidates.clone()).min_by_key(|index| errors[*index].get_rank())?;
+    let get_stream = |index: usize| (errors[index].node, errors[index].stream);
+    candidates
+        .filter(|index| get_stream(*index) == get_stream(earliest))
+        .min_by_key(|index| errors[*index].position)
+}

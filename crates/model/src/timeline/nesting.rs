@@ -1,0 +1,97 @@
+//! Infers the parent of a span whose logs name none, or one without events, such as OpenTelemetry's client span.
+
+use super::clocks::Schedule;
+use super::spans::SpanTree;
+use insitu_query::Micros;
+use std::cmp::Reverse;
+
+/// Gives parents to the roots of `tree`. Returns whether one of them lies outside its new parent, so that the clocks
+/// must be fitted again.
+pub(super) fn infer_parents(tree: &mut SpanTree, schedule: &Schedule) -> bool {
+    if tree
+        .spans
+        .iter()
+        .filter(|span| span.parent.is_none())
+        .count()
+        < 2
+    {
+        return false;
+    }
+    let mut spans = tree.list_top_down();
+    // The extent of each span together with its descendants.
+    let mut hulls = schedule.extents.clone();
+    for span in spans.iter().rev() {
+        if let Some(parent) = tree.spans[*span].parent {
+            let (start, end) = hulls[*span];
+            hulls[parent] = (hulls[parent].0.min(start), hulls[parent].1.max(end));
+        }
+    }
+    // The sort is stable, so every parent stays before its children, and nesting under an earlier span makes no cycle.
+    spans.sort_by_key(|span| (hulls[*span].0, Reverse(hulls[*span].1)));
+    nest_in_containing_spans(tree, &spans, &hulls);
+    nest_in_request_span(tree, schedule, &hulls)
+}
+
+/// Nests each root under the latest of `sorted_spans` that contains it.
+fn nest_in_containing_spans(
+    tree: &mut SpanTree,
+    sorted_spans: &[usize],
+    hulls: &[(Micros, Micros)],
+) {
+    let mut open_spans: Vec<(usize, Micros)> = Vec::new();
+    for index in sorted_spans.iter().copied() {
+        let (start, end) = hulls[index];
+        while open_spans.pop_if(|(_, open_end)| *open_end < end).is_some() {}
+        let span = &mut tree.spans[index];
+        if span.parent.is_none() {
+            span.parent = open_spans.last().map(|(parent, _)| *parent);
+            span.is_inferred = span.parent.is_some();
+        }
+        if start < end {
+            let slack = if span.is_coarse() {
+                0
+            } else {
+                span.resolution.as_micros() - 1
+            };
+            open_spans.push((index, end + slack));
+        }
+    }
+}
+
+/// Nests the roots that only a clock error keeps outside the request's own span, which is the longest one that has an
+/// ID and names no parent. Without any logged parent, nothing tells a skewed callee from a later sibling.
+fn nest_in_request_span(
+    tree: &mut SpanTree,
+    schedule: &Schedule,
+    hulls: &[(Micros, Micros)],
+) -> bool {
+    let get_length = |span: usize| hulls[span].1 - hulls[span].0;
+    let candidates = (0..tree.spans.len()).filter(|index| {
+        let span = &tree.spans[*index];
+        span.has_id && span.parent_id_line.is_none()
+    });
+    let has_parent_ids = tree.spans.iter().any(|span| span.parent_id_line.is_some());
+    let request = candidates.max_by_key(|span| get_length(*span));
+    let Some(request) = request.filter(|span| has_parent_ids && get_length(*span) > 0) else {
+        return false;
+    };
+    let root = std::iter::successors(Some(request), |span| tree.spans[*span].parent).last();
+    let request_node = tree.spans[request].node;
+    // A span without an ID may be queued work, unless the trace has already shown that clocks differ.
+    let has_skew = schedule.has_shifts();
+    let mut is_changed = false;
+    for (index, span) in tree.spans.iter_mut().enumerate() {
+        let distance = (hulls[request].0 - hulls[index].0).max(hulls[index].1 - hulls[request].1);
+        if span.parent.is_none()
+            && Some(index) != root
+            && (span.has_id || has_skew)
+            && get_length(index) <= get_length(request)
+            && distance <= schedule.get_tolerance(span.node, request_node)
+        {
+            span.parent = Some(request);
+            span.is_inferred = true;
+            is_changed = true;
+        }
+    }
+    is_changed
+}

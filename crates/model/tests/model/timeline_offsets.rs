@@ -1,0 +1,181 @@
+//! Corrected offsets, logged durations and the first error. Times are in microseconds.
+
+use crate::timeline::{build_lines, describe_spans, get_unmeasured_clock};
+use insitu_formats::{EventReader, Format, FormatConfig, ReadState};
+use insitu_model::record::{ClockCorrection, Line};
+use insitu_model::timeline::{LoggedDuration, NodeClock, find_logged_duration, stitch_timeline};
+use insitu_query::{Level, Resolution};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+/// The offsets in the order of the events that `build_lines` took.
+fn list_offsets(mut lines: Vec<Line>) -> Vec<i64> {
+    lines.sort_by_key(|line| line.position);
+    lines.iter().map(|line| line.placement.offset).collect()
+}
+
+#[test]
+fn an_unmeasured_node_moves_by_the_least_that_fits_its_spans() {
+    for (child_start, expected_start) in [(-300_000, 0), (400_000, 70_000), (20_000, 20_000)] {
+        let events = [
+            ("x", 0, "a", ""),
+            ("y", child_start, "b", "a"),
+            ("y", child_start + 30_000, "b", "a"),
+            ("x", 100_000, "a", ""),
+        ];
+        let (lines, spans) = stitch_timeline(build_lines(&events), &get_unmeasured_clock);
+        assert_eq!(lines[1].key.time, child_start);
+        assert_eq!(
+            list_offsets(lines),
+            [0, expected_start, expected_start + 30_000, 100_000]
+        );
+        assert_eq!(
+            (spans[1].offset, spans[1].duration),
+            (expected_start, Some(30_000))
+        );
+        let is_shifted = child_start != expected_start;
+        assert_eq!(
+            spans[1].correction,
+            is_shifted.then_some(ClockCorrection::Inferred)
+        );
+    }
+}
+
+#[test]
+fn a_child_beyond_the_skew_bound_is_asynchronous() {
+    let events = [
+        ("x", 0, "a", ""),
+        ("x", 9_000, "a", ""),
+        ("y", 2_000_000, "b", "a"),
+    ];
+    let (lines, spans) = stitch_timeline(build_lines(&events), &get_unmeasured_clock);
+    assert_eq!(list_offsets(lines), [0, 9_000, 2_000_000]);
+    assert_eq!((spans[1].duration, spans[1].correction), (None, None));
+}
+
+#[test]
+fn a_measured_clock_is_trusted() {
+    let events = [
+        ("x", 0, "a", ""),
+        ("x", 9_000, "a", ""),
+        ("y", -150_000, "b", "a"),
+    ];
+    let get_clock = |node: &str, _| {
+        let offset = if node == "y" { -200_000 } else { 40 };
+        NodeClock::new(Some((offset - 300, offset + 300)), true, 500_000)
+    };
+    let (lines, spans) = stitch_timeline(build_lines(&events), &get_clock);
+    assert_eq!(list_offsets(lines), [0, 9_000, 50_000]);
+    let corrections = Vec::from_iter(spans.iter().map(|span| span.correction));
+    assert_eq!(corrections, [None, Some(ClockCorrection::Measured)]);
+}
+
+#[test]
+fn a_whole_second_timestamp_does_not_stretch_a_request() {
+    let events = [
+        ("proxy", 0, "", ""),
+        ("app", 700_000, "a", ""),
+        ("app", 710_000, "a", ""),
+    ];
+    let mut lines = build_lines(&events);
+    let proxy_line = lines.last_mut().unwrap();
+    proxy_line.resolution = Resolution::Second;
+    proxy_line.duration = Some(LoggedDuration {
+        length: 16_000,
+        starts_at_event: false,
+    });
+    let (lines, spans) = stitch_timeline(lines, &get_unmeasured_clock);
+    assert_eq!(list_offsets(lines), [16_000, 3_000, 13_000]);
+    assert_eq!(describe_spans(&spans), "-0 a1?");
+    assert_eq!((spans[0].offset, spans[0].duration), (0, Some(16_000)));
+}
+
+#[test]
+fn a_callee_that_logs_its_callers_span_id_is_its_child() {
+    let events = [
+        ("x", 0, "a", ""),
+        ("x", 10, "b", "a"),
+        ("w", 20, "b", "a"),
+        ("z", 30, "c", "b"),
+        ("w", 80, "b", "a"),
+        ("x", 99, "a", ""),
+    ];
+    let (_, spans) = stitch_timeline(build_lines(&events), &get_unmeasured_clock);
+    assert_eq!(describe_spans(&spans), "a0 b1 b2 c3");
+    assert_eq!(
+        Vec::from_iter(spans.iter().map(|span| span.node.as_str())),
+        ["x", "x", "w", "z"]
+    );
+}
+
+#[test]
+fn a_skewed_span_whose_parent_never_logs_nests_in_the_request() {
+    let events = [
+        ("x", 0, "a", ""),
+        ("x", 60_000, "a", ""),
+        ("y", -90_000, "c", "client"),
+    ];
+    let (lines, spans) = stitch_timeline(build_lines(&events), &get_unmeasured_clock);
+    assert_eq!(describe_spans(&spans), "a0 c1?");
+    assert_eq!(list_offsets(lines), [0, 60_000, 0]);
+}
+
+#[test]
+fn a_callees_error_is_first_unless_its_callers_is_certainly_earlier() {
+    for (callee_time, expected_node) in [(-10_000, "z"), (300_000, "z"), (900_000, "x")] {
+        // The span in between has no error, and the callee is too long to fit into it.
+        let events = [
+            ("x", -2_000_000, "a", ""),
+            ("x", 0, "a", ""),
+            ("y", -1_900_000, "b", "a"),
+            ("z", -1_800_000, "c", "b"),
+            ("z", callee_time, "c", "b"),
+        ];
+        let mut lines = build_lines(&events);
+        for line in lines
+            .iter_mut()
+            .filter(|line| [1, 4].contains(&line.position))
+        {
+            line.level = Some(Level::Error);
+        }
+        let (lines, _) = stitch_timeline(lines, &get_unmeasured_clock);
+        let first_errors = lines.iter().filter(|line| line.placement.is_first_error);
+        assert_eq!(
+            Vec::from_iter(first_errors.map(|line| &line.key.node)),
+            [expected_node]
+        );
+    }
+}
+
+#[test]
+fn durations_are_read_only_with_a_known_unit() {
+    let access = r#"10.0.0.1 - - [02/Feb/2026:08:00:00 +0000] "GET / HTTP/1.1" 200 5 "-" "curl""#;
+    let cases = [
+        (r#"{"msg":"done","duration_ms":12.5}"#, Some(12_500)),
+        (
+            r#"{"msg":"done","responseTime":7,"elapsedMillis":3}"#,
+            Some(7_000),
+        ),
+        (r#"{"msg":"done","latency":"1.5s"}"#, Some(1_500_000)),
+        (r#"{"msg":"done","elapsed":0.25}"#, None),
+        (r#"{"msg":"done","duration_days":2}"#, None),
+        ("level=info msg=done took=350µs", Some(350)),
+        ("level=info msg=done duration=1m30s", None),
+        (&format!("{access} rt=0.016"), Some(16_000)),
+        (
+            "2026-02-02 08:00:00.120 UTC [77] LOG:  duration: 41.250 ms  statement: SELECT 1",
+            Some(41_250),
+        ),
+        ("2026-02-02 08:00:00,120 INFO took 3 samples", None),
+    ];
+    let format = Arc::new(Format::new(&FormatConfig::default()).unwrap());
+    for (text, expected_length) in cases {
+        let mut lengths = Vec::new();
+        let mut reader = EventReader::new(format.clone(), 0, ReadState::default());
+        reader.read(text.as_bytes(), true, |event| {
+            lengths.push(find_logged_duration(event).map(|duration| duration.length));
+            ControlFlow::Continue(())
+        });
+        assert_eq!(lengths, [expected_length], "{text}");
+    }
+}
