@@ -9,9 +9,9 @@ mod page_cache;
 
 use crate::mark::ContentMark;
 use crate::stamp::Stamp;
-use file_system::FileSystem;
+use file_system::locks_inode_on_read;
 use page_cache::ScanReader;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Advice, Mode, OFlags};
 use rustix::io::Errno;
 use std::fs::File;
 use std::io;
@@ -34,7 +34,6 @@ const APPEND_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 pub(crate) struct LogFile {
     file: File,
-    file_system: FileSystem,
     /// `read` would block the file's writer, so reads copy from a mapping.
     is_mapped: bool,
     bytes_read: AtomicU64,
@@ -54,11 +53,14 @@ impl LogFile {
         };
         let file = File::from(file?);
         let stamp = Stamp::from(rustix::fs::fstat(&file)?);
-        let file_system = FileSystem::detect(&file, stamp.device)?;
-        let is_mapped = file_system.locks_inode_on_read && stamp.get_age() < WRITER_TIMEOUT;
+        let is_mapped =
+            stamp.get_age() < WRITER_TIMEOUT && locks_inode_on_read(&file, stamp.device)?;
+        if stamp.is_regular_file {
+            // Pages that readahead loads past the end of a read would stay cached, and pass for the application's.
+            rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+        }
         Ok(Arc::new(LogFile {
             file,
-            file_system,
             is_mapped,
             bytes_read: 0.into(),
             scan_reader: ScanReader::new(!is_mapped),

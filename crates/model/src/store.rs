@@ -52,6 +52,26 @@ pub trait Snapshot: Send + Sync {
     /// either side, newest first. A key that cannot be read any more is left out and reported as a gap.
     fn read_lines(&self, keys: &[LineKey], context: u32) -> Vec<Line>;
 
+    /// Like [`Snapshot::read_lines`] for the longest prefix of `keys` whose lines take at most `max_bytes` of
+    /// memory, and at least for the first key. If that key's context alone takes more, it is reduced, with a notice.
+    fn read_line_page(&self, keys: &[LineKey], context: u32, max_bytes: u64) -> LinePage {
+        let mut page = LinePage::default();
+        let mut byte_count = 0;
+        for key in keys.chunks(1) {
+            let lines = self.read_lines(key, context);
+            let sizes = lines
+                .iter()
+                .map(|line| size_of::<Line>() + line.content.get_size_bytes());
+            byte_count += sizes.sum::<usize>() as u64;
+            if byte_count > max_bytes && page.key_count > 0 {
+                break;
+            }
+            page.lines.extend(lines);
+            page.key_count += 1;
+        }
+        page
+    }
+
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate;
 
     /// What the calls so far could not cover within `window`.
@@ -123,6 +143,16 @@ pub struct FoundLines {
     pub count: u64,
     /// In descending order.
     pub keys: Vec<LineKey>,
+    /// For each key, an upper bound of the bytes of its event's text.
+    pub sizes: Vec<u32>,
+}
+
+/// The result of [`Snapshot::read_line_page`].
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct LinePage {
+    pub lines: Vec<Line>,
+    /// The number of leading keys that `lines` stands for.
+    pub key_count: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,6 +1,8 @@
 //! Reads one generation's bytes and events.
 
+use crate::long_frames::{LongFramePermit, MAX_SHORT_BUFFER_BYTES};
 use crate::source::Source;
+use insitu_formats::limits::MAX_FRAME_BYTES;
 use insitu_formats::{Event, EventReader, Format, Micros, ReadState, Resolution, TimeSource};
 use insitu_logfiles::{ContentMark, ContentReader, Generation, ReadError};
 use insitu_model::store::Work;
@@ -193,6 +195,7 @@ impl Content {
             content: self.clone(),
             work: work.clone(),
             inner: self.generation.open_reader(),
+            permit: None,
         }
     }
 }
@@ -202,9 +205,30 @@ pub struct Reader {
     pub content: Content,
     work: Arc<Work>,
     inner: ContentReader,
+    /// Held while the caller's buffer is long.
+    permit: Option<LongFramePermit>,
 }
 
 impl Reader {
+    /// Gives `buffer` at least `length` bytes. A short buffer only grows, so that it is zeroed only once.
+    fn grow_buffer(&mut self, buffer: &mut Vec<u8>, length: usize) {
+        if length > MAX_SHORT_BUFFER_BYTES {
+            self.permit
+                .get_or_insert_with(|| LongFramePermit::acquire(&self.work));
+            buffer.reserve_exact(length.saturating_sub(buffer.len()));
+        }
+        buffer.resize(buffer.len().max(length), 0);
+    }
+
+    /// Frees all but the first `length` bytes of a long `buffer`, and returns its permit.
+    fn shrink_buffer(&mut self, buffer: &mut Vec<u8>, length: usize) {
+        if self.permit.is_some() {
+            buffer.truncate(length);
+            buffer.shrink_to_fit();
+            self.permit = None;
+        }
+    }
+
     /// Returns 0 only at the end of the generation's own content.
     fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
         while self.inner.step_toward(offset)? {
@@ -221,14 +245,15 @@ impl Reader {
         Ok(length)
     }
 
-    /// Reads all of `range` into the start of `buffer`, which only grows, so that it is zeroed only once.
+    /// Reads all of `range` into the start of `buffer`, which must be the same in each call.
     pub fn read_range<'b>(
         &mut self,
         range: Range<u64>,
         buffer: &'b mut Vec<u8>,
     ) -> Result<&'b [u8], ReadError> {
         let length = (range.end - range.start) as usize;
-        buffer.resize(buffer.len().max(length + CACHE_LINE_BYTES), 0);
+        self.shrink_buffer(buffer, 0);
+        self.grow_buffer(buffer, length + CACHE_LINE_BYTES);
         // The kernel copies fastest between equally aligned addresses.
         let padding =
             (range.start as usize).wrapping_sub(buffer.as_ptr().addr()) % CACHE_LINE_BYTES;
@@ -268,7 +293,8 @@ impl Reader {
             .iter()
             .map(|range| range.end - range.start)
             .sum::<u64>() as usize;
-        buffer.resize(buffer.len().max(length), 0);
+        self.shrink_buffer(buffer, 0);
+        self.grow_buffer(buffer, length);
         let report_progress = || _ = self.work.progress.fetch_add(1, Ordering::Relaxed);
         self.inner
             .read_ranges(ranges, &mut buffer[..length], &report_progress)?;
@@ -378,9 +404,12 @@ impl EventStream {
         let known_end = self.end.or(self.reader.content.generation.length);
         let remaining = known_end.map_or(u64::MAX, |end| end.saturating_sub(read_offset));
         // Doubling keeps the repeated parsing of one long frame linear.
-        let length = remaining.min(READ_BYTES.max(self.pending_length) as u64) as usize;
+        let doubling_length = self
+            .pending_length
+            .min((MAX_FRAME_BYTES + READ_BYTES).saturating_sub(self.pending_length));
+        let length = remaining.min(READ_BYTES.max(doubling_length) as u64) as usize;
         let range = self.pending_length..self.pending_length + length;
-        self.buffer.resize(self.buffer.len().max(range.end), 0);
+        self.reader.grow_buffer(&mut self.buffer, range.end);
         let count = if length == 0 {
             0
         } else {
@@ -426,5 +455,32 @@ impl EventStream {
         self.buffer.copy_within(length..self.pending_length, 0);
         self.pending_length -= length;
         self.offset += length as u64;
+        if length > 0 {
+            self.release_long_buffer();
+        }
+    }
+
+    /// Returns the permit if the bytes that are not parsed yet need none, or if they can be read again cheaply
+    /// and another thread waits.
+    fn release_long_buffer(&mut self) {
+        let Some(permit) = &self.reader.permit else {
+            return;
+        };
+        if self.pending_length > MAX_SHORT_BUFFER_BYTES {
+            let can_read_again =
+                self.stage == Stage::Reading && !self.reader.content.generation.is_compressed;
+            if !(can_read_again && permit.is_contended()) {
+                return;
+            }
+            self.pending_length = 0;
+        }
+        self.reader
+            .shrink_buffer(&mut self.buffer, self.pending_length);
+    }
+
+    /// Returns the permit of a stream that will not advance for a while.
+    pub fn pause(&mut self) {
+        self.reader
+            .shrink_buffer(&mut self.buffer, self.pending_length);
     }
 }

@@ -22,6 +22,7 @@ mod index;
 mod indexer;
 mod layout;
 mod located;
+mod long_frames;
 mod overlap;
 mod pool;
 mod query;

@@ -4,6 +4,7 @@ mod blocks;
 mod columns;
 mod decide;
 mod groups;
+mod line_page;
 mod lines;
 mod locate;
 mod output;
@@ -27,7 +28,8 @@ use crate::store::Shared;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::record::{Line, LineKey};
 use insitu_model::store::{
-    FoundLines, LineSearch, Snapshot, SnapshotReport, StepCounts, StepScan, TupleRun, Work,
+    FoundLines, LinePage, LineSearch, Snapshot, SnapshotReport, StepCounts, StepScan, TupleRun,
+    Work,
 };
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, Target};
@@ -119,6 +121,10 @@ impl Snapshot for NodeSnapshot {
 
     fn read_lines(&self, keys: &[LineKey], context: u32) -> Vec<Line> {
         self.read_keyed_lines(keys, context as usize)
+    }
+
+    fn read_line_page(&self, keys: &[LineKey], context: u32, max_bytes: u64) -> LinePage {
+        self.read_page(keys, context as usize, max_bytes)
     }
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {

@@ -232,7 +232,12 @@ impl Snapshot for StoreSnapshot {
         keys.retain(|key| search.before.is_none_or(|before| key < before));
         keys.sort_by(|left, right| right.cmp(left));
         keys.truncate(search.limit);
-        FoundLines { count, keys }
+        let lines = self.read_lines(&keys, 0);
+        let sizes = lines
+            .iter()
+            .map(|line| line.content.get_size_bytes() as u32)
+            .collect();
+        FoundLines { count, keys, sizes }
     }
 
     fn read_lines(&self, keys: &[LineKey], context: u32) -> Vec<Line> {

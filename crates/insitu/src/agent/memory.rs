@@ -1,7 +1,7 @@
 //! Keeps freed memory from adding to the agent's peak.
 //!
 //! The allocator keeps freed pages for a second, which saves the next query its page faults. Under many large
-//! queries those pages would double the resident size.
+//! queries, or a backfill on several threads, those pages would double the resident size.
 
 use crate::allocator::set_immediate_purge;
 use insitu_cluster::Metrics;
@@ -21,8 +21,7 @@ pub fn start_purge_thread(metrics: Arc<Metrics>, max_resident_bytes: u64) -> io:
         loop {
             let is_active = metrics.active_query_count.load(Relaxed) > 0;
             let threshold = max_resident_bytes / if is_purging { 2 } else { 1 };
-            let must_purge =
-                is_active && read_resident_bytes().is_some_and(|byte_count| byte_count > threshold);
+            let must_purge = read_resident_bytes().is_some_and(|byte_count| byte_count > threshold);
             if std::mem::replace(&mut is_purging, must_purge) != must_purge {
                 set_immediate_purge(must_purge);
             }

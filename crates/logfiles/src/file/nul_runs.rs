@@ -1,13 +1,14 @@
-//! Finds the ends of the NUL bytes that a file starts or ends with. `SEEK_DATA` would take the inode lock.
+//! Finds the ends of the NUL bytes that a file starts or ends with.
+//!
+//! Only reads are used: `SEEK_DATA` and `FS_IOC_FIEMAP` take the inode lock.
 
 use super::LogFile;
-use fiemap::Fiemap;
 use std::io;
 
 const MIN_PADDING_LENGTH: u64 = 64;
 const PADDING_READ_LENGTH: u64 = 64 << 10;
-/// Without an extent map, a leading run of NUL bytes is read in full up to this length, and then sampled.
-const MAX_UNSAMPLED_LENGTH: u64 = 256 << 20;
+/// A leading run of NUL bytes is read in full up to this length, and then sampled.
+const MAX_UNSAMPLED_LENGTH: u64 = 64 << 20;
 /// The distance between two samples is at most their offset divided by this.
 const SAMPLE_DISTANCE_DIVISOR: u64 = 256;
 const SAMPLE_LENGTH: u64 = 4096;
@@ -23,7 +24,7 @@ impl LogFile {
         {
             return Ok(size);
         }
-        if let Some(mut start) = previous_offset.filter(|&offset| offset > 0) {
+        if let Some(mut start) = previous_offset {
             while let Some(data_end) =
                 self.find_last_data(start, size.min(start + PADDING_READ_LENGTH))?
             {
@@ -31,8 +32,7 @@ impl LogFile {
             }
             end = start;
         }
-        let hole_end = self.find_next_extent(0, size).unwrap_or(0);
-        while end > hole_end {
+        while end > 0 {
             let start = end.saturating_sub(PADDING_READ_LENGTH);
             match self.find_last_data(start, end)? {
                 Some(data_end) => return Ok(data_end),
@@ -43,30 +43,12 @@ impl LogFile {
     }
 
     /// An offset from `offset` to `size` that is not past the first data. Only NUL bytes precede `offset`.
-    pub fn skip_hole(&self, offset: u64, size: u64) -> io::Result<u64> {
-        match self.find_next_extent(offset, size) {
-            Some(extent_start) => Ok(extent_start),
-            None if offset < MAX_UNSAMPLED_LENGTH => Ok(offset),
-            None => self.sample_hole(offset, size),
+    ///
+    /// Advances while samples are NUL bytes, and halves their distance at each sample that is not.
+    pub fn skip_hole(&self, mut offset: u64, size: u64) -> io::Result<u64> {
+        if offset < MAX_UNSAMPLED_LENGTH {
+            return Ok(offset);
         }
-    }
-
-    /// The first allocated offset from `offset` on, or `size`. `None` without an extent map.
-    fn find_next_extent(&self, offset: u64, size: u64) -> Option<u64> {
-        if !self.file_system.has_lock_free_fiemap {
-            return None;
-        }
-        for extent in Fiemap::new(&self.file) {
-            let extent = extent.ok()?;
-            if extent.fe_logical + extent.fe_length > offset {
-                return Some(extent.fe_logical.max(offset).min(size));
-            }
-        }
-        Some(size)
-    }
-
-    /// Advances `offset` while samples are NUL bytes, and halves the distance at each sample that is not.
-    fn sample_hole(&self, mut offset: u64, size: u64) -> io::Result<u64> {
         let mut max_distance = size;
         while max_distance >= PADDING_READ_LENGTH {
             let distance = max_distance.min(offset / SAMPLE_DISTANCE_DIVISOR);
@@ -122,7 +104,7 @@ mod tests {
                 .unwrap();
             let size = data_offset + data_length as u64;
             let log_file = LogFile::open(file.path()).unwrap();
-            let offset = log_file.sample_hole(MAX_UNSAMPLED_LENGTH, size).unwrap();
+            let offset = log_file.skip_hole(MAX_UNSAMPLED_LENGTH, size).unwrap();
             assert!((data_offset - 2 * PADDING_READ_LENGTH..=data_offset).contains(&offset));
         }
     }

@@ -21,9 +21,9 @@ const MAX_FOLIO_LENGTH: u64 = 2 << 20;
 /// The reads of one descriptor's scan.
 pub(super) struct ScanReader {
     uses_dont_cache: AtomicBool,
-    /// The consecutive bytes that were read from the disk, with those of readahead. `None` until the first read
-    /// without `RWF_DONTCACHE`.
-    cold_range: Mutex<Option<Range<u64>>>,
+    /// The consecutive bytes that were read from the disk. Includes the readahead that a page fault or another
+    /// reader's readahead marker starts in spite of `POSIX_FADV_RANDOM`.
+    cold_range: Mutex<Range<u64>>,
 }
 
 impl ScanReader {
@@ -50,14 +50,9 @@ impl ScanReader {
             }
         }
         let mut cold_range = self.cold_range.lock();
-        if cold_range.is_none() {
-            // Pages that readahead loads past the end of a scan would pass for the application's.
-            fadvise(file, 0, None, Advice::Random)?;
-        }
         let previous_input_bytes = measure_input_bytes()?;
         let count = read(buffer)?;
         let input_bytes = measure_input_bytes()? - previous_input_bytes;
-        let cold_range = cold_range.get_or_insert_default();
         if !(cold_range.start..=cold_range.end).contains(&offset) {
             *cold_range = offset..offset;
         }
@@ -98,6 +93,7 @@ mod tests {
 
     /// Scans `range` as on a kernel without `RWF_DONTCACHE`, and returns the bytes that came from the disk.
     fn scan_range(file: &File, range: Range<u64>) -> u64 {
+        fadvise(file, 0, None, Advice::Random).unwrap();
         let reader = ScanReader::new(false);
         let mut buffer = vec![0; READ_LENGTH];
         let previous_input_bytes = measure_input_bytes().unwrap();

@@ -423,6 +423,7 @@ impl Jobs {
                 Ok(true) => output.end = Some(stream.get_cursor()),
                 Ok(false) => {
                     if generation.is_compressed {
+                        stream.pause();
                         self.paused_streams.lock().insert(generation.id, stream);
                     }
                     break;

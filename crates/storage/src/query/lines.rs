@@ -26,7 +26,7 @@ const LINE_COST: Cost = 1_500;
 const MAX_REPEATED_SCAN_BYTES: u64 = 4 << 20;
 
 /// The index of a file, and an offset in it.
-type Position = (usize, u64);
+pub(super) type Position = (usize, u64);
 /// The position of a key's line, and the index of the key.
 type Request = (Position, usize);
 
@@ -51,15 +51,19 @@ impl NodeSnapshot {
         }
     }
 
-    pub(super) fn read_keyed_lines(&self, keys: &[LineKey], context: usize) -> Vec<Line> {
+    /// A function that finds the position of a key, unless its generation is not in the snapshot.
+    pub(super) fn index_positions(&self) -> impl Fn(&LineKey) -> Option<Position> + use<> {
         let file_indexes: HashMap<u64, usize> = self
             .files
             .iter()
             .enumerate()
             .map(|(index, file)| (file.content.generation.id, index))
             .collect();
-        let find_position =
-            |key: &LineKey| Some((*file_indexes.get(&key.id.generation)?, key.id.offset));
+        move |key| Some((*file_indexes.get(&key.id.generation)?, key.id.offset))
+    }
+
+    pub(super) fn read_keyed_lines(&self, keys: &[LineKey], context: usize) -> Vec<Line> {
+        let find_position = self.index_positions();
         let mut requests: Vec<(Position, usize)> = keys
             .iter()
             .enumerate()

@@ -77,6 +77,10 @@ impl Findings {
         }
     }
 
+    pub fn add_notice(&mut self, text: &str) {
+        self.notices.insert(text.to_owned());
+    }
+
     pub fn add_untimed_file(&mut self, file: &LogFile) {
         self.untimed_paths.insert(file.get_fields().path.clone());
     }

@@ -72,6 +72,10 @@ impl NodeSnapshot {
             .map(FoundEvent::get_sort_key)
             .map(create_key)
             .collect();
+        let sizes = events
+            .iter()
+            .map(|event| (event.locator.frames.end - event.locator.frames.start) as u32)
+            .collect();
         events.truncate(MAX_STORED_EVENTS);
         events.shrink_to_fit();
         events.sort_unstable_by_key(FoundEvent::get_id);
@@ -79,6 +83,6 @@ impl NodeSnapshot {
             filter: search.filter.clone(),
             events,
         }));
-        FoundLines { count, keys }
+        FoundLines { count, keys, sizes }
     }
 }

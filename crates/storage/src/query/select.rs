@@ -8,7 +8,7 @@ use crate::content::{LocatedEvent, Locator};
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, TASK_COST};
 use insitu_formats::{Event, fingerprint_trace_id};
-use insitu_model::aggregate::{AggregateSpec, GroupBy};
+use insitu_model::aggregate::{AggregateSpec, GroupBy, MAX_GROUP_VALUE_BYTES};
 use insitu_model::store::{StepScan, Tuple};
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, SourceFields, Target};
@@ -186,10 +186,13 @@ impl<'a> Projection<'a> {
     }
 
     pub fn add_values(&self, event: &Event<'_>, source: &SourceFields, values: &mut Vec<Value>) {
+        // An aggregate keeps no more of a value, and a batch must not hold whole long lines.
+        let copy_prefix =
+            |value: &[u8]| Arc::from(&value[..value.len().min(MAX_GROUP_VALUE_BYTES)]);
         values.extend(
             self.targets
                 .iter()
-                .map(|target| target.get_value(event, source).map(Arc::from)),
+                .map(|target| target.get_value(event, source).map(copy_prefix)),
         );
         if self.has_field_names() {
             let own_names = event.fields().map(|field| field.name);

@@ -9,6 +9,7 @@ mod values;
 use super::padded::Padded;
 use super::short_key::ShortCache;
 use super::tokens::Tokens;
+use super::variables::MAX_TOKENIZED_EVENT_BYTES;
 use crate::content::LocatedEvent;
 use crate::index::decimal::Decimal;
 use crate::index::dictionary::{Attributes, FieldKey, Kind};
@@ -210,6 +211,9 @@ impl Collector {
             }
             None => (self.add_values(event, located.buffer, context), NO_PATTERN),
         };
+        if event.raw.len() > MAX_TOKENIZED_EVENT_BYTES {
+            context.scratch = Vec::new();
+        }
         let mut values = event
             .fields
             .iter()

@@ -20,6 +20,9 @@ const SHORT_COPY_BYTES: usize = 32;
 /// A text that has this many different letters before its end is assumed to have all.
 const MANY_LETTERS: u32 = 18;
 
+/// The words of a longer event stay out of the directory, since their tokens would take more memory than the event.
+pub const MAX_TOKENIZED_EVENT_BYTES: usize = 256 << 10;
+
 /// Where a value has a short ASCII word that the directory should have.
 pub struct WordSlot {
     start: usize,
@@ -141,6 +144,13 @@ impl<'a> VariableCollector<'a> {
     /// Adds all words of `text`.
     #[inline]
     pub fn add_words(&mut self, text: Padded<'_>) {
+        if self.event.raw.len() > MAX_TOKENIZED_EVENT_BYTES {
+            let text = text.get_text();
+            let unindexed = &mut self.variables.unindexed;
+            return visit_words(text, |range, alphabet| {
+                unindexed.insert(&text[range], alphabet)
+            });
+        }
         let mut letters = 0;
         for chunk in text.get_text().chunks(2 * WINDOW_BYTES) {
             if letters != 0 && Alphabet::count_ones(letters) >= MANY_LETTERS {
