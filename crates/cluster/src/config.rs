@@ -1,5 +1,6 @@
 //! An agent's settings and counters.
 
+use crate::membership::AgentStatus;
 use insitu_query::Micros;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ pub struct AgentConfig {
     pub join_thread_count: usize,
     pub limits: Limits,
     pub metrics: Arc<Metrics>,
+    pub status: Arc<AgentStatus>,
 }
 
 /// The query limits of the `[limits]` table.

@@ -12,6 +12,7 @@
 //! | `owner` | Pulls one hash partition of the tuples through its own tree, and joins it |
 //! | `leaf` | Runs a task on this node's log store |
 //! | `agent` | Sessions, admission, pings, suspects and clock offsets |
+//! | `membership` | Spreads the inventory, and finds clones, shared files and wrong clocks |
 //! | `protocol` | The messages, and how replies merge |
 //!
 //! The network, the log store, trust and the [`Runtime`] are traits, so `tests/simulation` runs this same code
@@ -24,6 +25,7 @@ mod coordinator;
 mod fanout;
 mod grid;
 mod leaf;
+mod membership;
 mod owner;
 mod protocol;
 mod runtime;
@@ -31,8 +33,9 @@ mod statement;
 mod timing;
 
 pub use agent::{run_agent, run_agent_on};
-pub use client::{Client, ClientError, Response};
+pub use client::{Client, ClientError, ClientInventory, Response};
 pub use config::{AgentConfig, Limits, Metrics};
+pub use membership::AgentStatus;
 #[cfg(fuzzing)]
 pub use protocol::decode_every_message;
 pub use runtime::{JobKind, Runtime};

@@ -25,6 +25,8 @@ pub const AGENT_CONFIG_FILE_NAME: &str = "agent.toml";
 pub const CLIENT_CONFIG_FILE_NAME: &str = "client.toml";
 pub const CREDENTIAL_FILE_NAME: &str = "credential.pem";
 pub const INVENTORY_FILE_NAME: &str = "inventory.signed";
+/// Where an agent or a client stores the newest inventory that it has seen.
+pub const ADOPTED_INVENTORY_FILE_NAME: &str = "adopted-inventory.signed";
 pub const DEFAULT_NODE_LIFETIME: &str = "365d";
 const AUTHORITY_FILE_NAME: &str = "authority.pem";
 const DEFAULTS_FILE_NAME: &str = "defaults.toml";
@@ -148,13 +150,7 @@ impl Deployment {
                 );
                 (known.address, known.labels) = (node.address.clone(), node.labels.clone());
             }
-            None => {
-                let joined = (self.inventory.serial > 0).then(get_current_time);
-                self.inventory.nodes.push(Node {
-                    joined,
-                    ..node.clone()
-                });
-            }
+            None => self.inventory.nodes.push(node.clone()),
         }
         Ok(())
     }

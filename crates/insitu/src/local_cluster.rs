@@ -4,7 +4,7 @@ mod directories;
 mod nodes;
 
 use crate::agent::find_running_agent;
-use crate::deployment::{AGENT_CONFIG_FILE_NAME, Deployment};
+use crate::deployment::{ADOPTED_INVENTORY_FILE_NAME, AGENT_CONFIG_FILE_NAME, Deployment};
 use crate::host;
 use anyhow::{Context, bail, ensure};
 use directories::{check_state_location, list_log_directories};
@@ -100,6 +100,9 @@ impl LocalCluster {
         deployment.publish_inventory()?;
         for settings in &nodes {
             deployment.write_node_files(settings, CREDENTIAL_LIFETIME)?;
+            // An agent would keep its last inventory if the new one drops or reorders nodes.
+            let directory = deployment.get_node_directory(&settings.node.name);
+            std::fs::remove_file(directory.join(ADOPTED_INVENTORY_FILE_NAME)).ok();
         }
         let mut cluster = LocalCluster {
             client_config: deployment.write_first_user(CREDENTIAL_LIFETIME)?,

@@ -24,6 +24,8 @@ pub struct NodeCoverage {
     pub services: Vec<String>,
     /// The paths of the unread archives that the node judged by their dates to lie outside the window.
     pub assumed: Vec<String>,
+    /// When a node that the query lost last answered a ping, if that is known.
+    pub last_seen: Option<Micros>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +70,10 @@ pub enum GapReason {
     Version,
     Unauthorized,
     Retired,
+    /// The node's clock is so far ahead that it takes the query for expired.
+    Clock,
+    /// The node has or knows of another list of nodes than the coordinator.
+    Inventory,
     Deadline,
     Budget,
     Failed,

@@ -18,6 +18,12 @@ pub trait LogStore: Send + Sync {
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot>;
 
     fn get_status(&self) -> StoreStatus;
+
+    /// An identity and the path of each stream. Two nodes have the same identity only if they read one file, as on
+    /// a share that both mount.
+    fn list_stream_identities(&self) -> Vec<(u64, String)> {
+        Vec::new()
+    }
 }
 
 /// One query's view of a node. Repeating a call gives the same answer, unless content is lost meanwhile.

@@ -2,15 +2,14 @@
 //! that the agent then has. It does not depend on `PROTOCOL_VERSION`, so a revocation also reaches an agent of
 //! another release.
 
-use crate::TransportError;
 use crate::frame::read_payload;
 use crate::tls::run_with_timeout;
+use crate::{MAX_INVENTORY_BYTES, TransportError};
 use insitu_trust::{SignedInventory, TrustStore, Verifier};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-const MAX_INVENTORY_BYTES: usize = 16 << 20;
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) async fn send_inventory(

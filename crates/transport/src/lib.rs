@@ -28,13 +28,16 @@ pub use socket::TrafficCounters;
 
 /// Covers the frames and the messages in them: increase it when either changes incompatibly. Peers with different
 /// versions do not connect.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 
 /// The limit on a message from a node.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 /// The limit on a message from a user, who only sends requests.
 pub const MAX_USER_MESSAGE_BYTES: usize = 1 << 20;
+
+/// The limit on a signed inventory.
+pub const MAX_INVENTORY_BYTES: usize = 16 << 20;
 
 /// The cluster protocol's only way to other processes. The simulation has its own implementation.
 #[async_trait]

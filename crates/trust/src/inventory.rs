@@ -9,10 +9,13 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
+/// Follows the revocations, where release 0.2.0 has nothing and ignores what it finds.
+const CONTENT_VERSION: u8 = 2;
+
 /// The nodes that should exist. Times are microseconds since the Unix epoch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
-    /// The highest serial number wins.
+    /// The highest serial number wins, unless that inventory undoes a change: see [`SignedInventory::find_loss`].
     pub serial: u64,
     pub fingerprint_seed: u64,
     /// While agents run, nodes are only appended, so an index names the same node under every serial number.
@@ -25,7 +28,8 @@ pub struct Node {
     /// `host:port`
     pub address: String,
     pub labels: BTreeMap<String, String>,
-    pub joined: Option<i64>,
+    /// The time of a retired node's oldest log. `None` if the node did not answer when it was retired.
+    pub oldest_log: Option<i64>,
     pub retired: Option<i64>,
 }
 
@@ -37,6 +41,15 @@ impl Inventory {
     /// The nodes that are not retired.
     pub fn list_active_nodes(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| node.retired.is_none())
+    }
+
+    /// A hash of each node's name, address and labels, which decide what a query reads.
+    pub fn hash_nodes(&self) -> [u8; 8] {
+        let nodes = self.nodes.iter();
+        let nodes = Vec::from_iter(nodes.map(|node| (&node.name, &node.address, &node.labels)));
+        let bytes = postcard::to_vec(&nodes).expect("a Vec has a known length");
+        let hash = ring::digest::digest(&ring::digest::SHA256, &bytes);
+        *hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes")
     }
 }
 
@@ -58,7 +71,11 @@ impl SignedInventory {
         revocations: Revocations,
         key: &Ed25519KeyPair,
     ) -> SignedInventory {
-        let bytes = sign_value(Purpose::Inventory, &(&inventory, &revocations), key);
+        let bytes = sign_value(
+            Purpose::Inventory,
+            &(&inventory, &revocations, CONTENT_VERSION),
+            key,
+        );
         SignedInventory {
             inventory: Arc::new(inventory),
             revocations,
@@ -69,9 +86,18 @@ impl SignedInventory {
     /// Accepts `bytes` if the authority that issued `credential` signed them.
     pub fn parse(bytes: &[u8], credential: &Credential) -> Result<SignedInventory, TrustError> {
         verify_signature(Purpose::Inventory, bytes, &credential.authority_key)?;
-        let (inventory, revocations) = decode_value(Purpose::Inventory, bytes)?;
+        let (mut inventory, revocations): (Inventory, _) = decode_value(Purpose::Inventory, bytes)?;
+        // Release 0.2.0 stored the time of `node add` there, and a node can have older logs.
+        if inventory.nodes.iter().any(|node| node.oldest_log.is_some())
+            && decode_value::<(Inventory, Revocations, u8)>(Purpose::Inventory, bytes).is_err()
+        {
+            inventory
+                .nodes
+                .iter_mut()
+                .for_each(|node| node.oldest_log = None);
+        }
         Ok(SignedInventory {
-            inventory,
+            inventory: Arc::new(inventory),
             revocations,
             bytes: bytes.to_vec(),
         })
@@ -79,6 +105,35 @@ impl SignedInventory {
 
     pub fn load(path: &Path, credential: &Credential) -> Result<SignedInventory, TrustError> {
         parse_file(path, |bytes| SignedInventory::parse(bytes, credential))
+    }
+
+    /// Describes a node, a retirement or a revocation that `older` has and this inventory lacks. There is one only
+    /// if the two come from different copies of the operator's directory.
+    pub fn find_loss(&self, older: &SignedInventory) -> Option<String> {
+        for (index, old) in older.inventory.nodes.iter().enumerate() {
+            let name = &old.name;
+            match self
+                .inventory
+                .nodes
+                .get(index)
+                .filter(|new| new.name == *name)
+            {
+                None => return Some(format!("the addition of node {name:?}")),
+                Some(new) if old.retired.is_some() && new.retired.is_none() => {
+                    return Some(format!("the retirement of node {name:?}"));
+                }
+                Some(_) => {}
+            }
+        }
+        let mut revocations = older.revocations.iter();
+        let (user, _) =
+            revocations.find(|(user, serial)| self.revocations.get(*user) < Some(serial))?;
+        Some(format!("the revocation of user {user:?}"))
+    }
+
+    /// Whether a node with `older` adopts this inventory.
+    pub fn supersedes(&self, older: &SignedInventory) -> bool {
+        self.inventory.serial > older.inventory.serial && self.find_loss(older).is_none()
     }
 
     pub fn as_bytes(&self) -> &[u8] {

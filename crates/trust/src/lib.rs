@@ -24,6 +24,9 @@ pub use inventory::{Inventory, Node, Revocations, SignedInventory};
 pub use request::UserSigner;
 pub use store::{TrustPaths, TrustStore};
 
+/// How long before a credential expires each result gets a notice: 14 days.
+pub const EXPIRY_NOTICE_PERIOD: i64 = 14 * 86_400 * 1_000_000;
+
 /// An agent's view of the cluster's trust. The simulation has its own implementation.
 pub trait Verifier: Send + Sync {
     fn get_inventory(&self) -> Arc<Inventory>;
@@ -31,7 +34,8 @@ pub trait Verifier: Send + Sync {
     /// The current inventory with its signature, to send to a peer that has an older one.
     fn export_inventory(&self) -> Vec<u8>;
 
-    /// Adopts and stores a peer's inventory if its signature is valid and its serial number is higher.
+    /// Adopts and stores a peer's inventory if its signature is valid and it supersedes the current one. One with
+    /// a higher serial number that does not is an error.
     fn import_inventory(&self, signed_inventory: &[u8]) -> Result<(), TrustError>;
 
     /// Checks the user's credential, its revocation, the signature and the expiry.

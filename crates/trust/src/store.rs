@@ -18,7 +18,7 @@ pub struct TrustPaths {
     pub credential: PathBuf,
     /// The inventory that the operator installed. It is only read.
     pub installed_inventory: PathBuf,
-    /// Where the agent stores a newer inventory that it got from a peer.
+    /// Where the agent stores its current inventory, which an outdated installed one then cannot undo.
     pub adopted_inventory: PathBuf,
 }
 
@@ -28,8 +28,8 @@ pub struct TrustStore {
     membership: RwLock<Arc<Membership>>,
     /// Grants whose signature was checked, which halves the cost of a user's later requests.
     verified_grants: Mutex<HashSet<Vec<u8>>>,
-    /// The highest serial number in either inventory file.
-    stored_serial: Mutex<u64>,
+    /// The serial number in the adopted inventory's file.
+    stored_serial: Mutex<Option<u64>>,
     /// The inode number and change time of the installed inventory when it was last read.
     installed_version: Mutex<Option<(u64, i64, i64)>>,
 }
@@ -54,19 +54,28 @@ impl Membership {
 }
 
 impl TrustStore {
-    /// Loads a node's credential and the newer of the two inventories. An adopted inventory that is absent or
-    /// invalid is ignored, since peers send it again.
+    /// Loads a node's credential and its last inventory, or the installed one if that supersedes it. An adopted
+    /// inventory that is absent or invalid is ignored, since peers send it again.
     pub fn open(paths: TrustPaths) -> Result<TrustStore, TrustError> {
         let credential = Credential::load(&paths.credential, Role::Node)?;
         let installed = SignedInventory::load(&paths.installed_inventory, &credential)?;
-        let newest = match SignedInventory::load(&paths.adopted_inventory, &credential) {
-            Ok(adopted) if adopted.inventory.serial > installed.inventory.serial => adopted,
-            _ => installed,
-        };
+        let adopted = SignedInventory::load(&paths.adopted_inventory, &credential).ok();
+        let stored_serial = adopted.as_ref().map(|adopted| adopted.inventory.serial);
+        // The state of a machine that had another node's name does not apply.
+        let newest = adopted
+            .filter(|adopted| {
+                adopted
+                    .inventory
+                    .find_node(&credential.identity.name)
+                    .is_some()
+            })
+            .filter(|adopted| !installed.supersedes(adopted));
+        let stored_serial = stored_serial.filter(|_| newest.is_some());
+        let newest = newest.unwrap_or(installed);
         Ok(TrustStore {
             paths,
             credential: RwLock::new(Arc::new(credential)),
-            stored_serial: Mutex::new(newest.inventory.serial),
+            stored_serial: Mutex::new(stored_serial),
             installed_version: Mutex::default(),
             membership: RwLock::new(Membership::new(newest)),
             verified_grants: Mutex::default(),
@@ -119,7 +128,7 @@ impl TrustStore {
             self.adopt_inventory(SignedInventory::load(
                 &self.paths.installed_inventory,
                 &self.get_credential(),
-            )?);
+            )?)?;
         }
         Ok(())
     }
@@ -129,27 +138,34 @@ impl TrustStore {
     pub fn store_inventory(&self) -> Result<(), TrustError> {
         let mut stored_serial = self.stored_serial.lock();
         let membership = self.membership.read().clone();
-        if membership.signed.inventory.serial > *stored_serial {
+        if Some(membership.signed.inventory.serial) > *stored_serial {
             write_atomically(
                 &self.paths.adopted_inventory,
                 membership.signed.as_bytes(),
                 Visibility::Public,
                 true,
             )?;
-            *stored_serial = membership.signed.inventory.serial;
+            *stored_serial = Some(membership.signed.inventory.serial);
         }
         Ok(())
     }
 
-    fn adopt_inventory(&self, signed: SignedInventory) {
+    fn adopt_inventory(&self, signed: SignedInventory) -> Result<(), TrustError> {
         let mut membership = self.membership.write();
-        if signed.inventory.serial > membership.signed.inventory.serial {
-            tracing::info!(
-                serial = signed.inventory.serial,
-                "adopted a newer inventory"
-            );
-            *membership = Membership::new(signed);
+        let serial = signed.inventory.serial;
+        let current_serial = membership.signed.inventory.serial;
+        if serial <= current_serial {
+            return Ok(());
         }
+        if let Some(loss) = signed.find_loss(&membership.signed) {
+            return Err(TrustError(format!(
+                "inventory {serial} lacks {loss} in inventory {current_serial}, so it comes from an outdated \
+                 copy of the operator's directory; run `insitu node pull`"
+            )));
+        }
+        tracing::info!(serial, "adopted a newer inventory");
+        *membership = Membership::new(signed);
+        Ok(())
     }
 
     fn verify_grant(&self, signed_grant: &[u8]) -> Result<(), TrustError> {
@@ -183,8 +199,7 @@ impl Verifier for TrustStore {
         self.adopt_inventory(SignedInventory::parse(
             signed_inventory,
             &self.get_credential(),
-        )?);
-        Ok(())
+        )?)
     }
 
     fn verify_request(

@@ -76,14 +76,26 @@ async fn open_session(
     start: Start,
     wire: &mut Wire,
 ) -> Result<Attachment, Refusal> {
-    if start.parameters.inventory_serial > agent.verifier.get_inventory().serial
+    if start.parameters.inventory.serial > agent.verifier.get_inventory().serial
         && wire.writer.send(&ToCaller::NeedInventory).await.is_ok()
         && let Ok(Ok(ToCallee::Inventory(signed))) =
             timeout(INVENTORY_TIMEOUT, wire.reader.receive()).await
     {
-        agent.import_inventory(&signed);
+        agent.membership.import_inventory(&signed);
     }
-    let verified = VerifiedQuery::verify(agent, &start.signed_query)?;
+    let verified = VerifiedQuery::verify(agent, &start.signed_query).map_err(|mut refusal| {
+        let started = start.parameters.started;
+        if refusal.reason == GapReason::Unauthorized
+            && agent
+                .verifier
+                .verify_request(&start.signed_query, started)
+                .is_ok()
+            && agent.runtime.get_time().saturating_sub(started) > agent.config.clock_skew
+        {
+            refusal.reason = GapReason::Clock;
+        }
+        refusal
+    })?;
     if verified.query.id != query_id {
         return Err(Refusal::new(
             GapReason::Unauthorized,

@@ -11,8 +11,8 @@ mod used_queries;
 
 use crate::config::AgentConfig;
 use crate::coordinator::serve_client;
-use crate::grid::Grid;
 use crate::leaf::StoreCalls;
+use crate::membership::Membership;
 use crate::protocol::{Hello, NodeIndex, ToCaller, ToClient, Wire, WireError};
 use crate::runtime::{Runtime, SystemRuntime};
 use crate::timing::{run_until, run_with};
@@ -44,6 +44,7 @@ pub(crate) struct Agent {
     network: Arc<dyn Network>,
     pub sessions: Sessions,
     pub peers: Peers,
+    pub membership: Membership,
     pub budgets: Budgets,
     pub store_calls: Arc<StoreCalls>,
     clock_history: Mutex<ClockHistory>,
@@ -77,6 +78,13 @@ pub async fn run_agent_on(
     let agent = Arc::new(Agent {
         sessions: Sessions::new(limits.clone(), metrics.clone()),
         peers: Peers::new(metrics.clone()),
+        membership: Membership::new(
+            config.node.clone(),
+            config.clock_skew,
+            runtime.clone(),
+            verifier.clone(),
+            config.status.clone(),
+        ),
         budgets: Budgets::new(limits, metrics),
         store_calls: Arc::default(),
         clock_history: Mutex::new(
@@ -102,7 +110,7 @@ pub async fn run_agent_on(
     run_with(
         accept_channels,
         join(
-            pings::ping_peers(&agent),
+            pings::join_fleet(&agent),
             pings::save_history_periodically(&agent),
         ),
     )
@@ -124,6 +132,7 @@ async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) 
             Ok(Hello::Query {
                 signed_query,
                 silent_coordinators,
+                inventory,
             }),
         ) => {
             Box::pin(serve_client(
@@ -131,6 +140,7 @@ async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) 
                 user,
                 signed_query,
                 silent_coordinators,
+                inventory,
                 wire,
             ))
             .await;
@@ -207,26 +217,5 @@ impl Agent {
     /// This node's clock minus the coordinator's, given the offset of `caller`.
     fn compose_offset(&self, caller: &str, offset: Option<ClockOffset>) -> Option<ClockOffset> {
         self.clock_history.lock().compose(caller, &offset?)
-    }
-
-    fn import_inventory(&self, signed_inventory: &[u8]) {
-        if let Err(error) = self.verifier.import_inventory(signed_inventory) {
-            tracing::warn!(%error, "cannot adopt a peer's inventory");
-        }
-    }
-
-    fn list_peers(&self) -> Vec<NodeIndex> {
-        let inventory = self.verifier.get_inventory();
-        let Some(own_node) = find_node(&inventory, &self.config.node) else {
-            return Vec::new();
-        };
-        let grid = Grid::new(inventory.nodes.len() as u32);
-        let active_nodes = (0..)
-            .zip(&inventory.nodes)
-            .filter(|(_, node)| node.retired.is_none());
-        let indexes = active_nodes.map(|(index, _)| index);
-        indexes
-            .filter(|&index| index != own_node && grid.are_peers(own_node, index))
-            .collect()
     }
 }

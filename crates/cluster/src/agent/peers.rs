@@ -39,11 +39,18 @@ impl Peers {
         }
     }
 
-    /// Returns the peers that are new, each with the handle that identifies and wakes its ping task.
-    pub fn replace_peers(&self, peers: Vec<NodeIndex>) -> Vec<(NodeIndex, Arc<Notify>)> {
+    /// Removes the peers for which `is_kept` is false, and ends their ping tasks.
+    pub fn retain_peers(&self, is_kept: impl Fn(&NodeIndex) -> bool) {
         let mut states = self.states.lock();
-        states.retain(|node, _| peers.contains(node));
+        for (_, state) in states.extract_if(.., |node, _| !is_kept(node)) {
+            state.wakeup.notify_one();
+        }
         self.update_metrics(&states);
+    }
+
+    /// Returns those of `peers` that are new, each with the handle that identifies and wakes its ping task.
+    pub fn add_peers(&self, peers: Vec<NodeIndex>) -> Vec<(NodeIndex, Arc<Notify>)> {
+        let mut states = self.states.lock();
         let added: Vec<_> = peers
             .into_iter()
             .filter(|node| !states.contains_key(node))

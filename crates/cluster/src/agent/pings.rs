@@ -1,12 +1,16 @@
-//! Pings each grid peer, which keeps the connection warm, measures the clock offset, spreads the inventory,
-//! and finds and clears suspects.
+//! Pings each grid peer, which keeps the connection warm, measures the clock offset, carries the gossip of
+//! `membership`, and finds and clears suspects.
 
 use super::{Agent, find_node};
+use crate::grid::Grid;
+use crate::membership::Exchange;
 use crate::protocol::{Hello, NodeIndex, Ping, Pong, Wire};
 use crate::runtime::{JobKind, run_blocking};
 use crate::timing::{Ticker, run_until, run_with};
 use futures::FutureExt;
+use futures::future::{join, join_all};
 use insitu_model::coverage::GapReason;
+use insitu_trust::Inventory;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
@@ -22,19 +26,103 @@ const CHANNEL_TIMEOUT: Duration = Duration::from_secs(30);
 const INVENTORY_CHECK_PERIOD: Duration = Duration::from_secs(1);
 /// Shorter than a measurement's validity, so that a quick restart leaves no interruption in the history.
 const HISTORY_SAVE_PERIOD: Duration = Duration::from_secs(20);
+const STREAM_CHECK_PERIOD: Duration = Duration::from_secs(30);
+/// How long a starting agent waits for the list of its streams.
+const FIRST_STREAM_TIMEOUT: Duration = Duration::from_millis(250);
+/// How many other nodes a starting agent gives its inventory to if none of its peers runs.
+const MAX_FALLBACK_NODES: usize = 64;
+
+/// Pings the peers for as long as the agent runs, and reports when the fleet knows this node.
+pub(super) async fn join_fleet(agent: &Arc<Agent>) {
+    let first_listing = Notify::new();
+    let watch_streams = async {
+        loop {
+            if agent.membership.update_streams(agent.store.clone()).await {
+                agent.peers.request_all_pings();
+            }
+            first_listing.notify_one();
+            sleep(STREAM_CHECK_PERIOD).await;
+        }
+    };
+    let announce = async {
+        agent.membership.wait_until_spread().await;
+        if !agent.membership.has_reached_a_peer() {
+            run_until(inform_other_nodes(agent), sleep(PONG_TIMEOUT / 2)).await;
+        }
+        agent.config.status.joined.cancel();
+    };
+    let ping = async {
+        run_until(first_listing.notified(), sleep(FIRST_STREAM_TIMEOUT)).await;
+        join(ping_peers(agent), announce).await;
+    };
+    join(watch_streams, ping).await;
+}
+
+/// The active nodes but this one: its peers, and the others.
+fn partition_nodes(agent: &Agent, inventory: &Inventory) -> (Vec<NodeIndex>, Vec<NodeIndex>) {
+    let Some(own_node) = find_node(inventory, &agent.config.node) else {
+        return Default::default();
+    };
+    let grid = Grid::new(inventory.nodes.len() as u32);
+    (0..)
+        .zip(&inventory.nodes)
+        .filter(|(index, node)| *index != own_node && node.retired.is_none())
+        .map(|(index, _)| index)
+        .partition(|&index| grid.are_peers(own_node, index))
+}
+
+/// When many nodes are added at once, all peers of the first to start can be new ones that do not run yet.
+async fn inform_other_nodes(agent: &Agent) {
+    let inventory = agent.verifier.get_inventory();
+    if inventory.serial <= 1 {
+        return;
+    }
+    let inform = async |node| {
+        let mut channel = None;
+        while let Ok(Some(_)) = exchange_ping(agent, node, &mut channel).await {}
+    };
+    let (_, others) = partition_nodes(agent, &inventory);
+    join_all(others.into_iter().take(MAX_FALLBACK_NODES).map(inform)).await;
+}
 
 /// Keeps one ping task running for each peer of the current inventory.
-pub(super) async fn ping_peers(agent: &Arc<Agent>) {
-    let mut last_serial = None;
+async fn ping_peers(agent: &Arc<Agent>) {
+    let mut previous: Option<Arc<Inventory>> = None;
     loop {
-        let serial = agent.verifier.get_inventory().serial;
-        if last_serial.replace(serial) != Some(serial) {
-            for (peer, wakeup) in agent.peers.replace_peers(agent.list_peers()) {
+        let inventory = agent.verifier.get_inventory();
+        if previous
+            .as_ref()
+            .is_none_or(|previous| previous.serial != inventory.serial)
+        {
+            let (peers, others) = partition_nodes(agent, &inventory);
+            let get_node = |index: &NodeIndex| &inventory.nodes[*index as usize];
+            let names = peers.iter().map(|peer| get_node(peer).name.clone());
+            agent
+                .membership
+                .start_spreading(inventory.serial, names.collect(), !others.is_empty());
+            // A peer that has moved gets a new task, and is no suspect for its old machine's silence.
+            let old_nodes = previous
+                .as_ref()
+                .map_or(&[][..], |previous| &previous.nodes);
+            let has_same_address = |peer: &NodeIndex| {
+                old_nodes
+                    .get(*peer as usize)
+                    .is_some_and(|old| old.address == get_node(peer).address)
+            };
+            agent
+                .peers
+                .retain_peers(|peer| peers.contains(peer) && has_same_address(peer));
+            agent.peers.request_all_pings();
+            for (peer, wakeup) in agent.peers.add_peers(peers) {
                 agent.spawn(ping_peer(agent.clone(), peer, wakeup));
             }
-            agent.peers.request_all_pings();
+            previous = Some(inventory);
         }
-        sleep(INVENTORY_CHECK_PERIOD).await;
+        run_until(
+            agent.membership.inventory_changed.notified(),
+            sleep(INVENTORY_CHECK_PERIOD),
+        )
+        .await;
     }
 }
 
@@ -64,19 +152,39 @@ pub(super) async fn save_history(agent: &Agent) {
 }
 
 async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
-    let mut wire = None;
+    let mut channel = None;
     let mut period = FIRST_PING_PERIOD;
     while agent.peers.is_current(peer, &wakeup) {
         let started = Instant::now();
-        let exchange = timeout(CHANNEL_TIMEOUT, exchange_ping(&agent, peer, &mut wire));
-        let result = run_with(exchange, suspect_after_timeout(&agent, peer)).await;
-        // A peer that refuses at once costs a query no wait, and must get a full one after its restart.
-        if matches!(result, Ok(Ok(()))) || started.elapsed() < PONG_TIMEOUT / 2 {
-            agent.peers.clear_suspect(peer);
-            wakeup.notified().now_or_never();
+        let inventory = agent.verifier.get_inventory();
+        let had_channel = channel.is_some();
+        let exchange = timeout(CHANNEL_TIMEOUT, exchange_ping(&agent, peer, &mut channel));
+        let result = run_with(exchange, suspect_after_timeout(&agent, peer, &wakeup)).await;
+        if !agent.peers.is_current(peer, &wakeup) {
+            return;
         }
-        if !matches!(result, Ok(Ok(()))) && wire.take().is_some() {
+        let result = result.unwrap_or(Err(GapReason::Stalled));
+        // That an old channel has broken does not tell whether the peer refuses a new one.
+        if result.is_err() && channel.take().is_some() && had_channel {
             period = FIRST_PING_PERIOD;
+            continue;
+        }
+        // A peer that refuses at once costs a query no wait, and must get a full one after its restart.
+        if result.is_ok() || started.elapsed() < PONG_TIMEOUT / 2 {
+            let was_suspect = agent.peers.is_suspect(peer);
+            agent.peers.clear_suspect(peer);
+            // Suspicion asks for a ping, which this one has made unnecessary.
+            if was_suspect {
+                wakeup.notified().now_or_never();
+            }
+        }
+        if result.is_err() {
+            let name = &inventory.nodes[peer as usize].name;
+            agent.membership.confirm_peer(name, inventory.serial, true);
+        }
+        if let Ok(Some(delay)) = result {
+            sleep(delay).await;
+            continue;
         }
         // The next ping narrows the wide interval of offsets that a slow one leaves.
         if started.elapsed() >= FIRST_PING_PERIOD {
@@ -93,71 +201,61 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
     }
 }
 
-async fn suspect_after_timeout(agent: &Agent, peer: NodeIndex) {
+async fn suspect_after_timeout(agent: &Agent, peer: NodeIndex, wakeup: &Arc<Notify>) {
     let (mut ticker, mut silence) = (Ticker::new(PONG_TIMEOUT / 20), Duration::ZERO);
     loop {
         silence += ticker.tick().await;
-        if silence >= PONG_TIMEOUT {
+        if silence >= PONG_TIMEOUT && agent.peers.is_current(peer, wakeup) {
             agent.peers.add_suspect(peer, silence);
         }
     }
 }
 
-async fn exchange_ping(
-    agent: &Agent,
+/// Returns the delay until the next ping, if the gossip needs one soon.
+async fn exchange_ping<'a>(
+    agent: &'a Agent,
     peer: NodeIndex,
-    wire: &mut Option<Wire>,
-) -> Result<(), GapReason> {
+    channel: &mut Option<(Wire, Exchange<'a>)>,
+) -> Result<Option<Duration>, GapReason> {
     let inventory = agent.verifier.get_inventory();
-    let wire = match wire {
-        Some(wire) => wire,
+    let name = &inventory.nodes[peer as usize].name;
+    let (wire, exchange) = match channel {
+        Some(channel) => channel,
         None => {
-            let wire = wire.insert(agent.open_wire(&inventory, peer).await?);
+            let mut wire = agent.open_wire(&inventory, peer).await?;
             wire.writer.send(&Hello::Pings).await?;
-            wire
+            channel.insert((wire, Exchange::new(&agent.membership, name)))
         }
     };
+    let ping = Ping {
+        gossip: exchange.build_ping(),
+    };
+    let sent_instant = Instant::now();
     let sent = agent.runtime.get_time();
-    wire.writer
-        .send(&Ping {
-            inventory_serial: inventory.serial,
-        })
-        .await?;
+    wire.writer.send(&ping).await?;
     let pong: Pong = wire.reader.receive().await?;
-    agent.clock_history.lock().add_sample(
-        &inventory.nodes[peer as usize].name,
-        sent,
-        pong.time,
-        agent.runtime.get_time(),
-    );
-    if let Some(signed_inventory) = pong.signed_inventory {
-        agent.import_inventory(&signed_inventory);
-    }
-    Ok(())
+    let received = agent.runtime.get_time();
+    agent
+        .clock_history
+        .lock()
+        .add_sample(name, sent, pong.time, received);
+    Ok(exchange.accept_pong(pong.gossip, sent_instant, pong.time))
 }
 
 pub(super) async fn answer_pings(agent: &Agent, peer: &str, mut wire: Wire) {
-    // A peer that has restarted, or that has a newer inventory, is pinged back at once.
     let request_ping = || {
         find_node(&agent.verifier.get_inventory(), peer).map(|node| agent.peers.request_ping(node))
     };
+    let mut exchange = Exchange::new(&agent.membership, peer);
+    // A peer that has restarted is pinged back at once.
     request_ping();
     while let Ok(ping) = wire.reader.receive::<Ping>().await {
-        let inventory = agent.verifier.get_inventory();
-        let is_outdated = ping.inventory_serial < inventory.serial;
-        if ping.inventory_serial > inventory.serial {
+        let (gossip, needs_ping) = exchange.answer_ping(ping.gossip);
+        if needs_ping {
             request_ping();
         }
-        let signed_inventory = is_outdated.then(|| agent.verifier.export_inventory().into());
-        if wire
-            .writer
-            .send(&Pong {
-                time: agent.runtime.get_time(),
-                signed_inventory,
-            })
-            .await
-            .is_err()
-        {
+        let time = agent.runtime.get_time();
+        if wire.writer.send(&Pong { time, gossip }).await.is_err() {
             return;
         }
     }

@@ -94,20 +94,20 @@ impl Session {
         start: Start,
         interrupt: Option<CancellationToken>,
     ) -> Result<Attachment, Refusal> {
-        let (inventory, parameters) = (agent.verifier.get_inventory(), start.parameters);
-        let is_usable = |&node: &NodeIndex| {
-            node < parameters.node_count
-                && parameters.node_count as usize <= inventory.nodes.len()
-                && parameters.inventory_serial <= inventory.serial
+        let parameters = start.parameters;
+        let pin_own_node = |inventory: Arc<Inventory>| {
+            let own_node = find_node(&inventory, &agent.config.node)?;
+            let node_count = parameters.node_count;
+            (own_node < node_count && node_count as usize <= inventory.nodes.len())
+                .then_some((inventory, own_node))
         };
-        let own_node = find_node(&inventory, &agent.config.node)
-            .filter(is_usable)
-            .ok_or_else(|| {
-                Refusal::new(
-                    GapReason::Version,
-                    "this node lacks the query's inventory, or is not in it",
-                )
-            })?;
+        let inventory = agent.membership.pin_inventory(parameters.inventory);
+        let (inventory, own_node) = inventory.and_then(pin_own_node).ok_or_else(|| {
+            Refusal::new(
+                GapReason::Inventory,
+                "this node lacks the query's inventory, or is not in it",
+            )
+        })?;
         let session = Arc::new(Session {
             agent: agent.clone(),
             leaf: Arc::new(Leaf::new(

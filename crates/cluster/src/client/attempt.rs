@@ -28,6 +28,7 @@ pub(super) struct Attempt {
 }
 
 struct Connection {
+    client: Arc<ClientState>,
     wire: Wire,
     /// `None` once it has been sent.
     hello: Option<Hello>,
@@ -50,6 +51,7 @@ impl Attempt {
             let wire = Wire::new(client.network.open(name, address).await?);
             let poll_ticker = Ticker::new(MAX_HEDGE_DELAY / POLLS_PER_HEDGE_DELAY);
             Ok::<_, WireError>(Connection {
+                client,
                 wire,
                 hello: Some(hello),
                 poll_ticker,
@@ -94,7 +96,16 @@ impl Connection {
                 }
                 message = self.wire.reader.receive_part() => {
                     self.silence = Some(Duration::ZERO);
-                    return message;
+                    match (message?, &self.client.inventory) {
+                        (Some(ToClient::Inventory(signed)), Some(inventory)) => {
+                            inventory.store.import_inventory(&signed);
+                            return Ok(Some(ToClient::Heartbeat));
+                        }
+                        (Some(ToClient::NeedInventory), Some(inventory)) => {
+                            FromClient::Inventory(inventory.store.export_inventory().into())
+                        }
+                        (message, _) => return Ok(message),
+                    }
                 }
                 elapsed = self.poll_ticker.tick() => {
                     self.silence = self.silence.map(|silence| silence + elapsed);

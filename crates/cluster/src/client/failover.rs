@@ -219,6 +219,7 @@ impl Failover {
                 .filter(|attempt| attempt.is_connected)
                 .map(get_silence)
                 .collect(),
+            inventory: client.inventory.as_ref().map(|inventory| inventory.version),
         }
     }
 

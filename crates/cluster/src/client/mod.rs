@@ -2,24 +2,32 @@
 
 mod attempt;
 mod failover;
+mod inventory;
 mod summary;
 
+pub use inventory::ClientInventory;
+pub(crate) use inventory::synchronize_inventory;
+
+use crate::membership::InventoryVersion;
 use crate::runtime::{Runtime, SystemRuntime};
 use crate::timing::run_until;
 use failover::Failover;
 use insitu_model::record::Record;
 use insitu_model::request::Request;
 use insitu_transport::Network;
-use insitu_trust::Signer;
+use insitu_trust::{Inventory, Signer};
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 /// Keeps its connections open, and fails over between coordinators.
 #[derive(Clone)]
-pub struct Client(Arc<ClientState>);
+pub struct Client(Arc<Mutex<Arc<ClientState>>>);
 
+/// It is replaced when the inventory changes, and a query keeps the one that it started with.
 struct ClientState {
     runtime: Arc<dyn Runtime>,
     network: Arc<dyn Network>,
@@ -27,9 +35,18 @@ struct ClientState {
     coordinators: Vec<(String, String)>,
     /// The index of the coordinator that answered last, which is tried first.
     preferred_coordinator: AtomicUsize,
+    inventory: Option<PinnedInventory>,
+}
+
+/// The inventory that `ClientState::coordinators` come from.
+struct PinnedInventory {
+    store: Arc<dyn ClientInventory>,
+    content: Arc<Inventory>,
+    version: InventoryVersion,
 }
 
 pub struct Response {
+    client: Arc<ClientState>,
     batches: mpsc::Receiver<Result<Vec<Record>, ClientError>>,
     current_batch: std::vec::IntoIter<Record>,
     interrupt: CancellationToken,
@@ -63,26 +80,46 @@ impl Client {
     ) -> Client {
         let preferred_coordinator =
             AtomicUsize::new(runtime.get_random() as usize % coordinators.len().max(1));
-        Client(Arc::new(ClientState {
+        Client(Arc::new(Mutex::new(Arc::new(ClientState {
             runtime,
             network,
             signer,
             coordinators,
             preferred_coordinator,
-        }))
+            inventory: None,
+        }))))
+    }
+
+    /// Takes the coordinators from `store` from now on, and keeps its inventory up to date.
+    #[must_use]
+    pub fn with_inventory(self, store: Arc<dyn ClientInventory>) -> Client {
+        let state = self.0.lock().pin_inventory(store);
+        Client(Arc::new(Mutex::new(state)))
+    }
+
+    fn get_current_state(&self) -> Arc<ClientState> {
+        let mut state = self.0.lock();
+        if let Some(pinned) = &state.inventory
+            && pinned.store.get_inventory().serial != pinned.version.serial
+        {
+            *state = state.pin_inventory(pinned.store.clone());
+        }
+        state.clone()
     }
 
     /// Starts `request`. Dropping the response cancels the query on every node.
     pub fn run(&self, request: Request) -> Response {
         let (sender, batches) = mpsc::channel(1);
         let interrupt = CancellationToken::new();
-        let failover = Failover::new(self.0.clone(), request, interrupt.clone());
-        self.0.runtime.spawn(Box::pin(async move {
+        let client = self.get_current_state();
+        let failover = Failover::new(client.clone(), request, interrupt.clone());
+        client.runtime.spawn(Box::pin(async move {
             if let Some(Err(error)) = run_until(failover.run(&sender), sender.closed()).await {
                 sender.send(Err(error)).await.ok();
             }
         }));
         Response {
+            client,
             batches,
             current_batch: Vec::new().into_iter(),
             interrupt,
@@ -90,11 +127,44 @@ impl Client {
     }
 }
 
+impl ClientState {
+    /// A copy with the coordinators of the current inventory of `store`, which prefers the same one if it can.
+    fn pin_inventory(&self, store: Arc<dyn ClientInventory>) -> Arc<ClientState> {
+        let content = store.get_inventory();
+        let coordinators = store.list_coordinators(&content);
+        let preferred = self
+            .coordinators
+            .get(self.preferred_coordinator.load(Relaxed));
+        let preferred_index = coordinators
+            .iter()
+            .position(|coordinator| Some(coordinator) == preferred)
+            .unwrap_or_else(|| self.runtime.get_random() as usize % coordinators.len().max(1));
+        Arc::new(ClientState {
+            runtime: self.runtime.clone(),
+            network: self.network.clone(),
+            signer: self.signer.clone(),
+            coordinators,
+            preferred_coordinator: AtomicUsize::new(preferred_index),
+            inventory: Some(PinnedInventory {
+                store,
+                version: InventoryVersion::new(&content),
+                content,
+            }),
+        })
+    }
+}
+
 impl Response {
     /// The next record, or `None` after the summary. Safe to cancel.
     pub async fn next_record(&mut self) -> Result<Option<Record>, ClientError> {
         loop {
-            if let Some(record) = self.current_batch.next() {
+            if let Some(mut record) = self.current_batch.next() {
+                if let (Record::Summary(summary), Some(pinned)) =
+                    (&mut record, &self.client.inventory)
+                {
+                    inventory::add_unlisted_nodes(summary, &pinned.content);
+                    summary.notices.extend(pinned.store.list_notices());
+                }
                 return Ok(Some(record));
             }
             let Some(batch) = self.batches.recv().await else {

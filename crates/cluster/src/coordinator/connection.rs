@@ -4,6 +4,8 @@ use super::{Activity, Coordinator, LINES_PER_MESSAGE, build_refusal};
 use crate::agent::session::{Refusal, Session, VerifiedQuery};
 use crate::agent::sessions::Attachment;
 use crate::agent::{Agent, find_node};
+use crate::client::synchronize_inventory;
+use crate::membership::InventoryVersion;
 use crate::protocol::{
     FromClient, NodeIndex, Parameters, Start, ToClient, Wire, WireReader, WireWriter,
     split_leading_parts,
@@ -34,10 +36,8 @@ pub(crate) async fn serve_client(
     user: &str,
     signed_query: Bytes,
     silent_coordinators: Vec<(String, Micros)>,
-    Wire {
-        mut writer,
-        mut reader,
-    }: Wire,
+    client_inventory: Option<InventoryVersion>,
+    mut wire: Wire,
 ) {
     let (sender, receiver) = mpsc::channel(1);
     let (activity, interrupt) = (Activity::default(), CancellationToken::new());
@@ -45,12 +45,24 @@ pub(crate) async fn serve_client(
         Ok(verified) => verified,
         Err(Refusal { cause, .. }) => {
             agent.record_refusal(user, &cause);
-            return writer
+            return wire
+                .writer
                 .send(&ToClient::Error(cause))
                 .await
                 .unwrap_or_default();
         }
     };
+    if let Some(version) = client_inventory {
+        match synchronize_inventory(agent, &mut wire, version).await {
+            Ok(true) => interrupt.cancel(),
+            Ok(false) => {}
+            Err(_) => return,
+        }
+    }
+    let Wire {
+        mut writer,
+        mut reader,
+    } = wire;
     let (request, inventory) = (
         verified.query.request.clone(),
         agent.verifier.get_inventory(),
@@ -142,11 +154,12 @@ async fn start_session(
                 Refusal::new(GapReason::Overloaded, cause)
             })?,
     };
-    let (inventory, started) = (agent.verifier.get_inventory(), agent.runtime.get_time());
+    let (inventory, version) = agent.membership.get_inventory();
+    let started = agent.runtime.get_time();
     let default_stall_timeout = Micros::try_from(limits.stall_timeout_ms).unwrap_or(Micros::MAX);
     let parameters = Parameters {
         coordinator: find_node(&inventory, &agent.config.node).unwrap_or(NodeIndex::MAX),
-        inventory_serial: inventory.serial,
+        inventory: version,
         node_count: inventory.nodes.len() as u32,
         started,
         user_share,
@@ -211,6 +224,7 @@ async fn read_messages(
                 polled.notify_one();
             }
             FromClient::Interrupt => interrupt.cancel(),
+            FromClient::Inventory(_) => {}
         }
     }
 }

@@ -81,6 +81,15 @@ impl CoverageTracker {
         };
     }
 
+    /// Excludes the retired nodes that have no logs in `window`.
+    pub fn exclude_retired_outside(&mut self, window: Window) {
+        for (index, node) in (0..).zip(self.session.clone().get_nodes()) {
+            if node.retired.is_some() && !get_lifetime(node).overlaps(window) {
+                self.exclude(index);
+            }
+        }
+    }
+
     /// Whether `node` takes part in the next call.
     pub fn is_live(&self, node: NodeIndex) -> bool {
         self.nodes
@@ -137,6 +146,11 @@ impl CoverageTracker {
                 self.add_notice(node, notice);
             }
         }
+    }
+
+    pub fn has_notice(&self, node: NodeIndex, prefix: &str) -> bool {
+        let mut notices = self.notices.iter();
+        notices.any(|(notice, nodes)| notice.starts_with(prefix) && nodes.contains(&node))
     }
 
     pub fn add_notice(&mut self, node: NodeIndex, notice: String) {
@@ -331,6 +345,10 @@ impl CoverageTracker {
         NodeCoverage {
             services: Vec::new(),
             assumed: Vec::new(),
+            last_seen: state
+                .loss
+                .filter(|_| node.retired.is_none())
+                .and_then(|_| self.session.agent.membership.get_last_seen(&node.name)),
             node: node.name.clone(),
             status,
             reason,
@@ -373,6 +391,7 @@ pub(super) fn build_refused_coverage(
     let build_node = |node: &Node| NodeCoverage {
         services: Vec::new(),
         assumed: Vec::new(),
+        last_seen: None,
         node: node.name.clone(),
         status: NodeStatus::Missing,
         reason: Some(GapReason::Overloaded),
@@ -431,7 +450,7 @@ fn find_overlap(first: Window, second: Window) -> Option<Window> {
 
 fn get_lifetime(node: &Node) -> Window {
     Window {
-        since: node.joined.unwrap_or(Micros::MIN),
+        since: node.oldest_log.unwrap_or(Micros::MIN),
         until: node.retired.unwrap_or(Micros::MAX),
     }
 }

@@ -26,6 +26,7 @@ use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{Count, Plan, Progress, Record, Stats, Status, Summary};
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
+use insitu_query::time::Window;
 use insitu_trust::Inventory;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -351,6 +352,16 @@ impl<'a> Coordinator<'a> {
     async fn emit(&mut self, mut records: Vec<Record>) {
         for record in &mut records {
             if let Record::Trace(trace) = record {
+                if let Operation::Trace { .. } = self.request.operation {
+                    let (since, last) = trace.get_time_range();
+                    let margin = self.request.options.margin;
+                    let extent = Window {
+                        since,
+                        until: last.saturating_add(1),
+                    };
+                    self.coverage
+                        .exclude_retired_outside(extent.widen(margin, margin));
+                }
                 trace.is_whole = self.coverage.is_complete();
             }
         }

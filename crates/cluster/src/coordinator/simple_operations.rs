@@ -57,9 +57,6 @@ impl Coordinator<'_> {
             let Some(health) = reports.remove(&index) else {
                 continue;
             };
-            if let Some(offset) = health.as_ref().ok().and_then(|health| health.clock_offset) {
-                self.check_clock_offset(index, offset);
-            }
             records.push(Record::Node(NodeReport {
                 node: node.name.clone(),
                 health,
@@ -69,10 +66,11 @@ impl Coordinator<'_> {
         self.emit(records).await;
     }
 
-    /// Adds a notice if `offset`, relative to the coordinator, exceeds the configured bound.
+    /// Adds a notice if `offset`, relative to the coordinator, exceeds the configured bound, unless the node has
+    /// reported its clock itself.
     pub(super) fn check_clock_offset(&mut self, node: NodeIndex, offset: Micros) {
         let bound = self.session.agent.config.clock_skew;
-        if offset.saturating_abs() > bound {
+        if offset.saturating_abs() > bound && !self.coverage.has_notice(node, "clock is ") {
             let (offset_ms, bound_ms) = (offset / 1_000, bound / 1_000);
             let coordinator = &self.session.agent.config.node;
             let notice = format!(

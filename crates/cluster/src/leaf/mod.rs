@@ -55,6 +55,32 @@ pub(crate) async fn run_task(
     call: Call,
     control: &CallControl,
 ) -> Result<Reply, GapReason> {
+    let is_first_call = call.number == 0 && !matches!(call.task, Task::Probe);
+    let mut reply = dispatch_task(session, call, control).await?;
+    if is_first_call {
+        if reply.reports.is_empty() {
+            let report = SnapshotReport {
+                snapshot_time: session.agent.runtime.get_time(),
+                ..SnapshotReport::default()
+            };
+            reply.reports.push((session.own_node, report));
+        }
+        let parameters = session.start.parameters;
+        session.agent.membership.amend_report(
+            &mut reply.reports[0].1,
+            parameters.inventory,
+            parameters.started,
+            get_searched_window(session.get_request(), &session.leaf.statement),
+        );
+    }
+    Ok(reply)
+}
+
+async fn dispatch_task(
+    session: &Arc<Session>,
+    call: Call,
+    control: &CallControl,
+) -> Result<Reply, GapReason> {
     let leaf = session.leaf.clone();
     match call.task {
         Task::SelectTuples { .. } | Task::CountLines { .. } | Task::Aggregate => {

@@ -10,6 +10,7 @@ pub(crate) use task::{FetchMode, JoinTask, KeyPage, Partition, SemiJoinFilter, T
 pub(crate) use trace_lines::{TraceLines, split_leading_parts};
 pub(crate) use wire::{Wire, WireError, WireReader, WireWriter, decode, encode};
 
+use crate::membership::{Gossip, InventoryVersion};
 use bytes::Bytes;
 use insitu_join::ClockOffset;
 use insitu_model::coverage::{GapReason, Round};
@@ -28,6 +29,8 @@ pub(crate) enum Hello {
     Query {
         signed_query: Bytes,
         silent_coordinators: Vec<(String, Micros)>,
+        /// `None` if the client has only addresses.
+        inventory: Option<InventoryVersion>,
     },
     Open(Box<Open>),
     /// [`Ping`] and [`Pong`] follow in turn.
@@ -82,12 +85,17 @@ pub(crate) enum ToClient {
     Events(Vec<Line>),
     Records(Vec<Record>),
     Error(String),
+    /// The first message, if the client has an older inventory.
+    Inventory(Bytes),
+    /// The first message, if the client has a newer inventory.
+    NeedInventory,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum FromClient {
     Poll(Poll),
     Interrupt,
+    Inventory(Bytes),
 }
 
 /// Attaches a channel to the callee's session of a query, and makes the first call.
@@ -113,7 +121,7 @@ pub(crate) struct Start {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Parameters {
     pub coordinator: NodeIndex,
-    pub inventory_serial: u64,
+    pub inventory: InventoryVersion,
     pub node_count: u32,
     pub started: Micros,
     /// The number of queries that the user had running when this one started.
@@ -200,14 +208,13 @@ pub(crate) struct Pending {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ping {
-    pub inventory_serial: u64,
+    pub gossip: Gossip,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Pong {
     pub time: Micros,
-    /// Present if the ping's serial number was lower.
-    pub signed_inventory: Option<Bytes>,
+    pub gossip: Gossip,
 }
 
 /// The entry point of the fuzz target. A message that decodes must encode and decode again.
@@ -223,5 +230,6 @@ pub fn decode_every_message(bytes: &[u8]) {
     check::<ToClient>(bytes);
     check::<ToCallee>(bytes);
     check::<ToCaller>(bytes);
+    check::<Ping>(bytes);
     check::<Pong>(bytes);
 }

@@ -203,6 +203,7 @@ impl Fleet {
             state_directory: None,
             limits: self.limits.clone(),
             metrics: metrics.clone(),
+            status: Arc::default(),
         };
         let (listener, incoming) = mpsc::channel(1 << 20);
         self.switch.state.lock().listeners.insert(index, listener);

@@ -86,7 +86,7 @@ fn client_moves_on_from_a_coordinator_that_rejects_the_query() {
             inventory.nodes[0].name = "other".into()
         });
         let answer = fleet.run_query(0, &build_search_request("*", None)).await;
-        assert_eq!(answer.list_losses(), [(0, GapReason::Version)]);
+        assert_eq!(answer.list_losses(), [(0, GapReason::Inventory)]);
     });
 }
 

@@ -304,7 +304,7 @@ fn measured_offsets_make_matches_certain_and_name_a_wrong_clock() {
         let summary = fleet.run_query(5, &request).await.summary;
         assert_eq!((summary.count.total, summary.count.certain), (70, 70));
         assert!(
-            matches!(&summary.notices[..], [notice] if notice.starts_with("node-69: clock is +20")),
+            matches!(&summary.notices[..], [notice] if notice.starts_with("node-69: clock is 20") && notice.contains("ms ahead")),
             "{:?}",
             summary.notices
         );

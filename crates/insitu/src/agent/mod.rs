@@ -7,7 +7,7 @@ mod pid_file;
 mod priority;
 
 use crate::config::AgentFile;
-use crate::deployment::INVENTORY_FILE_NAME;
+use crate::deployment::ADOPTED_INVENTORY_FILE_NAME;
 use crate::host;
 use anyhow::{Context, anyhow, ensure};
 use insitu_cluster::{AgentConfig, run_agent};
@@ -23,7 +23,7 @@ pub use pid_file::find_running_agent;
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Runs an agent until SIGINT or SIGTERM, on `socket` or else on the configured address. Calls `report_ready`
-/// once it accepts queries.
+/// once it accepts queries, and the other nodes have its inventory.
 pub fn run_daemon(
     config: &AgentFile,
     socket: Option<TcpListener>,
@@ -57,6 +57,7 @@ pub fn run_daemon(
                 trust: trust.clone(),
                 traffic: network.get_counters(),
                 queries: agent_config.metrics.clone(),
+                agent: agent_config.status.clone(),
                 log_counters: logger.counters.clone(),
             };
             tokio::spawn(
@@ -65,9 +66,11 @@ pub fn run_daemon(
         }
         let address = socket.local_addr()?;
         let incoming = Listener::start(socket, &network, trust.clone())?;
+        let status = agent_config.status.clone();
         let agent = run_agent(agent_config, store, trust.clone(), network, incoming);
         let agent = tokio::spawn(agent);
         tokio::spawn(reload_trust_files(trust));
+        status.joined.cancelled().await;
         tracing::info!(node = node.name, %address, version = env!("CARGO_PKG_VERSION"), "the agent is ready");
         report_ready();
         tokio::select! {
@@ -85,9 +88,7 @@ fn open_trust_store(config: &AgentFile) -> anyhow::Result<(Arc<TrustStore>, Node
     let trust = TrustStore::open(TrustPaths {
         credential: config.credential.clone(),
         installed_inventory: config.inventory.clone(),
-        adopted_inventory: config
-            .state_directory
-            .join(format!("adopted-{INVENTORY_FILE_NAME}")),
+        adopted_inventory: config.state_directory.join(ADOPTED_INVENTORY_FILE_NAME),
     })?;
     let identity = trust.get_credential().identity.clone();
     identity.check_expiry(get_current_time())?;
@@ -168,6 +169,7 @@ fn build_agent_config(config: &AgentFile, node: &Node) -> AgentConfig {
         state_directory: Some(config.state_directory.clone()),
         limits: config.limits.get_query_limits(),
         metrics: Arc::default(),
+        status: Arc::default(),
     }
 }
 

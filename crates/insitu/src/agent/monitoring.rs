@@ -30,6 +30,7 @@ pub struct Monitor {
     pub trust: Arc<TrustStore>,
     pub traffic: Arc<TrafficCounters>,
     pub queries: Arc<insitu_cluster::Metrics>,
+    pub agent: Arc<insitu_cluster::AgentStatus>,
     pub log_counters: Arc<LogCounters>,
 }
 
@@ -57,6 +58,10 @@ impl Monitor {
     fn check_health(&self, status: Option<&StoreStatus>) -> anyhow::Result<()> {
         self.trust
             .authorize_peer(&self.trust.get_credential().identity, get_current_time())?;
+        anyhow::ensure!(
+            !self.agent.is_clone(),
+            "this node's address leads to another agent with the same credential, so no query reads this machine's logs"
+        );
         anyhow::ensure!(
             status.is_some(),
             "the log files could not be listed within {STATUS_TIMEOUT:?}"

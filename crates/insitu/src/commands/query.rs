@@ -42,7 +42,7 @@ pub async fn run<T: BuildQuery>(arguments: Arguments<T>) -> anyhow::Result<ExitS
     };
     let mut setup = ClientSetup::load(arguments.config.as_deref())?;
     if let Some(coordinator) = arguments.coordinator {
-        setup.coordinators = vec![coordinator];
+        setup.select_coordinator(coordinator)?;
     }
     let credential_expiry = setup.credential.identity.expiry;
     let client = setup.create_client()?;

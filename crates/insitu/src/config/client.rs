@@ -1,11 +1,17 @@
 //! The client's config file.
 
 use super::ConfigText;
-use crate::deployment::{CLIENT_CONFIG_FILE_NAME, CREDENTIAL_FILE_NAME, INVENTORY_FILE_NAME};
+use crate::deployment::{
+    ADOPTED_INVENTORY_FILE_NAME, CLIENT_CONFIG_FILE_NAME, CREDENTIAL_FILE_NAME, INVENTORY_FILE_NAME,
+};
 use anyhow::{Context, ensure};
-use insitu_cluster::Client;
+use insitu_cluster::{Client, ClientInventory};
 use insitu_transport::TlsNetwork;
-use insitu_trust::{Credential, Inventory, Role, SignedInventory, UserSigner, get_current_time};
+use insitu_trust::{
+    Credential, EXPIRY_NOTICE_PERIOD, Inventory, Node, Role, SignedInventory, TrustError,
+    UserSigner, Visibility, format_time, get_current_time, write_atomically,
+};
+use parking_lot::RwLock;
 use serde::Deserialize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -33,10 +39,14 @@ impl Default for ClientFile {
 /// A client config with the files that it names.
 pub struct ClientSetup {
     pub credential: Credential,
-    /// Only says where to find coordinators. Queries cover the agents' inventory, which may be newer.
-    pub inventory: Arc<Inventory>,
     /// The names of the nodes to use. Empty means all that are not retired.
-    pub coordinators: Vec<String>,
+    coordinators: Vec<String>,
+    /// The newer of the configured inventory and the one at `adopted_path`.
+    inventory: RwLock<SignedInventory>,
+    /// Where an inventory from a coordinator is stored.
+    adopted_path: PathBuf,
+    /// Why the last inventory from a coordinator could not be adopted or stored.
+    import_error: RwLock<Option<TrustError>>,
 }
 
 impl ClientSetup {
@@ -45,40 +55,128 @@ impl ClientSetup {
         let text = ConfigText::read(
             &config_path.map_or_else(find_default_config, |path| Ok(path.to_owned()))?,
         )?;
-        let (file, directory): (ClientFile, _) = (text.parse()?, text.get_directory()?);
+        let file: ClientFile = text.parse()?;
+        let directory = text.get_directory()?;
         let credential = Credential::load(&directory.join(file.credential), Role::User)?;
-        let inventory =
-            SignedInventory::load(&directory.join(file.inventory), &credential)?.inventory;
+        let installed_path = directory.join(file.inventory);
+        let installed = SignedInventory::load(&installed_path, &credential)?;
+        let adopted_path = installed_path.with_file_name(ADOPTED_INVENTORY_FILE_NAME);
+        let adopted = SignedInventory::load(&adopted_path, &credential).ok();
+        let adopted = adopted.filter(|it| it.inventory.serial > installed.inventory.serial);
         Ok(ClientSetup {
             credential,
-            inventory,
             coordinators: file.coordinators,
+            inventory: RwLock::new(adopted.unwrap_or(installed)),
+            adopted_path,
+            import_error: RwLock::default(),
         })
+    }
+
+    /// Uses only the node `name`, whatever the config says.
+    pub fn select_coordinator(&mut self, name: String) -> anyhow::Result<()> {
+        let inventory = self.get_inventory();
+        ensure!(
+            inventory.list_active_nodes().any(|node| node.name == name),
+            "coordinator {name:?} is not an active node of the client's inventory"
+        );
+        self.coordinators = vec![name];
+        Ok(())
     }
 
     /// Call it inside a Tokio runtime. The client connects on its first query.
     pub fn create_client(self) -> anyhow::Result<Client> {
         self.credential.identity.check_expiry(get_current_time())?;
-        for name in &self.coordinators {
-            let is_active = self
-                .inventory
-                .find_node(name)
-                .is_some_and(|node| node.retired.is_none());
+        let inventory = self.get_inventory();
+        // A name may be that of a node which only a coordinator's inventory has yet.
+        let is_known = |name: &String| inventory.find_node(name).is_some();
+        if let Some(name) = self.coordinators.first() {
             ensure!(
-                is_active,
+                self.coordinators.iter().any(is_known),
                 "coordinator {name:?} is not an active node of the client's inventory"
             );
         }
-        let coordinators = (self.inventory.list_active_nodes())
-            .filter(|node| self.coordinators.is_empty() || self.coordinators.contains(&node.name))
-            .map(|node| (node.name.clone(), node.address.clone()))
-            .collect();
         let signer = UserSigner::new(&self.credential)?;
-        Ok(Client::new(
-            Arc::new(TlsNetwork::for_user(self.credential)?),
-            Arc::new(signer),
-            coordinators,
-        ))
+        let network = TlsNetwork::for_user(self.credential.clone())?;
+        let client = Client::new(Arc::new(network), Arc::new(signer), Vec::new());
+        Ok(client.with_inventory(Arc::new(self)))
+    }
+
+    fn is_listed(&self, node: &Node) -> bool {
+        self.coordinators.contains(&node.name)
+    }
+
+    fn store_inventory(&self, signed_inventory: &[u8]) -> Result<(), TrustError> {
+        let signed = SignedInventory::parse(signed_inventory, &self.credential)?;
+        let mut current = self.inventory.write();
+        if signed.inventory.serial <= current.inventory.serial {
+            return Ok(());
+        }
+        *current = signed;
+        write_atomically(
+            &self.adopted_path,
+            signed_inventory,
+            Visibility::Public,
+            false,
+        )
+    }
+}
+
+impl ClientInventory for ClientSetup {
+    fn get_inventory(&self) -> Arc<Inventory> {
+        self.inventory.read().inventory.clone()
+    }
+
+    fn export_inventory(&self) -> Vec<u8> {
+        self.inventory.read().as_bytes().to_vec()
+    }
+
+    fn import_inventory(&self, signed_inventory: &[u8]) {
+        *self.import_error.write() = self.store_inventory(signed_inventory).err();
+    }
+
+    fn list_coordinators(&self, inventory: &Inventory) -> Vec<(String, String)> {
+        let has_listed_node = inventory
+            .list_active_nodes()
+            .any(|node| self.is_listed(node));
+        inventory
+            .list_active_nodes()
+            .filter(|node| !has_listed_node || self.is_listed(node))
+            .map(|node| (node.name.clone(), node.address.clone()))
+            .collect()
+    }
+
+    fn list_notices(&self) -> Vec<String> {
+        let mut notices = Vec::new();
+        let expiry = self.credential.identity.expiry;
+        if expiry.saturating_sub(get_current_time()) < EXPIRY_NOTICE_PERIOD {
+            let time = format_time(expiry);
+            notices.push(format!(
+                "your credential expires at {time}; `insitu user add` issues a new one"
+            ));
+        }
+        let inventory = self.get_inventory();
+        for name in &self.coordinators {
+            if inventory.find_node(name).is_none() {
+                notices.push(format!(
+                    "coordinator {name:?} of the client config is not in the inventory"
+                ));
+            }
+        }
+        if !self.coordinators.is_empty()
+            && !inventory
+                .list_active_nodes()
+                .any(|node| self.is_listed(node))
+        {
+            notices.push(
+                "every coordinator of the client config is retired, so other nodes are used".into(),
+            );
+        }
+        if let Some(error) = &*self.import_error.read() {
+            notices.push(format!(
+                "the client's inventory is outdated, and the newer one is not stored: {error}"
+            ));
+        }
+        notices
     }
 }
 

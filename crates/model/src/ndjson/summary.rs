@@ -67,6 +67,8 @@ struct JsonNodeCoverage {
     services: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     assumed: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last_seen: Option<JsonTime>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -147,6 +149,7 @@ impl JsonCoverage {
             gaps: node.gaps.into_iter().map(convert_gap).collect(),
             services: node.services,
             assumed: node.assumed,
+            last_seen: node.last_seen.map(JsonTime),
         });
         let JsonRange {
             from: since,
@@ -189,6 +192,7 @@ impl JsonCoverage {
             gaps: node.gaps.into_iter().map(convert_gap).collect(),
             services: node.services,
             assumed: node.assumed,
+            last_seen: node.last_seen.map(|time| time.0),
         });
         Coverage {
             window: JsonRange {

@@ -1,0 +1,253 @@
+//! What two peers tell each other with each ping and pong.
+
+use super::notices::Finding;
+use super::{InventoryVersion, Membership, PongRecord, State, is_recent};
+use crate::runtime::to_micros;
+use bytes::Bytes;
+use insitu_query::Micros;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A peer without a pong for this long, which exceeds the ping period, is reported as silent.
+const MIN_REPORTED_SILENCE: Duration = Duration::from_secs(17);
+const MAX_SHARED_STREAMS: usize = 4;
+/// How soon a joining node asks a peer again whether that has informed its own peers.
+const FORWARDING_POLL_PERIOD: Duration = Duration::from_millis(50);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Gossip {
+    instance_id: u64,
+    inventory: InventoryVersion,
+    /// Present once, if the receiver has an older inventory.
+    signed_inventory: Option<Bytes>,
+    /// In a ping: another process pings in the receiver's name. In a pong: the receiver is that other process.
+    is_cloned: bool,
+    /// In a ping, if they have changed: the identities of the sender's streams.
+    streams: Option<Vec<u64>>,
+    /// In a pong: some of the receiver's streams, each with another node that reads it.
+    shared_streams: Vec<(u64, String)>,
+    /// In a pong: the sender's silent peers, each with the time since its last pong.
+    silent_nodes: Vec<(String, Micros)>,
+    /// In a pong: the sender's peers have its inventory.
+    is_spread: bool,
+}
+
+/// One end of a ping channel. The caller uses `build_ping` and `accept_pong`, and the callee `answer_ping`.
+pub(crate) struct Exchange<'a> {
+    membership: &'a Membership,
+    peer: Arc<str>,
+    channel_number: u64,
+    opened: Instant,
+    peer_version: Option<InventoryVersion>,
+    /// Of the last inventories that crossed this channel.
+    sent_version: Option<InventoryVersion>,
+    received_version: Option<InventoryVersion>,
+    sent_streams: Arc<BTreeMap<u64, String>>,
+    received_streams: Vec<u64>,
+    /// The consecutive pings that came while the peer's address led to another process.
+    foreign_ping_count: u32,
+}
+
+impl<'a> Exchange<'a> {
+    pub fn new(membership: &'a Membership, peer: &str) -> Exchange<'a> {
+        let mut state = membership.state.lock();
+        state.channel_count += 1;
+        Exchange {
+            membership,
+            peer: peer.into(),
+            channel_number: state.channel_count,
+            opened: Instant::now(),
+            peer_version: None,
+            sent_version: None,
+            received_version: None,
+            sent_streams: Arc::default(),
+            received_streams: Vec::new(),
+            foreign_ping_count: 0,
+        }
+    }
+
+    pub fn build_ping(&mut self) -> Gossip {
+        let gossip = self.build_gossip();
+        let state = self.membership.state.lock();
+        let sent_streams = std::mem::replace(&mut self.sent_streams, state.own_streams.clone());
+        let pong = state.pongs.get(&*self.peer);
+        Gossip {
+            is_cloned: pong.is_some_and(|pong| pong.last_clone_ping.is_some_and(is_recent)),
+            streams: (sent_streams != state.own_streams)
+                .then(|| state.own_streams.keys().copied().collect()),
+            ..gossip
+        }
+    }
+
+    /// Takes in the answer to the ping that left at `sent`. Returns the delay until the next ping, if the peer
+    /// needs one before the ping period has passed.
+    pub fn accept_pong(
+        &mut self,
+        pong: Gossip,
+        sent: Instant,
+        peer_time: Micros,
+    ) -> Option<Duration> {
+        self.accept_inventory(&pong);
+        let membership = self.membership;
+        if pong.is_cloned {
+            membership.report_clone(&self.peer);
+        }
+        let (_, version) = membership.get_inventory();
+        let now = membership.runtime.get_time();
+        let mut state = membership.state.lock();
+        state.clocks.add_sample(&self.peer, sent, peer_time);
+        let previous = state.pongs.remove(&*self.peer);
+        let previous = previous.filter(|record| record.instance_id == pong.instance_id);
+        let record = PongRecord {
+            instance_id: pong.instance_id,
+            sent,
+            last_clone_ping: previous.and_then(|record| record.last_clone_ping),
+        };
+        state.pongs.insert(self.peer.to_string(), record);
+        for (node, silence) in pong.silent_nodes {
+            let last_seen = now.saturating_sub(silence);
+            let entry = state.silent_nodes.entry(node);
+            let known = entry.or_insert((last_seen, Instant::now()));
+            *known = (known.0.max(last_seen), Instant::now());
+        }
+        for (identity, node) in pong.shared_streams {
+            if let Some(path) = self.sent_streams.get(&identity).cloned() {
+                state.add_finding(Finding::SharedStream { path, node });
+            }
+        }
+        if self.needs_inventory(version) || self.sent_streams != state.own_streams {
+            return Some(Duration::ZERO);
+        }
+        let is_forwarding = state.spreading.is_forwarding(&self.peer) && !pong.is_spread;
+        drop(state);
+        membership.confirm_peer(&self.peer, version.serial, !is_forwarding);
+        is_forwarding.then_some(FORWARDING_POLL_PERIOD)
+    }
+
+    /// Returns the pong's gossip, and whether this node should ping the peer's address now.
+    pub fn answer_ping(&mut self, ping: Gossip) -> (Gossip, bool) {
+        self.accept_inventory(&ping);
+        let gossip = self.build_gossip();
+        let mut state = self.membership.state.lock();
+        if ping.is_cloned {
+            state.add_finding(Finding::Clone);
+        }
+        if let Some(streams) = ping.streams {
+            self.replace_streams(&mut state, streams);
+        }
+        let was_cloned = self.is_clone_confirmed();
+        self.check_instance(&mut state, ping.instance_id);
+        let silences = state.pongs.iter().filter_map(|(node, pong)| {
+            let silence = pong.sent.elapsed();
+            (silence >= MIN_REPORTED_SILENCE).then(|| (node.clone(), to_micros(silence)))
+        });
+        let gossip = Gossip {
+            is_cloned: self.is_clone_confirmed(),
+            shared_streams: self.list_shared_streams(&state),
+            silent_nodes: silences.collect(),
+            is_spread: state.spreading.is_spread(gossip.inventory.serial),
+            ..gossip
+        };
+        (gossip, self.is_clone_confirmed() && !was_cloned)
+    }
+
+    fn build_gossip(&mut self) -> Gossip {
+        let (_, version) = self.membership.get_inventory();
+        let signed_inventory = self.needs_inventory(version).then(|| {
+            self.sent_version = Some(version);
+            self.membership.verifier.export_inventory().into()
+        });
+        Gossip {
+            instance_id: self.membership.instance_id,
+            inventory: version,
+            signed_inventory,
+            ..Gossip::default()
+        }
+    }
+
+    fn needs_inventory(&self, version: InventoryVersion) -> bool {
+        self.peer_version
+            .is_some_and(|peer_version| peer_version.serial < version.serial)
+            && self.sent_version != Some(version)
+    }
+
+    /// Two inventories conflict if they have one serial number, or if the newer was sent and not adopted.
+    fn accept_inventory(&mut self, gossip: &Gossip) {
+        if let Some(signed_inventory) = &gossip.signed_inventory {
+            self.membership.import_inventory(signed_inventory);
+            self.received_version = Some(gossip.inventory);
+        }
+        self.peer_version = Some(gossip.inventory);
+        let (inventory, version) = self.membership.get_inventory();
+        let is_conflict = match gossip.inventory.serial.cmp(&version.serial) {
+            std::cmp::Ordering::Less => self.sent_version == Some(version),
+            std::cmp::Ordering::Equal => gossip.inventory != version,
+            std::cmp::Ordering::Greater => self.received_version == self.peer_version,
+        };
+        let finding = Finding::Conflict {
+            node: self.peer.to_string(),
+        };
+        let mut state = self.membership.state.lock();
+        if is_conflict {
+            state.add_finding(finding);
+        } else if gossip.inventory == version || inventory.find_node(&self.peer).is_some() {
+            state.findings.remove(&finding);
+        }
+    }
+
+    /// Counts the ping as foreign if another process has answered at the peer's address since this channel opened.
+    fn check_instance(&mut self, state: &mut State, instance_id: u64) {
+        let is_other = |pong: &&mut PongRecord| {
+            pong.instance_id != instance_id && pong.sent >= self.opened && is_recent(pong.sent)
+        };
+        let Some(pong) = state.pongs.get_mut(&*self.peer).filter(is_other) else {
+            self.foreign_ping_count = 0;
+            return;
+        };
+        self.foreign_ping_count = self.foreign_ping_count.saturating_add(1);
+        if self.is_clone_confirmed() {
+            pong.last_clone_ping = Some(Instant::now());
+        }
+    }
+
+    /// One foreign ping may be a delayed one of a process that has since been restarted.
+    fn is_clone_confirmed(&self) -> bool {
+        self.foreign_ping_count >= 2
+    }
+
+    fn replace_streams(&mut self, state: &mut State, streams: Vec<u64>) {
+        let get_key = |&identity: &u64| (identity, self.peer.clone(), self.channel_number);
+        for key in self.received_streams.iter().map(get_key) {
+            state.peer_streams.remove(&key);
+        }
+        state.peer_streams.extend(streams.iter().map(get_key));
+        self.received_streams = streams;
+    }
+
+    fn list_shared_streams(&self, state: &State) -> Vec<(u64, String)> {
+        let first_name: Arc<str> = Arc::default();
+        let find_other_reader = |&identity: &u64| {
+            if state.own_streams.contains_key(&identity) {
+                return Some((identity, self.membership.node.clone()));
+            }
+            let entries = state
+                .peer_streams
+                .range((identity, first_name.clone(), 0)..);
+            let mut readers = entries.take_while(|entry| entry.0 == identity);
+            let (_, node, _) = readers.find(|entry| entry.1 != self.peer)?;
+            Some((identity, node.to_string()))
+        };
+        let shared = self.received_streams.iter().filter_map(find_other_reader);
+        shared.take(MAX_SHARED_STREAMS).collect()
+    }
+}
+
+impl Drop for Exchange<'_> {
+    fn drop(&mut self) {
+        let membership = self.membership;
+        self.replace_streams(&mut membership.state.lock(), Vec::new());
+    }
+}

@@ -1,0 +1,189 @@
+//! What one agent knows of the fleet's members: the inventory, and what its peers report with their pings.
+//!
+//! Every ping and every pong carries a [`Gossip`]. Any two nodes have a common peer, so two hops are enough to
+//! spread an inventory or to compare two nodes, and queries carry none of this.
+
+mod clocks;
+mod gossip;
+mod notices;
+mod spreading;
+
+pub(crate) use gossip::{Exchange, Gossip};
+
+use crate::runtime::{JobKind, Runtime, run_blocking};
+use clocks::PeerClocks;
+use insitu_model::store::LogStore;
+use insitu_query::Micros;
+use insitu_trust::{Inventory, Verifier};
+use notices::Finding;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use spreading::Spreading;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+/// How long something that a peer reported holds. It exceeds two ping periods.
+const REPORT_VALIDITY: Duration = Duration::from_secs(35);
+
+/// Tells apart two inventories, also if two copies of the operator's directory gave them one serial number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct InventoryVersion {
+    pub serial: u64,
+    /// See [`Inventory::hash_nodes`].
+    pub node_hash: [u8; 8],
+}
+
+/// What an agent tells the program that runs it.
+#[derive(Debug, Default)]
+pub struct AgentStatus {
+    /// Cancelled once the other nodes have this agent's inventory, or the wait for that has timed out.
+    pub joined: CancellationToken,
+    /// When a peer last reported that this node's address leads to another process.
+    last_clone_report: Mutex<Option<Instant>>,
+}
+
+pub(crate) struct Membership {
+    node: String,
+    /// Random for each process.
+    instance_id: u64,
+    /// The configured bound on the difference between two clocks.
+    clock_skew: Micros,
+    runtime: Arc<dyn Runtime>,
+    verifier: Arc<dyn Verifier>,
+    status: Arc<AgentStatus>,
+    /// The last inventory whose version was computed.
+    hashed_inventory: Mutex<(Arc<Inventory>, InventoryVersion)>,
+    /// Notified when a peer or a client has brought a newer inventory.
+    pub inventory_changed: Notify,
+    state: Mutex<State>,
+    /// Notified when `State::spreading` has advanced.
+    spreading_changed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    spreading: Spreading,
+    clocks: PeerClocks,
+    /// The last pong of each peer.
+    pongs: BTreeMap<String, PongRecord>,
+    /// For each node that a peer has reported as silent: when it was last seen, and when that was reported.
+    silent_nodes: BTreeMap<String, (Micros, Instant)>,
+    /// When each was last confirmed.
+    findings: BTreeMap<Finding, Instant>,
+    /// The path of each of this node's streams, by its identity.
+    own_streams: Arc<BTreeMap<u64, String>>,
+    /// The identity of each stream of each peer with an open ping channel, that peer, and the channel's number.
+    peer_streams: BTreeSet<(u64, Arc<str>, u64)>,
+    channel_count: u64,
+}
+
+struct PongRecord {
+    instance_id: u64,
+    /// When its ping was sent.
+    sent: Instant,
+    /// When another process than `instance_id` last sent a ping in the peer's name.
+    last_clone_ping: Option<Instant>,
+}
+
+impl InventoryVersion {
+    pub fn new(inventory: &Inventory) -> InventoryVersion {
+        InventoryVersion {
+            serial: inventory.serial,
+            node_hash: inventory.hash_nodes(),
+        }
+    }
+}
+
+impl AgentStatus {
+    /// Whether this node's address leads to another process, so that no query reads this one's logs.
+    pub fn is_clone(&self) -> bool {
+        self.last_clone_report.lock().is_some_and(is_recent)
+    }
+}
+
+fn is_recent(time: Instant) -> bool {
+    time.elapsed() < REPORT_VALIDITY
+}
+
+impl Membership {
+    pub fn new(
+        node: String,
+        clock_skew: Micros,
+        runtime: Arc<dyn Runtime>,
+        verifier: Arc<dyn Verifier>,
+        status: Arc<AgentStatus>,
+    ) -> Membership {
+        let inventory = verifier.get_inventory();
+        let version = InventoryVersion::new(&inventory);
+        Membership {
+            node,
+            instance_id: runtime.get_random(),
+            clock_skew,
+            runtime,
+            verifier,
+            status,
+            hashed_inventory: Mutex::new((inventory, version)),
+            inventory_changed: Notify::new(),
+            state: Mutex::default(),
+            spreading_changed: Notify::new(),
+        }
+    }
+
+    /// The current inventory and its version.
+    pub fn get_inventory(&self) -> (Arc<Inventory>, InventoryVersion) {
+        let inventory = self.verifier.get_inventory();
+        let mut hashed = self.hashed_inventory.lock();
+        if !Arc::ptr_eq(&hashed.0, &inventory) {
+            *hashed = (inventory.clone(), InventoryVersion::new(&inventory));
+        }
+        hashed.clone()
+    }
+
+    /// The inventory for a query of `version`: that one, or a newer one. `None` if this node has an older or a
+    /// conflicting one.
+    pub fn pin_inventory(&self, version: InventoryVersion) -> Option<Arc<Inventory>> {
+        let (inventory, own_version) = self.get_inventory();
+        (own_version == version || own_version.serial > version.serial).then_some(inventory)
+    }
+
+    /// Adopts `signed_inventory` if it supersedes the current one.
+    pub fn import_inventory(&self, signed_inventory: &[u8]) {
+        match self.verifier.import_inventory(signed_inventory) {
+            Ok(()) => self.inventory_changed.notify_one(),
+            Err(error) => tracing::warn!(%error, "cannot adopt an inventory"),
+        }
+    }
+
+    /// When `node` last answered a ping of this node or of a peer, on this node's clock. `None` if that is
+    /// unknown, as it is for up to two ping periods after a node that is not a peer has failed.
+    pub fn get_last_seen(&self, node: &str) -> Option<Micros> {
+        let state = self.state.lock();
+        let direct = state.pongs.get(node).map(|pong| self.to_time(pong.sent));
+        let report = state.silent_nodes.get(node);
+        let reported = report.filter(|(_, reported)| is_recent(*reported));
+        direct.max(reported.map(|(last_seen, _)| *last_seen))
+    }
+
+    /// Lists the streams of `store` for the next pings, and returns whether they have changed.
+    pub async fn update_streams(&self, store: Arc<dyn LogStore>) -> bool {
+        let list = move || BTreeMap::from_iter(store.list_stream_identities());
+        let kind = JobKind::Store(Arc::default());
+        let Ok(streams) = run_blocking(&*self.runtime, kind, list).await else {
+            return false;
+        };
+        let mut state = self.state.lock();
+        let is_changed = *state.own_streams != streams;
+        if is_changed {
+            state.own_streams = Arc::new(streams);
+        }
+        is_changed
+    }
+
+    fn to_time(&self, instant: Instant) -> Micros {
+        self.runtime.get_time() - crate::runtime::to_micros(instant.elapsed())
+    }
+}
