@@ -15,6 +15,7 @@ mod rows;
 pub mod style;
 mod table;
 mod timeline;
+mod trace_list;
 
 pub use console::{Chunk, Console, finish_output, print_error};
 pub use renderer::Renderer;
@@ -35,13 +36,16 @@ pub struct OutputArguments {
     /// In text output, show every event of a timeline in full, without folding
     #[arg(long)]
     full: bool,
+    /// In text output, show one line per trace instead of its timeline
+    #[arg(long, conflicts_with = "full")]
+    list: bool,
     /// Whether text output has colors; auto also obeys NO_COLOR
     #[arg(long, value_name = "WHEN", default_value = "auto")]
     color: clap::ColorChoice,
 }
 
 impl OutputArguments {
-    pub fn is_text(&self) -> bool {
-        self.output == Format::Text
+    pub fn has_charts(&self) -> bool {
+        self.output == Format::Text && !self.list
     }
 }

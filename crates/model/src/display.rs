@@ -20,6 +20,14 @@ pub struct EventText {
 }
 
 impl EventText {
+    /// Moves a logger's context from the start of the message to the fields, where a narrow row cuts it first.
+    fn move_context(&mut self) {
+        if let Some((context, message)) = split_context(&self.message) {
+            self.fields = format!("{} {context}", self.fields).trim_start().to_owned();
+            self.message = message.to_owned();
+        }
+    }
+
     /// Removes the trace and span IDs from the message, since a timeline shows them once.
     pub fn remove_ids(&mut self, line: &Line) {
         for id in [
@@ -147,16 +155,72 @@ fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
     let columns = header
         .split_whitespace()
         .filter(|column| column.contains(char::is_alphanumeric) && !is_level(column));
-    EventText {
+    let mut text = EventText {
         header: columns.collect::<Vec<_>>().join(" "),
         message: format_message(event.message),
         fields,
+    };
+    text.move_context();
+    text
+}
+
+/// Splits `com.example.Logger {user=7, tenant=3} - text` into the logger with its context, and the text. The context
+/// is one or more groups in brackets, of which the last has a `key=value`.
+fn split_context(message: &str) -> Option<(&str, &str)> {
+    let is_in_name = |character: char| character.is_alphanumeric() || "._$#:".contains(character);
+    let after_name = message.trim_start_matches(is_in_name);
+    let has_logger = message[..message.len() - after_name.len()].contains('.');
+    let mut rest = if has_logger { after_name } else { message };
+    let mut text = None;
+    while let Some((group, after)) = split_group(rest.trim_start_matches(' ')) {
+        rest = after;
+        text = group.contains('=').then_some(after).or(text);
     }
+    let context = &message[..message.len() - text?.len()];
+    let text = text?.strip_prefix([' ', ':'])?.trim_start_matches(' ');
+    let text = ["- ", ": "]
+        .iter()
+        .find_map(|separator| text.strip_prefix(separator))
+        .unwrap_or(text);
+    Some((context, text)).filter(|_| !text.is_empty() && !text.starts_with('\n'))
+}
+
+/// The group in brackets or braces at the start of `text`, and what follows it on the line.
+fn split_group(text: &str) -> Option<(&str, &str)> {
+    let mut depth = 0;
+    let line = text
+        .lines()
+        .next()
+        .filter(|line| line.starts_with(['[', '{']))?;
+    let end = line.bytes().position(|byte| {
+        depth += i32::from(b"[{".contains(&byte)) - i32::from(b"]}".contains(&byte));
+        depth == 0
+    })?;
+    Some(text.split_at(end + 1))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_context_with_pairs_is_split_from_the_message() {
+        let get_message = |text| split_context(text).map(|(_, message)| message);
+        assert_eq!(get_message("a.B {x=1, y={z=2}} - done"), Some("done"));
+        assert_eq!(
+            get_message("[main] [tenant=7] [auth] denied"),
+            Some("[auth] denied")
+        );
+        for text in [
+            "[auth] denied",
+            "{x=1}",
+            "Loaded {x=1} twice",
+            "{x=1\n} a",
+            "[a=1]b",
+        ] {
+            assert_eq!(get_message(text), None, "{text}");
+        }
+    }
 
     #[test]
     fn only_labels_and_brackets_around_an_id_are_stripped() {

@@ -33,7 +33,11 @@ pub fn stitch_timeline(
     if nesting::infer_parents(&mut tree, &schedule) {
         schedule.fit_children(&lines, &tree);
     }
-    let order = merge::merge_streams(&lines, &schedule.times, &tree.logged);
+    // A span that was shifted to its parent's start follows that parent.
+    let depths = tree.list_depths();
+    let line_times = schedule.times.iter().zip(&tree.line_spans);
+    let ranks = Vec::from_iter(line_times.map(|(time, span)| (*time, depths[*span])));
+    let order = merge::merge_streams(&lines, &ranks, &tree.logged);
     let (spans, span_indexes) = tree.list_spans(&lines, &order, &schedule);
     let first_error = find_first_error_line(&lines, &tree, &schedule);
     let line_spans = tree.line_spans;

@@ -6,7 +6,7 @@ use axum::http::header::{
     AUTHORIZATION, CONTENT_SECURITY_POLICY, HOST, ORIGIN, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
 };
 use axum::http::uri::Authority;
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderValue, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::Response;
 use std::net::IpAddr;
@@ -21,6 +21,14 @@ pub(crate) struct Access {
     pub token: String,
     pub host_names: Vec<String>,
     pub scheme: &'static str,
+}
+
+impl Access {
+    fn has_host_name(&self, host: &str) -> bool {
+        self.host_names
+            .iter()
+            .any(|name| name.eq_ignore_ascii_case(host))
+    }
 }
 
 /// Refuses a host name that was not configured, which is how DNS rebinding shows, and calls from other sites.
@@ -38,12 +46,7 @@ pub(crate) async fn check_host_and_origin(
         .ok_or_else(|| ApiError::new(StatusCode::BAD_REQUEST, "the Host header is missing"))?;
     let host = authority.host();
     let is_address = host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-    let mut names = access
-        .host_names
-        .iter()
-        .map(String::as_str)
-        .chain(["localhost"]);
-    if !is_address && !names.any(|name| name.eq_ignore_ascii_case(host)) {
+    if !is_address && !host.eq_ignore_ascii_case("localhost") && !access.has_host_name(host) {
         return Err(ApiError::new(
             StatusCode::FORBIDDEN,
             format!("host {host:?} is not allowed: see --host-name"),
@@ -51,10 +54,12 @@ pub(crate) async fn check_host_and_origin(
     }
     if let Some(origin) = request.headers().get(ORIGIN)
         && *origin != format!("{}://{authority}", access.scheme)
+        // A reverse proxy changes the scheme, the port or the `Host` header, but the page keeps its public name.
+        && !Uri::try_from(origin.as_bytes()).is_ok_and(|uri| uri.host().is_some_and(|host| access.has_host_name(host)))
     {
         return Err(ApiError::new(
             StatusCode::FORBIDDEN,
-            format!("origin {origin:?} is not allowed"),
+            format!("origin {origin:?} is not allowed: see --host-name"),
         ));
     }
     let mut response = next.run(request).await;

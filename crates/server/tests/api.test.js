@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { get } from "node:http";
 import { text } from "node:stream/consumers";
 import { after, before, test } from "node:test";
-import { runCommand, startCluster } from "./cluster.js";
+import { PUBLIC_NAME, runCommand, startCluster } from "./cluster.js";
 
 const TRACE_ID = "4bf92f3577b34da6a3ce929d0e0e4736";
 const START = Date.parse("2026-03-01T10:00:00Z");
@@ -20,7 +20,11 @@ before(async () => {
   const [root, child] = ["a".repeat(16), "b".repeat(16)];
   cluster = await startCluster({
     gateway: [createEvent(0, "info", "received", root), createEvent(90, "info", "answered", root)],
-    payment: [createEvent(20, "error", "declined", child, root)],
+    payment: [
+      { ...createEvent(20, "error", "declined", child, root), bank: "north" },
+      { ...createEvent(25, "info", "released", child, root), hold: "h7" },
+      { ...createEvent(40, "info", "audited", "c".repeat(16), root), auditor: "a1" },
+    ],
     idle: [{ time: new Date(START).toISOString(), msg: "started" }],
   });
 });
@@ -84,6 +88,16 @@ test("the token, the host and the origin are checked", async () => {
   assert.match((await call("/")).headers["content-security-policy"], /default-src 'self'/);
 });
 
+test("a reverse proxy may change the scheme, the port and the host of the public name", async () => {
+  for (const headers of [
+    { host: PUBLIC_NAME, origin: `https://${PUBLIC_NAME}` },
+    { origin: `http://${PUBLIC_NAME}:8080` },
+  ]) {
+    assert.equal((await call("/app.js", headers)).status, 200);
+  }
+  assert.equal((await call("/app.js", { origin: `https://${PUBLIC_NAME}.other.example` })).status, 403);
+});
+
 test("an address other than loopback is refused without TLS", () => {
   assert.throws(
     () => runCommand("serve", "--config", cluster.config, "--listen=0.0.0.0:0"),
@@ -122,9 +136,17 @@ test("Jaeger's search takes traceID, tag and empty parameters", async () => {
   assert.equal((await call("/api/traces?start=2&end=1")).status, 400);
 });
 
+test("Jaeger's tags match on any lines of one span", async () => {
+  const countTraces = async (tags) =>
+    JSON.parse((await call(`/api/traces?service=payment&start=0&${tags}`)).body).data.length;
+  assert.equal(await countTraces("tag=bank:north&tag=hold:h7&tag=error:true"), 1);
+  assert.equal(await countTraces("tag=bank:north&tag=auditor:a1"), 0);
+});
+
 test("Jaeger's API never hides a missing node", async () => {
   cluster.killAgent("idle");
   const [root] = JSON.parse((await call(`/api/traces/${TRACE_ID}`)).body).data[0].spans;
   assert.deepEqual(root.warnings, ["2 of 3 nodes complete; not covered: idle"]);
   assert.equal((await call("/api/traces/1234567812345678")).status, 503);
+  assert.match(JSON.parse((await call("/api/services")).body).errors[0].msg, /not covered: idle/);
 });

@@ -13,6 +13,8 @@ const BINARY = process.env.INSITU_BINARY ?? join(import.meta.dirname, "../../../
 // On an overloaded machine, the default would name healthy nodes as missing.
 process.env.INSITU_STALL_TIMEOUT = "30s";
 
+export const PUBLIC_NAME = "logs.example.test";
+
 /** Returns stdout, and throws an error with stderr if the exit code is not 0. */
 export function runCommand(...commandArguments) {
   return execFileSync(BINARY, commandArguments, { encoding: "utf8", stdio: "pipe", timeout: 60_000 });
@@ -40,7 +42,17 @@ export async function startCluster(eventsByNode) {
   }
   const local = await startCommand("local", "--logs", logs, "--state", state);
   const config = join(state, "client.toml");
-  const serve = await startCommand("serve", "--config", config, "--listen", "127.0.0.1:0");
+  const serve = await startCommand(
+    "serve",
+    "--config",
+    config,
+    "--listen",
+    "127.0.0.1:0",
+    "--host-name",
+    "localhost",
+    "--host-name",
+    PUBLIC_NAME,
+  );
   return {
     config,
     url: new URL(serve.line.split(" ")[1]),

@@ -47,7 +47,7 @@ pub async fn run<T: BuildQuery>(arguments: Arguments<T>) -> anyhow::Result<ExitS
     let credential_expiry = setup.credential.identity.expiry;
     let client = setup.create_client()?;
 
-    let has_default_histogram = arguments.output.is_text()
+    let has_default_histogram = arguments.output.has_charts()
         && query.request.options.limit != Some(0)
         && query.add_default_histogram(now.timestamp().as_microsecond());
     let mut renderer = Renderer::new(

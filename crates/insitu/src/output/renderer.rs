@@ -2,7 +2,9 @@
 
 use super::lines::{LineWriter, MAX_CONTEXT_LINES};
 use super::style::{BOLD, Terminal, escape_lines};
-use super::{Chunk, Format, OutputArguments, chart, folding, footer, reports, rows, timeline};
+use super::{
+    Chunk, Format, OutputArguments, chart, folding, footer, reports, rows, timeline, trace_list,
+};
 use crate::ExitStatus;
 use insitu_model::aggregate::Row;
 use insitu_model::ndjson;
@@ -21,6 +23,8 @@ pub struct Renderer {
     format: Format,
     /// The row limit of the next timeline, or `None` with `--full`.
     max_timeline_rows: Option<usize>,
+    /// One line per trace.
+    is_list: bool,
     request: Request,
     chunk: Chunk,
     terminal: Terminal,
@@ -42,6 +46,7 @@ impl Renderer {
             is_following: false,
             format: arguments.output,
             max_timeline_rows: (!arguments.full).then_some(folding::MAX_ROWS),
+            is_list: arguments.list,
             line_writer: LineWriter::new(&request),
             request,
             chunk: Chunk::default(),
@@ -102,6 +107,15 @@ impl Renderer {
                         .events
                         .into_iter()
                         .try_for_each(|line| self.render_line(line))?;
+                }
+                Record::Trace(trace) if self.is_list => {
+                    let parser = &mut self.line_writer.parser;
+                    trace_list::write_trace_row(
+                        &mut self.chunk.stdout,
+                        &self.terminal,
+                        parser,
+                        &trace,
+                    )?;
                 }
                 Record::Trace(trace) => {
                     let (output, parser) = (&mut self.chunk.stdout, &mut self.line_writer.parser);

@@ -18,4 +18,5 @@ mod scale;
 mod stalls;
 mod stitching;
 mod support;
+mod timelines;
 mod tutorial;

@@ -7,6 +7,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 
+/// A line's corrected time and its span's depth.
+type Rank = (Micros, u32);
+
 #[derive(Clone, Default)]
 struct SpanState {
     has_started: bool,
@@ -18,19 +21,19 @@ struct SpanState {
 
 struct Merger<'a> {
     lines: &'a [Line],
-    /// The corrected time of each line.
-    times: &'a [Micros],
+    /// By line.
+    ranks: &'a [Rank],
     tree: &'a LoggedTree,
     /// The lines of each stream that are not in the timeline yet.
     streams: Vec<Range<usize>>,
     spans: Vec<SpanState>,
-    ready: BinaryHeap<Reverse<((Micros, &'a LineKey), usize)>>,
+    ready: BinaryHeap<Reverse<((Rank, &'a LineKey), usize)>>,
     blocked: BTreeSet<usize>,
 }
 
 /// The timeline as indexes into `lines`, which are sorted by stream and file position.
-pub(super) fn merge_streams(lines: &[Line], times: &[Micros], tree: &LoggedTree) -> Vec<usize> {
-    let mut merger = Merger::new(lines, times, tree);
+pub(super) fn merge_streams(lines: &[Line], ranks: &[Rank], tree: &LoggedTree) -> Vec<usize> {
+    let mut merger = Merger::new(lines, ranks, tree);
     let mut order = Vec::with_capacity(lines.len());
     while let Some(stream) = merger
         .ready
@@ -44,7 +47,7 @@ pub(super) fn merge_streams(lines: &[Line], times: &[Micros], tree: &LoggedTree)
 }
 
 impl<'a> Merger<'a> {
-    fn new(lines: &'a [Line], times: &'a [Micros], tree: &'a LoggedTree) -> Merger<'a> {
+    fn new(lines: &'a [Line], ranks: &'a [Rank], tree: &'a LoggedTree) -> Merger<'a> {
         let mut streams: Vec<Range<usize>> = Vec::new();
         let mut spans = vec![SpanState::default(); tree.parents.len()];
         for chunk in lines
@@ -60,7 +63,7 @@ impl<'a> Merger<'a> {
         }
         let mut merger = Merger {
             lines,
-            times,
+            ranks,
             tree,
             streams,
             spans,
@@ -86,9 +89,9 @@ impl<'a> Merger<'a> {
             .map(|other| (parent, *other))
     }
 
-    fn get_head_key(&self, stream: usize) -> (Micros, &'a LineKey) {
+    fn get_head_key(&self, stream: usize) -> (Rank, &'a LineKey) {
         let head = self.streams[stream].start;
-        (self.times[head], &self.lines[head].key)
+        (self.ranks[head], &self.lines[head].key)
     }
 
     fn schedule_head(&mut self, stream: usize) {

@@ -176,6 +176,15 @@ impl SpanTree {
         spans.into_iter().map(|(span, _)| span).collect()
     }
 
+    /// By span.
+    pub fn list_depths(&self) -> Vec<u32> {
+        let mut depths = vec![0; self.spans.len()];
+        for (span, depth) in self.list_pre_order(0..self.spans.len()) {
+            depths[span] = depth;
+        }
+        depths
+    }
+
     /// Each span with its depth. Siblings keep their order in `spans`, which has every span once.
     fn list_pre_order(&self, spans: impl DoubleEndedIterator<Item = usize>) -> Vec<(usize, u32)> {
         let mut first_children = vec![None; self.spans.len()];

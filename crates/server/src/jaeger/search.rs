@@ -15,7 +15,9 @@ pub(super) enum Search {
     /// The `traceID` parameters, which override all others.
     ByIds(Vec<String>),
     ByPattern {
+        /// Has one step per tag, since a span's tags can be on different lines.
         pattern: String,
+        step_count: usize,
         window: Window,
         limit: u64,
     },
@@ -24,7 +26,10 @@ pub(super) enum Search {
 impl Search {
     /// An empty value counts as absent, and an unknown parameter is ignored. Times are in microseconds.
     pub fn parse(parameters: &[(String, String)], now: Micros) -> Result<Search, ApiError> {
-        let (mut trace_ids, mut terms, mut limit) = (Vec::new(), vec!["*".to_owned()], 0);
+        let mut trace_ids = Vec::new();
+        let mut service = "*".to_owned();
+        let mut terms = Vec::new();
+        let mut limit = 0;
         let mut window = Window {
             since: now - DEFAULT_LOOKBACK,
             until: Micros::MAX,
@@ -35,7 +40,7 @@ impl Search {
             };
             match name.as_str() {
                 "traceID" => trace_ids.push(value.clone()),
-                "service" => terms.push(format_term("service", value)),
+                "service" => service = format_term("service", value),
                 "operation" => terms.push(format_term("message", value)),
                 "tag" => {
                     let (field, value) = value
@@ -76,10 +81,15 @@ impl Search {
                 "end is before start, which defaults to 2 days ago",
             ));
         }
-        let pattern = format!("{{{}}}", terms.join(" "));
+        if terms.is_empty() {
+            terms.push("*".to_owned());
+        }
+        let steps = Vec::from_iter(terms.iter().map(|term| format!("{{{service} {term}}}")));
+        let pattern = steps.join(" and ");
         parse_pattern(&pattern).map_err(|error| ApiError::bad_request(error.render(&pattern)))?;
         Ok(Search::ByPattern {
             pattern,
+            step_count: steps.len(),
             window,
             limit: if limit == 0 {
                 DEFAULT_TRACE_COUNT
