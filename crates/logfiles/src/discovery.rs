@@ -5,8 +5,8 @@ use crate::links::LinkChain;
 use crate::names::{self, NameRank};
 use crate::pattern::{Component, Pattern};
 use crate::stamp::Stamp;
-use crate::stream::FileOrder;
 use foldhash::{HashMap, HashSet};
+use insitu_streams::order::FileNaming;
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, FileType};
@@ -54,15 +54,12 @@ impl StreamFiles {
             .any(|member| member.rank == NameRank::Live)
     }
 
-    pub fn get_file_order(&self) -> FileOrder {
-        let may_name_writer = |member: &Member| {
-            matches!(member.rank, NameRank::Numbered(_))
-                && names::strip_log_extension(member.get_name()).is_some()
-        };
+    pub fn get_naming(&self) -> FileNaming {
+        let may_name_writer = |member: &Member| member.rank.may_name_writer(member.get_name());
         match self.members.iter().any(may_name_writer) {
-            false => FileOrder::Sequential,
-            true if self.has_live_file() => FileOrder::SequentialUnlessOverlapping,
-            true => FileOrder::Unknown,
+            false => FileNaming::Rotations,
+            true if self.has_live_file() => FileNaming::RotationsOrWriters,
+            true => FileNaming::Writers,
         }
     }
 }

@@ -7,6 +7,7 @@ use crate::error::ReadError;
 use crate::fingerprint::Fingerprint;
 use crate::mark::{ContentMark, MARK_LENGTH};
 use crate::reader::ContentReader;
+use insitu_streams::write_history::WriteHistory;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
@@ -26,6 +27,8 @@ pub struct Generation {
     pub is_compressed: bool,
     /// The offset after a leading hole of NUL bytes, usually 0.
     pub start: u64,
+    /// When the content was written, as far as the catalog has seen it grow.
+    pub write_history: Arc<WriteHistory>,
     /// Changes when the file is rewritten, which invalidates all its marks. Usually 0.
     pub(crate) revision: u64,
     pub(crate) real_path: PathBuf,

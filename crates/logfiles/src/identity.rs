@@ -8,6 +8,7 @@ use crate::fingerprint::{Fingerprint, find_timed_line_end};
 use crate::generation::Generation;
 use crate::stream::{Observation, StreamState};
 use foldhash::{HashMap, HashSet};
+use insitu_streams::write_history::WriteHistory;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -17,6 +18,11 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const MAX_RETIRED_IDS: usize = 1024;
+/// Bounds on the write history of a file that starts with a time, and of one that does not. A span has 32 bytes.
+const MAX_DATED_SPAN_COUNT: usize = 32;
+const MAX_UNDATED_SPAN_COUNT: usize = 512;
+/// Growth alone rewrites the state file at most once in this many microseconds.
+const HISTORY_SAVE_INTERVAL: i64 = 60_000_000;
 
 /// The IDs whose content has most recently left its stream, oldest first.
 pub(crate) type RetiredIds = VecDeque<u64>;
@@ -28,9 +34,32 @@ pub(crate) struct Identity {
     /// Where the content was in the last listing.
     pub real_path: OsString,
     pub fingerprint: Arc<Fingerprint>,
+    pub write_history: Arc<WriteHistory>,
     /// Reused while the file is unchanged.
     #[serde(skip)]
     pub generation: Option<Arc<Generation>>,
+}
+
+impl Identity {
+    /// Adds the current fingerprint to the write history. An archive's modification time may be that of the compression.
+    pub fn record_growth(&mut self, cache: &Cache) {
+        let file = &self.fingerprint;
+        if file.compression.is_some() {
+            return;
+        }
+        let max_span_count = match find_timed_line_end(&file.head) {
+            Some(_) => MAX_DATED_SPAN_COUNT,
+            None => MAX_UNDATED_SPAN_COUNT,
+        };
+        let modified = file.stamp.get_modified_micros();
+        let history = Arc::make_mut(&mut self.write_history);
+        let previous_time = history.get_write_time(u64::MAX);
+        if history.add_listing(file.get_used_size(), modified, max_span_count)
+            && modified / HISTORY_SAVE_INTERVAL != previous_time / HISTORY_SAVE_INTERVAL
+        {
+            cache.mark_dirty();
+        }
+    }
 }
 
 /// Updates the identities of the observed streams, and removes the streams that no longer exist.
@@ -118,6 +147,7 @@ fn adopt_orphans(
         ) {
             (identity.id, identity.revision, identity.generation) =
                 (orphan.id, orphan.revision, None);
+            identity.write_history = orphan.write_history;
         }
     }
 }
@@ -152,7 +182,20 @@ fn assign_ids(
     let stream_hash = xxh3_64(files.real_path.as_os_str().as_encoded_bytes());
     for (member_index, fingerprint) in unknown {
         let path = &files.members[*member_index].real_path;
-        let (id, revision) = match take_orphan(&mut orphans, path, fingerprint, cache) {
+        let orphan = take_orphan(&mut orphans, path, fingerprint, cache);
+        let write_history = orphan.as_ref().map_or_else(
+            || {
+                let length = fingerprint
+                    .compression
+                    .map_or(fingerprint.get_used_size(), |_| 0);
+                Arc::new(WriteHistory::new(
+                    length,
+                    fingerprint.stamp.get_modified_micros(),
+                ))
+            },
+            |orphan| orphan.write_history.clone(),
+        );
+        let (id, revision) = match orphan {
             Some(orphan)
                 if orphan.real_path == *path && fingerprint.may_be_edit_of(&orphan.fingerprint) =>
             {
@@ -169,6 +212,7 @@ fn assign_ids(
             revision,
             real_path: path.into(),
             fingerprint: fingerprint.clone(),
+            write_history,
             generation: None,
         };
         identities.insert(fingerprint.stamp.inode, identity);

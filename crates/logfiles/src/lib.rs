@@ -42,4 +42,4 @@ pub use generation::Generation;
 pub use mark::ContentMark;
 pub use pattern::SourcePaths;
 pub use reader::ContentReader;
-pub use stream::{FileOrder, Stream};
+pub use stream::Stream;

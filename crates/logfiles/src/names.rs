@@ -139,6 +139,15 @@ impl NameRank {
             false => NameRank::Numbered(Reverse(numbers)),
         }
     }
+
+    /// Whether the number in `name`, which has this rank, may be a worker's index or process ID.
+    pub fn may_name_writer(&self, name: &OsStr) -> bool {
+        const MIN_PROCESS_ID: u64 = 1000;
+        let NameRank::Numbered(Reverse(numbers)) = self else {
+            return false;
+        };
+        numbers[0] >= MIN_PROCESS_ID || strip_log_extension(name).is_some()
+    }
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@ use crate::names::{has_compression_extension, strip_compression, strip_log_exten
 use crate::service::derive_service;
 use crate::stamp::Stamp;
 use foldhash::{HashMap, HashSet};
+use insitu_streams::order::FileNaming;
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::os::fd::OwnedFd;
@@ -31,17 +32,7 @@ pub struct Stream {
     /// Oldest first as far as names tell. Loggers differ in how they number files, so a caller that can parse
     /// the content sorts them, stably, by the time of their first event.
     pub generations: Vec<Arc<Generation>>,
-    pub file_order: FileOrder,
-}
-
-/// What the names of a stream's files say about whether they were written one after the other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FileOrder {
-    Sequential,
-    /// `worker.1.log` beside `worker.log` is a rotation, unless their times show two writers.
-    SequentialUnlessOverlapping,
-    /// `worker.1.log` and `worker.2.log`, without a `worker.log`, may have two writers.
-    Unknown,
+    pub naming: FileNaming,
 }
 
 impl Stream {
@@ -244,6 +235,7 @@ impl StreamState {
             {
                 (identity.fingerprint, identity.real_path) =
                     (fingerprint.clone(), member.real_path.clone().into());
+                identity.record_growth(&catalog.cache);
                 identity.generation = Some(create_generation(identity, member, catalog));
             }
             identity.generation.clone()
@@ -253,7 +245,7 @@ impl StreamState {
             source_index: files.source_index,
             path: files.path.clone(),
             generations,
-            file_order: files.get_file_order(),
+            naming: files.get_naming(),
         }
     }
 
@@ -313,6 +305,7 @@ fn create_generation(
         file_size: fingerprint.stamp.size,
         is_compressed: fingerprint.compression.is_some(),
         start: fingerprint.start,
+        write_history: identity.write_history.clone(),
         real_path: member.real_path.clone(),
         fingerprint: fingerprint.clone(),
         cache: catalog.cache.clone(),

@@ -2,8 +2,9 @@
 
 use crate::long_frames::{LongFramePermit, MAX_SHORT_BUFFER_BYTES};
 use crate::source::Source;
+use crate::stream::undated::EventDater;
 use insitu_formats::limits::MAX_FRAME_BYTES;
-use insitu_formats::{Event, EventReader, Format, Micros, ReadState, Resolution, TimeSource};
+use insitu_formats::{Event, EventReader, Format, Micros, ReadState, Resolution};
 use insitu_logfiles::{ContentMark, ContentReader, Generation, ReadError};
 use insitu_model::store::Work;
 use insitu_query::time::{SECOND, Window};
@@ -30,8 +31,6 @@ pub struct Cursor {
 pub struct TimeRange {
     pub min: Micros,
     pub max: Micros,
-    /// Some events take the file's modification time, which `min` and `max` leave out because it can change.
-    pub uses_modified: bool,
 }
 
 impl Default for TimeRange {
@@ -39,39 +38,28 @@ impl Default for TimeRange {
         TimeRange {
             min: Micros::MAX,
             max: Micros::MIN,
-            uses_modified: false,
         }
     }
 }
 
 impl TimeRange {
     pub fn add_event(&mut self, event: &Event<'_>) {
-        if event.time_source == TimeSource::Modified {
-            self.uses_modified = true;
-        } else {
-            self.min = self.min.min(event.time);
-            self.max = self.max.max(event.time);
-        }
+        self.min = self.min.min(event.time);
+        self.max = self.max.max(event.time);
     }
 
     pub fn merge(self, other: TimeRange) -> TimeRange {
         TimeRange {
             min: self.min.min(other.min),
             max: self.max.max(other.max),
-            uses_modified: self.uses_modified || other.uses_modified,
         }
     }
 
-    /// The smallest window with all events of a file that was last written at `modified`. It overlaps no
-    /// window if there is no event.
-    pub fn to_window(self, modified: Micros) -> Window {
-        let (min, max) = match self.uses_modified {
-            true => (self.min.min(modified), self.max.max(modified)),
-            false => (self.min, self.max),
-        };
+    /// The smallest window with all events. It overlaps no window if there is no event.
+    pub fn to_window(self) -> Window {
         Window {
-            since: min,
-            until: max.saturating_add(1),
+            since: self.min,
+            until: self.max.saturating_add(1),
         }
     }
 }
@@ -141,8 +129,10 @@ pub struct Content {
     pub is_settled: bool,
     /// Set if the last frame continues in later generations. These bytes read as if they followed the end.
     pub continuation: Option<Arc<Continuation>>,
-    /// The time of the first event, if the file has only times of day. See [`crate::assumed_dates`].
+    /// The time of the first event, if the file has only times of day. See [`crate::stream::assumed_dates`].
     pub assumed_start: Option<Micros>,
+    /// The first timestamp, which the events before it cannot be later than.
+    pub first_time: Option<Micros>,
 }
 
 #[derive(Clone)]
@@ -166,6 +156,7 @@ impl Content {
             is_settled,
             continuation: None,
             assumed_start: None,
+            first_time: None,
         }
     }
 
@@ -334,6 +325,7 @@ pub enum Stage {
 pub struct EventStream {
     pub reader: Reader,
     parser: EventReader,
+    dater: EventDater,
     /// A frame boundary, or `None` for the end of the content.
     end: Option<u64>,
     /// The first `pending_length` bytes start at `offset` and are not parsed yet.
@@ -353,6 +345,7 @@ impl EventStream {
         EventStream {
             reader: content.open_reader(work),
             parser: content.create_parser(start.state),
+            dater: EventDater::new(content, work),
             end,
             buffer: Vec::new(),
             pending_length: 0,
@@ -446,7 +439,9 @@ impl EventStream {
 
     fn parse_pending(&mut self, is_end: bool, visit: impl FnMut(LocatedEvent<'_, '_>)) {
         let pending = &self.buffer[..self.pending_length];
-        let parsed_length = parse_events(&mut self.parser, pending, self.offset, is_end, visit);
+        let parsed_length =
+            self.dater
+                .parse_events(&mut self.parser, pending, self.offset, is_end, visit);
         let length = if is_end {
             self.pending_length
         } else {

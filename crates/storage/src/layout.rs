@@ -1,26 +1,22 @@
 //! A listing put in order: each stream's generations from oldest to newest, and each split into the parts
 //! that the index covers and the parts that must be scanned.
 
-use crate::assumed_dates::assume_dates;
-use crate::content::{Content, Continuation, Cursor, EventStream, Stage};
+use crate::content::{Content, Cursor};
 use crate::index::segment::Segment;
 use crate::index::trace_directory::TraceDirectory;
 use crate::index::{ExtentRef, SegmentSet};
-use crate::overlap::has_overlap;
-use crate::scan_cache::{HEAD_BYTES, Head, ScanCache};
+use crate::scan_cache::{Head, ScanCache};
 use crate::store::Shared;
+use crate::stream::assumed_dates::assume_dates;
+use crate::stream::order::{StreamPosition, order_files};
 use foldhash::HashMap;
 use insitu_formats::Micros;
-use insitu_formats::limits::MAX_FRAME_BYTES;
-use insitu_logfiles::{FileOrder, Generation, Listing, ReadError, Stream};
+use insitu_logfiles::{Listing, Stream};
 use insitu_model::store::Work;
 use insitu_query::filter::SourceFields;
-use insitu_query::time::{MINUTE, Window, get_current_time};
-use std::sync::atomic::{AtomicI64, Ordering};
+use insitu_query::time::{Window, get_current_time};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
-
-/// A position in a stream is a generation's rank above an offset of this many bits.
-const OFFSET_BITS: u32 = 44;
 
 pub struct Layout {
     /// Just before the listing.
@@ -35,12 +31,7 @@ pub struct LogFile {
     pub content: Content,
     pub stream_index: u32,
     listing: Arc<Listing>,
-    /// In [`Layout::files`].
-    index: u32,
-    /// The number of older generations in the stream.
-    rank: u64,
-    /// The times of the stream's files overlap, so they have several writers.
-    pub is_concurrent: bool,
+    pub position: StreamPosition,
     pub head: Head,
     /// Events before this offset are part of the previous generation's last frame.
     pub visible_start: u64,
@@ -48,6 +39,8 @@ pub struct LogFile {
     pub parts: Vec<Part>,
     /// The oldest time that scans of this layout have seen.
     pub oldest_scanned_time: AtomicI64,
+    /// Some selection has matched an event of the file.
+    pub has_matches: AtomicBool,
     fields: OnceLock<SourceFields>,
 }
 
@@ -80,19 +73,6 @@ impl LogFile {
         &self.listing.streams[self.stream_index as usize]
     }
 
-    /// Orders the files of a stream, oldest first. Of two that start alike, the older was closed right after those
-    /// events. Any other modification time may be that of a copy.
-    fn get_age_key(&self) -> (bool, [Micros; 2], Micros) {
-        let Generation { path, modified, .. } = &*self.content.generation;
-        let times = self.head.order_times.unwrap_or([*modified; 2]);
-        let closing_time = if modified.abs_diff(times[1]) < MINUTE as u64 {
-            *modified
-        } else {
-            Micros::MAX
-        };
-        (*path == self.get_stream().path, times, closing_time)
-    }
-
     pub fn get_fields(&self) -> &SourceFields {
         self.fields.get_or_init(|| {
             self.content
@@ -107,23 +87,18 @@ impl LogFile {
 
     /// Equal for the files whose events are ordered by their position.
     pub fn get_ordered_stream(&self) -> u32 {
-        let is_ordered = !self.is_concurrent && self.get_stream().file_order != FileOrder::Unknown;
-        if is_ordered {
-            self.index - self.rank as u32
-        } else {
-            self.index
-        }
+        self.position.get_run_id()
     }
 
     /// The position of `offset` in the whole stream.
     pub fn get_position(&self, offset: u64) -> u64 {
-        (self.rank << OFFSET_BITS) + offset
+        self.position.add_offset(offset)
     }
 
     /// The times of the file's events, as far as they are known without a scan.
     pub fn get_known_window(&self, scan_cache: &ScanCache) -> Window {
-        let modified = self.content.generation.modified;
-        let first_time = self.head.first_time.unwrap_or(modified);
+        let first_write = self.content.generation.write_history.get_write_time(0);
+        let first_time = self.head.first_time.unwrap_or(first_write);
         let since = first_time.min(self.oldest_scanned_time.load(Ordering::Relaxed));
         let mut window = Window {
             since,
@@ -131,14 +106,12 @@ impl LogFile {
         };
         for part in &self.parts {
             match part {
-                Part::Indexed(extent) => {
-                    window = window.unite(extent.chunk.times.to_window(modified))
-                }
+                Part::Indexed(extent) => window = window.unite(extent.chunk.times.to_window()),
                 Part::Unindexed { start, end } => {
                     let chunks = scan_cache.get_chunks(&self.content, start.offset, *end);
                     window = chunks
                         .iter()
-                        .map(|chunk| chunk.times.to_window(modified))
+                        .map(|chunk| chunk.times.to_window())
                         .fold(window, Window::unite);
                 }
             }
@@ -189,6 +162,7 @@ impl Layout {
                     assume_dates(&mut content, &mut head, &segments, &shared.scan_cache, work);
                     parts = split_content(&content, &segments, work);
                 }
+                content.first_time = head.first_time;
                 files.push(LogFile {
                     head,
                     visible_start: generation.start,
@@ -196,21 +170,14 @@ impl Layout {
                     content,
                     stream_index: stream_index as u32,
                     listing: listing.clone(),
-                    index: 0,
-                    rank: 0,
-                    is_concurrent: false,
+                    position: StreamPosition::default(),
+                    has_matches: AtomicBool::new(false),
                     oldest_scanned_time: AtomicI64::new(Micros::MAX),
                     fields: OnceLock::new(),
                 });
             }
-            // The sort is stable, so names decide between equal times.
-            files[first_index..].sort_by_key(LogFile::get_age_key);
-            let is_concurrent = stream.file_order != FileOrder::Sequential
-                && has_overlap(&files[first_index..], &shared.scan_cache, work);
-            for (rank, file) in files[first_index..].iter_mut().enumerate() {
-                (file.index, file.rank) = ((first_index + rank) as u32, rank as u64);
-                file.is_concurrent = is_concurrent;
-            }
+            let stream_files = &mut files[first_index..];
+            order_files(stream_files, first_index, stream, &shared.scan_cache, work);
         }
         Layout {
             time,
@@ -227,10 +194,7 @@ impl Layout {
                 let Part::Indexed(extent) = part else {
                     continue;
                 };
-                let window = extent
-                    .chunk
-                    .times
-                    .to_window(file.content.generation.modified);
+                let window = extent.chunk.times.to_window();
                 let create_use = || SegmentUse {
                     segment: extent.segment.clone(),
                     extents: Vec::new(),
@@ -246,25 +210,6 @@ impl Layout {
             .for_each(|used| used.extents.sort_by_key(|(_, extent)| extent.index));
         uses.sort_by_key(|used| std::cmp::Reverse((used.window.until, used.segment.id)));
         uses
-    }
-
-    /// Gives each frame that a rotation has split to the generation in which it starts.
-    pub fn join_continuations(&mut self, scan_cache: &ScanCache, work: &Arc<Work>) {
-        let mut owner_index = 0;
-        for index in 1..self.files.len() {
-            let (older, newer) = self.files.split_at_mut(index);
-            let (owner, file) = (&mut older[owner_index], &mut newer[0]);
-            if file.head.could_continue
-                && file.stream_index == owner.stream_index
-                && !file.is_concurrent
-            {
-                // A read error becomes a gap when the file is scanned.
-                let _ = join_continuation(scan_cache, owner, file, work);
-            }
-            if Some(file.visible_start) != file.content.generation.length {
-                owner_index = index;
-            }
-        }
     }
 }
 
@@ -313,87 +258,4 @@ fn find_head(shared: &Shared, content: &Content, parts: &[Part], work: &Arc<Work
         .filter(is_current)
         .or_else(|| shared.scan_cache.get_head(content, work).ok())
         .unwrap_or_default()
-}
-
-fn join_continuation(
-    scan_cache: &ScanCache,
-    owner: &mut LogFile,
-    file: &mut LogFile,
-    work: &Arc<Work>,
-) -> Result<(), ReadError> {
-    let generation: &Arc<Generation> = &file.content.generation;
-    if scan_cache.is_unrelated(&owner.content.generation, generation) {
-        return Ok(());
-    }
-    // The last frame is read from the log, since the index has it without its continuation.
-    let (part_count, mut start) = match owner.parts.last() {
-        Some(Part::Indexed(extent)) if extent.chunk.is_last_frame => {
-            (owner.parts.len() - 1, extent.chunk.start.clone())
-        }
-        Some(Part::Unindexed { start, end: None }) => (owner.parts.len() - 1, start.clone()),
-        _ => return Ok(()),
-    };
-    let tail = Part::Unindexed {
-        start: start.clone(),
-        end: None,
-    };
-    if let Some(chunk) = scan_cache
-        .get_chunks(&owner.content, start.offset, None)
-        .into_iter()
-        .rfind(|chunk| !chunk.is_last_frame)
-    {
-        start = chunk.end;
-    }
-    let (frame_offset, frame) =
-        read_last_frame(EventStream::new(&owner.content, work, start, None))?;
-    let bytes = read_continuation(&file.content, &frame, work)?;
-    let length = bytes.len();
-    if length == 0 || frame.is_empty() {
-        scan_cache.set_unrelated(&owner.content.generation, generation);
-        return Ok(());
-    }
-    let empty = || {
-        Continuation {
-            offset: frame_offset + frame.len() as u64,
-            bytes: Vec::new(),
-            origins: Vec::new(),
-        }
-        .into()
-    };
-    let continuation = Arc::make_mut(owner.content.continuation.get_or_insert_with(empty));
-    continuation.bytes.extend_from_slice(&bytes);
-    continuation
-        .origins
-        .push((generation.clone(), length as u64));
-    owner.parts.truncate(part_count);
-    owner.parts.push(tail);
-    file.visible_start += length as u64;
-    Ok(())
-}
-
-/// The first lines of `content` that continue `frame`.
-fn read_continuation(
-    content: &Content,
-    frame: &[u8],
-    work: &Arc<Work>,
-) -> Result<Vec<u8>, ReadError> {
-    let (mut reader, mut max_length) = (content.open_reader(work), HEAD_BYTES);
-    loop {
-        let mut head = reader.read_prefix(content.generation.start, max_length)?;
-        let length = content.format.measure_continuation(Some(frame), &head);
-        let has_next_line = head[length..].trim_ascii_start().contains(&b'\n');
-        if has_next_line || head.len() < max_length || max_length >= MAX_FRAME_BYTES {
-            head.truncate(length);
-            return Ok(head);
-        }
-        max_length *= 4;
-    }
-}
-
-/// The offset and bytes of the last frame, with the continuation that it has so far.
-fn read_last_frame(mut stream: EventStream) -> Result<(u64, Vec<u8>), ReadError> {
-    while stream.advance(|_| {})? == Stage::Reading {}
-    let (offset, mut frame) = (stream.get_offset(), Vec::new());
-    stream.advance(|located| located.buffer.clone_into(&mut frame))?;
-    Ok((offset, frame))
 }

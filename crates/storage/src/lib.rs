@@ -8,13 +8,13 @@
 //!   1 MB with one *row* per event. A row's *shape* is a *template* for each of its fields.
 //! - `indexer` builds and merges segments in the background, within a disk budget.
 //! - `layout` splits each listed file into the parts that segments cover and the parts that they do not.
+//! - `stream` orders the files of a stream, joins events that a rotation has split, and dates undated events.
 //! - `query` decides a filter once per shape, reads the log only where that leaves it unknown, and scans the
 //!   parts without an index, for which `scan_cache` stores times and frame boundaries.
 //!
 //! Invariant: the index changes the cost of an answer and never the answer. Whatever is absent, stale, corrupt
 //! or left out of it is read from the log.
 
-mod assumed_dates;
 mod boundary;
 mod config;
 mod content;
@@ -23,12 +23,12 @@ mod indexer;
 mod layout;
 mod located;
 mod long_frames;
-mod overlap;
 mod pool;
 mod query;
 mod scan_cache;
 mod source;
 mod store;
+mod stream;
 
 pub use config::{IndexConfig, OpenError, SourceConfig, StoreConfig};
 pub use insitu_logfiles::SourcePaths;

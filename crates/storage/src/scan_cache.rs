@@ -7,12 +7,13 @@ use foldhash::{HashMap, HashSet};
 use insitu_formats::{CONTEXT_BYTES, Format, Micros, ReadState, TimeSource};
 use insitu_logfiles::{ContentMark, Generation, ReadError};
 use insitu_model::store::Work;
+use insitu_streams::order::StartTimes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 
 const CHUNK_BYTES: u64 = 2 << 20;
 /// A shorter tail of a plain file is parsed again, so that a slow log does not get a chunk per query.
@@ -24,9 +25,7 @@ pub const HEAD_BYTES: usize = 256 << 10;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
     pub first_time: Option<Micros>,
-    /// The median and the latest of the first timestamps. Unlike the first, they order a stream's files even if
-    /// some lines were written late, or several files were begun within one second.
-    pub order_times: Option<[Micros; 2]>,
+    pub start_times: Option<StartTimes>,
     /// The timestamps are times of day, and their dates are a guess.
     pub is_date_assumed: bool,
     /// The first lines could belong to the last frame of the previous generation.
@@ -62,11 +61,12 @@ impl Head {
         let has_assumed_start = state.is_date_assumed();
         let (mut parser, mut times) = (content.create_parser(state), Vec::new());
         let mut event_count = 0;
+        let is_inside_first_line = bytes.len() == HEAD_BYTES && !bytes.contains(&b'\n');
         parse_events(
             &mut parser,
             bytes,
             0,
-            bytes.len() < max_length,
+            bytes.len() < max_length || is_inside_first_line,
             |LocatedEvent { event, .. }| {
                 times.extend((event.time_source == TimeSource::Own).then_some(event.time));
                 event_count += 1;
@@ -77,13 +77,12 @@ impl Head {
             times.clear();
         }
         let first_time = times.first().copied();
-        times.sort_unstable();
         Head {
             first_time,
-            order_times: times.last().map(|&latest| [times[times.len() / 2], latest]),
+            start_times: StartTimes::new(times),
             is_date_assumed: has_assumed_start && first_time.is_some(),
             could_continue: content.format.measure_continuation(None, bytes) > 0
-                || (bytes.len() == HEAD_BYTES && !bytes.contains(&b'\n')),
+                || is_inside_first_line,
             is_final: bytes.len() == max_length,
         }
     }
@@ -91,9 +90,7 @@ impl Head {
     /// Moves all times so that the first is `first_time`.
     pub fn move_to(&mut self, first_time: Micros) {
         let difference = first_time - self.first_time.replace(first_time).unwrap_or(first_time);
-        self.order_times = self
-            .order_times
-            .map(|times| times.map(|time| time + difference));
+        self.start_times = self.start_times.map(|times| times.shift(difference));
     }
 }
 
@@ -114,6 +111,9 @@ impl Chunk {
     }
 }
 
+/// The latest timestamp of a generation's tail, or `None` if it has none. Set once the tail has been read.
+pub type EndTime = Arc<OnceLock<Option<Micros>>>;
+
 struct Entry {
     /// The file as it was when `chunks` was last checked against it, and `head` was read.
     generation: Arc<Generation>,
@@ -121,8 +121,7 @@ struct Entry {
     /// The format that `head` and `chunks` were parsed with.
     format: Option<Arc<Format>>,
     assumed_start: Option<Micros>,
-    /// Set once the end of `generation` has been read.
-    tail_time: Option<Option<Micros>>,
+    end_time: EndTime,
     /// The ID and length of a generation whose last frame does not continue in this one.
     unrelated_predecessor: Option<(u64, Option<u64>)>,
     /// By start offset.
@@ -159,7 +158,7 @@ impl ScanCache {
             head: None,
             format: None,
             assumed_start: None,
-            tail_time: None,
+            end_time: EndTime::default(),
             unrelated_predecessor: None,
             chunks: BTreeMap::new(),
         };
@@ -176,7 +175,7 @@ impl ScanCache {
                 entry.unrelated_predecessor = None;
             }
             entry.generation = generation.clone();
-            entry.tail_time = None;
+            entry.end_time = EndTime::default();
             entry.head = entry.head.filter(|head| head.is_final);
             entry.chunks.retain(|_, chunk| is_listed(&&*chunk));
         }
@@ -241,18 +240,9 @@ impl ScanCache {
         Ok(head)
     }
 
-    /// Calls `read_time` once for each length of `generation`. A read error becomes a gap when the file is scanned.
-    pub fn get_tail_time(
-        &self,
-        generation: &Arc<Generation>,
-        read_time: impl FnOnce() -> Result<Option<Micros>, ReadError>,
-    ) -> Option<Micros> {
-        if let Some(time) = self.access(generation, |entry| entry.tail_time) {
-            return time;
-        }
-        let time = read_time().ok()?;
-        self.access(generation, |entry| entry.tail_time = Some(time));
-        time
+    /// The cell for the current length of `generation`.
+    pub fn get_end_time(&self, generation: &Arc<Generation>) -> EndTime {
+        self.access(generation, |entry| entry.end_time.clone())
     }
 
     pub fn get_assumed_start(&self, generation: &Arc<Generation>) -> Option<Micros> {

@@ -11,7 +11,7 @@ pub use reader::BlockReader;
 pub use writer::BlockWriter;
 
 use super::decimal::Decimal;
-use super::dictionary::{Attributes, Shape};
+use super::dictionary::Shape;
 use super::section::Section;
 use crate::content::{Cursor, Locator, TimeRange};
 use insitu_formats::Micros;
@@ -152,23 +152,6 @@ impl Rows {
             frames: self.get_frames(row, block),
             time: self.times[row],
             resolution: shapes[self.shapes[row] as usize].attributes.resolution,
-        }
-    }
-
-    /// Gives `modified` to the rows that have no time of their own.
-    pub fn set_modified_time(&mut self, block: &Block, shapes: &[Shape], modified: Micros) {
-        for (time, &shape) in self
-            .times
-            .iter_mut()
-            .zip(&self.shapes)
-            .take_while(|_| block.times.uses_modified)
-        {
-            if shapes[shape as usize]
-                .attributes
-                .has(Attributes::USES_MODIFIED)
-            {
-                *time = modified;
-            }
         }
     }
 

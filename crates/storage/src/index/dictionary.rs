@@ -77,8 +77,6 @@ impl Attributes {
     pub const HAS_SPAN_ID: u16 = 4;
     pub const HAS_PARENT_SPAN_ID: u16 = 8;
     pub const HAS_TIME_FIELD: u16 = 16;
-    /// The time is the file's modification time.
-    pub const USES_MODIFIED: u16 = 32;
     /// The raw bytes spell letters, digits and simple punctuation as the values do.
     pub const IS_VERBATIM: u16 = 64;
     /// Each value is a substring of the raw bytes.

@@ -15,6 +15,7 @@ use crate::index::codec::Result;
 use crate::index::stored_rows::decode_stored_rows;
 use insitu_query::pattern::StepMask;
 use std::ops::ControlFlow;
+use std::sync::atomic::Ordering;
 
 const MEMO_COUNT: usize = 1 << 9;
 
@@ -127,6 +128,9 @@ impl NodeSnapshot {
                 output.batch.flush(task.file, sink)?;
             }
         }
+        if counts.iter().any(|&count| count > 0) {
+            first.file.has_matches.store(true, Ordering::Relaxed);
+        }
         sink.add_counts(&counts);
         output.flush_groups();
         output.batch.flush(first.file, sink)
@@ -183,11 +187,6 @@ impl BlockView<'_> {
                 &mut self.reader.rows,
             )?;
         }
-        self.reader.rows.set_modified_time(
-            self.block,
-            shapes,
-            self.task.file.content.generation.modified,
-        );
         Ok(())
     }
 

@@ -163,9 +163,6 @@ impl<'a> LocatorFinder<'a> {
             .and_then(|table| {
                 let (shapes, columns) = (&table.dictionary.shapes, [Column::Starts, Column::Times]);
                 reader.load_columns(&extent.segment.reader, work, block, shapes, &columns)?;
-                reader
-                    .rows
-                    .set_modified_time(block, shapes, file.content.generation.modified);
                 Ok(Events::Indexed(Box::new((
                     reader.rows,
                     block.clone(),
@@ -193,9 +190,8 @@ impl<'a> LocatorFinder<'a> {
         }
         let files = &self.snapshot.files;
         let next_file_index = file_index.checked_add_signed(step)?;
-        if files.get(next_file_index)?.stream_index != files[file_index].stream_index
-            || files[file_index].is_concurrent
-        {
+        let newer = files.get(next_file_index.max(file_index))?;
+        if !newer.position.has_predecessor() {
             return None;
         }
         Some((

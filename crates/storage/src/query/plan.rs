@@ -133,15 +133,8 @@ impl<'a> SegmentPlan<'a> {
         let mut candidates = Vec::new();
         for (file_index, extent) in &used.extents {
             let (file, times) = (&snapshot.files[*file_index], extent.chunk.times);
-            if !times
-                .to_window(file.content.generation.modified)
-                .overlaps(window)
-            {
+            if !times.to_window().overlaps(window) {
                 continue;
-            }
-            // Untimed lines at the start of a file usually continue the previous file's last event.
-            if times.uses_modified && file.visible_start == file.content.generation.start {
-                snapshot.findings.lock().add_untimed_file(file);
             }
             let table = self
                 .tables

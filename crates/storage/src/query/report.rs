@@ -11,6 +11,7 @@ use insitu_model::store::SnapshotReport;
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, Window};
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 /// How much later than a file's modification time its timestamps can be: a zone's largest offset from UTC.
 const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
@@ -19,7 +20,6 @@ const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
 #[derive(Default)]
 pub struct Findings {
     gaps: Vec<Gap>,
-    untimed_paths: BTreeSet<String>,
     notices: BTreeSet<String>,
 }
 
@@ -80,10 +80,6 @@ impl Findings {
     pub fn add_notice(&mut self, text: &str) {
         self.notices.insert(text.to_owned());
     }
-
-    pub fn add_untimed_file(&mut self, file: &LogFile) {
-        self.untimed_paths.insert(file.get_fields().path.clone());
-    }
 }
 
 impl NodeSnapshot {
@@ -122,17 +118,21 @@ impl NodeSnapshot {
                 .read_prefix(start - 1, 1)
         };
         located.event.time_source != TimeSource::Own
-            && located.locator.time != file.content.generation.modified
+            && file.head.first_time.is_some()
             && start >= MIN_CUT_BYTES as u64
             && !file.content.generation.is_compressed
             && read_previous_byte().is_ok_and(|bytes| !matches!(bytes[..], [] | [b'\n' | 0]))
     }
 
     pub(super) fn create_report(&self, window: Window) -> SnapshotReport {
-        let (mut gaps, untimed_paths) = {
-            let findings = self.findings.lock();
-            (findings.gaps.clone(), findings.untimed_paths.clone())
-        };
+        let mut gaps = self.findings.lock().gaps.clone();
+        let untimed_paths: BTreeSet<&String> = self
+            .files
+            .iter()
+            .filter(|file| file.head.first_time.is_none())
+            .filter(|file| file.has_matches.load(Ordering::Relaxed))
+            .map(|file| &file.get_fields().path)
+            .collect();
         for files in self
             .files
             .chunk_by(|left, right| left.stream_index == right.stream_index)
@@ -166,7 +166,7 @@ impl NodeSnapshot {
                 0 => String::new(),
                 count => format!(" and {count} more files"),
             };
-            format!("events without a recognised timestamp in {path}{others} take the file's modification time; see `insitu check`")
+            format!("events without a recognised timestamp in {path}{others} take the time at which the agent first saw them; see `insitu check`")
         });
         let notices = notice
             .into_iter()

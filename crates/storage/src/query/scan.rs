@@ -8,7 +8,6 @@ use crate::index::codec::IndexError;
 use crate::layout::{LogFile, Part, SegmentUse};
 use crate::pool::{Cost, THREAD_COST};
 use crate::scan_cache::Chunk;
-use insitu_formats::TimeSource;
 use insitu_logfiles::ReadError;
 use insitu_query::Micros;
 use insitu_query::time::Window;
@@ -60,9 +59,7 @@ impl<'a> ScanTask<'a> {
     }
 
     pub fn get_window(&self) -> Window {
-        self.times.map_or(Window::ALL, |times| {
-            times.to_window(self.file.content.generation.modified)
-        })
+        self.times.map_or(Window::ALL, TimeRange::to_window)
     }
 
     pub fn get_length(&self) -> u64 {
@@ -213,7 +210,7 @@ impl NodeSnapshot {
         mut visit: impl FnMut(Option<LocatedEvent<'_, '_>>) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
         let file = task.file;
-        let (mut oldest_time, mut uses_modified) = (Micros::MAX, false);
+        let mut oldest_time = Micros::MAX;
         let visit_visible = |event: Option<LocatedEvent<'_, '_>>| match &event {
             None => visit(None)
                 .continue_value()
@@ -223,7 +220,6 @@ impl NodeSnapshot {
             }
             Some(located) => {
                 oldest_time = oldest_time.min(located.locator.time);
-                uses_modified |= located.event.time_source == TimeSource::Modified;
                 visit(event)
             }
         };
@@ -238,9 +234,6 @@ impl NodeSnapshot {
         };
         file.oldest_scanned_time
             .fetch_min(oldest_time, Ordering::Relaxed);
-        if uses_modified {
-            self.findings.lock().add_untimed_file(file);
-        }
         result.unwrap_or_else(|error| {
             self.findings
                 .lock()

@@ -16,6 +16,7 @@ use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 pub struct Selection<'a> {
     pub steps: Vec<(&'a Filter, Window)>,
@@ -230,6 +231,7 @@ impl Batch {
         let flow = if self.tuples.is_empty() {
             ControlFlow::Continue(())
         } else {
+            file.has_matches.store(true, Ordering::Relaxed);
             sink.accept(file, self)
         };
         self.tuples.clear();

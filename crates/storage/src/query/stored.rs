@@ -132,7 +132,6 @@ impl SegmentPlan<'_> {
             && task.unknown_count == 0
             && !selection.needs_locators
             && selection.projection.is_empty()
-            && !block.times.uses_modified
             && block.start.offset >= task.file.visible_start
     }
 

@@ -53,7 +53,7 @@ impl<'a> BlockTask<'a> {
         times: TimeRange,
         table: usize,
     ) -> Option<BlockTask<'a>> {
-        let window = times.to_window(file.content.generation.modified);
+        let window = times.to_window();
         let (mut overlapping_steps, mut containing_steps) = (0, 0);
         for (step, (_, step_window)) in selection.steps.iter().enumerate() {
             let contains = step_window.since <= window.since && window.until <= step_window.until;

@@ -176,11 +176,7 @@ impl<'a> TraceSearch<'a> {
                 continue;
             };
             let (file, block) = (&files[*file_index], blocks[index as usize].clone());
-            if !block
-                .times
-                .to_window(file.content.generation.modified)
-                .overlaps(self.window)
-            {
+            if !block.times.to_window().overlaps(self.window) {
                 continue;
             }
             let has_capacity = |group: &BlockGroup<'_>| {
@@ -212,17 +208,13 @@ impl<'a> TraceSearch<'a> {
             &self.snapshot.work,
         );
         let (mut lookup, mut output) = (TraceLookup::default(), PendingLines::default());
-        let (mut reader, modified) = (
-            LocatedReader::new(&file.content, work),
-            file.content.generation.modified,
-        );
+        let mut reader = LocatedReader::new(&file.content, work);
         for block in &group.blocks {
             self.snapshot.report_progress()?;
             match lookup.find_events(
                 (&group.segment.reader, work),
                 (block, shapes),
                 &self.fingerprints,
-                modified,
             ) {
                 Ok(mut locators) => {
                     locators.retain(|locator| {

@@ -4,5 +4,7 @@ mod damage;
 mod framing;
 mod model;
 mod model_log;
+mod order;
 mod support;
 mod times;
+mod undated;

@@ -4,8 +4,9 @@ use insitu_formats::FormatConfig;
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::record::Line;
 use insitu_model::store::{LineSearch, LogStore, Snapshot, StepScan};
+use insitu_query::Micros;
 use insitu_query::syntax::parse_filter;
-use insitu_query::time::Window;
+use insitu_query::time::{SECOND, Window};
 use insitu_storage::{IndexConfig, SourceConfig, SourcePaths, StoreConfig, open_store};
 use std::fs::{self, File};
 use std::io::Write;
@@ -13,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use tempfile::TempDir;
 
 pub const FINGERPRINT_SEED: u64 = 11;
@@ -152,6 +153,16 @@ pub fn append(path: &Path, bytes: &[u8]) {
         .open(path)
         .unwrap()
         .write_all(bytes)
+        .unwrap();
+}
+
+/// 2024-03-05T00:00:00Z.
+pub const MIDNIGHT: Micros = 1_709_596_800 * SECOND;
+
+pub fn set_modified(path: &Path, time: Micros) {
+    File::open(path)
+        .unwrap()
+        .set_modified(UNIX_EPOCH + Duration::from_micros(time as u64))
         .unwrap();
 }
 

@@ -1,21 +1,10 @@
 //! The order of a stream's files, and the dates of events, where first timestamps do not tell them.
 
-use crate::support::{Node, append, compress_gzip, search_lines};
+use crate::support::{MIDNIGHT, Node, append, compress_gzip, search_lines, set_modified};
 use insitu_query::Micros;
 use insitu_query::time::{DAY, HOUR, MILLISECOND, MINUTE, SECOND, Window};
-use std::fs::{self, File};
+use std::fs::{self};
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
-
-/// 2024-03-05T00:00:00Z.
-const MIDNIGHT: Micros = 1_709_596_800 * SECOND;
-
-fn set_modified(path: &Path, time: Micros) {
-    File::open(path)
-        .unwrap()
-        .set_modified(UNIX_EPOCH + Duration::from_micros(time as u64))
-        .unwrap();
-}
 
 /// Checks that positions order `files`, which are given oldest first with the seconds of their events and their
 /// modification time.

@@ -5,10 +5,9 @@ use super::reader::are_all_below;
 use super::{Block, Column};
 use crate::content::Locator;
 use crate::index::codec::{Decoder, GROUP_LENGTH, Result, ensure};
-use crate::index::dictionary::{Attributes, Shape};
+use crate::index::dictionary::Shape;
 use crate::index::section::SectionReader;
 use foldhash::HashSet;
-use insitu_formats::Micros;
 use insitu_model::store::Work;
 use multiversion::multiversion;
 
@@ -54,7 +53,6 @@ impl TraceLookup {
         (reader, work): (&SectionReader, &Work),
         (block, shapes): (&Block, &[Shape]),
         traces: &FingerprintSet,
-        modified: Micros,
     ) -> Result<Vec<Locator>> {
         let columns = [
             Column::Starts,
@@ -74,7 +72,6 @@ impl TraceLookup {
             [start_column, shape_column, time_column],
             (block, shapes),
             &rows,
-            modified,
         )
     }
 }
@@ -148,7 +145,6 @@ fn locate_rows(
     [mut start_column, mut shape_column, mut time_column]: [Decoder<'_>; 3],
     (block, shapes): (&Block, &[Shape]),
     mut rows: &[usize],
-    modified: Micros,
 ) -> Result<Vec<Locator>> {
     let (mut group_time, time_unit) = (time_column.read_signed()?, time_column.read_signed()?);
     let (mut group_start, mut group_row) = (start_column.read_varint()? as u32, 0);
@@ -184,11 +180,7 @@ fn locate_rows(
             locators.push(Locator {
                 offset: block.start.offset + u64::from(start),
                 frames: block.get_frames(start.into()..end.into()),
-                time: if attributes.has(Attributes::USES_MODIFIED) {
-                    modified
-                } else {
-                    time
-                },
+                time,
                 resolution: attributes.resolution,
             });
             rows = &rows[1..];

@@ -18,7 +18,7 @@ use fields::{Field, MAX_OCCURRENCE};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use insitu_formats::scan::{mask_any, search_each};
-use insitu_formats::{Event, Micros, TimeSource, fingerprint_trace_id};
+use insitu_formats::{Event, Micros, fingerprint_trace_id};
 use layout::{Action, LayoutCache};
 use plan::PlanCache;
 pub use plan::{NO_PATTERN, Pattern};
@@ -241,10 +241,6 @@ impl Collector {
                 event.parent_span_id.is_some(),
             ),
             (Attributes::HAS_TIME_FIELD, has_time_field),
-            (
-                Attributes::USES_MODIFIED,
-                event.time_source == TimeSource::Modified,
-            ),
             (
                 Attributes::IS_VERBATIM,
                 event.parts.len() == 1 && (is_borrowed || has_only_simple_escapes(event.raw)),

@@ -1,0 +1,116 @@
+//! The times of events without a timestamp.
+
+use crate::support::{MIDNIGHT, Node, append, compress_gzip, search_lines, set_modified};
+use insitu_query::Micros;
+use insitu_query::time::{DAY, HOUR, SECOND, Window};
+use std::fs;
+
+/// Appends `text` to `name` at `time` after midnight, between two runs of the agent.
+fn write_at(node: &mut Node, name: &str, text: &str, time: Micros) {
+    node.close_store();
+    append(&node.get_log_path(name), text.as_bytes());
+    set_modified(&node.get_log_path(name), MIDNIGHT + time);
+}
+
+/// Checks the times after midnight of the events that match `filter`, before and after they are indexed.
+#[track_caller]
+fn check_times(node: &mut Node, filter: &str, expected: &[Micros]) {
+    for _ in 0..2 {
+        let snapshot = node.open_snapshot();
+        let (_, lines) = search_lines(&*snapshot, filter, Window::ALL);
+        let times = lines.iter().map(|line| line.key.time - MIDNIGHT);
+        assert_eq!(Vec::from_iter(times), expected);
+        for &time in expected {
+            let window = Window {
+                since: MIDNIGHT + time,
+                until: MIDNIGHT + time + 1,
+            };
+            let expected_count = expected.iter().filter(|&&other| other == time).count();
+            let (count, _) = search_lines(&*snapshot, filter, window);
+            assert_eq!(count, expected_count as u64);
+        }
+        node.wait_until_indexed();
+    }
+}
+
+fn format_json(hour: u32) -> String {
+    format!("{{\"time\":\"2024-03-05T{hour:02}:00:00Z\",\"msg\":\"listening\"}}\n")
+}
+
+#[test]
+fn undated_lines_keep_their_times_through_growth_restarts_and_compression() {
+    let mut node = Node::new(true);
+    write_at(&mut node, "a.log", "level=info msg=first\n", HOUR);
+    check_times(&mut node, "*", &[HOUR]);
+    write_at(&mut node, "a.log", "level=info msg=second\n", 2 * HOUR);
+    check_times(&mut node, "*", &[HOUR, 2 * HOUR]);
+    write_at(&mut node, "a.log", "", 3 * HOUR);
+    check_times(&mut node, "*", &[HOUR, 2 * HOUR]);
+
+    node.close_store();
+    let content = fs::read(node.get_log_path("a.log")).unwrap();
+    append(&node.get_log_path("a.log.1.gz"), &compress_gzip(&content));
+    fs::remove_file(node.get_log_path("a.log")).unwrap();
+    check_times(&mut node, "*", &[HOUR, 2 * HOUR]);
+}
+
+#[test]
+fn last_undated_lines_take_the_modification_time() {
+    for is_indexed in [false, true] {
+        let mut node = Node::new(is_indexed);
+        let text =
+            format_json(1) + "early output\n" + &format_json(2) + "late output\nlast output\n";
+        write_at(&mut node, "a.log", &text, 3 * DAY);
+        check_times(&mut node, "output", &[HOUR, 3 * DAY, 3 * DAY]);
+        check_times(&mut node, "listening", &[HOUR, 2 * HOUR]);
+    }
+}
+
+#[test]
+fn crash_output_after_a_pause_has_its_write_time_also_before_a_restart() {
+    let format_text = |hour| format!("2024-03-05T{hour:02}:00:00Z INFO listening\n");
+    for format_line in [&format_json as &dyn Fn(u32) -> String, &format_text] {
+        let mut node = Node::new(true);
+        write_at(&mut node, "a.log", &format_line(1), HOUR);
+        check_times(&mut node, "listening", &[HOUR]);
+        let text = "out of memory\n".to_owned() + &format_line(20);
+        write_at(&mut node, "a.log", &text, 20 * HOUR);
+        check_times(&mut node, "memory", &[20 * HOUR]);
+        check_times(&mut node, "listening", &[HOUR, 20 * HOUR]);
+    }
+}
+
+#[test]
+fn banner_is_not_later_than_the_first_timestamp() {
+    let mut node = Node::new(true);
+    let text = "banner\n".to_owned() + &format_json(1) + &format_json(9);
+    write_at(&mut node, "a.log", &text, 9 * HOUR);
+    check_times(&mut node, "banner", &[HOUR]);
+}
+
+#[test]
+fn first_line_continues_the_previous_file_only_if_it_was_written_soon_after() {
+    for (write_time, expected) in [(HOUR + SECOND, HOUR), (DAY, DAY)] {
+        let mut node = Node::new(true);
+        let dated_line = "2024-03-05T01:00:00Z INFO export done\n";
+        write_at(&mut node, "a.log.1", dated_line, HOUR);
+        write_at(&mut node, "a.log", "sh: rsync: not found\n", write_time);
+        check_times(&mut node, "rsync", &[expected]);
+    }
+}
+
+#[test]
+fn undated_file_has_a_notice_only_if_it_has_a_match() {
+    for is_indexed in [false, true] {
+        let mut node = Node::new(is_indexed);
+        write_at(&mut node, "a.log", "level=info msg=served\n", HOUR);
+        write_at(&mut node, "b.log", &format_json(1), HOUR);
+        node.wait_until_indexed();
+        for (filter, expected_count) in [("listening", 0), ("served", 1)] {
+            let snapshot = node.open_snapshot();
+            assert_eq!(search_lines(&*snapshot, filter, Window::ALL).0, 1);
+            let notices = snapshot.get_report(Window::ALL).notices;
+            assert_eq!(notices.len(), expected_count, "{notices:?}");
+        }
+    }
+}

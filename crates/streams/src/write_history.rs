@@ -1,0 +1,185 @@
+//! When the bytes of a generation were written, as far as listings have seen.
+//!
+//! A modification time dates only a file's last write. The history keeps the one with which each range of bytes was
+//! first listed, so an event without a timestamp keeps its time while the file grows.
+
+use crate::{MINUTE, Micros, SECOND};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// Growth within this time of a span's `time` extends that span. It is the resolution of a write time.
+const SPAN_DURATION: Micros = SECOND;
+/// An event without a timestamp keeps the previous timestamp unless it was written more than this much later.
+const MAX_INHERITED_AGE: Micros = 10 * SECOND;
+/// How far a timestamp can be ahead of the modification time of the write that holds it.
+const MAX_TIMESTAMP_LEAD: Micros = 2 * SECOND;
+/// A line that is written after a pause of this length does not continue the event before it.
+const MIN_PAUSE: Micros = 5 * MINUTE;
+
+/// The bytes from `start` to the next span's `start`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Span {
+    start: u64,
+    /// The file's length and modification time in the first listing that had bytes of the span.
+    listed_length: u64,
+    time: Micros,
+    /// The modification time in the listing before that one, or `Micros::MIN`.
+    previous_time: Micros,
+}
+
+impl Span {
+    fn get_idle_time(&self) -> Micros {
+        self.time.saturating_sub(self.previous_time)
+    }
+}
+
+/// The growth of one generation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteHistory {
+    /// Never empty. Ascending, and the first starts at offset 0.
+    spans: Vec<Span>,
+    /// Of the last listing.
+    length: u64,
+    modified: Micros,
+}
+
+impl WriteHistory {
+    /// The history of a file that is listed for the first time.
+    pub fn new(length: u64, modified: Micros) -> WriteHistory {
+        let span = Span {
+            start: 0,
+            listed_length: length,
+            time: modified,
+            previous_time: Micros::MIN,
+        };
+        WriteHistory {
+            spans: vec![span],
+            length,
+            modified,
+        }
+    }
+
+    /// Records a later listing, and returns whether it added a span. Above `max_span_count`, merges the span whose
+    /// time changes least in proportion to its age.
+    pub fn add_listing(&mut self, length: u64, modified: Micros, max_span_count: usize) -> bool {
+        // No byte was written after the modification time, also if a user or a clock step has set it back.
+        if modified < self.modified {
+            for span in &mut self.spans {
+                span.time = span.time.min(modified);
+                span.previous_time = span.previous_time.min(modified);
+            }
+        }
+        let last_time = self.spans[self.spans.len() - 1].time;
+        let is_new_span = length > self.length && modified - last_time >= SPAN_DURATION;
+        if is_new_span {
+            self.spans.push(Span {
+                start: self.length,
+                listed_length: length,
+                time: modified,
+                previous_time: self.modified.min(modified),
+            });
+        }
+        self.length = self.length.max(length);
+        self.modified = modified;
+        while self.spans.len() > max_span_count.max(2) {
+            let get_relative_error = |index: usize| {
+                let time = self.spans[index].time;
+                (time - self.spans[index - 1].time) as f64 / (modified - time + SECOND) as f64
+            };
+            let merged_index = (1..self.spans.len() - 1)
+                .min_by(|&a, &b| get_relative_error(a).total_cmp(&get_relative_error(b)));
+            self.spans.remove(merged_index.unwrap_or(1));
+        }
+        is_new_span
+    }
+
+    /// The modification time with which the byte at `offset` was first listed.
+    pub fn get_write_time(&self, offset: u64) -> Micros {
+        self.find_span(offset).time
+    }
+
+    /// The write time of the event at `offset`, which has no timestamp, if that is known to be well after
+    /// `previous_timestamp`, the last one before it.
+    ///
+    /// `is_in_undated_tail(length)` tells whether the event is among the last before `length`, none of which has a
+    /// timestamp. A modification time dates those events, however long the file was not listed.
+    pub fn find_late_write_time(
+        &self,
+        offset: u64,
+        previous_timestamp: Micros,
+        is_in_undated_tail: impl FnOnce(u64) -> bool,
+    ) -> Option<Micros> {
+        let span = self.find_span(offset);
+        let is_late = span.time.saturating_sub(previous_timestamp) > MAX_INHERITED_AGE
+            && (previous_timestamp <= span.previous_time + MAX_TIMESTAMP_LEAD
+                || offset < span.listed_length && is_in_undated_tail(span.listed_length));
+        is_late.then_some(span.time)
+    }
+
+    /// The offsets strictly inside `range` at which writing resumed after a pause of minutes.
+    pub fn list_pauses(&self, range: Range<u64>) -> impl Iterator<Item = u64> {
+        let first_index = self.spans.partition_point(|span| span.start <= range.start);
+        self.spans[first_index..]
+            .iter()
+            .take_while(move |span| span.start < range.end)
+            .filter(|span| span.get_idle_time() >= MIN_PAUSE)
+            .map(|span| span.start)
+    }
+
+    fn find_span(&self, offset: u64) -> &Span {
+        &self.spans[self.spans.partition_point(|span| span.start <= offset) - 1]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Micros = 60 * MINUTE;
+
+    #[test]
+    fn bytes_keep_the_time_of_their_first_listing() {
+        let mut history = WriteHistory::new(100, HOUR);
+        history.add_listing(150, HOUR + SECOND / 2, 8);
+        history.add_listing(200, 2 * HOUR, 8);
+        history.add_listing(200, 3 * HOUR, 8);
+        let times = [0, 149, 150, 199].map(|offset| history.get_write_time(offset));
+        assert_eq!(times, [HOUR, HOUR, 2 * HOUR, 2 * HOUR]);
+        assert_eq!(Vec::from_iter(history.list_pauses(0..200)), [150]);
+        assert_eq!(history.list_pauses(150..200).count(), 0);
+
+        history.add_listing(200, MINUTE, 8);
+        assert_eq!(history.get_write_time(199), MINUTE);
+    }
+
+    #[test]
+    fn merged_spans_have_an_error_in_proportion_to_their_age() {
+        const DURATION_SECONDS: u64 = 20_000;
+        let mut history = WriteHistory::new(1, 0);
+        for second in 1..=DURATION_SECONDS {
+            history.add_listing(second + 1, second as Micros * SECOND, 256);
+        }
+        assert_eq!(history.spans.len(), 256);
+        for second in 0..=DURATION_SECONDS {
+            let error = second - (history.get_write_time(second) / SECOND) as u64;
+            assert!(error <= (DURATION_SECONDS - second) / 10, "{second}");
+        }
+    }
+
+    #[test]
+    fn undated_event_takes_its_write_time_only_if_that_is_known() {
+        let mut history = WriteHistory::new(100, HOUR);
+        history.add_listing(200, 50 * HOUR, 8);
+        for (offset, previous_timestamp, is_in_tail, expected) in [
+            (50, MINUTE, false, None),
+            (50, MINUTE, true, Some(HOUR)),
+            (50, HOUR - SECOND, true, None),
+            (100, HOUR, false, Some(50 * HOUR)),
+            (150, 20 * HOUR, false, None),
+            (150, 20 * HOUR, true, Some(50 * HOUR)),
+        ] {
+            let time = history.find_late_write_time(offset, previous_timestamp, |_| is_in_tail);
+            assert_eq!(time, expected, "{offset} {previous_timestamp}");
+        }
+    }
+}
