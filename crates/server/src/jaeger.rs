@@ -17,6 +17,7 @@ use insitu_query::pattern::StepMask;
 use insitu_query::time::{Window, get_current_time};
 use search::Search;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 
 /// The most traces that one search fetches, to find those whose tags are all in one span.
 const MAX_CANDIDATE_COUNT: u64 = 6_400;
@@ -54,17 +55,8 @@ async fn list_services(State(client): State<Client>) -> Result<Json<Value>, ApiE
         Record::Row(row) => row.group.into_iter().next()?,
         _ => None,
     });
-    let mut names = Vec::from_iter(names);
-    for service in summary
-        .coverage
-        .nodes
-        .iter()
-        .flat_map(|node| &node.services)
-    {
-        if !names.contains(service) {
-            names.push(service.clone());
-        }
-    }
+    let nodes = summary.coverage.nodes.iter();
+    let names = BTreeSet::from_iter(names.chain(nodes.flat_map(|node| node.services.clone())));
     if summary.status == Status::Complete {
         return Ok(Json(json!({ "data": names })));
     }
