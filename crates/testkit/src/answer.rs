@@ -6,6 +6,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 #[derive(Clone, Debug, Default)]
 pub struct Answer {
@@ -45,6 +46,17 @@ pub struct Line {
 }
 
 impl Line {
+    /// Whether the lines are equal in what the log determines.
+    pub fn is_same_event(&self, other: &Line) -> bool {
+        let get_logged = |line: &Line| Line {
+            id: String::new(),
+            unterminated: false,
+            matched: false,
+            ..line.clone()
+        };
+        get_logged(self) == get_logged(other)
+    }
+
     pub fn set_bytes(&mut self, bytes: &[u8]) {
         self.text = str::from_utf8(bytes).ok().map(String::from);
         self.text_base64 = self.text.is_none().then(|| BASE64_STANDARD.encode(bytes));
@@ -68,8 +80,16 @@ pub struct Trace {
     #[serde(with = "rfc3339")]
     pub match_time: Micros,
     pub truncated: bool,
+    pub whole: Option<bool>,
     pub spans: Vec<Span>,
     pub events: Vec<Line>,
+}
+
+impl Trace {
+    /// A match whose nodes were all lost after the join has neither events nor a real ID.
+    pub fn is_placeholder(&self) -> bool {
+        self.events.is_empty() && self.trace_id.starts_with("unknown-")
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,7 +99,7 @@ pub struct Span {
     pub depth: u32,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Row {
     #[serde(default, with = "rfc3339::optional")]
     pub time: Option<Micros>,
@@ -89,7 +109,7 @@ pub struct Row {
     pub partial: bool,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ValueSummary {
     pub count: usize,
     pub sum: f64,
@@ -123,6 +143,9 @@ impl Status {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
+    pub revision: Option<u32>,
+    #[serde(rename = "final")]
+    pub is_final: Option<bool>,
     pub status: Status,
     pub reason: Option<String>,
     pub retry_after_ms: Option<u64>,
@@ -135,6 +158,12 @@ pub struct Summary {
     pub plan: Option<Value>,
 }
 
+impl Summary {
+    pub fn is_final(&self) -> bool {
+        self.is_final != Some(false)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Count {
     pub total: u64,
@@ -143,6 +172,16 @@ pub struct Count {
     #[serde(default)]
     pub possible: u64,
     pub exact: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub estimate: Option<Estimate>,
+}
+
+/// A count for the whole window, with its 95% interval.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Estimate {
+    pub value: u64,
+    pub low: u64,
+    pub high: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -157,6 +196,7 @@ pub enum NodeStatus {
     Complete,
     Partial,
     Missing,
+    Pending,
     Excluded,
 }
 
@@ -172,6 +212,13 @@ pub struct NodeCoverage {
 impl NodeCoverage {
     pub fn is_covered(&self) -> bool {
         matches!(self.status, NodeStatus::Complete | NodeStatus::Excluded)
+    }
+
+    /// The gaps that make a node other than `complete`.
+    pub fn list_losses(&self) -> impl Iterator<Item = &TimeRange> {
+        self.gaps
+            .iter()
+            .filter(|gap| !gap.has_reason("before_oldest_log"))
     }
 }
 
@@ -189,8 +236,21 @@ pub struct TimeRange {
 }
 
 impl TimeRange {
+    pub fn get_bounds(&self) -> Range<Micros> {
+        self.from.unwrap_or(Micros::MIN)..self.to.unwrap_or(Micros::MAX)
+    }
+
     pub fn contains(&self, time: Micros) -> bool {
-        (self.from.unwrap_or(Micros::MIN)..self.to.unwrap_or(Micros::MAX)).contains(&time)
+        self.get_bounds().contains(&time)
+    }
+
+    pub fn overlaps(&self, window: &Range<Micros>) -> bool {
+        let bounds = self.get_bounds();
+        bounds.start.max(window.start) < bounds.end.min(window.end)
+    }
+
+    pub fn has_reason(&self, reason: &str) -> bool {
+        self.reason.as_deref() == Some(reason)
     }
 }
 

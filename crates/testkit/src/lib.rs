@@ -2,17 +2,17 @@
 //!
 //! - [`LocalCluster`] runs `insitu local` and kills, pauses and restarts its agents.
 //! - [`Client`] sends a [`Query`] with the CLI and parses the [`Answer`].
-//! - [`Reference`] answers the same query by reading every file in one process. It shares only the line
-//!   parser with the engine. [`Expected::check`] compares the two results.
-//! - [`random`] draws logs and queries for that comparison.
+//! - The [`oracle`] checks an answer against exactly the events in the ranges that it claims.
+//! - [`Reference`] gives the oracle those events, from a log writer's own record or from files.
+//! - [`random`] draws logs and queries.
 //! - [`checker`] records a live cluster under faults and checks the record against each promise.
 
 pub mod answer;
 pub mod checker;
 mod client;
 mod cluster;
-mod compare;
 mod damage;
+pub mod oracle;
 mod query;
 pub mod random;
 pub mod reference;

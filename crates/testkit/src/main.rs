@@ -124,25 +124,22 @@ fn run_reference(arguments: ReferenceArguments) -> Result<()> {
         limit: Some(arguments.limit),
         ..Query::new(arguments.operation, arguments.since..arguments.until)
     };
-    let expected = Reference::open(&arguments.logs)?.evaluate(&query)?;
+    let reference = Reference::open(&arguments.logs)?;
     let Some(config) = arguments.compare else {
-        return print_expected(&expected);
+        return print_expected(&reference.evaluate(&query)?);
     };
-    expected.check(&Client::new(arguments.insitu, config).run_query(&query)?)?;
+    let answer = Client::new(arguments.insitu, config).run_query(&query)?;
+    reference.check(&query, &answer)?;
     println!(
         "the cluster's answer equals the reference: {}",
-        json!(expected.count)
+        json!(answer.summary.count)
     );
     Ok(())
 }
 
 fn print_expected(expected: &Expected) -> Result<()> {
     let mut output = BufWriter::new(std::io::stdout().lock());
-    for line in expected
-        .lines
-        .iter()
-        .take(expected.query.limit.unwrap_or(usize::MAX))
-    {
+    for line in &expected.lines {
         writeln!(output, "{}", json!(line.line))?;
     }
     for trace in &expected.traces {

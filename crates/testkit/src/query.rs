@@ -1,6 +1,6 @@
 //! A query with an absolute window, which both the CLI and the reference evaluator can answer.
 
-use crate::time::{HOUR, MINUTE, Micros, format_duration, format_time, parse_duration};
+use crate::time::{HOUR, MINUTE, Micros, SECOND, format_duration, format_time, parse_duration};
 
 use std::fmt;
 use std::ops::Range;
@@ -22,6 +22,18 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// The filter, pattern or ID.
+    pub fn get_text(&self) -> &str {
+        match self {
+            Operation::Traces { pattern: text }
+            | Operation::Trace { trace_id: text }
+            | Operation::Search { filter: text }
+            | Operation::Stats { filter: text }
+            | Operation::Fields { filter: text }
+            | Operation::Values { filter: text, .. } => text,
+        }
+    }
+
     /// Whether the result has rows only.
     pub fn is_aggregate(&self) -> bool {
         matches!(
@@ -55,6 +67,10 @@ pub struct Query {
     pub limit: Option<usize>,
     /// `None` lets the cluster use its default bound and its measured offsets.
     pub clock_skew: Option<Micros>,
+    /// `None` is the CLI's default.
+    pub settle: Option<Micros>,
+    /// `None` is the CLI's default.
+    pub max_timeline_events: Option<usize>,
     /// CLI arguments that do not change the answer, such as `--explain`.
     pub extra_arguments: Vec<String>,
 }
@@ -70,6 +86,8 @@ impl Query {
             margin: HOUR,
             limit: Some(100),
             clock_skew: None,
+            settle: None,
+            max_timeline_events: None,
             extra_arguments: Vec::new(),
         }
     }
@@ -118,14 +136,26 @@ impl Query {
         self
     }
 
+    pub fn get_settle(&self) -> Micros {
+        self.settle.unwrap_or(30 * SECOND)
+    }
+
+    pub fn get_max_timeline_events(&self) -> usize {
+        self.max_timeline_events.unwrap_or(100_000)
+    }
+
     /// What a step that is not negated sees.
     pub fn get_step_window(&self) -> Range<Micros> {
-        self.window.start - self.lookback..self.window.end
+        self.window.start.saturating_sub(self.lookback)..self.window.end
     }
 
     /// What timelines and negated steps see.
     pub fn get_outer_window(&self) -> Range<Micros> {
-        self.window.start - self.margin.max(self.lookback)..self.window.end + self.margin
+        let start = self
+            .window
+            .start
+            .saturating_sub(self.margin.max(self.lookback));
+        start..self.window.end.saturating_add(self.margin)
     }
 
     /// The arguments of `insitu`, without `--config` and `--output`.
@@ -166,6 +196,14 @@ impl Query {
         arguments.extend(
             self.clock_skew
                 .map(|skew| format!("--clock-skew={}", format_duration(skew))),
+        );
+        arguments.extend(
+            self.settle
+                .map(|settle| format!("--settle={}", format_duration(settle))),
+        );
+        arguments.extend(
+            self.max_timeline_events
+                .map(|count| format!("--max-timeline-events={count}")),
         );
         arguments.extend(self.extra_arguments.iter().cloned());
         arguments

@@ -120,6 +120,19 @@ impl RotatingLog {
         Ok(self.get_sibling(".1"))
     }
 
+    /// The path of the file that the rotation at `epoch_seconds` created, after `later_count` more rotations.
+    pub fn get_rotated_path(&self, epoch_seconds: i64, later_count: usize) -> PathBuf {
+        self.get_sibling(&match (self.scheme, later_count) {
+            (Scheme::Dated, _) => format!("-{epoch_seconds}.gz"),
+            (_, 0) => ".1".into(),
+            _ => format!(".{}.gz", later_count + 1),
+        })
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     fn get_sibling(&self, suffix: &str) -> PathBuf {
         format!("{}{suffix}", self.path.display()).into()
     }

@@ -185,7 +185,7 @@ fn measure_class(
     let cpu_time = (testbed.get_cpu_time()? - cpu_time_before) / repeat_count;
     let cli_time = repeat(Interface::CommandLine)?.elapsed;
     if let Some(reference) = reference {
-        reference.evaluate(query)?.check(&answer)?;
+        reference.check(query, &answer)?;
     }
     Ok(Measurement {
         count: expected.count,

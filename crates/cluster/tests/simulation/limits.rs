@@ -185,13 +185,8 @@ fn tuple_budget_moves_since_for_the_whole_fleet() {
                 (range, range.since, GapReason::Budget)
             );
         }
-        request.window = range;
-        let narrow_answer = fleet.run_query(0, &request).await;
-        assert_eq!(narrow_answer.summary.status, Status::Complete);
-        assert_eq!(
-            (answer.summary.count.total, &answer.records),
-            (narrow_answer.summary.count.total, &narrow_answer.records)
-        );
+        assert!(answer.summary.returned > 0);
+        check_answer(&fleet, &request, &answer);
     });
 }
 

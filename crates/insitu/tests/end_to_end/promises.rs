@@ -208,6 +208,7 @@ fn matches_stay_when_their_nodes_are_lost_during_the_fetch() {
         limit: None,
         clock_skew: None,
         plan: Vec::new(),
+        settle: None,
     };
     let answer = run_export(&client, &request.to_query(schedule), || {
         nodes[3..]

@@ -4,7 +4,7 @@
 
 use crate::support::{ALL_TIME, read_variable, share_machine, start_cluster};
 use anyhow::{Context, Result, ensure};
-use insitu_testkit::answer::{Line, NodeStatus};
+use insitu_testkit::answer::Line;
 use insitu_testkit::random::{RandomLogs, draw_plan, draw_query};
 use insitu_testkit::time::{MINUTE, Micros};
 use insitu_testkit::{Client, Query, Reference};
@@ -80,7 +80,7 @@ fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
     let mut result_count = 0;
     for (stage, end) in stage_ends.into_iter().enumerate() {
         logs.write_until(end)?;
-        let reference = Reference::open(directory)?;
+        let reference = logs.create_reference()?;
         let result = check_queries(rng, &logs, &client, &reference);
         result_count += result.with_context(|| format!("stage {stage}, while indexing"))?;
         client.wait_until_indexed()?;
@@ -89,7 +89,7 @@ fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
     }
     if let [dead_node, _, ..] = logs.node_names.as_slice() {
         cluster.kill_agent(dead_node)?;
-        let reference = Reference::open(directory)?.with_missing_nodes(&[dead_node]);
+        let reference = logs.create_reference()?.with_missing_nodes(&[dead_node]);
         result_count +=
             check_queries(rng, &logs, &client, &reference).context("with a dead node")?;
     }
@@ -109,7 +109,7 @@ fn check_many_stages(seed: u64, directory: &Path) -> Result<u64> {
     while time < logs.window.end {
         time += (logs.window.end - logs.window.start) / rng.random_range(2..30);
         logs.write_until(time)?;
-        let reference = Reference::open(directory)?;
+        let reference = logs.create_reference()?;
         for query in queries.iter().cycle().take(rng.random_range(1..8)) {
             let since = rng.random_range(logs.window.start - MINUTE..time);
             let window = since..rng.random_range(since + 1..time + MINUTE);
@@ -121,7 +121,7 @@ fn check_many_stages(seed: u64, directory: &Path) -> Result<u64> {
                 ..query.clone()
             };
             let answer = cluster.client.run_query(&query)?;
-            reference.evaluate(&query)?.check(&answer)?;
+            reference.check(&query, &answer)?;
             result_count += answer.summary.returned;
         }
     }
@@ -138,16 +138,7 @@ fn check_queries(
     for _ in 0..QUERIES_PER_CHECK {
         let query = draw_query(rng, logs);
         let answer = client.run_query(&query)?;
-        // A dead node that the filter excludes is not missing. The reference then reads it, and must find no match.
-        let excluded_nodes = answer
-            .summary
-            .coverage
-            .nodes
-            .iter()
-            .filter(|node| node.status == NodeStatus::Excluded);
-        let reference =
-            &reference.with_restored_nodes(excluded_nodes.map(|node| node.node.as_str()));
-        reference.evaluate(&query)?.check(&answer)?;
+        reference.check(&query, &answer)?;
         result_count += answer.summary.returned;
         if answer.lines.len() == 7 {
             check_context(client, reference, &query, rng.random_range(1..=3))?;
@@ -179,7 +170,7 @@ fn check_context(
         .clone()
         .with_arguments(&[&format!("--context={distance}")]);
     let answer = client.run_query(&query)?;
-    reference.evaluate(&query)?.check(&answer)?;
+    reference.check(&query, &answer)?;
 
     let get_key = |line: &Line| (line.path.clone(), line.offset, line.text.clone(), line.time);
     let matches: BTreeSet<_> = answer.lines.iter().map(get_key).collect();

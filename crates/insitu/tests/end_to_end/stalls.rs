@@ -67,7 +67,7 @@ fn check_queries(client: &Client, reference: &Reference, queries: &[Query]) -> D
     });
     let elapsed = start.elapsed();
     for (query, answer) in queries.iter().zip(&answers) {
-        reference.evaluate(query).unwrap().check(answer).unwrap();
+        reference.check(query, answer).unwrap();
     }
     elapsed
 }

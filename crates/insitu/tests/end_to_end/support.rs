@@ -96,6 +96,6 @@ impl Fixture {
 #[track_caller]
 pub fn check_query(client: &Client, reference: &Reference, query: &Query) -> Answer {
     let answer = client.run_query(query).unwrap();
-    reference.evaluate(query).unwrap().check(&answer).unwrap();
+    reference.check(query, &answer).unwrap();
     answer
 }

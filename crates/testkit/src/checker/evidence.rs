@@ -1,50 +1,21 @@
-//! Decides, for one record, which events its answer had to include and which it was allowed to.
+//! The schedule and the writers' journals as the oracle's source of events.
 
-use super::coverage::{self, NodeClaim};
 use super::journal::{Journal, TickState};
-use super::record::{RecordedAnswer, RecordedLine};
-use super::schedule::Event;
-use super::{Probe, Record, Report, Schedule};
-use crate::answer::Status;
+use super::schedule::{Event, LOG_NAMES};
+use super::{Probe, Record, Report, Schedule, Violation};
+use crate::Query;
+use crate::answer::{Answer, Certainty, Line, Status};
+use crate::oracle::{EventSource, KnownEvent, Timing, TraceKey, check_answer, violation};
+use crate::reference::parse_pattern;
+use crate::reference::pattern::{Assumptions, Occurrence};
 use crate::time::Micros;
 use anyhow::Result;
-use serde::Serialize;
 use std::collections::HashSet;
+use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-pub enum Promise {
-    /// Every result lists exactly which nodes and time ranges it covers.
-    Coverage,
-    /// Every returned line exists byte for byte, matches the query, and appears once.
-    Authenticity,
-    /// Lines that were on disk before the query, on covered nodes, are included.
-    Completeness,
-    /// Results are newest first. Timelines keep file order and put parents first.
-    Order,
-    /// A refusal or truncation is flagged, with its reason and exit code.
-    Flags,
-    /// A `certain` match is a match in true time.
-    Certainty,
-}
-
-#[derive(Clone, Debug)]
-pub struct Violation {
-    pub promise: Promise,
-    pub description: String,
-}
-
-/// Returns a [`Violation`] unless the condition holds.
-macro_rules! require {
-    ($condition:expr, $promise:ident, $($description:tt)+) => {
-        let is_kept: bool = $condition;
-        if !is_kept {
-            let promise = $crate::checker::Promise::$promise;
-            return Err($crate::checker::Violation { promise, description: format!($($description)+) });
-        }
-    };
-}
-pub(super) use require;
+const TRACES_PER_BATCH: usize = 10_000;
 
 /// What the writers did.
 pub struct Evidence {
@@ -52,15 +23,14 @@ pub struct Evidence {
     /// By node and tick.
     journals: Vec<Vec<TickState>>,
     /// How far two machines' clocks may differ, beyond the schedule's offsets.
-    pub(super) clock_tolerance: Micros,
+    clock_tolerance: Micros,
 }
 
-/// One answer under examination.
-pub(super) struct Case<'a> {
-    pub evidence: &'a Evidence,
-    pub record: &'a Record,
-    pub answer: &'a RecordedAnswer,
-    claims: Vec<NodeClaim<'a>>,
+/// The logs while one request ran.
+struct RequestLogs<'a> {
+    evidence: &'a Evidence,
+    record: &'a Record,
+    paths: [Arc<str>; 2],
 }
 
 impl Evidence {
@@ -81,168 +51,206 @@ impl Evidence {
 
     /// Returns the first violation, or what was checked.
     pub fn check_record(&self, record: &Record) -> Result<Report, Violation> {
-        let answer = record.answer.as_ref().map_err(|error| Violation {
-            promise: Promise::Coverage,
-            description: format!("the client printed no result: {error}"),
-        })?;
-        coverage::check_flags(answer)?;
-        let mut report = Report::from_answer(record, answer);
-        if answer.summary.status == Status::Refused {
-            return Ok(report);
-        }
-        let case = Case {
-            evidence: self,
-            record,
-            answer,
-            claims: coverage::read_claims(self, record, answer)?,
+        let check_all = || {
+            let answer = record.answer.as_ref();
+            let answer = answer
+                .map_err(|error| violation!(Coverage, "the client printed no result: {error}"))?;
+            let answer = answer.restore(&self.schedule);
+            let logs = RequestLogs {
+                evidence: self,
+                record,
+                paths: LOG_NAMES.map(Arc::from),
+            };
+            let query = record.request.to_query(&self.schedule);
+            check_answer(&logs, &query, &answer)?;
+            let mut report = Report::from_answer(record, &answer);
+            logs.count_certain_flagships(&query, &answer, &mut report)?;
+            anyhow::Ok(report)
         };
-        match record.request.probe {
-            Probe::Filter(_) | Probe::Order(_) | Probe::Node(_) => case.check_search()?,
-            Probe::Stats(_) => case.check_stats()?,
-            Probe::Pattern(_) => case.check_pattern(&mut report)?,
-            Probe::Trace(number) => case.check_lookup(number)?,
-        }
-        Ok(report)
+        check_all().map_err(|error| error.downcast().expect("the load's queries are valid"))
     }
 
     /// The number of ticks, over all nodes, that a writer skipped.
     pub(super) fn count_skipped_ticks(&self) -> usize {
-        self.journals
-            .iter()
-            .flatten()
-            .filter(|&&state| state == TickState::Skipped)
-            .count()
+        let states = self.journals.iter().flatten();
+        states.filter(|&&state| state == TickState::Skipped).count()
     }
 }
 
-impl Case<'_> {
-    /// The state of the event's tick, and the tick's end.
-    fn get_tick_state(&self, event: &Event) -> (TickState, Micros) {
-        let schedule = &self.evidence.schedule;
+impl RequestLogs<'_> {
+    /// `None` if `event` cannot have been on disk when the answer ended.
+    fn observe_event(&self, event: &Event) -> Option<KnownEvent> {
+        let Evidence {
+            schedule,
+            journals,
+            clock_tolerance,
+        } = self.evidence;
+        let period = &self.record.period;
         let tick = schedule.get_tick(event.true_time);
-        let state = self.evidence.journals[event.node as usize]
-            .get(tick)
-            .copied();
-        (
-            state.unwrap_or(TickState::Skipped),
-            schedule.get_tick_end(tick),
-        )
-    }
-
-    pub fn was_on_disk_before(&self, event: &Event) -> bool {
-        matches!(self.get_tick_state(event), (TickState::Synced { lag }, end)
-            if end + lag + self.evidence.clock_tolerance <= self.record.period.start)
-    }
-
-    pub fn is_required(&self, event: &Event) -> bool {
-        self.was_on_disk_before(event) && self.claims[event.node as usize].covers(event)
-    }
-
-    pub fn is_lost_after_count(&self, event: &Event) -> bool {
-        self.claims[event.node as usize].is_lost_after_count(event)
-    }
-
-    pub fn has_missing_node(&self) -> bool {
-        self.claims.iter().any(NodeClaim::is_missing)
-    }
-
-    /// A count that claims to be exact includes the events of every node, whatever the coverage says.
-    pub fn is_required_in_count(&self, event: &Event) -> bool {
-        if self.answer.summary.count.exact {
-            self.was_on_disk_before(event)
-        } else {
-            self.is_required(event)
+        let state = *journals[event.node as usize].get(tick)?;
+        let tick_end = schedule.get_tick_end(tick);
+        if state == TickState::Skipped || tick_end > period.end + clock_tolerance {
+            return None;
         }
+        let was_synced = matches!(state, TickState::Synced { lag } if tick_end + lag + clock_tolerance <= period.start);
+        Some(KnownEvent {
+            occurrence: Occurrence {
+                node: event.node,
+                stream: event.get_stream(),
+                position: event.position,
+                time: event.time,
+                resolution: event.get_resolution(),
+                steps: 0,
+            },
+            path: self.paths[event.get_log_index()].clone(),
+            offset: event.number,
+            is_concurrent: !was_synced,
+            ..KnownEvent::default()
+        })
     }
 
-    /// No data of a missing node is in a result, not even in its count.
-    pub fn is_allowed(&self, event: &Event) -> bool {
-        self.may_be_on_disk(event) && !self.claims[event.node as usize].is_missing()
-    }
-
-    fn may_be_on_disk(&self, event: &Event) -> bool {
-        let (state, end) = self.get_tick_state(event);
-        state != TickState::Skipped && end <= self.record.period.end + self.evidence.clock_tolerance
-    }
-
-    /// Whether the limit or a truncation may have cut off results after the last returned one.
-    pub fn is_cut_off(&self) -> bool {
-        self.record.request.limit == Some(self.answer.count_records())
-            || self.answer.summary.status == Status::Truncated
-    }
-
-    /// The events of `lines`, which must be allowed and distinct.
-    pub fn resolve_lines(&self, lines: &[RecordedLine]) -> Result<Vec<Event>, Violation> {
-        let mut numbers = HashSet::new();
-        let mut events = Vec::new();
-        for line in lines {
-            let event = match line {
-                RecordedLine::Scheduled(number) => self.evidence.schedule.get_event(*number),
-                RecordedLine::Unknown(_) => None,
-            };
-            require!(
-                event.is_some_and(|event| self.may_be_on_disk(&event)),
-                Authenticity,
-                "never written: {line:?}"
-            );
-            events.extend(event);
-        }
-        for event in &events {
-            require!(
-                numbers.insert(event.number),
-                Authenticity,
-                "returned twice: {event:?}"
-            );
-            require!(
-                !self.claims[event.node as usize].is_missing(),
-                Coverage,
-                "from a missing node: {event:?}"
-            );
-        }
-        Ok(events)
-    }
-
-    pub fn check_count(
+    /// The events of the trace `number` in the outer window, with their steps.
+    fn observe_trace(
         &self,
-        required_count: usize,
-        allowed_count: usize,
-    ) -> Result<(), Violation> {
-        let summary = &self.answer.summary;
-        let total = summary.count.total as usize;
-        require!(
-            total <= allowed_count,
-            Authenticity,
-            "the count is {total}, expected at most {allowed_count}"
-        );
-        if summary.status != Status::Truncated || summary.count.exact {
-            require!(
-                total >= required_count,
-                Completeness,
-                "the count is {total}, expected at least {required_count}"
-            );
-        }
-        // A trace stays in the result when its nodes are lost after the count, but a line cannot.
-        let keeps_results = match self.record.request.probe {
-            Probe::Pattern(_) => summary.count.exact && summary.status != Status::Truncated,
-            _ => summary.status == Status::Complete,
+        number: u64,
+        query: &Query,
+        step_windows: &[Range<Micros>],
+    ) -> Vec<KnownEvent> {
+        let schedule = &self.evidence.schedule;
+        let step_kinds = self.record.request.probe.get_step_kinds();
+        let trace_key = schedule.get_trace_id(number);
+        let observe_event = |event: &Event| {
+            let mut known = self.observe_event(event)?;
+            for (index, (kind, window)) in step_kinds.iter().zip(step_windows).enumerate() {
+                known.occurrence.steps |=
+                    u32::from(*kind == event.kind && window.contains(&event.time)) << index;
+            }
+            known.trace_key = Some(trace_key.clone());
+            query
+                .get_outer_window()
+                .contains(&event.time)
+                .then_some(known)
         };
-        if keeps_results {
-            let expected = total.min(self.record.request.limit.unwrap_or(usize::MAX)) as u64;
-            require!(
-                summary.returned == expected,
-                Completeness,
-                "{} results, expected {expected}",
-                summary.returned
-            );
+        schedule
+            .get_trace(number)
+            .iter()
+            .filter_map(observe_event)
+            .collect()
+    }
+
+    /// Counts the returned flagship matches that hold in true time, and how many of them are certain.
+    fn count_certain_flagships(
+        &self,
+        query: &Query,
+        answer: &Answer,
+        report: &mut Report,
+    ) -> Result<()> {
+        let schedule = &self.evidence.schedule;
+        let is_measured =
+            self.record.request.probe == Probe::FLAGSHIP && query.clock_skew.is_none();
+        if !is_measured || answer.summary.status != Status::Complete {
+            return Ok(());
+        }
+        let pattern = parse_pattern(query.operation.get_text())?;
+        let step_windows = pattern.list_step_windows(query);
+        let assumptions = Assumptions {
+            clock_skew: self.evidence.clock_tolerance,
+            absence: Certainty::Certain,
+        };
+        let correct_time = |KnownEvent { occurrence, .. }| Occurrence {
+            time: occurrence.time - schedule.get_clock_offset(occurrence.node),
+            ..occurrence
+        };
+        for trace in &answer.traces {
+            let number = schedule.parse_trace_id(&trace.trace_id);
+            let events = number
+                .into_iter()
+                .flat_map(|number| self.observe_trace(number, query, &step_windows));
+            let occurrences: Vec<_> = events.map(correct_time).collect();
+            if pattern.root.evaluate(&occurrences, assumptions) == Some(Certainty::Certain) {
+                report.true_flagship_count += 1;
+                report.certain_flagship_count += u64::from(trace.certainty == Certainty::Certain);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl EventSource for RequestLogs<'_> {
+    fn list_nodes(&self) -> Vec<String> {
+        (0..self.evidence.schedule.node_count)
+            .map(Schedule::get_node_name)
+            .collect()
+    }
+
+    fn get_timing(&self) -> Timing {
+        let schedule = &self.evidence.schedule;
+        Timing {
+            period: self.record.period.clone(),
+            clock_offsets: (0..schedule.node_count)
+                .map(|node| schedule.get_clock_offset(node))
+                .collect(),
+            clock_tolerance: self.evidence.clock_tolerance,
+        }
+    }
+
+    fn visit_matches(&self, query: &Query, visit: &(dyn Fn(Vec<KnownEvent>) + Sync)) -> Result<()> {
+        let schedule = &self.evidence.schedule;
+        let probe = self.record.request.probe;
+        let is_match =
+            |event: &Event| query.window.contains(&event.time) && probe.matches_line(event);
+        let observe_event = |event: Event| {
+            let mut known = self.observe_event(&event)?;
+            if query.operation.is_aggregate() {
+                known
+                    .groups
+                    .push(vec![Some(Schedule::get_node_name(event.node))]);
+            }
+            Some(known)
+        };
+        let numbers = Vec::from_iter(schedule.get_traces_near(&query.window));
+        for batch in numbers.chunks(TRACES_PER_BATCH) {
+            let events = batch.iter().flat_map(|&number| schedule.get_trace(number));
+            visit(events.filter(is_match).filter_map(observe_event).collect());
         }
         Ok(())
     }
 
-    pub fn describe_event(&self, event: &Event) -> String {
-        format!(
-            "{event:?}, {:?}, {:?}",
-            self.get_tick_state(event),
-            self.claims[event.node as usize].0
-        )
+    fn visit_traces(
+        &self,
+        query: &Query,
+        timeline_keys: &HashSet<TraceKey>,
+        visit: &mut dyn FnMut(Vec<KnownEvent>) -> Result<()>,
+    ) -> Result<()> {
+        let schedule = &self.evidence.schedule;
+        let mut numbers: Vec<_> = timeline_keys
+            .iter()
+            .filter_map(|key| schedule.parse_trace_id(key))
+            .collect();
+        let mut step_windows = Vec::new();
+        if let Probe::Pattern(_) = self.record.request.probe {
+            step_windows = parse_pattern(query.operation.get_text())?.list_step_windows(query);
+            numbers.extend(schedule.get_traces_near(&query.window));
+        }
+        numbers.sort_unstable();
+        numbers.dedup();
+        for batch in numbers.chunks(TRACES_PER_BATCH) {
+            visit(
+                batch
+                    .iter()
+                    .flat_map(|&number| self.observe_trace(number, query, &step_windows))
+                    .collect(),
+            )?;
+        }
+        Ok(())
+    }
+
+    fn identify_lines(&self, lines: &[&Line]) -> Result<Vec<KnownEvent>> {
+        let identify_line = |line: &&Line| {
+            let event = self.evidence.schedule.identify_line(line);
+            let known = event.and_then(|event| self.observe_event(&event));
+            known.ok_or_else(|| violation!(Authenticity, "never written: {line:?}"))
+        };
+        lines.iter().map(identify_line).collect()
     }
 }

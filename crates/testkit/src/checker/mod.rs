@@ -4,24 +4,20 @@
 //! 2. On each node, [`run_writer`] writes that node's lines, rotates its files, and keeps a [`Journal`] of
 //!    which lines reached the disk when.
 //! 3. [`run_load`] sends random [`Request`]s and keeps a [`Record`] of each answer.
-//! 4. Afterwards, [`Evidence`] checks each record against the promises. For one request, an event is
-//!    *required* if it was on disk before the request and the answer claims to cover it, and *allowed* if
-//!    it may have been on disk before the answer ended. A right answer lies between those two sets.
+//! 4. Afterwards, [`Evidence`] tells the [`crate::oracle`] which events were on disk before each request, and
+//!    which may have been when its answer ended.
 
-mod coverage;
 mod evidence;
 mod journal;
-mod lines;
 mod load;
-mod matcher;
 mod record;
 mod report;
 mod request;
 mod schedule;
-mod traces;
 mod writer;
 
-pub use evidence::{Evidence, Promise, Violation};
+pub use crate::oracle::{Promise, Violation};
+pub use evidence::Evidence;
 pub use journal::Journal;
 pub use load::{LoadOptions, run_load};
 pub use record::{Record, read_records};

@@ -4,7 +4,7 @@
 //! A records file is zstd-compressed JSON lines: the schedule, then one record per line.
 
 use super::{Request, Schedule};
-use crate::answer::{Answer, Certainty, Line, Row, Span, Summary};
+use crate::answer::{Answer, Line, Row, Summary, Trace};
 use crate::time::Micros;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -27,44 +27,62 @@ pub struct RecordedAnswer {
     pub exit_code: i32,
     pub summary: Summary,
     pub lines: Vec<RecordedLine>,
-    pub traces: Vec<RecordedTrace>,
-    /// The node and the count of each row.
-    pub rows: Vec<(Option<String>, u64)>,
-}
-
-impl RecordedAnswer {
-    pub fn count_records(&self) -> usize {
-        self.lines.len() + self.traces.len() + self.rows.len()
-    }
+    /// Each record without its events, and those events.
+    pub traces: Vec<(Trace, Vec<RecordedLine>)>,
+    pub rows: Vec<Row>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum RecordedLine {
-    Scheduled(u64),
+    /// The event's number and the line's `matched`.
+    Scheduled(u64, bool),
     Unknown(Box<Line>),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RecordedTrace {
-    /// The trace's number, or its ID if the schedule has no such trace.
-    pub number: Result<u64, String>,
-    pub certainty: Certainty,
-    pub has_reason: bool,
-    pub match_time: Micros,
-    pub is_truncated: bool,
-    pub spans: Vec<Span>,
-    pub events: Vec<RecordedLine>,
-}
+impl RecordedAnswer {
+    fn new(schedule: &Schedule, answer: Answer) -> RecordedAnswer {
+        let record_line = |line: Line| match schedule.identify_line(&line) {
+            Some(event) => RecordedLine::Scheduled(event.number, line.matched),
+            None => RecordedLine::Unknown(Box::new(line)),
+        };
+        let record_trace = |mut trace: Trace| {
+            let events = std::mem::take(&mut trace.events);
+            (trace, events.into_iter().map(record_line).collect())
+        };
+        RecordedAnswer {
+            exit_code: answer.exit_code,
+            summary: answer.summary,
+            lines: answer.lines.into_iter().map(record_line).collect(),
+            traces: answer.traces.into_iter().map(record_trace).collect(),
+            rows: answer.rows,
+        }
+    }
 
-impl RecordedTrace {
-    /// A match whose nodes were all lost after the join has neither events nor a real ID.
-    pub fn is_placeholder(&self) -> bool {
-        self.events.is_empty()
-            && self
-                .number
-                .as_ref()
-                .is_err_and(|id| id.starts_with("unknown-"))
+    /// The answer without the IDs and file positions of its scheduled lines.
+    pub(super) fn restore(&self, schedule: &Schedule) -> Answer {
+        let restore_line = |line: &RecordedLine| match line {
+            RecordedLine::Scheduled(number, matched) => Line {
+                matched: *matched,
+                ..schedule
+                    .get_event(*number)
+                    .map(|event| schedule.render_line(&event))
+                    .unwrap_or_default()
+            },
+            RecordedLine::Unknown(line) => (**line).clone(),
+        };
+        let restore_trace = |(trace, events): &(Trace, Vec<RecordedLine>)| Trace {
+            events: events.iter().map(restore_line).collect(),
+            ..trace.clone()
+        };
+        Answer {
+            exit_code: self.exit_code,
+            summary: self.summary.clone(),
+            lines: self.lines.iter().map(restore_line).collect(),
+            traces: self.traces.iter().map(restore_trace).collect(),
+            rows: self.rows.clone(),
+            ..Answer::default()
+        }
     }
 }
 
@@ -75,36 +93,11 @@ impl Record {
         period: Range<Micros>,
         answer: Result<Answer>,
     ) -> Record {
-        let record_line = |line| match schedule.identify_line(&line) {
-            Some(number) => RecordedLine::Scheduled(number),
-            None => RecordedLine::Unknown(Box::new(line)),
-        };
-        let record_row = |mut row: Row| (row.group.remove("node").flatten(), row.count);
-        let record_answer = |answer: Answer| {
-            let traces = answer.traces.into_iter().map(|trace| RecordedTrace {
-                number: schedule
-                    .parse_trace_id(&trace.trace_id)
-                    .ok_or(trace.trace_id),
-                certainty: trace.certainty,
-                has_reason: trace.reason.is_some(),
-                match_time: trace.match_time,
-                is_truncated: trace.truncated,
-                spans: trace.spans,
-                events: trace.events.into_iter().map(record_line).collect(),
-            });
-            RecordedAnswer {
-                exit_code: answer.exit_code,
-                summary: answer.summary,
-                traces: traces.collect(),
-                rows: answer.rows.into_iter().map(record_row).collect(),
-                lines: answer.lines.into_iter().map(record_line).collect(),
-            }
-        };
         Record {
             request,
             period,
             answer: answer
-                .map(record_answer)
+                .map(|answer| RecordedAnswer::new(schedule, answer))
                 .map_err(|error| format!("{error:#}")),
         }
     }

@@ -1,8 +1,7 @@
 //! The outcome of checking a run: the violations, and how much was checked.
 
-use super::record::RecordedAnswer;
 use super::{Evidence, Promise, Record};
-use crate::answer::Status;
+use crate::answer::{Answer, Status};
 use crate::time::{MILLISECOND, Micros, SECOND};
 use anyhow::Result;
 use rayon::prelude::*;
@@ -69,7 +68,7 @@ impl Evidence {
 }
 
 impl Report {
-    pub(super) fn from_answer(record: &Record, answer: &RecordedAnswer) -> Report {
+    pub(super) fn from_answer(record: &Record, answer: &Answer) -> Report {
         let mut uncovered_counts = BTreeMap::new();
         for node in answer
             .summary
@@ -96,6 +95,11 @@ impl Report {
             uncovered_counts,
             line_count: (answer.lines.len() + event_count) as u64,
             trace_count: answer.traces.len() as u64,
+            placeholder_count: answer
+                .traces
+                .iter()
+                .filter(|trace| trace.is_placeholder())
+                .count() as u64,
             latencies: vec![record.period.end - record.period.start],
             ..Report::default()
         }

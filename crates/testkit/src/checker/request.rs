@@ -75,11 +75,11 @@ impl Probe {
     pub const COMPLETED_REQUESTS: Probe = Probe::Pattern(1);
     pub const ABSENCE: Probe = Probe::Pattern(3);
 
-    pub(super) fn get_pattern(self) -> Option<(&'static str, &'static [Kind])> {
-        if let Probe::Pattern(index) = self {
-            Some(PATTERNS[index])
-        } else {
-            None
+    /// The kind that each step matches.
+    pub(super) fn get_step_kinds(self) -> &'static [Kind] {
+        match self {
+            Probe::Pattern(index) => PATTERNS[index].1,
+            _ => &[],
         }
     }
 
@@ -103,6 +103,7 @@ pub struct Request {
     pub clock_skew: Option<Micros>,
     /// Flags that override the planner, so that a small cluster also uses relays and several owners.
     pub plan: Vec<String>,
+    pub settle: Option<Micros>,
 }
 
 impl Request {
@@ -142,6 +143,7 @@ impl Request {
                     limit: Some(1),
                     clock_skew: None,
                     plan,
+                    settle: None,
                 };
             }
         };
@@ -151,6 +153,7 @@ impl Request {
             limit: (!is_export).then(|| [0, 1, 20, 100][rng.random_range(0..4)]),
             clock_skew: rng.random_bool(0.2).then_some(SECOND / 2),
             plan,
+            settle: rng.random_bool(0.3).then_some(3 * SECOND),
         }
     }
 
@@ -180,6 +183,7 @@ impl Request {
         Query {
             limit: self.limit,
             clock_skew: self.clock_skew,
+            settle: self.settle,
             extra_arguments: self.plan.clone(),
             ..query
         }

@@ -53,6 +53,8 @@ pub struct Event {
     /// 0 for the root.
     pub parent_span: u32,
     pub true_time: Micros,
+    /// Unique in the stream, and ascending in file order.
+    pub position: u64,
     /// The timestamp in the log.
     pub time: Micros,
 }
@@ -65,6 +67,10 @@ impl Event {
     /// An index into [`LOG_NAMES`].
     pub fn get_log_index(&self) -> usize {
         usize::from(self.kind == Kind::Work)
+    }
+
+    pub fn get_resolution(&self) -> Micros {
+        if self.kind == Kind::Work { SECOND } else { 1 }
     }
 
     /// Unique in the cluster.
@@ -168,6 +174,8 @@ impl Schedule {
                     span: span as u32,
                     parent_span: parent_span as u32,
                     true_time,
+                    // Events with one time are written in the order of their traces.
+                    position: (((true_time - self.start) as u64) << 28) + trace,
                     time: if kind == Kind::Work {
                         time / SECOND * SECOND
                     } else {
@@ -228,17 +236,15 @@ impl Schedule {
         }
     }
 
-    /// The number of the event that `line` equals in its bytes, node and parsed fields.
-    pub fn identify_line(&self, line: &Line) -> Option<u64> {
+    /// The event that `line` equals in its bytes, node and parsed fields.
+    pub fn identify_line(&self, line: &Line) -> Option<Event> {
         let number = line.text.as_ref()?.split('#').nth(1)?.parse().ok()?;
+        let event = self.get_event(number)?;
         let expected = Line {
-            id: line.id.clone(),
             path: line.path.clone(),
             offset: line.offset,
-            matched: line.matched,
-            unterminated: line.unterminated,
-            ..self.render_line(&self.get_event(number)?)
+            ..self.render_line(&event)
         };
-        (*line == expected).then_some(number)
+        line.is_same_event(&expected).then_some(event)
     }
 }

@@ -2,6 +2,7 @@
 
 use super::render::{LoggedEvent, Logger};
 use super::{GRID, choose};
+use crate::reference::{Reference, WrittenEvent, WrittenFile, WrittenNode};
 use crate::rotation::{RotatingLog, Scheme};
 use crate::time::{HOUR, MINUTE, Micros, SECOND};
 use anyhow::Result;
@@ -47,6 +48,8 @@ pub struct RandomLogs {
 }
 
 struct Stream {
+    node: String,
+    region: &'static str,
     log: RotatingLog,
     logger: Logger,
     service: &'static str,
@@ -54,6 +57,9 @@ struct Stream {
     max_delay: Micros,
     /// By the time of the write. `None` is a rotation.
     pending: VecDeque<(Micros, Option<LoggedEvent>)>,
+    /// Oldest first, each with the epoch seconds of its rotation.
+    rotated_files: Vec<(i64, Vec<WrittenEvent>)>,
+    live_events: Vec<WrittenEvent>,
 }
 
 impl RandomLogs {
@@ -68,7 +74,7 @@ impl RandomLogs {
             streams: Vec::new(),
         };
         for node in logs.node_names.clone() {
-            logs.add_node(rng, &directory.join(node))?;
+            logs.add_node(rng, &node, &directory.join(&node))?;
         }
         for _ in 0..choose(rng, &[40, 400, 2_000]) {
             logs.add_trace(rng);
@@ -82,7 +88,7 @@ impl RandomLogs {
         Ok(logs)
     }
 
-    fn add_node(&mut self, rng: &mut StdRng, directory: &Path) -> Result<()> {
+    fn add_node(&mut self, rng: &mut StdRng, node: &str, directory: &Path) -> Result<()> {
         fs::create_dir_all(directory)?;
         let region = choose(rng, &["eu-west", "us-east"]);
         let config =
@@ -93,6 +99,10 @@ impl RandomLogs {
             let file_count = rng.random_range(1..=5);
             let interval = (self.window.end - self.window.start) / file_count;
             self.streams.push(Stream {
+                node: node.into(),
+                region,
+                rotated_files: Vec::new(),
+                live_events: Vec::new(),
                 log: RotatingLog::open(
                     directory.join(format!("{service}.log")),
                     choose(rng, &Scheme::ALL),
@@ -153,14 +163,77 @@ impl RandomLogs {
                 .pop_front_if(|(write_time, _)| *write_time < time)
             {
                 match event {
-                    Some(event) => stream
-                        .log
-                        .append(&stream.logger.render(&event, stream.service))?,
-                    None => stream.log.rotate(write_time / SECOND)?,
+                    Some(event) => stream.append_event(&event)?,
+                    None => stream.rotate_file(write_time / SECOND)?,
                 }
             }
         }
         Ok(())
+    }
+
+    /// What has been written so far, from the writers' own record.
+    pub fn create_reference(&self) -> Result<Reference> {
+        let create_node = |streams: &[Stream]| WrittenNode {
+            name: streams[0].node.clone(),
+            labels: [("region".into(), streams[0].region.into())].into(),
+            streams: streams.iter().map(Stream::list_files).collect(),
+        };
+        let nodes = self.streams.chunk_by(|left, right| left.node == right.node);
+        Reference::from_written(nodes.map(create_node).collect())
+    }
+
+    /// The timestamp of a random event that has been written, as logged.
+    pub fn draw_event_time(&self, rng: &mut StdRng) -> Option<Micros> {
+        let stream = self.streams.choose(rng)?;
+        let rotated = stream.rotated_files.iter().map(|(_, events)| events);
+        let events = rotated.chain([&stream.live_events]).choose(rng)?;
+        // The first and the last time of a file are also the bounds of its blocks in the index.
+        let times = events.iter().map(|event| event.time);
+        match rng.random_range(0..4) {
+            0 => times.min(),
+            1 => times.max(),
+            _ => times.choose(rng),
+        }
+    }
+}
+
+impl Stream {
+    fn append_event(&mut self, event: &LoggedEvent) -> Result<()> {
+        let last = self.live_events.last();
+        let offset = last.map_or(0, |last| last.offset + last.bytes.len() as u64);
+        let event = self.logger.write_event(event, self.service, offset);
+        self.log.append(&event.bytes)?;
+        self.live_events.push(event);
+        Ok(())
+    }
+
+    fn rotate_file(&mut self, epoch_seconds: i64) -> Result<()> {
+        if !self.live_events.is_empty() {
+            self.log.rotate(epoch_seconds)?;
+            let events = std::mem::take(&mut self.live_events);
+            self.rotated_files.push((epoch_seconds, events));
+        }
+        Ok(())
+    }
+
+    /// Oldest first.
+    fn list_files(&self) -> Vec<WrittenFile> {
+        let later_counts = (0..self.rotated_files.len()).rev();
+        let rotated = self.rotated_files.iter().zip(later_counts).map(
+            |((epoch_seconds, events), later_count)| {
+                (
+                    self.log.get_rotated_path(*epoch_seconds, later_count),
+                    events,
+                )
+            },
+        );
+        let files = rotated.chain([(self.log.get_path().into(), &self.live_events)]);
+        let create_file = |(path, events): (_, &Vec<_>)| WrittenFile {
+            path,
+            service: self.service.into(),
+            events: events.clone(),
+        };
+        files.map(create_file).collect()
     }
 }
 

@@ -1,6 +1,8 @@
 //! One event in the formats of several loggers.
 
-use crate::time::{MILLISECOND, Micros, format_time};
+use crate::reference::WrittenEvent;
+use crate::time::{MILLISECOND, Micros, SECOND, format_time};
+use insitu_formats::Level;
 use serde_json::{Map, Value, json};
 
 #[derive(Clone, Debug)]
@@ -43,8 +45,32 @@ impl Logger {
         Logger::Cri,
     ];
 
+    /// The event as this logger writes it at `offset`, with the values that a reader must find in it.
+    pub fn write_event(self, event: &LoggedEvent, service: &str, offset: u64) -> WrittenEvent {
+        let resolution = match self {
+            Logger::Logrus => SECOND,
+            Logger::Pino | Logger::Java => MILLISECOND,
+            Logger::Json | Logger::Docker | Logger::Cri => 1,
+        };
+        let get_id = |name: &str| {
+            let (_, value) = event.fields.iter().find(|field| field.0 == name)?;
+            value.as_str().map(String::from)
+        };
+        WrittenEvent {
+            bytes: self.render(event, service),
+            offset,
+            time: event.time - event.time % resolution,
+            resolution,
+            level: Some([Level::Debug, Level::Info, Level::Warn, Level::Error][event.level]),
+            trace_id: get_id("trace_id"),
+            span_id: get_id("span_id"),
+            parent_span_id: get_id("parent_span_id"),
+            line_id: String::new(),
+        }
+    }
+
     /// The event's bytes with the final newline.
-    pub fn render(self, event: &LoggedEvent, service: &str) -> Vec<u8> {
+    fn render(self, event: &LoggedEvent, service: &str) -> Vec<u8> {
         let time = format_time(event.time);
         let level = LEVELS[event.level];
         let text = match self {

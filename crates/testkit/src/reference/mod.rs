@@ -1,77 +1,53 @@
-//! The reference evaluator: no index, no network and no plan. Each query reads every file.
+//! The reference: a cluster's logs without an index, a network or a plan. Each query reads every event.
 
+mod expected;
 mod filter;
 pub mod pattern;
 mod rows;
+mod scan;
 mod sources;
 mod syntax;
-mod traces;
+mod written;
 
+pub use expected::{Expected, ExpectedLine, ExpectedTrace};
+pub(crate) use rows::add_to_rows;
 pub use rows::{ExpectedRow, Group, Rows};
 pub use syntax::parse_pattern;
+pub use written::{WrittenEvent, WrittenFile, WrittenNode};
 
-use crate::answer::{Certainty, Count, Line};
+use crate::answer::{NodeStatus, Status};
+use crate::oracle::{Timing, TraceKey, check_answer};
 use crate::time::{MILLISECOND, Micros};
-use crate::{Operation, Query};
-use anyhow::{Context, Result};
-use insitu_formats::{Event, normalize_trace_id};
-use pattern::{Occurrence, Pattern};
+use crate::{Answer, Query};
+use anyhow::{Context, Result, ensure};
+use insitu_formats::normalize_trace_id;
 use rayon::prelude::*;
-use sources::{LogFile, Stream};
-use std::cmp::Reverse;
+use sources::LogFile;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{ControlFlow, Range};
 use std::path::Path;
+use std::sync::Arc;
 
 pub const DEFAULT_CLOCK_SKEW: Micros = 500 * MILLISECOND;
 
-/// The logs of a cluster, in the layout of `insitu local --logs`.
+/// The logs of a cluster, at rest.
 #[derive(Clone)]
 pub struct Reference {
-    nodes: BTreeMap<String, Vec<Stream>>,
+    /// By node and stream, oldest first.
+    nodes: Arc<BTreeMap<String, Vec<Vec<ReferenceFile>>>>,
     missing_nodes: BTreeSet<String>,
+    timing: Option<Timing>,
 }
 
-/// The reference's result for one query.
-pub struct Expected {
-    pub query: Query,
-    pub count: Count,
-    /// Newest first, with every line that ties with the last one inside the limit.
-    pub lines: Vec<ExpectedLine>,
-    /// Newest first, up to the limit.
-    pub traces: Vec<ExpectedTrace>,
-    pub rows: Rows,
-    pub(crate) pattern: Option<Pattern>,
-    pub(crate) nodes: Vec<String>,
-    pub(crate) missing_nodes: Vec<String>,
-}
-
-pub struct ExpectedLine {
-    pub line: Line,
-    pub occurrence: Occurrence,
-}
-
-pub struct ExpectedTrace {
-    /// The normalized trace ID.
-    pub key: Vec<u8>,
-    pub certainty: Certainty,
-    pub match_time: Micros,
-    /// The value of the query's `by` field.
-    pub group: Group,
-    /// In file order, one stream after the other.
-    pub events: Vec<ExpectedLine>,
-}
-
-/// An event during a scan.
-struct ScannedEvent<'a> {
-    event: &'a Event<'a>,
-    file: &'a LogFile,
-    offset: u64,
-    occurrence: Occurrence,
+struct ReferenceFile {
+    file: LogFile,
+    /// The writer's record. Without it, the file is read and parsed.
+    written_events: Option<Vec<WrittenEvent>>,
 }
 
 impl Reference {
-    /// Lists the files once. Later appends are seen, but later rotations are not.
+    /// Lists the files of a directory in the layout of `insitu local --logs`, once: later appends are seen, but
+    /// later rotations are not. Times, levels and IDs come from the engine's line parser, so prefer
+    /// [`Reference::from_written`] for logs that a test writes.
     pub fn open(logs_directory: impl AsRef<Path>) -> Result<Reference> {
         let directory = std::path::absolute(logs_directory)?;
         let entries = directory
@@ -81,14 +57,29 @@ impl Reference {
             .flatten()
             .filter(|entry| entry.path().is_dir())
             .collect();
+        let wrap_file = |file| ReferenceFile {
+            file,
+            written_events: None,
+        };
         let nodes = entries.par_iter().map(|entry| {
             let node = entry.file_name().to_string_lossy().into_owned();
-            sources::find_streams(&node, &entry.path()).map(|streams| (node, streams))
+            let streams = sources::find_streams(&node, &entry.path())?.into_iter();
+            Ok((
+                node,
+                streams
+                    .map(|files| files.into_iter().map(wrap_file).collect())
+                    .collect(),
+            ))
         });
-        Ok(Reference {
-            nodes: nodes.collect::<Result<_>>()?,
+        Ok(Reference::new(nodes.collect::<Result<_>>()?))
+    }
+
+    fn new(nodes: BTreeMap<String, Vec<Vec<ReferenceFile>>>) -> Reference {
+        Reference {
+            nodes: Arc::new(nodes),
             missing_nodes: BTreeSet::new(),
-        })
+            timing: None,
+        }
     }
 
     /// The same cluster while `nodes` do not answer.
@@ -99,189 +90,42 @@ impl Reference {
         }
     }
 
-    /// The same cluster once `nodes` answer again.
-    pub fn with_restored_nodes<'a>(&self, nodes: impl Iterator<Item = &'a str>) -> Reference {
+    /// The same cluster with other clocks than this machine's. The offsets are in the order of the nodes' names.
+    pub fn with_timing(&self, timing: Timing) -> Reference {
         Reference {
-            missing_nodes: &self.missing_nodes - &nodes.map(String::from).collect(),
+            timing: Some(timing),
             ..self.clone()
         }
     }
 
-    pub fn evaluate(&self, query: &Query) -> Result<Expected> {
-        let mut expected = Expected {
-            query: query.clone(),
-            count: Count {
-                exact: self.missing_nodes.is_empty(),
-                ..Count::default()
-            },
-            lines: Vec::new(),
-            traces: Vec::new(),
-            rows: Rows::new(),
-            pattern: None,
-            nodes: self.nodes.keys().cloned().collect(),
-            missing_nodes: self.missing_nodes.iter().cloned().collect(),
-        };
-        match &query.operation {
-            Operation::Search { filter } => self.search_lines(filter, &mut expected)?,
-            Operation::Traces { pattern } => {
-                self.search_traces(parse_pattern(pattern)?, &mut expected)?
-            }
-            Operation::Trace { trace_id } => self.look_up_trace(trace_id, &mut expected)?,
-            Operation::Stats { filter } => {
-                self.aggregate_events(filter, &mut expected, |scanned| {
-                    vec![
-                        query
-                            .grouping
-                            .by
-                            .iter()
-                            .map(|name| scanned.get_field(name))
-                            .collect(),
-                    ]
-                })?
-            }
-            Operation::Fields { filter } => {
-                self.aggregate_events(filter, &mut expected, |scanned| scanned.list_field_names())?
-            }
-            Operation::Values { field, filter } => {
-                let filter = format!("{field}:* ({filter})");
-                self.aggregate_events(&filter, &mut expected, |scanned| {
-                    vec![vec![scanned.get_field(field)]]
-                })?;
-            }
-        }
-        Ok(expected)
+    /// Checks that `answer` is right for whatever coverage it claims.
+    pub fn check_claims(&self, query: &Query, answer: &Answer) -> Result<()> {
+        check_answer(self, query, answer)
     }
 
-    fn search_lines(&self, filter: &str, expected: &mut Expected) -> Result<()> {
-        #[derive(Default)]
-        struct FileResult {
-            count: u64,
-            lines: Vec<ExpectedLine>,
-            pruned_length: usize,
+    /// Checks that `answer` is right, is not truncated, and covers exactly the nodes that are not missing.
+    pub fn check(&self, query: &Query, answer: &Answer) -> Result<()> {
+        let summary = &answer.summary;
+        ensure!(
+            summary.status <= Status::Partial,
+            "{query}: the status is {:?} ({:?})",
+            summary.status,
+            summary.reason
+        );
+        for node in &summary.coverage.nodes {
+            let is_missing = self.missing_nodes.contains(&node.node);
+            ensure!(
+                node.status == NodeStatus::Excluded || node.is_covered() != is_missing,
+                "{query}: the coverage has {node:?}, expected the missing nodes {:?}",
+                self.missing_nodes
+            );
         }
-        let filter = syntax::parse_filter(filter)?;
-        let limit = expected.query.limit.unwrap_or(usize::MAX);
-        let results = self.scan(
-            &expected.query.window,
-            |result: &mut FileResult, scanned| {
-                if !filter.matches(scanned.event, scanned.file) {
-                    return;
-                }
-                result.count += 1;
-                result
-                    .lines
-                    .extend((limit > 0).then(|| scanned.to_expected_line()));
-                if result.lines.len() > 2 * result.pruned_length {
-                    keep_newest(&mut result.lines, limit);
-                    result.pruned_length = result.lines.len();
-                }
-            },
-        )?;
-        expected.count.total = results.iter().map(|result| result.count).sum();
-        expected.count.certain = expected.count.total;
-        expected.lines = results
-            .into_iter()
-            .flat_map(|result| result.lines)
-            .collect();
-        keep_newest(&mut expected.lines, limit);
-        Ok(())
-    }
-
-    /// Folds the events of each file that lie in `window`. Returns one state per file, in stream order.
-    fn scan<State: Default + Send>(
-        &self,
-        window: &Range<Micros>,
-        visit: impl Fn(&mut State, ScannedEvent<'_>) + Sync,
-    ) -> Result<Vec<State>> {
-        let nodes = self
-            .nodes
-            .iter()
-            .filter(|(node, _)| !self.missing_nodes.contains(*node))
-            .zip(0..);
-        let streams =
-            nodes.flat_map(|((_, streams), node)| streams.iter().map(move |stream| (node, stream)));
-        let mut files = Vec::new();
-        for ((node, stream_files), stream) in streams.zip(0..) {
-            for (file, generation) in stream_files.iter().zip(0u64..) {
-                files.push((
-                    file,
-                    Occurrence {
-                        node,
-                        stream,
-                        position: generation << 40,
-                        ..Occurrence::default()
-                    },
-                ));
-            }
-        }
-        let scan_file = |(file, mut occurrence): (&LogFile, Occurrence)| {
-            let mut state = State::default();
-            file.visit_events(|event, offset| {
-                occurrence.position += 1;
-                occurrence.time = event.time;
-                occurrence.resolution = event.resolution.as_micros();
-                if window.contains(&event.time) {
-                    visit(
-                        &mut state,
-                        ScannedEvent {
-                            event,
-                            file,
-                            offset,
-                            occurrence,
-                        },
-                    );
-                }
-                ControlFlow::Continue(())
-            })?;
-            Ok(state)
-        };
-        files
-            .into_par_iter()
-            .with_max_len(1)
-            .map(scan_file)
-            .collect()
+        self.check_claims(query, answer)
     }
 }
 
-impl ScannedEvent<'_> {
-    fn get_trace_key(&self) -> Option<Vec<u8>> {
-        normalize_trace_id(self.event.trace_id?)
-    }
-
-    fn get_field(&self, name: &str) -> Option<String> {
-        let values = filter::get_values(name, self.event, self.file);
-        values
-            .first()
-            .map(|value| String::from_utf8_lossy(value).into_owned())
-    }
-
-    fn to_expected_line(&self) -> ExpectedLine {
-        let get_field = |name| self.get_field(name);
-        let mut line = Line {
-            node: get_field("node").unwrap_or_default(),
-            service: get_field("service").unwrap_or_default(),
-            path: get_field("path").unwrap_or_default(),
-            offset: self.offset,
-            time: self.event.time,
-            level: get_field("level"),
-            trace_id: get_field("trace_id"),
-            span_id: get_field("span_id"),
-            parent_span_id: get_field("parent_span_id"),
-            ..Line::default()
-        };
-        line.set_bytes(self.event.raw);
-        ExpectedLine {
-            line,
-            occurrence: self.occurrence,
-        }
-    }
-}
-
-/// Sorts `lines` newest first and keeps `limit` of them, and those that tie with the last.
-fn keep_newest(lines: &mut Vec<ExpectedLine>, limit: usize) {
-    lines.sort_by_key(|expected| Reverse(expected.line.time));
-    if let Some(last) = lines.get(limit.saturating_sub(1)) {
-        let oldest_time = last.line.time;
-        lines.retain(|expected| expected.line.time >= oldest_time);
-    }
+/// The key under which all spellings of `id` are equal, or `None` if it means "no trace".
+pub fn normalize_id(id: impl AsRef<[u8]>) -> Option<TraceKey> {
+    let key = normalize_trace_id(id.as_ref())?;
+    Some(String::from_utf8_lossy(&key).into_owned())
 }

@@ -1,8 +1,10 @@
 //! Patterns, evaluated by trying every choice of one trace's events.
 
 use super::filter::Filter;
+use crate::Query;
 use crate::answer::Certainty;
 use crate::time::Micros;
+use std::ops::Range;
 
 #[derive(Clone, Debug)]
 pub struct Pattern {
@@ -67,6 +69,15 @@ pub struct Assumptions {
 }
 
 impl Pattern {
+    /// The times at which each step can match.
+    pub fn list_step_windows(&self, query: &Query) -> Vec<Range<Micros>> {
+        let get_window = |step: &Step| match step.is_negated {
+            true => query.get_outer_window(),
+            false => query.get_step_window(),
+        };
+        self.steps.iter().map(get_window).collect()
+    }
+
     pub fn get_positive_steps(&self) -> u32 {
         self.steps
             .iter()

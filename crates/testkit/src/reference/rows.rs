@@ -1,10 +1,9 @@
 //! Aggregates: exact counts and every numeric value, by time bucket and group.
 
 use super::filter::{get_values, parse_number};
-use super::{Expected, Reference, ScannedEvent, syntax};
+use super::scan::ScannedEvent;
 use crate::Grouping;
 use crate::time::Micros;
-use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// One value for each field of [`Grouping::by`], or `None` where it is absent.
@@ -18,7 +17,7 @@ pub struct ExpectedRow {
     pub values: Vec<f64>,
 }
 
-pub(super) fn add_to_rows(
+pub(crate) fn add_to_rows(
     rows: &mut Rows,
     grouping: &Grouping,
     group: Group,
@@ -35,46 +34,13 @@ pub(super) fn add_to_rows(
     row.values.extend(value);
 }
 
-impl Reference {
-    /// Counts each event that matches `filter` once in each group that `get_groups` returns.
-    pub(super) fn aggregate_events(
-        &self,
-        filter: &str,
-        expected: &mut Expected,
-        get_groups: impl Fn(&ScannedEvent<'_>) -> Vec<Group> + Sync,
-    ) -> Result<()> {
-        let (filter, grouping) = (syntax::parse_filter(filter)?, &expected.query.grouping);
-        let files = self.scan(
-            &expected.query.window,
-            |(count, rows): &mut (u64, Rows), scanned| {
-                if !filter.matches(scanned.event, scanned.file) {
-                    return;
-                }
-                *count += 1;
-                let values = grouping
-                    .value
-                    .iter()
-                    .flat_map(|name| get_values(name, scanned.event, scanned.file));
-                let value = values.filter_map(parse_number).next();
-                for group in get_groups(&scanned) {
-                    add_to_rows(rows, grouping, group, scanned.event.time, value);
-                }
-            },
-        )?;
-        for (count, rows) in files {
-            expected.count.total += count;
-            for (key, row) in rows {
-                let merged = expected.rows.entry(key).or_default();
-                merged.count += row.count;
-                merged.values.extend(row.values);
-            }
-        }
-        expected.count.certain = expected.count.total;
-        Ok(())
-    }
-}
-
 impl ScannedEvent<'_> {
+    /// The first number in the field `name`.
+    pub(super) fn get_number(&self, name: &str) -> Option<f64> {
+        let values = get_values(name, self.event, self.file);
+        values.into_iter().find_map(parse_number)
+    }
+
     /// One group for each name that a filter can test on this event.
     pub(super) fn list_field_names(&self) -> Vec<Group> {
         let canonical = [

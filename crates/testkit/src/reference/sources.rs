@@ -181,6 +181,25 @@ fn get_source_fields(
 }
 
 impl LogFile {
+    /// A file in a detected format, whose content the caller holds.
+    pub fn new(path: PathBuf, fields: BTreeMap<String, String>) -> Result<LogFile> {
+        Ok(LogFile {
+            path,
+            fields,
+            format: Arc::new(Format::new(&FormatConfig::default())?),
+            modified: 0,
+        })
+    }
+
+    /// `head` is the start of the file's content.
+    pub fn create_reader(&self, head: &[u8]) -> EventReader {
+        EventReader::new(
+            self.format.for_file(head),
+            self.modified,
+            ReadState::default(),
+        )
+    }
+
     fn read_first_time(&self) -> Result<Option<Micros>> {
         let mut first_time = None;
         self.visit_events(|event, _| {
@@ -202,11 +221,7 @@ impl LogFile {
             .take(CONTEXT_BYTES as u64)
             .read_to_end(&mut buffer)
             .with_context(describe_error)?;
-        let mut reader = EventReader::new(
-            self.format.for_file(&buffer),
-            self.modified,
-            ReadState::default(),
-        );
+        let mut reader = self.create_reader(&buffer);
         let mut buffer_offset = 0;
         let mut flow = ControlFlow::Continue(());
         loop {

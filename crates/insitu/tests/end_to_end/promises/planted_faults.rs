@@ -5,7 +5,7 @@ use crate::support::{LONG_STALL_TIMEOUT, share_machine};
 use insitu_testkit::Answer;
 use insitu_testkit::answer::{Certainty, NodeStatus, Status, TimeRange, Trace};
 use insitu_testkit::checker::{Probe, Promise, Record, Request};
-use insitu_testkit::time::{SECOND, get_current_time, sleep_until};
+use insitu_testkit::time::{HOUR, SECOND, get_current_time, sleep_until};
 
 const LIMIT: usize = 30;
 
@@ -110,7 +110,10 @@ const TRACE_FAULTS: &[Fault] = &[
                 (node.status, node.reason) = (NodeStatus::Missing, Some("unreachable".into()));
                 node.gaps = std::mem::take(&mut node.ranges);
             }
-            answer.traces.iter_mut().for_each(replace_with_placeholder);
+            for trace in &mut answer.traces {
+                replace_with_placeholder(trace);
+                trace.whole = Some(false);
+            }
         },
     ),
     ("swapped traces", Promise::Order, |answer| {
@@ -181,6 +184,11 @@ const PLACEHOLDER_FAULTS: &[Fault] = &[
     ("a dropped placeholder", Promise::Completeness, |answer| {
         remove_trace(answer, find_placeholder(answer))
     }),
+    (
+        "a timeline with a gap that looks whole",
+        Promise::Flags,
+        |answer| answer.traces[0].whole = Some(true),
+    ),
     ("a dropped last result", Promise::Completeness, |answer| {
         remove_trace(answer, LIMIT - 1)
     }),
@@ -283,6 +291,9 @@ fn lose_nodes(answer: &mut Answer, is_lost: fn(&str) -> bool, status: NodeStatus
         answer.summary.count.exact,
         answer.exit_code,
     ) = (Status::Partial, is_counted, 3);
+    for trace in &mut answer.traces {
+        trace.whole = Some(false);
+    }
     for node in answer
         .summary
         .coverage
@@ -326,18 +337,16 @@ fn checker_catches_planted_faults() {
             limit,
             clock_skew: None,
             plan: Vec::new(),
+            settle: Some(HOUR),
         };
-        let query = request.to_query(schedule).with_arguments(&[
-            "--stall-timeout",
-            LONG_STALL_TIMEOUT,
-            "--settle=1h",
-        ]);
+        let query = request
+            .to_query(schedule)
+            .with_arguments(&["--stall-timeout", LONG_STALL_TIMEOUT]);
         let mut answer = run.cluster.client.run_query(&query).unwrap();
         let period = start..get_current_time();
         prepare_answer(&mut answer);
         let find_violation = |mut answer: Answer| {
-            answer.summary.returned =
-                (answer.lines.len() + answer.traces.len() + answer.rows.len()) as u64;
+            answer.summary.returned = (answer.lines.len() + answer.traces.len()) as u64;
             evidence
                 .check_record(&Record::new(
                     schedule,

@@ -1,0 +1,172 @@
+//! The weakest and the strongest verdict that a right answer can give one trace.
+
+use super::Timing;
+use super::claims::{Claims, Inclusion, is_unread};
+use crate::Query;
+use crate::answer::Certainty::{self, Certain, Possible};
+use crate::reference::DEFAULT_CLOCK_SKEW;
+use crate::reference::pattern::{Assumptions, Expression, Occurrence, Pattern};
+use crate::time::Micros;
+
+/// `None` is no match, and orders below both certainties.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bounds {
+    pub min: Option<Certainty>,
+    pub max: Option<Certainty>,
+}
+
+/// A pattern with everything that its evaluation depends on, except one trace's events.
+pub struct Evaluator {
+    pub pattern: Pattern,
+    timing: Timing,
+    clock_skew: Micros,
+    settle: Micros,
+    /// The largest difference between two clocks, if the cluster may use measured offsets.
+    measured_spread: Option<Micros>,
+    /// The verdict on an absence, as far as the coverage decides it.
+    covered_absence: Bounds,
+}
+
+/// The events of one evaluation.
+struct Operands<'a> {
+    required: &'a [Occurrence],
+    /// Includes the required events.
+    allowed: &'a [Occurrence],
+    absence: Bounds,
+}
+
+impl Evaluator {
+    pub fn new(pattern: Pattern, query: &Query, claims: &Claims, timing: Timing) -> Evaluator {
+        let offsets = || timing.clock_offsets.iter().copied();
+        let spread = offsets().max().unwrap_or(0) - offsets().min().unwrap_or(0);
+        // A gap costs no certainty on a node that the steps rule out by name.
+        let may_rule_out_nodes = query.operation.get_text().contains("node");
+        let outer_window = query.get_outer_window();
+        let has_unread_gap = claims.list_gaps(&outer_window).any(is_unread);
+        Evaluator {
+            pattern,
+            clock_skew: query.clock_skew.unwrap_or(DEFAULT_CLOCK_SKEW),
+            settle: query.get_settle(),
+            measured_spread: query.clock_skew.is_none().then_some(spread),
+            covered_absence: Bounds {
+                min: get_certainty(!claims.has_gaps),
+                max: get_certainty(!has_unread_gap || may_rule_out_nodes),
+            },
+            timing,
+        }
+    }
+
+    /// The verdicts on a trace with `events`, which are not forbidden, and `match_time`. Later events take part in
+    /// negated steps alone.
+    pub fn evaluate(&self, events: &[(Occurrence, Inclusion)], match_time: Micros) -> Bounds {
+        let positive_steps = self.pattern.get_positive_steps();
+        let select_events = |min_inclusion| -> Vec<Occurrence> {
+            let selected = events
+                .iter()
+                .filter(|(_, inclusion)| *inclusion >= min_inclusion);
+            let restrict_steps = |(event, _): &(Occurrence, _)| Occurrence {
+                steps: event.steps
+                    & !if event.time > match_time {
+                        positive_steps
+                    } else {
+                        0
+                    },
+                ..*event
+            };
+            selected.map(restrict_steps).collect()
+        };
+        let max_offset = self
+            .timing
+            .clock_offsets
+            .iter()
+            .map(|offset| offset.abs())
+            .max();
+        let clock_error = max_offset.unwrap_or(0) + self.timing.clock_tolerance;
+        let settled_time = match_time.saturating_add(self.settle);
+        let period = &self.timing.period;
+        let absence = Bounds {
+            min: get_certainty(settled_time < period.start - clock_error)
+                .min(self.covered_absence.min),
+            max: get_certainty(settled_time <= period.end + clock_error)
+                .min(self.covered_absence.max),
+        };
+        let operands = Operands {
+            required: &select_events(Inclusion::Required),
+            allowed: &select_events(Inclusion::Allowed),
+            absence,
+        };
+        self.evaluate_expression(&self.pattern.root, &operands)
+    }
+
+    fn evaluate_expression(&self, expression: &Expression, operands: &Operands<'_>) -> Bounds {
+        let evaluate = |operand| self.evaluate_expression(operand, operands);
+        let combine = |left: Bounds, right: Bounds, choose: fn(_, _) -> _| Bounds {
+            min: choose(left.min, right.min),
+            max: choose(left.max, right.max),
+        };
+        match expression {
+            Expression::Sequence(_) => self.evaluate_sequence(expression, operands),
+            Expression::And(left, right) => combine(evaluate(left), evaluate(right), Ord::min),
+            Expression::Or(left, right) => combine(evaluate(left), evaluate(right), Ord::max),
+            Expression::AndNot(left, right) => {
+                let negate = |verdict, absence| match verdict {
+                    Some(Certain) => None,
+                    Some(Possible) => Some(Possible),
+                    None => absence,
+                };
+                let operand = evaluate(right);
+                let negation = Bounds {
+                    min: negate(operand.max, operands.absence.min),
+                    max: negate(operand.min, operands.absence.max),
+                };
+                combine(evaluate(left), negation, Ord::min)
+            }
+        }
+    }
+
+    fn evaluate_sequence(&self, sequence: &Expression, operands: &Operands<'_>) -> Bounds {
+        let evaluate = |events: &[Occurrence], clock_skew| {
+            let assumptions = Assumptions {
+                clock_skew,
+                absence: Certain,
+            };
+            sequence.evaluate(events, assumptions)
+        };
+        let mut min = evaluate(operands.required, self.clock_skew);
+        let mut max = match operands.allowed.len() == operands.required.len() {
+            true => min,
+            false => evaluate(operands.allowed, self.clock_skew),
+        };
+        let Some(spread) = self.measured_spread else {
+            return Bounds { min, max };
+        };
+
+        // A measurement may widen the bound, or prove an order that holds in true time. It removes no match.
+        let tolerance = self.timing.clock_tolerance;
+        if min == Some(Certain) && spread + tolerance > 0 {
+            min = evaluate(operands.required, self.clock_skew + spread + tolerance);
+        }
+        let widening = tolerance + if spread > self.clock_skew { spread } else { 0 };
+        if max.is_none() && widening > 0 {
+            max = evaluate(operands.allowed, self.clock_skew + widening);
+        }
+        if max == Some(Possible) {
+            let correct_time = |event: &Occurrence| Occurrence {
+                time: event.time
+                    - self
+                        .timing
+                        .clock_offsets
+                        .get(event.node as usize)
+                        .unwrap_or(&0),
+                ..*event
+            };
+            let corrected: Vec<_> = operands.allowed.iter().map(correct_time).collect();
+            max = max.max(evaluate(&corrected, -tolerance));
+        }
+        Bounds { min, max }
+    }
+}
+
+fn get_certainty(is_certain: bool) -> Option<Certainty> {
+    Some(if is_certain { Certain } else { Possible })
+}

@@ -1,0 +1,91 @@
+//! Checks what an answer must satisfy whatever the logs hold.
+
+use super::require;
+use crate::Query;
+use crate::answer::{Answer, Certainty, NodeCoverage, NodeStatus, Status};
+use anyhow::Result;
+
+/// A longer result may send timelines before a later page loses a node. They are checked to be whole.
+const MAX_SINGLE_PAGE_RESULTS: usize = 100;
+
+pub fn check_flags(query: &Query, answer: &Answer) -> Result<()> {
+    let summary = &answer.summary;
+    let status = summary.status;
+    let result_count = answer.lines.len() + answer.traces.len();
+    require!(
+        !summary.is_final() || answer.exit_code == status.get_exit_code(),
+        Flags,
+        "exit code {} for {status:?}",
+        answer.exit_code
+    );
+    require!(
+        query.operation.is_aggregate() || summary.returned == result_count as u64,
+        Flags,
+        "{result_count} results, but returned is {}",
+        summary.returned
+    );
+    require!(
+        query.limit.is_none_or(|limit| result_count <= limit),
+        Flags,
+        "{result_count} results exceed the limit"
+    );
+    require!(
+        status < Status::Truncated || summary.reason.is_some(),
+        Flags,
+        "{status:?} without a reason"
+    );
+    require!(
+        status != Status::Complete || (summary.count.exact && summary.reason.is_none()),
+        Flags,
+        "complete with {:?} and the reason {:?}",
+        summary.count,
+        summary.reason
+    );
+    require!(
+        !summary.count.exact || summary.count.estimate.is_none(),
+        Flags,
+        "an exact count has an estimate"
+    );
+    require!(
+        status != Status::Refused
+            || (result_count + answer.rows.len() == 0 && summary.retry_after_ms.is_some()),
+        Flags,
+        "a refusal has results or no retry_after_ms"
+    );
+    for node in summary.coverage.nodes.iter().filter(|_| summary.is_final()) {
+        require!(
+            node.status != NodeStatus::Pending
+                && node.gaps.iter().all(|gap| !gap.has_reason("pending")),
+            Flags,
+            "a final summary has {node:?}"
+        );
+    }
+    let has_gaps = !summary.coverage.nodes.iter().all(NodeCoverage::is_covered);
+    for trace in &answer.traces {
+        require!(
+            trace.whole == Some(false) || !has_gaps || result_count > MAX_SINGLE_PAGE_RESULTS,
+            Flags,
+            "the timeline of {} looks whole although a node has a gap",
+            trace.trace_id
+        );
+        require!(
+            trace.whole != Some(false) || status != Status::Complete,
+            Flags,
+            "the timeline of {} is not whole in a complete result",
+            trace.trace_id
+        );
+        require!(
+            trace.certainty == Certainty::Certain || trace.reason.is_some(),
+            Flags,
+            "the possible match {} has no reason",
+            trace.trace_id
+        );
+        require!(
+            !trace.truncated || status == Status::Truncated,
+            Flags,
+            "the timeline of {} is truncated, but the status is {status:?}",
+            trace.trace_id
+        );
+    }
+    Ok(())
+}
