@@ -47,6 +47,7 @@ mod time;
 mod trace_id;
 
 pub use context::{CONTEXT_BYTES, FileContext};
+pub use escape::{strip_color, unescape};
 pub use event::{EnvelopeFormat, Event, Field, LineFormat, Micros, Resolution, Role, TimeSource};
 pub use format::{Format, FormatConfig, FormatError, PARSER_VERSION};
 pub use level::Level;

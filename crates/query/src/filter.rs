@@ -1,14 +1,19 @@
 //! Filters: what one event must satisfy.
 
+mod line;
 mod literals;
+mod range;
 mod target;
 mod text;
 
+pub use line::Spanning;
 pub use literals::Alternatives;
+pub(crate) use range::Interval;
+pub use range::{Compare, Subnet};
 pub use target::{CANONICAL_FIELDS, SourceFields, Target};
 pub use text::{Equals, Phrase, RequiredWord, WordKind};
 
-use crate::number::Number;
+use crate::names::is_within_name;
 use insitu_formats::{Event, fingerprint_trace_id, normalize_trace_id};
 
 #[derive(Clone, Debug)]
@@ -29,49 +34,17 @@ pub struct Predicate {
 
 #[derive(Clone, Debug)]
 pub enum Test {
+    /// Also true for the name of an object that has a value.
     Present,
     /// A word or phrase at word boundaries, a prefix or a substring.
     Phrase(Phrase),
     /// The whole value, with wildcards. Comparisons of levels also parse to these.
     Equals(Equals),
     Compare(Compare),
+    Subnet(Subnet),
     Regex(regex::bytes::Regex),
     /// Any spelling of one trace ID. Its target is always [`Target::TraceId`].
     SameTraceId(SameTraceId),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Operator {
-    Less,
-    LessOrEqual,
-    Greater,
-    GreaterOrEqual,
-}
-
-impl Operator {
-    #[inline]
-    pub fn compare<T: PartialOrd>(self, left: T, right: T) -> bool {
-        match self {
-            Operator::Less => left < right,
-            Operator::LessOrEqual => left <= right,
-            Operator::Greater => left > right,
-            Operator::GreaterOrEqual => left >= right,
-        }
-    }
-}
-
-/// `value operator bound`. False for a value that is not a number.
-#[derive(Clone, Copy, Debug)]
-pub struct Compare {
-    pub operator: Operator,
-    pub bound: Number,
-}
-
-impl Compare {
-    #[inline]
-    pub fn matches_number(&self, value: Number) -> bool {
-        self.operator.compare(value, self.bound)
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -112,9 +85,8 @@ impl Test {
             Test::Present => true,
             Test::Phrase(phrase) => phrase.matches(value),
             Test::Equals(equals) => equals.matches(value),
-            Test::Compare(compare) => {
-                Number::parse(value).is_some_and(|value| compare.matches_number(value))
-            }
+            Test::Compare(compare) => compare.matches(value),
+            Test::Subnet(subnet) => subnet.matches(value),
             Test::Regex(regex) => regex.is_match(value),
             Test::SameTraceId(id) => id.matches(value),
         }
@@ -123,9 +95,8 @@ impl Test {
     /// The words that all occur in every value that passes. Empty if nothing is known.
     pub fn get_required_words(&self) -> Vec<RequiredWord> {
         match self {
-            Test::Phrase(Phrase { segments }) | Test::Equals(Equals { segments, .. }) => {
-                segments.get_required_words()
-            }
+            Test::Phrase(phrase) => phrase.segments.get_required_words(),
+            Test::Equals(equals) => equals.get_required_words(),
             _ => Vec::new(),
         }
     }
@@ -133,9 +104,32 @@ impl Test {
 
 impl Predicate {
     pub fn matches(&self, event: &Event<'_>, source: &SourceFields) -> bool {
-        self.target
-            .find_value(event, source, |value| self.test.matches(value))
-            .is_some()
+        let has_passing_value = || {
+            let value = self
+                .target
+                .find_value(event, source, |value| self.test.matches(value));
+            value.is_some()
+        };
+        match (&self.target, &self.test) {
+            (Target::Raw, test) => line::test_line(event, |line| test.matches(line)),
+            (Target::Named(name), Test::Present) => {
+                event.fields().any(|field| is_within_name(field.name, name))
+                    || self.target.get_source_value(source).is_some()
+            }
+            (_, Test::Phrase(phrase)) if let Some(spanning) = self.get_spanning() => {
+                has_passing_value() || spanning.matches(phrase, event)
+            }
+            _ => has_passing_value(),
+        }
+    }
+
+    /// Set for a phrase without a field that also matches across the values of an event.
+    #[inline]
+    pub fn get_spanning(&self) -> Option<&Spanning> {
+        match (&self.target, &self.test) {
+            (Target::AnyValue, Test::Phrase(phrase)) => phrase.spanning.as_ref(),
+            _ => None,
+        }
     }
 }
 

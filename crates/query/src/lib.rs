@@ -4,7 +4,9 @@
 //! [`words`] and [`number`] define what a word and a number are, for filters and the index alike.
 //! [`time`] has time ranges, and times and durations as text.
 
+pub mod duration;
 pub mod filter;
+pub mod names;
 pub mod number;
 pub mod pattern;
 pub mod syntax;

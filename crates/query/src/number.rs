@@ -35,6 +35,38 @@ impl Number {
     }
 }
 
+/// The elements of a list in one value, as nginx writes `504, 200` or `0.1 : 0.2` after a retry. Each element
+/// starts with a digit or `-` and has no space. Any other `value` is its own only element.
+#[inline]
+pub fn split_list(value: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let is_element = |text: &[u8]| matches!(text, [b'0'..=b'9' | b'-', ..]);
+    let is_list = is_element(value)
+        && value.contains(&b' ')
+        && split_at_separators(value).all(|text| is_element(text) && !text.contains(&b' '));
+    let elements = split_at_separators(value).take_while(move |_| is_list);
+    (!is_list).then_some(value).into_iter().chain(elements)
+}
+
+/// Splits `value` at each `, ` and ` : `.
+fn split_at_separators(value: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut rest = Some(value);
+    std::iter::from_fn(move || {
+        let text = rest?;
+        let separator = (0..text.len()).find_map(|index| match &text[index..] {
+            [b',', b' ', tail @ ..] | [b' ', b':', b' ', tail @ ..] => Some((index, tail)),
+            _ => None,
+        });
+        rest = separator.map(|(_, tail)| tail);
+        Some(&text[..separator.map_or(text.len(), |(index, _)| index)])
+    })
+}
+
+/// The number that `value` is, or the numbers of the list that it is.
+#[inline]
+pub fn parse_numbers(value: &[u8]) -> impl Iterator<Item = Number> {
+    split_list(value).filter_map(Number::parse)
+}
+
 impl PartialEq for Number {
     fn eq(&self, other: &Number) -> bool {
         self.partial_cmp(other) == Some(Ordering::Equal)

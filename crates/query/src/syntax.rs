@@ -2,8 +2,11 @@
 
 mod cursor;
 mod filter;
+mod list;
 mod pattern;
 mod predicate;
+mod range;
+mod value;
 mod wildcards;
 
 use crate::filter::Filter;

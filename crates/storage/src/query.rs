@@ -17,6 +17,7 @@ mod scan;
 mod search;
 mod select;
 mod sinks;
+mod spanning;
 mod stored;
 mod task;
 mod traces;

@@ -12,9 +12,9 @@ impl Filter {
     /// Conditions that all hold for the raw bytes of each matching event of `source`, the most selective
     /// first. Empty if nothing is known.
     ///
-    /// Predicates on [`Target::Raw`] aside, they assume that the log spells letters, digits and ` _-.:,=` as
-    /// themselves. So the caller must still parse an event that has a `\u` or `\x` escape or a color code,
-    /// or that a container runtime split into pieces.
+    /// They assume that the log spells letters, digits and ` _-.:,=` as themselves. So the caller must still
+    /// parse an event that has a `\u` or `\x` escape or a color code, or that a container runtime split into
+    /// pieces. An `i` may also stand for the letters of [`has_non_ascii_i`](crate::words::has_non_ascii_i).
     pub fn get_required_literals(&self, source: &SourceFields) -> Vec<Alternatives> {
         let conditions = match self {
             Filter::And(operands) => operands
@@ -68,21 +68,19 @@ fn get_predicate_literals(
     if *target == Target::SpanId {
         return Vec::from_iter(list_span_id_spellings(test));
     }
-    let is_raw = *target == Target::Raw;
     match test {
-        Test::Phrase(super::Phrase { segments }) | Test::Equals(super::Equals { segments, .. }) => {
-            segments
-                .iter()
-                .flat_map(|segment| split_verbatim(segment, is_raw))
-                .collect()
+        Test::Phrase(super::Phrase { segments, .. })
+        | Test::Equals(super::Equals { segments, .. }) => {
+            segments.iter().flat_map(split_verbatim).collect()
         }
         Test::Regex(regex) => {
             let hir = regex_syntax::ParserBuilder::new()
                 .utf8(false)
                 .build()
                 .parse(regex.as_str());
-            hir.map_or(Vec::new(), |hir| get_regex_literals(&hir, is_raw))
+            hir.map_or(Vec::new(), |hir| get_regex_literals(&hir))
         }
+        Test::Subnet(subnet) => split_verbatim(subnet.get_fixed_prefix().as_bytes()),
         Test::Present | Test::Compare(_) | Test::SameTraceId(_) => Vec::new(),
     }
 }
@@ -104,8 +102,8 @@ fn list_span_id_spellings(test: &Test) -> Option<Alternatives> {
 }
 
 /// One condition for each run of `text` that no log format escapes.
-fn split_verbatim(text: &[u8], is_raw: bool) -> Vec<Alternatives> {
-    text.split(|byte| !(is_raw || byte.is_ascii_alphanumeric() || b" _-.:,=".contains(byte)))
+fn split_verbatim(text: &[u8]) -> Vec<Alternatives> {
+    text.split(|byte| !(byte.is_ascii_alphanumeric() || b" _-.:,=".contains(byte)))
         .filter(|run| !run.is_empty())
         .map(|run| vec![run.to_ascii_lowercase()])
         .collect()
@@ -127,28 +125,26 @@ fn get_fixed_text(hir: &Hir) -> Option<Vec<u8>> {
 }
 
 /// The regex parser's nesting limit bounds the recursion.
-fn get_regex_literals(hir: &Hir, is_raw: bool) -> Vec<Alternatives> {
+fn get_regex_literals(hir: &Hir) -> Vec<Alternatives> {
     match hir.kind() {
-        HirKind::Capture(capture) => get_regex_literals(&capture.sub, is_raw),
+        HirKind::Capture(capture) => get_regex_literals(&capture.sub),
         HirKind::Repetition(repetition) if repetition.min > 0 => {
-            get_regex_literals(&repetition.sub, is_raw)
+            get_regex_literals(&repetition.sub)
         }
-        HirKind::Alternation(branches) => {
-            unite_conditions(branches.iter().map(|hir| get_regex_literals(hir, is_raw)))
-        }
+        HirKind::Alternation(branches) => unite_conditions(branches.iter().map(get_regex_literals)),
         HirKind::Concat(items) => {
             let (mut conditions, mut run) = (Vec::new(), Vec::new());
             for item in items {
                 if let Some(text) = get_fixed_text(item) {
                     run.extend(text);
                 } else {
-                    conditions.extend(split_verbatim(&std::mem::take(&mut run), is_raw));
-                    conditions.extend(get_regex_literals(item, is_raw));
+                    conditions.extend(split_verbatim(&std::mem::take(&mut run)));
+                    conditions.extend(get_regex_literals(item));
                 }
             }
-            conditions.extend(split_verbatim(&run, is_raw));
+            conditions.extend(split_verbatim(&run));
             conditions
         }
-        _ => get_fixed_text(hir).map_or(Vec::new(), |text| split_verbatim(&text, is_raw)),
+        _ => get_fixed_text(hir).map_or(Vec::new(), |text| split_verbatim(&text)),
     }
 }

@@ -1,5 +1,6 @@
 //! The values of an event that a field name stands for.
 
+use crate::names::is_same_name;
 use insitu_formats::{Event, Role};
 use std::collections::BTreeMap;
 
@@ -7,7 +8,7 @@ use std::collections::BTreeMap;
 pub enum Target {
     /// Every value of [`Event::fields`], and none of the source's.
     AnyValue,
-    /// The event's bytes.
+    /// The event's bytes, and those without escapes and color codes.
     Raw,
     /// The timestamp as logged.
     Time,
@@ -20,7 +21,7 @@ pub enum Target {
     ParentSpanId,
     Node,
     Path,
-    /// The event's own fields of this name or, if it has none, the source's.
+    /// The event's own fields of this name in any spelling or, if it has none, the source's.
     Named(String),
 }
 
@@ -65,7 +66,13 @@ impl Target {
             Target::Service => Some(source.service.as_bytes()),
             Target::Node => Some(source.node.as_bytes()),
             Target::Path => Some(source.path.as_bytes()),
-            Target::Named(name) => source.labels.get(name).map(String::as_bytes),
+            Target::Named(name) => {
+                let mut labels = source.labels.iter();
+                let find_spelling =
+                    || labels.find(|(label, _)| is_same_name(label.as_bytes(), name));
+                let label = source.labels.get_key_value(name).or_else(find_spelling);
+                label.map(|(_, value)| value.as_bytes())
+            }
             _ => None,
         }
     }
@@ -86,7 +93,7 @@ impl Target {
             Target::Named(name) => {
                 let mut fields = event
                     .fields()
-                    .filter(|field| field.name == name.as_bytes())
+                    .filter(|field| is_same_name(field.name, name))
                     .peekable();
                 if fields.peek().is_some() {
                     return fields.map(|field| field.value).find(|value| accept(value));
@@ -111,8 +118,35 @@ impl Target {
             .filter(|value| accept(value))
     }
 
-    /// The first value of the target, which is the one that aggregates use.
+    /// The first value of the target.
     pub fn get_value<'a>(&self, event: &Event<'a>, source: &'a SourceFields) -> Option<&'a [u8]> {
         self.find_value(event, source, |_| true)
+    }
+
+    /// The values that aggregates use: the first, and the other elements of its array. The same name in another
+    /// spelling, or in a pair in the message, repeats a value and is left out.
+    pub fn list_elements<'a>(
+        &self,
+        event: &Event<'a>,
+        source: &'a SourceFields,
+    ) -> impl Iterator<Item = &'a [u8]> {
+        let mut fields = event.fields.iter();
+        let first = match self {
+            Target::Named(name) => fields.find(|field| is_same_name(field.name, name)),
+            _ => None,
+        };
+        let others = fields
+            .take_while(move |_| first.is_some())
+            .filter(move |field| {
+                first.is_some_and(|first| {
+                    first.name == field.name && first.is_derived == field.is_derived
+                })
+            });
+        let first_value = first
+            .map(|field| field.value)
+            .or_else(|| self.get_value(event, source));
+        first_value
+            .into_iter()
+            .chain(others.map(|field| field.value))
     }
 }

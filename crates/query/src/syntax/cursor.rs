@@ -5,6 +5,7 @@ use super::{MAX_DEPTH, MAX_QUERY_BYTES, SyntaxError};
 pub(super) type Parsed<T> = Result<T, SyntaxError>;
 
 /// Between calls, the position is never at white space.
+#[derive(Clone, Copy)]
 pub(super) struct Cursor<'a> {
     pub text: &'a str,
     pub position: usize,
@@ -64,6 +65,37 @@ impl<'a> Cursor<'a> {
         let is_next = self.is_at(&[token]);
         if is_next {
             self.advance(token.len());
+        }
+        is_next
+    }
+
+    /// Skips `prefix` if an operand touches it, as in `-word` or `!(a or b)`. `-5` and `--force` are text.
+    pub fn accept_prefix(&mut self, prefix: char) -> bool {
+        let starts_operand = |character: char| {
+            character.is_alphabetic()
+                || "\"(_@".contains(character)
+                || prefix == '!' && (character.is_numeric() || "*.~".contains(character))
+                || prefix == '-' && "*~".contains(character)
+        };
+        let operand = self.get_rest().strip_prefix(prefix);
+        let is_next = operand.is_some_and(|operand| operand.starts_with(starts_operand));
+        if is_next {
+            self.advance(prefix.len_utf8());
+        }
+        is_next
+    }
+
+    /// Whether the next character is the comma between two members of pasted JSON, as in `"a":1,"b":2`.
+    fn is_at_member_comma(&self) -> bool {
+        let name = self.get_rest().strip_prefix(',').map(str::trim_start);
+        let tail = name.and_then(|name| name.strip_prefix('"')?.split_once('"'));
+        tail.is_some_and(|(_, tail)| tail.starts_with(':'))
+    }
+
+    pub fn accept_member_comma(&mut self) -> bool {
+        let is_next = self.is_at_member_comma();
+        if is_next {
+            self.advance(1);
         }
         is_next
     }
@@ -129,11 +161,18 @@ impl<'a> Cursor<'a> {
         ))
     }
 
-    /// Reads adjacent quoted and unquoted text, split at each unquoted `*`.
-    pub fn read_segments(&mut self) -> Parsed<Vec<String>> {
-        let (mut segments, mut segment) = (Vec::new(), String::new());
-        while let Some(character) = self.get_rest().chars().next().filter(|c| !is_delimiter(*c)) {
+    /// Reads adjacent quoted and unquoted text, split at each unquoted `*`. It also ends before an unquoted
+    /// character of `terminators`.
+    pub fn read_segments(&mut self, terminators: &str) -> Parsed<Vec<String>> {
+        if self.get_rest().starts_with(['\'', '“', '‘']) {
+            return Err(self.fail("expected straight double quotes (\") around the text"));
+        }
+        let mut segments = Vec::new();
+        let mut segment = String::new();
+        while let Some(character) = self.get_rest().chars().next() {
             match character {
+                _ if is_delimiter(character) || terminators.contains(character) => break,
+                ',' if self.is_at_member_comma() => break,
                 '"' => {
                     let (content, end) = self.read_quoted(self.position)?;
                     segment.push_str(&content);

@@ -2,13 +2,12 @@
 
 use super::cursor::{Cursor, Parsed};
 use super::filter::parse_operand;
+use super::list::{is_at_list, parse_list, parse_membership};
+use super::range::{Operator, is_at_range, parse_bound, parse_range};
+use super::value::{build_filter, parse_value};
 use super::wildcards::widen_wildcards;
-use super::{MAX_REGEX_BYTES, MAX_REGEX_COUNT, SyntaxError};
-use crate::Level;
-use crate::filter::{
-    Compare, Equals, Filter, Operator, Phrase, Predicate, SameTraceId, Target, Test,
-};
-use crate::number::Number;
+use super::{MAX_REGEX_BYTES, MAX_REGEX_COUNT};
+use crate::filter::{Equals, Filter, Target, Test};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Relation {
@@ -17,11 +16,17 @@ enum Relation {
     Order(Operator),
 }
 
-/// A spelling comes before those that are its prefix. One that starts with `!` negates the predicate.
-const RELATIONS: [(&str, Relation); 15] = [
+/// A spelling comes before those that are its prefix. One with `!`, and `<>`, negates the predicate.
+const RELATIONS: [(&str, Relation); 21] = [
+    (":!~", Relation::Regex),
+    (":!=", Relation::Equal),
+    (":!", Relation::Equal),
+    (":=", Relation::Equal),
+    ("<>", Relation::Equal),
     (":>=", Relation::Order(Operator::GreaterOrEqual)),
     (":<=", Relation::Order(Operator::LessOrEqual)),
     (":>", Relation::Order(Operator::Greater)),
+    (":<", Relation::Order(Operator::Less)),
     (">=", Relation::Order(Operator::GreaterOrEqual)),
     ("<=", Relation::Order(Operator::LessOrEqual)),
     (">", Relation::Order(Operator::Greater)),
@@ -36,54 +41,83 @@ const RELATIONS: [(&str, Relation); 15] = [
     (":", Relation::Equal),
 ];
 
-fn build_filter(target: Target, test: Test) -> Filter {
-    Filter::Predicate(Predicate { target, test })
-}
-
 /// A bare value is a value of `field`, or without one a phrase.
 pub(super) fn parse_predicate(cursor: &mut Cursor<'_>, field: Option<&Target>) -> Parsed<Filter> {
     if cursor.get_rest().starts_with('~') {
         cursor.advance(1);
         return parse_regex(cursor, field.cloned().unwrap_or(Target::Raw));
     }
+    if let Some(filter) = parse_membership(cursor)? {
+        return Ok(filter);
+    }
     let Some((target, spelling, relation)) = parse_field(cursor)? else {
-        return parse_value(cursor, field.cloned().unwrap_or(Target::AnyValue));
+        return parse_value(cursor, field.unwrap_or(&Target::AnyValue), "");
     };
     let follows_space = cursor.text[..cursor.position].ends_with(char::is_whitespace);
-    if cursor.is_at(&["", ")", "}", "{"]) || follows_space && cursor.is_at(&["and", "or", "not"]) {
+    let is_range = relation == Relation::Equal && is_at_range(cursor);
+    if cursor.is_at(&["", ")", "}", "{"]) && !is_range
+        || follows_space && cursor.is_at(&["and", "or", "not"])
+    {
         return Err(cursor.fail_expecting(&format!("a value after `{spelling}`")));
     }
+    let is_negated = spelling.contains('!') || spelling == "<>";
     let filter = match relation {
+        Relation::Equal if is_range => parse_range(cursor, target)?,
+        Relation::Equal if is_at_list(cursor) => parse_list(cursor, &target)?,
         Relation::Equal if cursor.is_at(&["("]) => parse_operand(cursor, Some(&target))?,
-        Relation::Equal => parse_value(cursor, target)?,
+        Relation::Equal if is_negated && cursor.is_at(&["\"\""]) => {
+            return parse_non_empty(cursor, target);
+        }
+        // Lucene's spelling of `field:*`.
+        Relation::Equal if target == Target::Named("_exists_".to_owned()) => {
+            let name = cursor.read_segments("")?.concat();
+            build_filter(Target::from_name(&name), Test::Present)
+        }
+        Relation::Equal => parse_value(cursor, &target, "")?,
         Relation::Regex => parse_regex(cursor, target)?,
         Relation::Order(operator) => parse_bound(cursor, target, operator)?,
     };
-    Ok(if spelling.starts_with('!') {
+    Ok(if is_negated {
         Filter::Not(Box::new(filter))
     } else {
         filter
     })
 }
 
+/// Reads the `""` of `field!=""`, which asks for the events that have a value.
+fn parse_non_empty(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
+    cursor.expect("\"\"", "`\"\"`")?;
+    let is_empty = build_filter(target.clone(), Test::Equals(Equals::new(&[String::new()])));
+    Ok(Filter::And(vec![
+        build_filter(target, Test::Present),
+        Filter::Not(Box::new(is_empty)),
+    ]))
+}
+
+/// The field name that is next, if any, and its length in the query.
+pub(super) fn peek_name(cursor: &Cursor<'_>) -> Parsed<Option<(String, usize)>> {
+    let rest = cursor.get_rest();
+    if rest.starts_with('"') {
+        let (name, end) = cursor.read_quoted(cursor.position)?;
+        return Ok(Some((name, end - cursor.position)));
+    }
+    let length = rest
+        .find(|c: char| !c.is_alphanumeric() && !"_@$.-/[]".contains(c))
+        .unwrap_or(rest.len());
+    let is_name = rest.starts_with(|c: char| c.is_alphabetic() || "_@$.".contains(c));
+    Ok(is_name.then(|| (rest[..length].to_owned(), length)))
+}
+
 /// Reads a field name and its operator, if both are next. `10:00:01` and `http://host` are phrases.
 fn parse_field(cursor: &mut Cursor<'_>) -> Parsed<Option<(Target, &'static str, Relation)>> {
     let rest = cursor.get_rest();
-    let (name, length) = if rest.starts_with('"') {
-        let (name, end) = cursor.read_quoted(cursor.position)?;
-        (name, end - cursor.position)
-    } else if rest.starts_with(|c: char| c.is_alphabetic() || "_@$.".contains(c)) {
-        let length = rest
-            .find(|c: char| !c.is_alphanumeric() && !"_@$.-/[]".contains(c))
-            .unwrap_or(rest.len());
-        (rest[..length].to_owned(), length)
-    } else {
+    let Some((name, length)) = peek_name(cursor)? else {
         return Ok(None);
     };
     let tail = rest[length..].trim_start();
     let is_detached = length + tail.len() < rest.len();
     let starts_raw_regex = is_detached && tail.starts_with('~') && !tail.starts_with("~ ");
-    let is_phrase = tail.starts_with("://") || tail.starts_with("::");
+    let is_phrase = tail.starts_with("://") || tail.starts_with("::") || is_at_ipv6(cursor);
     let relation = RELATIONS
         .into_iter()
         .find(|(spelling, _)| tail.starts_with(spelling));
@@ -94,67 +128,10 @@ fn parse_field(cursor: &mut Cursor<'_>) -> Parsed<Option<(Target, &'static str, 
     Ok(Some((Target::from_name(&name), spelling, relation)))
 }
 
-fn parse_value(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
-    let start = cursor.position;
-    if cursor.get_rest().starts_with(['\'', '“', '‘']) {
-        return Err(cursor.fail("expected straight double quotes (\") around the text"));
-    }
-    let segments = cursor.read_segments()?;
-    let is_empty = segments.iter().all(String::is_empty);
-    let exact = (segments.len() == 1).then(|| segments[0].as_str());
-    let equals = || Test::Equals(Equals::new(&segments));
-    let test = match (&target, exact) {
-        (Target::AnyValue, None) if is_empty => return Ok(Filter::And(Vec::new())),
-        (_, None) if is_empty => Test::Present,
-        (Target::AnyValue | Target::Message, _) if is_empty => {
-            return Err(SyntaxError::new(start, "expected text between the quotes"));
-        }
-        (Target::AnyValue | Target::Message, _) => Test::Phrase(Phrase::new(&segments)),
-        (Target::TraceId, Some(id)) => SameTraceId::new(id).map_or_else(equals, Test::SameTraceId),
-        (Target::Level, Some(name)) => {
-            // A level without a canonical name can only be found as logged.
-            let logged = || build_filter(Target::Named("level".to_owned()), equals());
-            return Ok(Level::parse(name.as_bytes()).map_or_else(logged, build_level_filter));
-        }
-        (Target::Named(_), Some(text)) => {
-            Equals::from_integer(text).map_or_else(equals, Test::Equals)
-        }
-        _ => equals(),
-    };
-    Ok(build_filter(target, test))
-}
-
-fn build_level_filter(level: Level) -> Filter {
-    build_filter(
-        Target::Level,
-        Test::Equals(Equals::new(&[level.as_str().to_owned()])),
-    )
-}
-
-fn parse_bound(cursor: &mut Cursor<'_>, target: Target, operator: Operator) -> Parsed<Filter> {
-    let start = cursor.position;
-    let text = cursor.read_segments()?.join("*");
-    let fail = |expected: &str| {
-        SyntaxError::new(start, format!("expected {expected}, found `{text:.40}`"))
-    };
-    if target == Target::Level {
-        let bound = Level::parse(text.as_bytes());
-        let bound = bound.ok_or_else(|| fail("trace, debug, info, warn, error or fatal"))?;
-        let levels = Level::ALL
-            .into_iter()
-            .filter(|level| operator.compare(*level, bound));
-        return Ok(Filter::Or(levels.map(build_level_filter).collect()));
-    }
-    let expected = if target == Target::Time {
-        "a number (--since and --until take times)"
-    } else {
-        "a number"
-    };
-    let bound = Number::parse(text.as_bytes()).ok_or_else(|| fail(expected))?;
-    Ok(build_filter(
-        target,
-        Test::Compare(Compare { operator, bound }),
-    ))
+/// Whether an IPv6 address or network is next, whose first group could pass for a field name.
+fn is_at_ipv6(cursor: &Cursor<'_>) -> bool {
+    let address = cursor.peek_token().split('/').next().unwrap_or_default();
+    address.parse::<std::net::Ipv6Addr>().is_ok()
 }
 
 fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
@@ -169,6 +146,7 @@ fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
     }
     let (text, end) = cursor.read_quoted(cursor.position)?;
     let regex = regex::bytes::RegexBuilder::new(&widen_wildcards(&text))
+        .crlf(true)
         .size_limit(MAX_REGEX_BYTES)
         .build()
         .map_err(|error| {

@@ -19,7 +19,7 @@ fn build_source() -> SourceFields {
     }
 }
 
-fn evaluate(filter: &Filter, line: impl AsRef<[u8]>) -> bool {
+pub fn evaluate(filter: &Filter, line: impl AsRef<[u8]>) -> bool {
     let format = Arc::new(Format::new(&FormatConfig::default()).unwrap());
     let mut results = Vec::new();
     EventReader::new(format, 0, ReadState::default()).read(line.as_ref(), true, |event| {
@@ -216,7 +216,7 @@ fn generate_text(random: &mut StdRng, alphabet: &[&str], max_length: usize) -> S
 #[test]
 fn required_words_and_literals_never_reject_a_match() {
     let mut random = StdRng::seed_from_u64(1);
-    let alphabet = ["a", "B", "é", "É", " ", "-", "\"", "\\"];
+    let alphabet = ["a", "B", "é", "É", "e\u{301}", "語", " ", "-", "\"", "\\"];
     let mut match_count = 0;
     for _ in 0..20_000 {
         let value = format!("{}a", generate_text(&mut random, &alphabet, 6));
@@ -239,7 +239,7 @@ fn required_words_and_literals_never_reject_a_match() {
         .unwrap()
         .clone();
         let filter = parse_filter(&text).unwrap();
-        let [predicate] = filter.get_predicates()[..] else {
+        let Some(predicate) = filter.get_predicates().first().copied() else {
             continue;
         };
         let is_match = predicate.test.matches(value.as_bytes());

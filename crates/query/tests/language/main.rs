@@ -1,5 +1,6 @@
 //! Tests of the query language through its public interface.
 
 mod filter;
+mod spellings;
 mod syntax;
 mod time;

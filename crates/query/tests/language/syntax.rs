@@ -92,10 +92,14 @@ fn errors_name_the_position_and_what_was_expected() {
     check_error(parse_filter, "(a b^", "expected `)`");
     check_error(parse_filter, "a ^\"b c", "closing quote");
     check_error(parse_filter, "service: ^and b", "a value after `:`");
-    check_error(parse_filter, "status>^2s", "expected a number");
+    check_error(parse_filter, "status>^2x", "expected a number");
     check_error(parse_filter, "level>=^loud", "warn, error or fatal");
     check_error(parse_filter, "message~^\"(a\"", "unclosed group");
-    check_error(parse_filter, "a ^&& b", "`and`");
+    check_error(parse_filter, "a ^| b", "`and`");
+    check_error(parse_filter, "a in (b, c^", "a value or `)`");
+    check_error(parse_filter, "a in (^'b')", "straight double quotes");
+    check_error(parse_filter, "a:^[b TO c]", "expected a number");
+    check_error(parse_filter, "a:[1 TO 2 ^b", "`]`");
     check_error(parse_filter, "^{a} then {b}", "insitu traces");
     check_error(parse_pattern, "^level:error", "as in {level:error}");
     check_error(parse_pattern, "{a} ^{b}", "`then`");
@@ -141,7 +145,7 @@ fn input_past_a_limit_is_refused() {
 #[test]
 fn any_text_parses_or_fails_at_a_character_boundary() {
     let tokens: Vec<&str> =
-        "{|}|(|)|\"|\\|*|:|~|>=|!=| |\u{a0}|é|a|2|2s|not|and|or|then|times|within|level|trace_id"
+        "{|}|(|)|\"|\\|*|:|~|>=|!=| |\u{a0}|é|a|2|2s|not|and|or|then|times|within|level|trace_id|-|!|[|]|,|in|to|..|\u{301}"
             .split('|')
             .collect();
     let mut random = StdRng::seed_from_u64(2);

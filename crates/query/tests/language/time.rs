@@ -2,7 +2,7 @@ use insitu_query::time::{TimeError, format_duration, format_utc, parse_duration,
 use jiff::tz::TimeZone;
 
 fn parse(text: &str) -> Result<String, TimeError> {
-    let zone = TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap();
+    let zone = TimeZone::get("Europe/Berlin").unwrap();
     let now = "2027-01-08T05:00:00Z"
         .parse::<jiff::Timestamp>()
         .unwrap()
@@ -32,13 +32,31 @@ fn every_spelling_of_a_time_gives_the_same_instant() {
         "1799312400000000000",
     ];
     let relative = ["20h", "-20H", "now-19h60m", "20 hours ago"];
-    for text in [&absolute[..], &local, &epochs, &relative].concat() {
+    let logged = [
+        "07/Jan/2027:12:00:00 +0300",
+        "[07/Jan/2027:09:00:00 +0000]",
+        "Jan  7 10:00:00",
+        "Thu, 07 Jan 2027 09:00:00 GMT",
+        "Thu Jan 07 10:00:00.000000 2027",
+        "Jan 7, 2027 10:00:00 AM",
+        "2027-01-07 10:00:00 CET",
+        "2027-01-07 09:00:00 +0000 UTC",
+        "202701071000",
+        "20270107100000",
+        "20270107100000000",
+        "20270107T090000Z",
+    ];
+    for text in [&absolute[..], &logged, &local, &epochs, &relative].concat() {
         assert_eq!(
             parse(text).as_deref(),
             Ok("2027-01-07T09:00:00.000000Z"),
             "{text}"
         );
     }
+    assert_eq!(parse("20270107"), parse("2027-01-07"));
+    assert_eq!(parse("1mo"), parse("2026-12-08 06:00"));
+    assert_eq!(parse("1 year ago"), parse("2026-01-08 06:00"));
+    assert_eq!(parse("1H30M"), parse("90m"));
     assert_eq!(parse("05:59").as_deref(), Ok("2027-01-08T04:59:00.000000Z"));
     assert_eq!(
         parse("2026-07-01").as_deref(),
@@ -51,7 +69,12 @@ fn ambiguous_times_are_rejected() {
     for text in [
         "",
         "15",
-        "20270107",
+        "20271307",
+        "2027010709",
+        "1M",
+        "now-3M",
+        "01/02/2027 10:00:00",
+        "07/Jan/2027:10:00:00 and later",
         "2027-01",
         "01/02/2027",
         "10:00+02:00",

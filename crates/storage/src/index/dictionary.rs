@@ -10,6 +10,8 @@ use std::cmp::Reverse;
 
 /// Stands for one variable word in a [`Kind::Masked`] template, whose constant words have no digit.
 pub const PLACEHOLDER: u8 = b'0';
+/// The same for a word of a script without spaces. Like that word, it does not join the words that it touches.
+pub const STANDALONE_PLACEHOLDER: &[u8] = "〇".as_bytes();
 
 /// The rows of a shape are stored in a list if its message has at most this share of all rows.
 const RARE_MESSAGE_DIVISOR: u64 = 16;
@@ -81,8 +83,6 @@ impl Attributes {
     pub const IS_VERBATIM: u16 = 64;
     /// Each value is a substring of the raw bytes.
     pub const IS_BORROWED: u16 = 128;
-    /// The raw bytes are one range of the file.
-    pub const IS_CONTIGUOUS: u16 = 256;
 
     #[inline]
     pub fn has(self, flag: u16) -> bool {

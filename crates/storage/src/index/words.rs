@@ -2,7 +2,7 @@
 
 use super::directory::get_key;
 use insitu_query::filter::{RequiredWord, WordKind};
-use insitu_query::words::{find_words, with_folded_case};
+use insitu_query::words::{find_words, has_non_ascii_i, with_folded_case};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -13,6 +13,8 @@ pub const DIGITS: Alphabet = (1 << 10) - 1;
 pub const HEX_DIGITS: Alphabet = (1 << 16) - 1;
 pub const LETTERS: Alphabet = NON_ASCII - 1 - DIGITS;
 const NON_ASCII: Alphabet = 1 << 36;
+/// A letter that is not ASCII and folds to `i`.
+const NON_ASCII_I: Alphabet = 1 << 37;
 /// A shorter word is hashed in a register.
 pub const SHORT_WORD_BYTES: usize = 16;
 
@@ -31,8 +33,14 @@ static ALPHABETS: [Alphabet; 256] = {
 };
 
 pub fn get_alphabet(word: &[u8]) -> Alphabet {
-    word.iter()
-        .fold(0, |alphabet, &byte| alphabet | ALPHABETS[byte as usize])
+    let alphabet = word
+        .iter()
+        .fold(0, |alphabet, &byte| alphabet | ALPHABETS[byte as usize]);
+    if alphabet & NON_ASCII != 0 && has_non_ascii_i(word) {
+        alphabet | NON_ASCII_I | ALPHABETS[usize::from(b'i')]
+    } else {
+        alphabet
+    }
 }
 
 /// Visits the range and alphabet of each word that [`find_words`] finds.
@@ -160,12 +168,12 @@ impl WordSet {
         let class = get_length_class(&word.text, alphabet);
         let has_length = match word.kind {
             WordKind::Whole => {
-                self.lengths >> class & 1 == 1
+                (self.lengths >> class & 1 == 1 || self.alphabet & NON_ASCII_I != 0)
                     && (self.has_word_without_digit || alphabet & DIGITS != 0)
             }
             _ => self.lengths >> class != 0 || self.lengths & 1 == 1,
         };
-        has_length && alphabet & !self.alphabet == 0
+        has_length && alphabet & !self.alphabet & !NON_ASCII_I == 0
     }
 }
 
@@ -181,6 +189,11 @@ impl Variables {
     /// Whether some word is as long as an ID that [`is_hex_id`] accepts.
     pub fn may_have_hex_id(&self) -> bool {
         (self.indexed.lengths | self.unindexed.lengths) & (1 << 16 | 1 << 32) != 0
+    }
+
+    /// Whether some word has a letter that is not ASCII and folds to `i`.
+    pub fn has_non_ascii_i(&self) -> bool {
+        (self.indexed.alphabet | self.unindexed.alphabet) & NON_ASCII_I != 0
     }
 
     pub fn extend(&mut self, other: Variables) {

@@ -2,10 +2,12 @@
 
 use super::predicates::{Outcome, Predicates};
 use super::prefilter::Prefilter;
+use super::spanning::{TemplateFacts, find_spanning_probes};
 use crate::index::dictionary::{Attributes, FieldKey, Shape, Template};
 use crate::index::segment::ShapeTable;
 use insitu_query::filter::{Target, Test};
 use insitu_query::pattern::StepMask;
+use insitu_query::words::has_non_ascii_i;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -67,6 +69,11 @@ pub struct Decider<'a> {
     column_shapes: Vec<OnceLock<Box<[bool]>>>,
     /// Nearly all rows have their values as substrings, so a regex can search their raw bytes.
     is_borrowed: bool,
+    /// Some verbatim rows have escapes.
+    has_escapes: bool,
+    has_non_ascii_i: OnceLock<bool>,
+    /// By predicate and template, for the phrases that can span values.
+    spanning_facts: Vec<OnceLock<Vec<TemplateFacts>>>,
 }
 
 impl<'a> Decider<'a> {
@@ -94,7 +101,14 @@ impl<'a> Decider<'a> {
             >= 0.0;
         let outcomes = (0..count).map(|_| AtomicU32::new(0)).collect();
         let column_shapes = vec![OnceLock::new(); table.dictionary.templates.len()];
+        let has_escapes = table.dictionary.shapes.iter().any(|shape| {
+            shape.attributes.has(Attributes::IS_VERBATIM)
+                && !shape.attributes.has(Attributes::IS_BORROWED)
+        });
         Decider {
+            has_escapes,
+            has_non_ascii_i: OnceLock::new(),
+            spanning_facts: vec![OnceLock::new(); count / table.dictionary.templates.len().max(1)],
             predicates,
             table,
             outcomes,
@@ -111,15 +125,38 @@ impl<'a> Decider<'a> {
     /// The predicate's prefilter, and the flag of the shapes in which it finds every row that passes.
     pub fn get_prefilter(&self, predicate: usize) -> Option<(&'a Prefilter, u16)> {
         let info = &self.predicates.infos[predicate];
-        let get_literal = || Some((info.get_literal_prefilter()?, Attributes::IS_VERBATIM));
-        let get_regex = |flag| Some((info.get_regex_prefilter()?, flag));
+        let get_literal = || {
+            let ignores_case = matches!(info.predicate.test, Test::Phrase(_) | Test::Equals(_));
+            let prefilter = info.get_literal_prefilter(ignores_case && self.has_non_ascii_i())?;
+            Some((prefilter, Attributes::IS_VERBATIM))
+        };
+        let get_regex = |flag| Some((info.get_regex_prefilter(false)?, flag));
         match info.predicate.target {
-            Target::Raw => get_regex(Attributes::IS_CONTIGUOUS),
+            Target::Raw => Some((
+                info.get_regex_prefilter(self.has_escapes)?,
+                Attributes::IS_VERBATIM,
+            )),
             // The canonical spelling of an ID need not be the logged one.
             Target::TraceId | Target::SpanId | Target::ParentSpanId => get_literal(),
             _ if self.is_borrowed => get_regex(Attributes::IS_BORROWED).or_else(get_literal),
             _ => get_literal().or_else(|| get_regex(Attributes::IS_BORROWED)),
         }
+    }
+
+    /// Whether some value of the segment has a letter that is not ASCII and folds to `i`.
+    fn has_non_ascii_i(&self) -> bool {
+        *self.has_non_ascii_i.get_or_init(|| {
+            let dictionary = &self.table.dictionary;
+            let templates = dictionary.templates.iter();
+            let texts = templates.flat_map(|template| [&template.text, &template.field.name]);
+            dictionary
+                .variables
+                .iter()
+                .any(|variables| variables.has_non_ascii_i())
+                || texts
+                    .chain(dictionary.choices.iter().flatten())
+                    .any(|text| has_non_ascii_i(text))
+        })
     }
 
     /// Those of `predicates` that have a prefilter.
@@ -253,6 +290,18 @@ impl<'a> Decider<'a> {
             }
             may_have_own_value = true;
             has_own_value |= template.field.targets & FieldKey::ANONYMOUS == 0;
+        }
+        if let Some(spanning) = info.predicate.get_spanning().filter(|_| !is_miss) {
+            let dictionary = &self.table.dictionary;
+            let create_facts = || vec![TemplateFacts::default(); dictionary.templates.len()];
+            let cache = self
+                .spanning_facts
+                .get(index)
+                .map_or(&[][..], |facts| facts.get_or_init(create_facts));
+            if find_spanning_probes(spanning, dictionary, shape, cache).is_some_and(is_found) {
+                open.needs_log = true;
+                result = None;
+            }
         }
         match block.source_results[index] && !has_own_value {
             true => (!may_have_own_value).then_some(true),

@@ -2,7 +2,9 @@
 
 use super::prefilter::Prefilter;
 use super::select::Selection;
-use crate::index::dictionary::{Dictionary, FieldKey, Kind, PLACEHOLDER, Template};
+use crate::index::dictionary::{
+    Dictionary, FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER, Template,
+};
 use crate::index::directory::get_key;
 use crate::index::words::{Alphabet, DIGITS, Variables, get_alphabet, get_word_key, is_hex_id};
 use foldhash::HashMap;
@@ -10,6 +12,7 @@ use insitu_formats::fingerprint_trace_id;
 use insitu_query::filter::{
     Alternatives, Filter, Predicate, RequiredWord, SourceFields, Target, Test, WordKind,
 };
+use insitu_query::names::{is_same_name, is_within_name};
 use insitu_query::words::{find_words, with_folded_case};
 use memchr::memmem::Finder;
 use std::sync::OnceLock;
@@ -70,8 +73,9 @@ pub struct PredicateInfo<'a> {
     /// Set for [`Test::SameTraceId`].
     pub fingerprint: Option<u64>,
     literals: OnceLock<Vec<Alternatives>>,
-    literal_prefilter: OnceLock<Option<Prefilter>>,
-    regex_prefilter: OnceLock<Option<Prefilter>>,
+    /// Each has a second entry for the flag of its getter.
+    literal_prefilters: [OnceLock<Option<Prefilter>>; 2],
+    regex_prefilters: [OnceLock<Option<Prefilter>>; 2],
 }
 
 pub struct Predicates<'a> {
@@ -118,8 +122,8 @@ impl<'a> PredicateInfo<'a> {
             first_probe: probes.len(),
             fingerprint: None,
             literals: OnceLock::new(),
-            literal_prefilter: OnceLock::new(),
-            regex_prefilter: OnceLock::new(),
+            literal_prefilters: Default::default(),
+            regex_prefilters: Default::default(),
         };
         let conditions: Vec<Vec<Vec<RequiredWord>>> = match &predicate.test {
             Test::SameTraceId(id) => {
@@ -180,33 +184,47 @@ impl<'a> PredicateInfo<'a> {
         })
     }
 
-    /// Matches in the raw bytes of every verbatim event whose own values pass.
-    pub fn get_literal_prefilter(&self) -> Option<&Prefilter> {
-        self.literal_prefilter
-            .get_or_init(|| Prefilter::from_literals(self.get_literals().first()?))
+    /// Matches in the raw bytes of every verbatim event whose own values pass. With `has_non_ascii_i`, also if
+    /// such a letter stands for an `i` of the test.
+    pub fn get_literal_prefilter(&self, has_non_ascii_i: bool) -> Option<&Prefilter> {
+        let create_prefilter = || {
+            let shorten = |literal: &Vec<u8>| {
+                let pieces = literal.split(|&byte| has_non_ascii_i && byte == b'i');
+                Some(pieces.max_by_key(|piece| piece.len())?.to_vec())
+                    .filter(|piece| !piece.is_empty())
+            };
+            let literals = self.get_literals().first()?.iter().map(shorten);
+            Prefilter::from_literals(&literals.collect::<Option<_>>()?)
+        };
+        self.literal_prefilters[usize::from(has_non_ascii_i)]
+            .get_or_init(create_prefilter)
             .as_ref()
     }
 
-    /// Matches in the raw bytes of every event that has a passing value as a substring.
-    pub fn get_regex_prefilter(&self) -> Option<&Prefilter> {
+    /// Matches in the raw bytes of every event that has a passing value as a substring. With `has_escapes`, also
+    /// if the bytes have the escapes of a verbatim event.
+    pub fn get_regex_prefilter(&self, has_escapes: bool) -> Option<&Prefilter> {
         let Test::Regex(regex) = &self.predicate.test else {
             return None;
         };
-        self.regex_prefilter
-            .get_or_init(|| Prefilter::from_regex(regex))
+        self.regex_prefilters[usize::from(has_escapes)]
+            .get_or_init(|| Prefilter::from_regex(regex, has_escapes))
             .as_ref()
     }
 
     pub fn decide_template(&self, dictionary: &Dictionary, id: usize) -> Outcome {
         let (template, Predicate { target, test }) = (&dictionary.templates[id], self.predicate);
         let is_anonymous = template.field.targets & FieldKey::ANONYMOUS != 0;
-        let may_be_number = || template.text.iter().all(|byte| b"0+-.eE".contains(byte));
         match (test, template.kind) {
+            (Test::Present, _) if matches!(target, Target::Named(name) if is_within_name(&template.field.name, name)) => {
+                Outcome::True
+            }
             _ if !is_target(target, &template.field) => Outcome::Unrelated,
             (Test::Present, _) if !is_anonymous => Outcome::True,
             (_, Kind::Exact) => test.matches(&template.text).into(),
             (_, Kind::Choice) => decide_choices(test, &dictionary.choices[id]),
-            (Test::Compare(_), Kind::Masked) if !may_be_number() => Outcome::False,
+            (_, Kind::Masked) if !has_form(test, &template.text) => Outcome::False,
+            (Test::Subnet(_), Kind::Number) => Outcome::False,
             _ => match self.find_required_words(template, &dictionary.variables[id]) {
                 None => Outcome::False,
                 Some(words) => match self.test_masked_text(template, words.may_use_variable) {
@@ -260,10 +278,42 @@ impl<'a> PredicateInfo<'a> {
         ) {
             return None;
         }
-        let mut words = self.conditions.iter().flatten().flatten();
-        let is_match = !words.any(|word| word.required.text.contains(&PLACEHOLDER))
-            && test.matches(&template.text);
+        let words = || {
+            self.conditions
+                .iter()
+                .flatten()
+                .flatten()
+                .map(|word| &word.required.text)
+        };
+        if words().any(|word| word == STANDALONE_PLACEHOLDER) {
+            return None;
+        }
+        let is_match =
+            !words().any(|word| word.contains(&PLACEHOLDER)) && test.matches(&template.text);
         (is_match || !may_use_variable && template.kind == Kind::Masked).then_some(is_match)
+    }
+}
+
+/// Whether a value with `masked_text` can be the number, list, duration or address that `test` needs.
+fn has_form(test: &Test, masked_text: &[u8]) -> bool {
+    match test {
+        Test::Compare(compare) => {
+            // An element of a list that is no number may have any text.
+            let is_list =
+                masked_text.contains(&b' ') && masked_text.iter().any(|byte| b",:".contains(byte));
+            let starts_like_number = masked_text
+                .first()
+                .is_some_and(|byte| b"0+-.".contains(byte));
+            starts_like_number
+                && (is_list
+                    || compare.durations.is_some()
+                    || masked_text.iter().all(|byte| b"0+-.eE".contains(byte)))
+        }
+        Test::Subnet(subnet) if subnet.is_ipv4() => {
+            memchr::memmem::find(masked_text, b"0.0.0.0").is_some()
+        }
+        Test::Subnet(_) => masked_text.contains(&b':'),
+        _ => true,
     }
 }
 
@@ -285,7 +335,7 @@ pub fn is_target(target: &Target, field: &FieldKey) -> bool {
         Target::Message => has(FieldKey::MESSAGE),
         Target::Service => has(FieldKey::SERVICE),
         Target::Named(name) => {
-            has(FieldKey::ANONYMOUS) || has(FieldKey::NAMED) && *field.name == *name.as_bytes()
+            has(FieldKey::ANONYMOUS) || has(FieldKey::NAMED) && is_same_name(&field.name, name)
         }
         _ => false,
     }
@@ -301,14 +351,19 @@ impl Word {
     }
 }
 
-/// The words of a lower-case substring of a value. Those at its ends may be longer in the value.
+/// The words of a lower-case ASCII substring of a value. Those at its ends may be longer in the value.
 fn split_literal(literal: &[u8]) -> Vec<RequiredWord> {
     let create_word = |range: std::ops::Range<usize>| {
-        let kind = WordKind::from_boundaries(range.start > 0, range.end < literal.len());
+        let has_end = range.end < literal.len();
+        // A combining mark after the literal would change its last letter in the folded word.
+        let is_last_uncertain = !has_end && literal[range.end - 1].is_ascii_alphabetic();
         RequiredWord {
-            text: literal[range].to_vec(),
-            kind,
+            text: literal[range.start..range.end - usize::from(is_last_uncertain)].to_vec(),
+            kind: WordKind::from_boundaries(range.start > 0, has_end),
         }
     };
-    find_words(literal).map(create_word).collect()
+    find_words(literal)
+        .map(create_word)
+        .filter(|word| !word.text.is_empty())
+        .collect()
 }

@@ -2,13 +2,23 @@
 
 use insitu_query::filter::Alternatives;
 use regex::bytes::{Regex, RegexBuilder};
-use regex_syntax::hir::{Hir, HirKind, Repetition};
+use regex_syntax::hir::{Class, Hir, HirKind, Repetition};
 use std::ops::Range;
 
 /// The number of positions that one step of a literal search tests.
 const LANE_COUNT: usize = 64;
 /// Setting it makes an ASCII letter lower case.
 const CASE_BIT: u8 = 0x20;
+
+/// The characters that a verbatim event may escape, each with the letter after its backslash.
+const SIMPLE_ESCAPES: [(u8, u8); 6] = [
+    (b'"', b'"'),
+    (b'\\', b'\\'),
+    (b'/', b'/'),
+    (b'\n', b'n'),
+    (b'\t', b't'),
+    (b'\r', b'r'),
+];
 
 pub enum Prefilter {
     /// Lower case and not empty, and matches in any ASCII letter case.
@@ -37,8 +47,9 @@ impl Prefilter {
             .map(Prefilter::Regex)
     }
 
-    /// Matches in any bytes that contain a value in which `regex` matches.
-    pub fn from_regex(regex: &Regex) -> Option<Prefilter> {
+    /// Matches in any bytes that contain a value in which `regex` matches. With `has_escapes`, the value may have
+    /// [`SIMPLE_ESCAPES`].
+    pub fn from_regex(regex: &Regex, has_escapes: bool) -> Option<Prefilter> {
         let hir = regex_syntax::ParserBuilder::new()
             .utf8(false)
             .build()
@@ -47,12 +58,11 @@ impl Prefilter {
         if hir.properties().minimum_len() == Some(0) {
             return None;
         }
-        if hir.properties().look_set().is_empty() {
+        let widened = widen_regex(hir.clone(), has_escapes);
+        if widened == hir {
             return Some(Prefilter::Regex(regex.clone()));
         }
-        Regex::new(&remove_assertions(hir).to_string())
-            .ok()
-            .map(Prefilter::Regex)
+        Regex::new(&widened.to_string()).ok().map(Prefilter::Regex)
     }
 
     /// The match with the leftmost start at or after `start`.
@@ -66,22 +76,44 @@ impl Prefilter {
     }
 }
 
-/// Anchors and word boundaries refer to the ends of a value, which raw bytes do not show. The regex parser's
-/// nesting limit bounds the recursion.
-fn remove_assertions(hir: Hir) -> Hir {
+/// Removes anchors and word boundaries, which refer to the ends of a value that raw bytes do not show. With
+/// `has_escapes`, a character also matches its escape. The regex parser's nesting limit bounds the recursion.
+fn widen_regex(hir: Hir, has_escapes: bool) -> Hir {
+    let widen = |hir| widen_regex(hir, has_escapes);
+    let add_escapes = |hir: Hir, contains: &dyn Fn(u8) -> bool| {
+        let escapes = SIMPLE_ESCAPES
+            .iter()
+            .filter(|(byte, _)| has_escapes && contains(*byte));
+        let escapes = escapes.map(|&(_, letter)| Hir::literal([b'\\', letter]));
+        Hir::alternation([hir].into_iter().chain(escapes).collect())
+    };
     match hir.into_kind() {
         HirKind::Empty | HirKind::Look(_) => Hir::empty(),
-        HirKind::Literal(literal) => Hir::literal(literal.0),
-        HirKind::Class(class) => Hir::class(class),
-        HirKind::Capture(capture) => remove_assertions(*capture.sub),
+        HirKind::Literal(literal) => {
+            let is_escaped = |byte: &u8| SIMPLE_ESCAPES.iter().any(|(escaped, _)| escaped == byte);
+            let runs = literal
+                .0
+                .chunk_by(|left, right| !is_escaped(left) && !is_escaped(right));
+            Hir::concat(
+                runs.map(|run| add_escapes(Hir::literal(run), &|byte| run == [byte]))
+                    .collect(),
+            )
+        }
+        HirKind::Class(class) => add_escapes(Hir::class(class.clone()), &|byte| match &class {
+            Class::Bytes(class) => class
+                .iter()
+                .any(|range| (range.start()..=range.end()).contains(&byte)),
+            Class::Unicode(class) => class
+                .iter()
+                .any(|range| (range.start()..=range.end()).contains(&byte.into())),
+        }),
+        HirKind::Capture(capture) => widen(*capture.sub),
         HirKind::Repetition(repetition) => Hir::repetition(Repetition {
-            sub: remove_assertions(*repetition.sub).into(),
+            sub: widen(*repetition.sub).into(),
             ..repetition
         }),
-        HirKind::Concat(items) => Hir::concat(items.into_iter().map(remove_assertions).collect()),
-        HirKind::Alternation(items) => {
-            Hir::alternation(items.into_iter().map(remove_assertions).collect())
-        }
+        HirKind::Concat(items) => Hir::concat(items.into_iter().map(widen).collect()),
+        HirKind::Alternation(items) => Hir::alternation(items.into_iter().map(widen).collect()),
     }
 }
 
@@ -134,7 +166,7 @@ mod tests {
 
     #[test]
     fn a_regex_prefilter_ignores_assertions() {
-        let create = |pattern| Prefilter::from_regex(&Regex::new(pattern).unwrap());
+        let create = |pattern| Prefilter::from_regex(&Regex::new(pattern).unwrap(), false);
         assert_eq!(
             create(r"^t-(8|9)\d\b$").unwrap().find(b"{xt-81x}", 0),
             Some(2..6)

@@ -11,7 +11,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 pub const START_TIME: i64 = 1_700_000_000 * SECOND;
-const WORDS: [&str; 16] = [
+const WORDS: [&str; 23] = [
     "retrying",
     "charge",
     "Timeout",
@@ -28,6 +28,13 @@ const WORDS: [&str; 16] = [
     "dead",
     "0",
     "utf8",
+    "支付失败",
+    "db超时",
+    "〇",
+    "gro\u{308}ße",
+    "İzmir",
+    "izmir",
+    "1.5s",
 ];
 const SEPARATORS: [&str; 9] = [" ", " ", " ", "-", ": ", "/", "_", ", ", "\t"];
 
@@ -79,6 +86,11 @@ impl LogGenerator {
                 3 => format!("{:08X}", self.random.random::<u32>()),
                 4 => trace_id.to_owned(),
                 5 => format!("attempt={}", self.draw_skewed(5)),
+                6 if template.random_bool(0.3) => {
+                    let convert = |letter| char::from_u32(0x4e00 + letter as u32).unwrap();
+                    let name: String = self.create_name().chars().map(convert).collect();
+                    format!("user{name}ok")
+                }
                 _ => WORDS.choose(&mut template).unwrap().to_string(),
             };
         }
@@ -97,6 +109,19 @@ impl LogGenerator {
                         .unwrap()
                         .to_string(),
                 ),
+                1 if self.random.random_bool(0.1) => {
+                    let number = self.draw_skewed(250);
+                    let values = [
+                        format!("{number}, 7"),
+                        format!("{number}ms"),
+                        format!("10.0.{number}.1"),
+                        format!("{number}.50"),
+                    ];
+                    (
+                        "itemCount".into(),
+                        values.choose(&mut self.random).unwrap().clone(),
+                    )
+                }
                 1 => ("item_count".into(), self.draw_skewed(100_000).to_string()),
                 2 => ("tenant".into(), format!("t-{}", self.draw_skewed(1_000))),
                 3 => (
@@ -186,7 +211,7 @@ impl LogGenerator {
         let is_odd = self.random.random_bool(0.03);
         let line = match style {
             0 if is_odd => format!(
-                r#"{{"ts":"{time}","msg":"{}","tags":[1,2,3,4,5,6,7,8,9,"ten",11111]}}"#,
+                r#"{{"ts":"{time}","msg":"{}","tags":[1,2,3,4,5,6,7,8,9,"ten",11111],"item":{{"count":[3,4]}},"route":["a","b"]}}"#,
                 message.replace('e', "\\u0065").replace('\t', " ")
             ),
             0 => format!(r#"{{"ts":"{time}","level":"{level}","msg":{message:?}{members}}}"#),
@@ -273,6 +298,7 @@ pub struct QueryGenerator {
     random: StdRng,
     /// Field names and values.
     values: Vec<(String, String)>,
+    lines: Vec<String>,
     times: Vec<i64>,
 }
 
@@ -285,6 +311,7 @@ impl QueryGenerator {
         let mut generator = QueryGenerator {
             random: StdRng::seed_from_u64(seed),
             values: Vec::new(),
+            lines: Vec::new(),
             times: Vec::new(),
         };
         let to_text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
@@ -308,6 +335,7 @@ impl QueryGenerator {
                             .fields()
                             .map(|field| (to_text(field.name), to_text(field.value))),
                     );
+                    generator.lines.push(to_text(event.raw));
                     generator.times.push(event.time);
                 }
             });
@@ -316,7 +344,10 @@ impl QueryGenerator {
     }
 
     fn create_predicate(&mut self) -> String {
-        let (name, value) = self.values.choose(&mut self.random).unwrap().clone();
+        let (name, mut value) = self.values.choose(&mut self.random).unwrap().clone();
+        if self.random.random_bool(0.2) {
+            value.clone_from(self.lines.choose(&mut self.random).unwrap());
+        }
         let words: Vec<_> = find_words(value.as_bytes()).collect();
         let Some(index) = (0..words.len()).choose(&mut self.random) else {
             return format!("{name}:*");
@@ -343,6 +374,15 @@ impl QueryGenerator {
             "time:*",
             "parent_span_id:*",
             "0",
+            "item:*",
+            "item_count>20ms",
+            "item_count:7",
+            "item_count:2.5",
+            "item_count:10.0.0.0/22",
+            "status:5xx",
+            "izmir",
+            r#"~"failed|\s\"""#,
+            r#"~"gro$""#,
         ];
         match self.random.random_range(0..17) {
             0 | 1 => word.to_uppercase(),

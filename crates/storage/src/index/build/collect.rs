@@ -249,7 +249,6 @@ impl Collector {
                 Attributes::IS_BORROWED,
                 event.parts.len() == 1 && is_borrowed,
             ),
-            (Attributes::IS_CONTIGUOUS, event.parts.len() == 1),
         ];
         let flags = flags.iter().fold(0, |flags, &(flag, is_set)| {
             flags | (flag * u16::from(is_set))

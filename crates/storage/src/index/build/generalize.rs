@@ -7,10 +7,11 @@ use super::collect::{
 };
 use super::tokens::{Token, Tokens};
 use crate::index::decimal::{Decimal, FORMAT_BITS};
-use crate::index::dictionary::{FieldKey, Kind, PLACEHOLDER};
+use crate::index::dictionary::{FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER};
 use crate::index::words::{Variables, get_alphabet};
 use foldhash::{HashMap, HashMapExt, HashSet};
 use insitu_formats::scan::find_digit;
+use insitu_query::words::is_standalone;
 use words::{FieldWords, Word};
 
 /// How much of a field's values its templates keep, from most to least.
@@ -384,7 +385,11 @@ fn mask_words<'a>(
             [separator] => output.push(separator),
             ref constant => output.extend_from_slice(constant),
         }
-        output.push(PLACEHOLDER);
+        if is_standalone(&text[range.clone()]) {
+            output.extend_from_slice(STANDALONE_PLACEHOLDER);
+        } else {
+            output.push(PLACEHOLDER);
+        }
         copied_length = range.end;
     }
     output.extend_from_slice(&text[copied_length..]);

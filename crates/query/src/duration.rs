@@ -1,0 +1,57 @@
+//! Durations with units, as queries and logs spell them.
+
+/// The length in nanoseconds of the time unit `name`, which is in lower case.
+fn get_unit_length(name: &str) -> Option<f64> {
+    Some(match name {
+        "ns" | "nanos" | "nanosecond" | "nanoseconds" => 1.0,
+        "us" | "µs" | "μs" | "usec" | "micros" | "microsecond" | "microseconds" => 1e3,
+        "ms" | "msec" | "msecs" | "millis" | "millisecond" | "milliseconds" => 1e6,
+        "s" | "sec" | "secs" | "second" | "seconds" => 1e9,
+        "m" | "min" | "mins" | "minute" | "minutes" => 60e9,
+        "h" | "hr" | "hrs" | "hour" | "hours" => 3_600e9,
+        "d" | "day" | "days" => 86_400e9,
+        "w" | "week" | "weeks" => 604_800e9,
+        _ => return None,
+    })
+}
+
+/// Parses `1.5s`, `12 ms` or a sum such as `2m3.1s`, and rounds it to whole nanoseconds. A unit may have any
+/// letter case, except that an `M` alone is no unit: it can mean months or millions.
+pub fn parse_nanoseconds(text: &str) -> Option<f64> {
+    let is_numeric = |character: char| character.is_ascii_digit() || character == '.';
+    let mut rest = text;
+    let mut total = 0.0;
+    loop {
+        let (number, tail) = rest.split_at(rest.find(|character| !is_numeric(character))?);
+        let number: f64 = number.parse().ok()?;
+        let (unit, tail) = tail.split_at(tail.find(is_numeric).unwrap_or(tail.len()));
+        let unit = unit.trim();
+        if unit == "M" && !text.contains(['H', 'S']) {
+            return None;
+        }
+        let length =
+            get_unit_length(unit).or_else(|| get_unit_length(&unit.to_ascii_lowercase()))?;
+        total += number * length;
+        if tail.is_empty() {
+            return Some(total.round());
+        }
+        rest = tail;
+    }
+}
+
+/// The length in nanoseconds of the unit that the field `name` ends with, as `duration_ms` and `elapsedSeconds` do.
+pub fn get_field_unit(name: &str) -> Option<f64> {
+    let is_word_start = |(index, character): &(usize, char)| {
+        let previous = name[..*index].chars().next_back();
+        previous.is_some_and(|previous| {
+            !previous.is_alphanumeric() || previous.is_lowercase() && character.is_uppercase()
+        })
+    };
+    let start = name
+        .char_indices()
+        .rfind(is_word_start)
+        .map_or(0, |(index, _)| index);
+    let unit = name[start..].to_lowercase();
+    // These also abbreviate metres, a minimum and a height or width.
+    get_unit_length(&unit).filter(|_| !matches!(unit.as_str(), "m" | "min" | "h" | "d" | "w"))
+}

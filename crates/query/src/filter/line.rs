@@ -1,0 +1,123 @@
+//! Tests on the whole text of an event, as a user sees and copies it.
+
+use super::RequiredWord;
+use super::text::Phrase;
+use crate::words::{find_last_word, find_words, with_folded_case};
+use bumpalo::Bump;
+use insitu_formats::{Event, strip_color, unescape};
+use std::ops::Range;
+
+/// Only this many words of a phrase must occur in the event's values or names.
+pub const MAX_SPANNING_WORDS: usize = 16;
+
+/// Whether `test` passes on the bytes of `event`, or on those without escapes and color codes. Neither has a final
+/// carriage return.
+pub(super) fn test_line(event: &Event<'_>, test: impl Fn(&[u8]) -> bool) -> bool {
+    let raw = event.raw.strip_suffix(b"\r").unwrap_or(event.raw);
+    // If every value is a slice of the bytes, the format has no escapes, and a backslash is text.
+    let is_decoded =
+        |value: &[u8]| !value.is_empty() && !event.raw.as_ptr_range().contains(&value.as_ptr());
+    test(raw)
+        || memchr::memchr2(b'\\', 0x1b, raw).is_some()
+            && event.fields().any(|field| is_decoded(field.value))
+            && {
+                let arena = Bump::new();
+                let visible = strip_color(raw, &arena);
+                let has_color = visible.len() < raw.len();
+                has_color && test(visible) || test(unescape(visible, &arena))
+            }
+}
+
+/// What an event needs for a phrase to occur in its text across the end of a value or name, as `ERROR disk full` and
+/// `user=alice` do. The index decides these conditions without reading the log.
+#[derive(Clone, Debug)]
+pub struct Spanning {
+    /// The words before a character that can separate columns. One of them is the last word of a value or name.
+    pub column_ends: Vec<RequiredWord>,
+    /// Each of these is a word of a value or name. They have their indexes among the words of the phrase.
+    pub words: Vec<(usize, RequiredWord)>,
+    /// The phrase has the punctuation of a key, so names count. Otherwise only values do.
+    pub has_names: bool,
+}
+
+impl Spanning {
+    /// `None` if the folded `phrase` cannot span columns.
+    pub(super) fn new(phrase: &[u8]) -> Option<Spanning> {
+        let ranges: Vec<_> = find_words(phrase).collect();
+        let mut column_ends = Vec::new();
+        let mut words = Vec::new();
+        for (index, range) in ranges.iter().enumerate() {
+            let word = RequiredWord::new_whole(&phrase[range.clone()]);
+            let separator_end = ranges
+                .get(index + 1)
+                .map_or(phrase.len(), |next| next.start);
+            let is_number = word.text.iter().all(u8::is_ascii_digit);
+            // A colon after a number is part of a time or an address.
+            let is_column_end = |byte: &u8| {
+                byte.is_ascii_whitespace()
+                    || b"=\"|[]()\\".contains(byte)
+                    || *byte == b':' && !is_number
+            };
+            if phrase[range.end..separator_end].iter().any(is_column_end) {
+                column_ends.push(word.clone());
+            }
+            if index < MAX_SPANNING_WORDS && !is_syntax(phrase, range) {
+                words.push((index, word));
+            }
+        }
+        (!column_ends.is_empty()).then(|| Spanning {
+            column_ends,
+            words,
+            has_names: phrase.iter().any(|byte| b"=\":".contains(byte)),
+        })
+    }
+
+    /// Whether the last word of `text` is one of [`Self::column_ends`].
+    #[inline]
+    pub fn has_column_end(&self, text: &[u8]) -> bool {
+        find_last_word(text).is_some_and(|last| {
+            let mut ends = self.column_ends.iter();
+            match last.is_ascii() {
+                true => ends.any(|word| word.text.eq_ignore_ascii_case(last)),
+                false => with_folded_case(last, |last| ends.any(|word| word.text == last)),
+            }
+        })
+    }
+
+    pub(super) fn matches(&self, phrase: &Phrase, event: &Event<'_>) -> bool {
+        let list_texts = || {
+            let names = event
+                .fields()
+                .map(|field| field.name)
+                .take_while(|_| self.has_names);
+            event.fields().map(|field| field.value).chain(names)
+        };
+        list_texts().any(|text| self.has_column_end(text))
+            && test_line(event, |line| phrase.matches(line))
+            && self
+                .words
+                .iter()
+                .all(|(_, word)| list_texts().any(|text| word.occurs_in(text)))
+    }
+}
+
+/// Whether the word at `range` of the folded `phrase` may be part of a format's syntax, and so in no value or name:
+/// an escape, a JSON member that is null or empty, the key of an envelope or of an OTLP value, or the tag of a CRI line.
+fn is_syntax(phrase: &[u8], range: &Range<usize>) -> bool {
+    let word = &phrase[range.clone()];
+    let before = &phrase[..range.start];
+    let is_wrapper_key = |value: &[u8]| {
+        let value = value.trim_ascii_start();
+        word == b"log"
+            || word.ends_with(b"value")
+            || [&b"null"[..], b"[]", b"{}"]
+                .iter()
+                .any(|empty| value.starts_with(empty))
+    };
+    word == b"null"
+        || before.ends_with(b"\\")
+        || phrase[range.end..]
+            .strip_prefix(b"\":")
+            .is_some_and(is_wrapper_key)
+        || word.len() == 1 && (before.ends_with(b"stdout ") || before.ends_with(b"stderr "))
+}

@@ -1,0 +1,81 @@
+//! Tests whether a value lies in a range of numbers, durations or IP addresses.
+
+use crate::duration::parse_nanoseconds;
+use crate::number::{Number, parse_numbers};
+use ipnet::IpNet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::ops::{Bound, RangeBounds};
+
+pub(crate) type Interval<T> = (Bound<T>, Bound<T>);
+
+/// Passes a number, an element of a list of numbers, or a duration that lies in an interval.
+#[derive(Clone, Copy, Debug)]
+pub struct Compare {
+    /// For values without a unit. `None` if the bounds are durations and the field's name has no unit.
+    pub numbers: Option<Interval<Number>>,
+    /// For values with a unit, in nanoseconds. `None` if neither the bounds nor the field's name have a unit.
+    pub durations: Option<Interval<f64>>,
+}
+
+impl Compare {
+    #[inline]
+    pub fn matches_number(&self, value: Number) -> bool {
+        self.numbers.is_some_and(|numbers| numbers.contains(&value))
+    }
+
+    pub fn matches(&self, value: &[u8]) -> bool {
+        if let Some(number) = Number::parse(value) {
+            return self.matches_number(number);
+        }
+        let parse_duration = || parse_nanoseconds(str::from_utf8(value).ok()?);
+        parse_numbers(value).any(|number| self.matches_number(number))
+            || self.durations.is_some_and(|durations| {
+                parse_duration().is_some_and(|duration| durations.contains(&duration))
+            })
+    }
+}
+
+/// Passes a value that has an address of the network, also with a port, in a list or in a sentence.
+#[derive(Clone, Copy, Debug)]
+pub struct Subnet(IpNet);
+
+impl Subnet {
+    /// Parses CIDR notation, such as `10.0.0.0/8` or `2001:db8::/32`.
+    pub(crate) fn parse(text: &str) -> Option<Subnet> {
+        text.parse().ok().map(Subnet)
+    }
+
+    pub fn is_ipv4(&self) -> bool {
+        matches!(self.0, IpNet::V4(_))
+    }
+
+    /// The text that every matching IPv4 address starts with.
+    pub(super) fn get_fixed_prefix(&self) -> String {
+        let IpNet::V4(network) = self.0 else {
+            return String::new();
+        };
+        let octet_count = usize::from(network.prefix_len() / 8).min(3);
+        let octets = network.addr().octets();
+        octets[..octet_count]
+            .iter()
+            .map(|octet| format!("{octet}."))
+            .collect()
+    }
+
+    pub fn matches(&self, value: &[u8]) -> bool {
+        let is_ipv4 = self.is_ipv4();
+        let is_address_byte =
+            |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'.' || *byte == b':' && !is_ipv4;
+        let parse_address = |text: &[u8]| -> Option<IpAddr> {
+            let text = str::from_utf8(text).ok()?.trim_matches('.');
+            match is_ipv4 {
+                true => text.parse::<Ipv4Addr>().ok().map(IpAddr::from),
+                false => text.parse::<Ipv6Addr>().ok().map(IpAddr::from),
+            }
+        };
+        value
+            .split(|byte| !is_address_byte(byte))
+            .filter_map(parse_address)
+            .any(|address| self.0.contains(&address))
+    }
+}

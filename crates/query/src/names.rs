@@ -1,0 +1,41 @@
+//! Which logged field names a name in a query stands for.
+//!
+//! Two names are spellings of each other if they differ only in ASCII letter case, a leading `@`, and the
+//! separators `_`, `-` and `.` after their first character: `order_id`, `orderId` and `Order-ID`.
+
+#[inline]
+fn is_separator(byte: &u8) -> bool {
+    matches!(byte, b'_' | b'-' | b'.')
+}
+
+/// What follows a spelling of `name` at the start of `logged`.
+#[inline]
+fn strip_name<'a>(logged: &'a [u8], name: &[u8]) -> Option<&'a [u8]> {
+    let (logged_first, mut rest) = logged.strip_prefix(b"@").unwrap_or(logged).split_first()?;
+    let (first, others) = name.strip_prefix(b"@").unwrap_or(name).split_first()?;
+    if !first.eq_ignore_ascii_case(logged_first) {
+        return None;
+    }
+    for expected in others.iter().filter(|byte| !is_separator(byte)) {
+        let index = rest.iter().position(|byte| !is_separator(byte))?;
+        if !rest[index].eq_ignore_ascii_case(expected) {
+            return None;
+        }
+        rest = &rest[index + 1..];
+    }
+    Some(rest)
+}
+
+/// Whether `logged` is a spelling of `name`.
+#[inline]
+pub fn is_same_name(logged: &[u8], name: &str) -> bool {
+    logged == name.as_bytes()
+        || strip_name(logged, name.as_bytes()).is_some_and(|rest| rest.iter().all(is_separator))
+}
+
+/// Whether `logged` is a spelling of `name`, or the name of a member of the object `name`.
+#[inline]
+pub fn is_within_name(logged: &[u8], name: &str) -> bool {
+    is_same_name(logged, name)
+        || strip_name(logged, name.as_bytes()).is_some_and(|rest| rest.starts_with(b"."))
+}

@@ -1,0 +1,102 @@
+//! One value: the tests that its spelling stands for.
+
+use super::SyntaxError;
+use super::cursor::{Cursor, Parsed};
+use super::filter::combine_operands;
+use super::range::parse_shorthand;
+use crate::Level;
+use crate::filter::{Equals, Filter, Phrase, Predicate, SameTraceId, Subnet, Target, Test};
+use bumpalo::Bump;
+use insitu_formats::unescape;
+
+/// In a field whose name ends with one of these, `1.1` is not `1.10`.
+const VERSION_SUFFIXES: [&str; 7] = [
+    "version", "ver", "release", "revision", "build", "tag", "sdk",
+];
+
+pub(super) fn build_filter(target: Target, test: Test) -> Filter {
+    Filter::Predicate(Predicate { target, test })
+}
+
+pub(super) fn build_level_filter(level: Level) -> Filter {
+    let name = level.as_str().to_owned();
+    build_filter(Target::Level, Test::Equals(Equals::new(&[name])))
+}
+
+/// Reads a value of `target`, up to a delimiter or an unquoted character of `terminators`.
+pub(super) fn parse_value(
+    cursor: &mut Cursor<'_>,
+    target: &Target,
+    terminators: &str,
+) -> Parsed<Filter> {
+    let start = cursor.position;
+    let segments = cursor.read_segments(terminators)?;
+    if cursor.position == start {
+        return Err(cursor.fail_expecting("a value"));
+    }
+    let is_quoted = cursor.text[start..cursor.position].contains('"');
+    let is_empty = segments.iter().all(String::is_empty);
+    let exact = (segments.len() == 1).then(|| segments[0].as_str());
+    let equals = || Equals::new(&segments);
+    let mut tests = match (target, exact) {
+        (Target::AnyValue, None) if is_empty => return Ok(Filter::And(Vec::new())),
+        (_, None) if is_empty => vec![Test::Present],
+        (Target::AnyValue | Target::Message, _) if is_empty => {
+            return Err(SyntaxError::new(start, "expected text between the quotes"));
+        }
+        (Target::AnyValue | Target::Message, _) => list_phrase_tests(&segments),
+        (Target::TraceId, Some(id)) if let Some(id) = SameTraceId::new(id) => {
+            vec![Test::SameTraceId(id)]
+        }
+        (Target::Level, Some(name)) => {
+            // A level without a canonical name can only be found as logged.
+            let logged = || build_filter(Target::Named("level".to_owned()), Test::Equals(equals()));
+            return Ok(Level::parse(name.as_bytes()).map_or_else(logged, build_level_filter));
+        }
+        (Target::Named(name), Some(text))
+            if let Some(number) = Equals::from_number(text, !is_quoted && !is_version(name)) =>
+        {
+            vec![Test::Equals(number)]
+        }
+        _ => {
+            let equals = equals();
+            let latin1_spellings = equals.list_latin1_spellings();
+            [equals]
+                .into_iter()
+                .chain(latin1_spellings)
+                .map(Test::Equals)
+                .collect()
+        }
+    };
+    // A value can also be the very text of a network or a range, so that test stays.
+    tests.extend(exact.and_then(Subnet::parse).map(Test::Subnet));
+    if let (Target::Named(name), Some(text), false) = (target, exact, is_quoted) {
+        tests.extend(parse_shorthand(name, text).map(Test::Compare));
+    }
+    let filters = tests
+        .into_iter()
+        .map(|test| build_filter(target.clone(), test));
+    Ok(combine_operands(filters.collect(), Filter::Or))
+}
+
+fn is_version(name: &str) -> bool {
+    let name = name.to_ascii_lowercase();
+    name == "v" || VERSION_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+}
+
+/// The phrase, its spellings in Latin-1, and the phrase without the escapes that it may have been copied with.
+fn list_phrase_tests(segments: &[String]) -> Vec<Test> {
+    let arena = Bump::new();
+    let unescape_text =
+        |text: &String| String::from_utf8_lossy(unescape(text.as_bytes(), &arena)).into_owned();
+    let unescaped: Vec<String> = segments.iter().map(unescape_text).collect();
+    let is_escaped = unescaped != segments && !unescaped.iter().all(String::is_empty);
+    let phrase = Phrase::new(segments);
+    let latin1_spellings = phrase.list_latin1_spellings();
+    let others = latin1_spellings.chain(is_escaped.then(|| Phrase::new(&unescaped)));
+    [phrase]
+        .into_iter()
+        .chain(others)
+        .map(Test::Phrase)
+        .collect()
+}

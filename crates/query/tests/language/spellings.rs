@@ -1,0 +1,229 @@
+//! Text, names and syntax as users type and paste them.
+
+use crate::filter::evaluate;
+use insitu_query::syntax::{parse_filter, quote_value};
+
+#[track_caller]
+fn check_line(line: impl AsRef<[u8]>, matching: &[&str], rejecting: &[&str]) {
+    for text in matching.iter().chain(rejecting) {
+        let filter = parse_filter(text).unwrap_or_else(|error| panic!("{text}: {error}"));
+        assert_eq!(evaluate(&filter, &line), matching.contains(text), "{text}");
+    }
+}
+
+#[test]
+fn words_are_found_in_scripts_without_spaces() {
+    check_line(
+        "2027-01-07T10:00:00Z WARN Redis接続がタイムアウトしました 42件 결제가 실패 ข้อผิดพลาด",
+        &[
+            "redis",
+            "接続",
+            "タイムアウト",
+            "42",
+            "결제",
+            "ผิดพลาด",
+            "message:続が*ました",
+            "redis接続",
+        ],
+        &["edis", "続接", "4", "接続か"],
+    );
+}
+
+#[test]
+fn normalization_case_and_latin1_do_not_matter() {
+    let matching = [
+        "José",
+        "JOSE\u{301}",
+        "user:josé",
+        "jos*",
+        "ガス",
+        "istanbul",
+        "İSTANBUL",
+        "ışık",
+    ];
+    for line in [
+        "user=José ガス İstanbul IŞIK",
+        "user=Jose\u{301} カ\u{3099}ス I\u{307}stanbul ışık",
+    ] {
+        check_line(
+            format!("2027-01-07T10:00:00Z INFO {line}"),
+            &matching,
+            &["jose", "カ", "stanbul"],
+        );
+    }
+    check_line(
+        b"2027-01-07T10:00:00Z INFO \xc9lodie STRA\xdfE \xdcBERF\xc4LLIG caf\xe9s city=K\xf6ln",
+        &["élodie", "straße", "überfällig", "café*", "city:köln"],
+        &["café", "alodie", "city:kölner"],
+    );
+    check_line("2027-01-07T10:00:00Z INFO caf错", &[], &["café*"]);
+}
+
+#[test]
+fn copied_text_finds_its_line() {
+    for line in [
+        r#"ts=2027-01-07T10:00:00Z level=warn msg="disk \"a\" full" mount=/srv free=0"#,
+        r#"{"ts":"2027-01-07T10:00:00Z","msg":"disk \u003cfull\u003e","disk":{"mount": "/srv"},"cause":null,"ok":false}"#,
+        "2027-01-07 10:00:00,123 ERROR [pool-1] c.e.Disk - disk full mount=/srv",
+        r#"192.0.2.1 - - [07/Jan/2027:10:00:00 +0000] "GET /a?b=1 HTTP/1.1" 507 12 "-" "curl/8""#,
+        "Jan  7 10:00:00 web-1 sshd[812]: Failed password for root",
+        "ERROR:root:disk full",
+        r#"{"log":"disk full\n","stream":"stderr","time":"2027-01-07T10:00:00Z"}"#,
+    ] {
+        let pieces: Vec<&str> = line.split_inclusive([' ', ',']).collect();
+        for length in 2..=pieces.len() {
+            for text in pieces.windows(length).map(<[&str]>::concat) {
+                // Punctuation alone is not searched across values.
+                if text
+                    .split_whitespace()
+                    .all(|piece| piece.contains(char::is_alphanumeric))
+                    || length > 3
+                {
+                    check_line(line, &[&quote_value(text.trim())], &[]);
+                }
+            }
+        }
+    }
+    let line = "2027-01-07T10:00:00.000000000Z stderr F disk full";
+    check_line(line, &[&quote_value(line)], &[]);
+    check_line(
+        r#"{"user":"ann","try":2,"user_id":7}"#,
+        &[r#""user":"ann","try":2"#, r#""\"try\":2""#],
+        &[r#""user":"ann","try":3"#, "user_id", r#""ann try""#, "user"],
+    );
+}
+
+#[test]
+fn a_regex_without_a_field_sees_the_visible_text() {
+    check_line(
+        "2027-01-07T10:00:00Z \x1b[31mERROR\x1b[0m lost \x1b[3mshard\x1b[0m=4\r\n",
+        &[r#"~"ERROR lost shard=\d$""#, r#"~"\[31m""#],
+        &[r#"~"shard=5""#],
+    );
+    check_line(
+        r#"{"msg":"GET \/a?b=1\u0026c=\"2\""}"#,
+        &[r#"~"/a\?b=1&c=\"\d\"""#, r#"~"u0026""#],
+        &[],
+    );
+    check_line(
+        r"2027-01-07T10:00:00Z INFO C:\temp",
+        &[r#"~":.temp""#],
+        &[r#"~":\temp""#],
+    );
+}
+
+const REQUEST: &str = r#"{"msg":"cache miss","level":"warn","status":503,"peer":"10.1.2.3:8080","via":"2001:db8::7","took":"1m2.5s","wait_ms":1500,"upstream":"200, 600","orderId":"A-7","error":{"kind":"io"},"note":"","price":1.5,"api_version":"1.1","code":"4xx"}"#;
+
+#[test]
+fn the_syntax_of_other_tools_works() {
+    check_line(
+        REQUEST,
+        &[
+            "-hit",
+            "!hit",
+            "! hit",
+            "-status:200",
+            "-(hit or stale)",
+            "+miss",
+            "hit || miss",
+            "miss && cache",
+            "status:5xx",
+            "status:50X",
+            "code:4xx",
+            "status:500..503",
+            "status:[500 TO 503]",
+            "status:{502 TO *}",
+            "level:[warn TO error]",
+            "status in (200, 503)",
+            "status IN [200,503]",
+            "status not in (200,404)",
+            "status:(200, 503)",
+            "status:in(503)",
+            r#"orderId in ("a-7", "b, c")"#,
+            "status<>200",
+            "status:!200",
+            "status:=503",
+            "status:<504",
+            "_exists_:took",
+            "@status:503",
+        ],
+        &[
+            "-miss",
+            "!miss",
+            r#"-"cache miss""#,
+            "cache -status:503",
+            "--hit",
+            "-5",
+            "status:4xx",
+            "status:51x",
+            r#"status:"5xx""#,
+            "status:[500 TO 503}",
+            "status in (200)",
+            "status not in (503)",
+            "_exists_:user",
+        ],
+    );
+}
+
+#[test]
+fn addresses_durations_and_lists_compare_by_value() {
+    check_line(
+        REQUEST,
+        &[
+            "peer:10.0.0.0/8",
+            "peer:10.1.2.0/30",
+            "10.1.0.0/16",
+            "via:2001:db8::/32",
+            "took>1m",
+            "took<=62500ms",
+            "took:[1m TO 2m]",
+            "wait_ms>1.4s",
+            "wait_ms>=1500ms",
+            "upstream>=600",
+            "upstream:200",
+            "upstream:2xx",
+            "price:1.50",
+        ],
+        &[
+            "peer:10.1.2.4/30",
+            "via:2001:db9::/32",
+            "fe80::/10",
+            "took>63s",
+            "took>1",
+            "wait_ms>1.5s",
+            "status>1ms",
+            "upstream:5xx",
+            "upstream:20",
+            "price:1.51",
+            r#"price:"1.50""#,
+            "api_version:1.10",
+        ],
+    );
+}
+
+#[test]
+fn names_match_in_any_spelling_and_objects_exist() {
+    check_line(
+        REQUEST,
+        &[
+            "order_id:a-7",
+            "Order-ID:*",
+            "waitMs>1",
+            "REGION:eu-west",
+            "error:*",
+            "error_kind:io",
+            r#"error!="""#,
+            r#"took!="""#,
+            "note:*",
+            "user!=ann",
+        ],
+        &[
+            "order:*",
+            "_orderId:*",
+            "err:*",
+            "error:io",
+            r#"note!="""#,
+            r#"user!="""#,
+        ],
+    );
+}
