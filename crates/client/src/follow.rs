@@ -3,21 +3,25 @@
 //! A line can reach the disk after newer ones: loggers buffer, clocks differ, and nodes come back. So the newest
 //! timestamp is no cursor. Instead each poll counts the matches per second, fetches the seconds whose count has
 //! changed, and drops the lines that it has already returned. Now and then a sweep counts the matches per minute of
-//! the whole window, which finds a line however late it is.
+//! the whole window, which finds a line however late it is. A second that has the last event of a file is fetched
+//! again until that file has a later one, because the event can still gain lines.
 
+mod growing_events;
 mod returned_lines;
+mod skipped_counts;
 mod skipped_lines;
 
 use crate::runner::{Runner, Stop};
+use growing_events::GrowingEvents;
 use insitu_model::aggregate::AggregateSpec;
-use insitu_model::coverage::{Coverage, Round};
-use insitu_model::record::{EventId, Line, LineKey, Progress, Record, Status, Summary};
+use insitu_model::coverage::{Coverage, NodeCoverage, NodeStatus, Round};
+use insitu_model::record::{Line, Progress, Record, Status, Summary};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window, get_current_time};
 use returned_lines::ReturnedLines;
 use skipped_lines::SkippedLines;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -31,8 +35,6 @@ const MIN_SWEEP_INTERVAL: Micros = 10 * SECOND;
 const SWEEP_TIME_DIVISOR: Micros = 20;
 /// How long the IDs of returned lines are kept while no sweep is complete.
 const OUTAGE_TIMEOUT: Micros = HOUR;
-/// How much older than the first returned line a late line may be, if `--limit` has left lines out.
-const SKIPPED_HORIZON: Micros = HOUR;
 /// The number of lines that one fetch holds in memory to reverse them, unless a single second has more.
 const FETCH_LINE_COUNT: u64 = 20_000;
 
@@ -45,11 +47,11 @@ struct Follower<'a> {
     filter: &'a str,
     /// Set if `--limit` has left lines out.
     skipped_lines: Option<SkippedLines>,
-    /// The time of the oldest line that can be returned.
-    since: Micros,
-    /// The number of matches in each second when it was last fetched.
+    /// The number of matches in each second, or bucket of `skipped_lines`, when it was last fetched or counted.
     fetched_counts: Counts,
     returned_lines: ReturnedLines,
+    growing_events: GrowingEvents,
+    /// The number of events of which any line was returned.
     returned_count: u64,
     /// When the last sweep was complete, or was taken as complete.
     covered_time: Micros,
@@ -78,6 +80,21 @@ fn select_lines(records: Vec<Record>) -> Vec<Line> {
                 None
             }
         })
+        .collect()
+}
+
+/// The nodes that did not answer in full. A node that only has files that it cannot read is not among them.
+fn list_lost_nodes(coverage: &Coverage) -> BTreeSet<String> {
+    let is_lost = |node: &&NodeCoverage| {
+        node.status.is_failed()
+            && (node.status != NodeStatus::Partial
+                || node.gaps.iter().any(|gap| gap.path.is_none()))
+    };
+    coverage
+        .nodes
+        .iter()
+        .filter(is_lost)
+        .map(|node| node.node.clone())
         .collect()
 }
 
@@ -111,18 +128,24 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         request,
         filter,
         skipped_lines: None,
-        since: request.window.since,
         fetched_counts: Counts::new(),
         returned_lines: ReturnedLines::default(),
+        growing_events: GrowingEvents::default(),
         returned_count: 0,
         covered_time: start,
         has_abandoned_gap: false,
     };
     if is_limited {
-        follower.count_skipped_lines(&lines, start).await?;
+        follower
+            .count_skipped_lines(&lines, &summary, start)
+            .await?;
     }
     follower.add_fetched_counts(&lines);
-    follower.send_new_lines(lines).await?;
+    follower.growing_events.update(&lines, None, start);
+    // A last line that has lacked its newline since long before the start is returned at once.
+    follower
+        .send_new_lines(lines, |line| line.key.time.min(start))
+        .await?;
     let (mut long_poll_time, mut sweep_time) =
         (start + LONG_POLL_INTERVAL, start + MIN_SWEEP_INTERVAL);
     while runner
@@ -142,6 +165,8 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
                 until: Micros::MAX,
             })
             .await?;
+        follower.count_returned_nodes(&poll.coverage).await?;
+        poll = follower.fetch_growing_events(poll).await?;
         if now >= sweep_time {
             let sweep_start = get_current_time();
             poll = select_worse(poll, follower.sweep().await?);
@@ -172,9 +197,10 @@ impl Follower<'_> {
         }
     }
 
-    /// The number of matches in each `step` of `window` that has any.
-    async fn count_matches(
-        &mut self,
+    /// The number of matches of `filter` in each `step` of `window` that has any.
+    async fn count_filter(
+        &self,
+        filter: &str,
         window: Window,
         step: Micros,
     ) -> Result<(Counts, Summary), Stop> {
@@ -183,7 +209,7 @@ impl Follower<'_> {
             ..AggregateSpec::default()
         };
         let operation = Operation::Stats {
-            filter: self.filter.to_owned(),
+            filter: filter.to_owned(),
             aggregate,
         };
         let (records, summary) = self
@@ -194,7 +220,16 @@ impl Follower<'_> {
             Record::Row(row) => Some((row.time?, row.count)),
             _ => None,
         });
-        let counts: Counts = counts.collect();
+        Ok((counts.collect(), summary))
+    }
+
+    /// The number of matches in each `step` of `window` that has any.
+    async fn count_matches(
+        &mut self,
+        window: Window,
+        step: Micros,
+    ) -> Result<(Counts, Summary), Stop> {
+        let (counts, summary) = self.count_filter(self.filter, window, step).await?;
         if summary.status == Status::Complete {
             // The count of lines that were deleted would hide as many new ones.
             let is_empty =
@@ -206,52 +241,27 @@ impl Follower<'_> {
         Ok((counts, summary))
     }
 
-    /// Counts the matches before `lines`, the result of the search that began at `start`.
-    async fn count_skipped_lines(&mut self, lines: &[Line], start: Micros) -> Result<(), Stop> {
-        let start_key = LineKey {
-            time: start,
-            node: "".into(),
-            id: EventId {
-                generation: 0,
-                offset: 0,
-            },
-        };
-        // A line from the future must not hide those that are written before its time comes.
-        let first_key = lines
-            .last()
-            .map(|line| line.key.clone())
-            .filter(|key| key.time < start)
-            .unwrap_or(start_key);
-        let time = first_key.time;
-        let since = floor_time(time.saturating_sub(SKIPPED_HORIZON), SECOND).max(self.since);
-        let (mut counts, summary) = self
-            .count_matches(
-                Window {
-                    since,
-                    until: since.max(time + 1),
-                },
-                SECOND,
-            )
-            .await?;
-        counts.entry(floor_time(time, SECOND)).and_modify(|count| {
-            *count = count
-                .saturating_sub(lines.iter().filter(|line| line.key.time == time).count() as u64);
-        });
-        // All lines of a node that is missing now would count as new.
-        let is_counted = summary.status <= Status::Partial
-            && describe_progress(&summary.coverage).waiting_for.is_empty();
-        let counts = is_counted.then_some(counts);
-        self.since = if is_counted { since } else { time.max(since) };
-        self.fetched_counts = counts.clone().unwrap_or_default();
-        self.skipped_lines = Some(SkippedLines::new(first_key, counts, lines));
-        Ok(())
+    /// The length of the unit in which the lines at `time` are counted and fetched.
+    fn get_step(&self, time: Micros) -> Micros {
+        self.skipped_lines
+            .as_ref()
+            .map_or(SECOND, |skipped_lines| skipped_lines.get_step(time))
+    }
+
+    /// Sends the lines that events have gained. Returns the less complete of `summary` and those of its requests.
+    async fn fetch_growing_events(&mut self, mut summary: Summary) -> Result<Summary, Stop> {
+        let seconds = self.growing_events.take_due_seconds(get_current_time());
+        for run in seconds.chunk_by(|previous, next| *next == previous + SECOND) {
+            summary = select_worse(summary, self.fetch(run[0], run[run.len() - 1]).await?);
+        }
+        Ok(summary)
     }
 
     /// Sends the new lines of any time, by polling the minutes whose count has changed.
     async fn sweep(&mut self) -> Result<Summary, Stop> {
         self.returned_lines.begin_sweep();
         let window = Window {
-            since: self.since,
+            since: self.request.window.since,
             until: Micros::MAX,
         };
         let (counts, mut summary) = self.count_matches(window, MINUTE).await?;
@@ -265,14 +275,15 @@ impl Follower<'_> {
                 .sum();
             // A missing node lowers the count of every minute, and is no reason to fetch them all again.
             if count > fetched_count || (count < fetched_count && is_complete) {
-                summary = select_worse(
-                    summary,
-                    self.poll(Window {
-                        since: minute,
-                        until,
-                    })
-                    .await?,
-                );
+                let window = Window {
+                    since: minute,
+                    until,
+                };
+                let update = match self.get_step(minute) {
+                    MINUTE => self.fetch(minute, minute).await?,
+                    _ => self.poll(window).await?,
+                };
+                summary = select_worse(summary, update);
             }
         }
         let now = get_current_time();
@@ -286,9 +297,10 @@ impl Follower<'_> {
 
     /// Sends the new lines of `window`. Returns the summary of the least complete request.
     async fn poll(&mut self, window: Window) -> Result<Summary, Stop> {
+        let since = self.request.window.since;
         let window = Window {
-            since: window.since.max(self.since),
-            until: window.until.max(self.since),
+            since: window.since.max(since),
+            until: window.until.max(since),
         };
         let (counts, mut summary) = self.count_matches(window, SECOND).await?;
         let changed: Vec<_> = counts
@@ -303,16 +315,18 @@ impl Follower<'_> {
             continues
         });
         for run in runs.collect::<Vec<_>>() {
-            summary = select_worse(summary, self.fetch(run).await?);
+            summary = select_worse(summary, self.fetch(run[0].0, run[run.len() - 1].0).await?);
         }
         Ok(summary)
     }
 
-    /// `counts` holds consecutive seconds, each with its number of matches.
-    async fn fetch(&mut self, counts: &[(Micros, u64)]) -> Result<Summary, Stop> {
+    /// Sends the new lines of the seconds or buckets from the one with `first_time` to the one with `last_time`.
+    async fn fetch(&mut self, first_time: Micros, last_time: Micros) -> Result<Summary, Stop> {
+        let start = floor_time(first_time, self.get_step(first_time));
+        let last_step = self.get_step(last_time);
         let window = Window {
-            since: counts[0].0.max(self.since),
-            until: counts[counts.len() - 1].0 + SECOND,
+            since: start.max(self.request.window.since),
+            until: floor_time(last_time, last_step) + last_step,
         };
         let operation = Operation::Search {
             filter: self.filter.to_owned(),
@@ -323,32 +337,47 @@ impl Follower<'_> {
             .collect(self.build_request(operation, window))
             .await?;
         let mut lines = select_lines(records);
-        for (second, _) in counts {
-            self.fetched_counts.remove(second);
-        }
+        self.fetched_counts
+            .extract_if(start..window.until, |_, _| true)
+            .for_each(drop);
         self.add_fetched_counts(&lines);
+        let is_complete = summary.status == Status::Complete;
         if let Some(skipped_lines) = &mut self.skipped_lines {
-            skipped_lines.remove_from(&mut lines, summary.status == Status::Complete);
+            skipped_lines.remove_from(&mut lines, is_complete, |line| {
+                self.returned_lines.contains(line)
+            });
         }
-        self.send_new_lines(lines).await?;
+        let now = get_current_time();
+        let has_all_nodes =
+            summary.status <= Status::Partial && list_lost_nodes(&summary.coverage).is_empty();
+        self.growing_events
+            .update(&lines, has_all_nodes.then_some(window), now);
+        self.send_new_lines(lines, |_| now).await?;
         Ok(summary)
     }
 
-    /// `lines` is newest first.
-    async fn send_new_lines(&mut self, mut lines: Vec<Line>) -> Result<(), Stop> {
-        lines.retain(|line| self.returned_lines.insert(&line.key));
-        self.returned_count += lines.len() as u64;
-        self.runner
-            .send(lines.into_iter().rev().map(Record::Line).collect())
-            .await
+    /// `lines` is newest first. `get_fragment_time` tells since when a line has lacked its newline.
+    async fn send_new_lines(
+        &mut self,
+        lines: Vec<Line>,
+        get_fragment_time: impl Fn(&Line) -> Micros,
+    ) -> Result<(), Stop> {
+        let now = get_current_time();
+        let mut records = Vec::new();
+        for line in lines.into_iter().rev() {
+            let fragment_time = get_fragment_time(&line);
+            if let Some(new_text) = self.returned_lines.take_new_text(line, fragment_time, now) {
+                self.returned_count += u64::from(new_text.is_new_event);
+                records.push(Record::Line(new_text.line));
+            }
+        }
+        self.runner.send(records).await
     }
 
     fn add_fetched_counts(&mut self, lines: &[Line]) {
         for line in lines {
-            *self
-                .fetched_counts
-                .entry(floor_time(line.key.time, SECOND))
-                .or_default() += 1;
+            let bucket = floor_time(line.key.time, self.get_step(line.key.time));
+            *self.fetched_counts.entry(bucket).or_default() += 1;
         }
     }
 

@@ -55,6 +55,8 @@ pub struct Line {
     /// Empty unless the event's lines are not adjacent.
     pub parts: Vec<Part>,
     pub is_unterminated: bool,
+    /// No whole line follows the event in its plain file, so it can still gain lines. Set only by a line search.
+    pub is_last_in_file: bool,
     /// The steps of the query's pattern that the event matches, each within its own window.
     pub steps: StepMask,
     /// The event is part of the match that its timeline reports.

@@ -12,6 +12,11 @@ const BATCH_BYTES: u64 = 64 << 10;
 /// Copying this many bytes costs about as much as another system call.
 const MAX_SKIPPED_BYTES: u64 = 4 << 10;
 
+/// A buffered writer leaves at most this much of an unfinished line after the last frame.
+const MAX_FRAGMENT_BYTES: u64 = 64 << 10;
+/// Usually includes the end of the next line.
+const NEXT_LINE_BYTES: u64 = 512;
+
 /// The number of leading `frames`, which ascend, that one read should fetch, and the range of that read.
 pub fn group_frames(mut frames: impl Iterator<Item = Range<u64>>) -> (usize, Range<u64>) {
     let Some(mut range) = frames.next() else {
@@ -46,6 +51,22 @@ impl LocatedReader {
             parser,
             buffer: Vec::new(),
         }
+    }
+
+    /// Whether the generation is plain and has no whole line but blank ones after the frame that ends at `end`.
+    pub fn is_last_frame(&mut self, end: u64) -> bool {
+        let generation = &self.reader.content.generation;
+        let length = generation.length.filter(|_| !generation.is_compressed);
+        let rest_length = length.map_or(u64::MAX, |length| length.saturating_sub(end));
+        let lacks_line = |max_length: u64| {
+            let bytes = self
+                .reader
+                .read_prefix(end, max_length.min(rest_length) as usize);
+            bytes.is_ok_and(|bytes| !bytes.trim_ascii_start().contains(&b'\n'))
+        };
+        rest_length == 0
+            || rest_length <= MAX_FRAGMENT_BYTES
+                && [NEXT_LINE_BYTES, rest_length].into_iter().all(lacks_line)
     }
 
     /// Visits the events of `locators`, which ascend.

@@ -1,78 +1,326 @@
-//! Records which lines were returned, in memory that does not grow with their number.
+//! Records how much of each event was returned, so that a fetch returns only new events and new lines of events.
 //!
-//! Files only grow. So once a line has been returned, a complete sweep that begins later returns all matches
-//! before it in its file, and the line's offset stands for all of them.
+//! An ID alone does not tell that. The last event of a file can gain lines, and a file that is truncated and then
+//! starts with the same banner can get the same IDs for other events. So each event has a hash of its text.
 
 use foldhash::HashMap;
-use insitu_model::record::LineKey;
-use std::collections::BTreeSet;
+use foldhash::fast::FixedState;
+use insitu_model::record::{ContentFields, Line};
+use insitu_query::Micros;
+use insitu_query::time::SECOND;
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+/// How long a line without its newline is held back, because a buffered writer may have flushed only a part.
+const FRAGMENT_TIMEOUT: Micros = 5 * SECOND;
+/// The events of all files that are recorded one by one, in about 60 MB. Past it, each file's older half is
+/// reduced to an offset and a time, once a sweep has shown that no match before that offset is missing.
+const MAX_EVENT_COUNT: usize = 500_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Digest {
+    length: usize,
+    hash: u64,
+}
+
+impl Digest {
+    fn new(text: &[u8]) -> Digest {
+        Digest {
+            length: text.len(),
+            hash: FixedState::default().hash_one(text),
+        }
+    }
+
+    /// The offset of the next line, if `text` has the digested lines at `start`.
+    fn skip_lines(self, text: &[u8], start: usize) -> Option<usize> {
+        let end = start + self.length;
+        let is_equal = Digest::new(text.get(start..end)?) == self;
+        (is_equal && matches!(text.get(end), None | Some(b'\n'))).then_some(end + 1)
+    }
+}
+
+/// What was returned of one event.
+#[derive(Clone, Copy)]
+struct ReturnedEvent {
+    time: Micros,
+    /// Its leading lines that had their newlines.
+    whole_lines: Option<Digest>,
+    fragment: Fragment,
+}
+
+/// The line after an event's whole lines, which had no newline.
+#[derive(Clone, Copy)]
+enum Fragment {
+    Absent,
+    HeldSince(Micros),
+    Returned(Digest),
+}
 
 #[derive(Default)]
-struct Offsets {
-    /// All matches before this offset were returned.
-    covered_end: u64,
-    /// The returned offsets from `covered_end` on.
-    recent: BTreeSet<u64>,
-    /// The end of `recent` when the last sweep began.
-    swept_end: u64,
+struct FileEvents {
+    /// By offset.
+    events: BTreeMap<u64, ReturnedEvent>,
+    /// An offset and a time: every match before the offset was returned, and none of them is after the time.
+    covered: Option<(u64, Micros)>,
+    /// The last offset in `events` when the last sweep began.
+    swept_offset: u64,
+}
+
+/// A part of an event that was not returned before.
+pub struct NewText {
+    pub line: Line,
+    /// Nothing of the event was returned before.
+    pub is_new_event: bool,
 }
 
 /// By node and generation. A line's time is no part of its identity, since it changes if it is the file's.
 #[derive(Default)]
-pub struct ReturnedLines(HashMap<(String, u64), Offsets>);
+pub struct ReturnedLines(HashMap<FileKey, FileEvents>);
+
+/// A node and a generation.
+pub type FileKey = (String, u64);
+
+pub fn get_file_key(line: &Line) -> FileKey {
+    (line.key.node.to_string(), line.key.id.generation)
+}
 
 impl ReturnedLines {
-    /// Returns whether the line is new.
-    pub fn insert(&mut self, key: &LineKey) -> bool {
-        let offsets = self
-            .0
-            .entry((key.node.to_string(), key.id.generation))
-            .or_default();
-        key.id.offset >= offsets.covered_end && offsets.recent.insert(key.id.offset)
+    /// Whether some event with the ID of `line` was returned or is held back.
+    pub fn contains(&self, line: &Line) -> bool {
+        let file = self.0.get(&get_file_key(line));
+        file.is_some_and(|file| file.events.contains_key(&line.key.id.offset))
+    }
+
+    /// Records `line`, which was fetched at `now`, and returns its lines that are new. A line without its newline
+    /// counts as written at `fragment_time`, unless it was fetched before.
+    pub fn take_new_text(
+        &mut self,
+        line: Line,
+        fragment_time: Micros,
+        now: Micros,
+    ) -> Option<NewText> {
+        let file = self.0.entry(get_file_key(&line)).or_default();
+        let offset = line.key.id.offset;
+        if file
+            .covered
+            .is_some_and(|(end, time)| offset < end && line.key.time <= time)
+        {
+            return None;
+        }
+        let text = line.content.get_text();
+        let find_rest = |known: &ReturnedEvent| {
+            let start = known
+                .whole_lines
+                .map_or(Some(0), |lines| lines.skip_lines(text, 0))?;
+            Some((start, known.fragment))
+        };
+        let (mut start, fragment) = file
+            .events
+            .get(&offset)
+            .and_then(find_rest)
+            .unwrap_or((0, Fragment::Absent));
+        let is_new_event = start == 0 && !matches!(fragment, Fragment::Returned(_));
+        let whole_length = match line.is_unterminated && line.is_last_in_file {
+            true => text.iter().rposition(|&byte| byte == b'\n'),
+            false => Some(text.len()),
+        };
+        let fragment_start = whole_length.map_or(0, |length| length + 1);
+        let mut held_since = fragment_time;
+        match fragment {
+            Fragment::Returned(digest) => start = digest.skip_lines(text, start).unwrap_or(start),
+            Fragment::HeldSince(time) if start == fragment_start => held_since = time,
+            _ => {}
+        }
+        let (end, fragment) = match text.get(fragment_start..) {
+            None => (text.len(), Fragment::Absent),
+            Some(rest) if start > fragment_start || now - held_since >= FRAGMENT_TIMEOUT => {
+                (text.len(), Fragment::Returned(Digest::new(rest)))
+            }
+            Some(_) => (whole_length.unwrap_or(0), Fragment::HeldSince(held_since)),
+        };
+        let event = ReturnedEvent {
+            time: line.key.time,
+            whole_lines: whole_length.map(|length| Digest::new(&text[..length])),
+            fragment,
+        };
+        file.events.insert(offset, event);
+        (start < end).then(|| NewText {
+            line: slice_line(line, start, end),
+            is_new_event,
+        })
     }
 
     pub fn begin_sweep(&mut self) {
-        for offsets in self.0.values_mut() {
-            offsets.swept_end = offsets
-                .recent
-                .last()
-                .map_or(offsets.covered_end, |offset| offset + 1);
+        for file in self.0.values_mut() {
+            file.swept_offset = file
+                .events
+                .last_key_value()
+                .map_or(0, |(&offset, _)| offset);
         }
     }
 
-    /// Call it if the sweep has returned every match.
+    /// Call it if the sweep has returned every match. Files only grow, so that includes all before an offset that
+    /// was returned before it began.
     pub fn finish_sweep(&mut self) {
-        for offsets in self.0.values_mut() {
-            offsets.covered_end = offsets.swept_end;
-            offsets.recent = offsets.recent.split_off(&offsets.covered_end);
+        if self.0.values().map(|file| file.events.len()).sum::<usize>() > MAX_EVENT_COUNT {
+            self.0.values_mut().for_each(FileEvents::cover_older_half);
         }
     }
+}
+
+impl FileEvents {
+    fn cover_older_half(&mut self) {
+        let Some(&middle) = self.events.keys().nth(self.events.len() / 2) else {
+            return;
+        };
+        let end = middle.min(self.swept_offset);
+        for (_, event) in self.events.extract_if(..end, |_, _| true) {
+            let (covered_end, time) = self.covered.unwrap_or((end, event.time));
+            self.covered = Some((covered_end.max(end), time.max(event.time)));
+        }
+    }
+}
+
+/// The lines of `line` from the offset `start` to `end` of its text, with their own ID and location.
+fn slice_line(mut line: Line, start: usize, end: usize) -> Line {
+    let fields = line.content.get_fields();
+    if end - start == fields.text.len() {
+        return line;
+    }
+    line.is_unterminated &= end == fields.text.len();
+    line.key.id.offset += start as u64;
+    let mut part_start = 0;
+    for part in &mut line.parts {
+        let [first, last] =
+            [start, end].map(|index| (index as u64).saturating_sub(part_start).min(part.length));
+        part_start += part.length;
+        part.offset += first;
+        part.length = last - first;
+    }
+    line.parts.retain(|part| part.length > 0);
+    let text = &fields.text[start..end];
+    line.content = ContentFields { text, ..fields }.into();
+    line
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use insitu_model::record::EventId;
+    use insitu_model::record::{EventId, LineKey};
+    use insitu_query::Resolution;
+
+    /// The last event of its file, whose bytes are `text`.
+    fn create_line(offset: u64, time: Micros, text: &str) -> Line {
+        let fields = ContentFields {
+            text: text.trim_end().as_bytes(),
+            ..ContentFields::default()
+        };
+        Line {
+            key: LineKey {
+                time,
+                node: "a".into(),
+                id: EventId {
+                    generation: 1,
+                    offset,
+                },
+            },
+            stream: 0,
+            position: offset,
+            resolution: Resolution::Second,
+            level: None,
+            content: fields.into(),
+            parts: Vec::new(),
+            is_unterminated: !text.ends_with('\n'),
+            is_last_in_file: true,
+            steps: 0,
+            is_matched: false,
+            is_context: false,
+            duration: None,
+            placement: Default::default(),
+        }
+    }
+
+    /// Each step has the second of a fetch, the event's bytes then, and the text to return.
+    #[track_caller]
+    fn check_fetches(steps: &[(Micros, &str, &str)]) {
+        let mut lines = ReturnedLines::default();
+        for &(second, text, expected) in steps {
+            let now = second * SECOND;
+            let new_text = lines.take_new_text(create_line(0, 0, text), now, now);
+            let returned = new_text
+                .as_ref()
+                .map_or(&[][..], |new| new.line.content.get_text());
+            assert_eq!(
+                str::from_utf8(returned).unwrap(),
+                expected,
+                "in {text:?} at {second} s"
+            );
+        }
+    }
 
     #[test]
-    fn a_sweep_covers_only_the_lines_before_those_returned_when_it_began() {
-        let create_key = |offset| LineKey {
-            time: 0,
-            node: "a".into(),
-            id: EventId {
-                generation: 1,
-                offset,
-            },
-        };
+    fn cut_line_is_returned_once_it_is_whole() {
+        check_fetches(&[
+            (0, "requ", ""),
+            (3, "requ", ""),
+            (4, "request\n", "request"),
+            (9, "request\n", ""),
+        ]);
+    }
+
+    #[test]
+    fn line_without_newline_is_returned_after_the_timeout() {
+        check_fetches(&[
+            (0, "panic", ""),
+            (5, "panic", "panic"),
+            (6, "panic", ""),
+            (7, "panic\n", ""),
+        ]);
+        check_fetches(&[
+            (0, "requ", ""),
+            (5, "requ", "requ"),
+            (60, "request\n", "request"),
+        ]);
+    }
+
+    #[test]
+    fn late_lines_of_an_event_are_returned_once() {
+        check_fetches(&[
+            (0, "failed\n", "failed"),
+            (2, "failed\n at a\n at", " at a"),
+            (3, "failed\n at a\n", ""),
+            (4, "failed\n at a\n at b\n at c\n", " at b\n at c"),
+            (5, "failed\n at a\n at b\n at c\n", ""),
+        ]);
+    }
+
+    #[test]
+    fn other_content_under_a_known_id_is_new() {
+        check_fetches(&[
+            (0, "first run\n", "first run"),
+            (1, "first\n", "first"),
+            (2, "first runs\n", "first runs"),
+        ]);
+    }
+
+    #[test]
+    fn sweep_covers_only_older_lines_before_those_returned_when_it_began() {
         let mut lines = ReturnedLines::default();
-        assert!(lines.insert(&create_key(10)));
+        let is_new = |lines: &mut ReturnedLines, offset, time| {
+            lines
+                .take_new_text(create_line(offset, time, "line\n"), 0, 0)
+                .is_some()
+        };
+        assert!(is_new(&mut lines, 5, 1) && is_new(&mut lines, 10, 2));
         lines.begin_sweep();
-        assert!(lines.insert(&create_key(5)) && lines.insert(&create_key(30)));
+        assert!((0..MAX_EVENT_COUNT as u64).all(|index| is_new(&mut lines, 30 + index, 3)));
         lines.finish_sweep();
         assert_eq!(
-            [5, 10, 20, 30].map(|offset| lines.insert(&create_key(offset))),
-            [false, false, true, false]
+            lines.0[&("a".to_owned(), 1)].events.len(),
+            MAX_EVENT_COUNT + 1
         );
-        assert_eq!(lines.0[&("a".to_owned(), 1)].recent.len(), 2);
+        let results = [(5, 1), (10, 2), (20, 2), (30, 3), (5, 9)]
+            .map(|(offset, time)| is_new(&mut lines, offset, time));
+        assert_eq!(results, [false, false, true, false, true]);
     }
 }

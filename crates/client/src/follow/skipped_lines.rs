@@ -1,79 +1,98 @@
 //! Tells the lines that `--limit` left out from those that were written later with as old a timestamp.
+//!
+//! The left-out lines are counted once, per *bucket*: a second within an hour of the first returned line, and a
+//! minute before that. If a bucket gains k lines, the last k of each file in it include them.
 
+use super::returned_lines::{FileKey, get_file_key};
 use super::{Counts, floor_time};
 use foldhash::HashMap;
 use insitu_model::record::{Line, LineKey};
-use insitu_query::time::SECOND;
+use insitu_query::Micros;
+use insitu_query::time::{HOUR, MINUTE, SECOND};
+use std::collections::{BTreeMap, BTreeSet};
 
 pub struct SkippedLines {
     /// The lines before this key were left out.
-    first_key: LineKey,
-    /// Their number in each second, if it is known.
-    counts: Option<Counts>,
+    pub first_key: LineKey,
+    /// The buckets before this time are minutes.
+    pub seconds_start: Micros,
+    /// The nodes whose left-out lines are not counted yet. All their lines before `first_key` count as left out.
+    pub uncounted_nodes: BTreeSet<String>,
+    /// When counting them may be tried again.
+    pub retry_time: Micros,
+    /// By the start of a bucket.
+    counts: Counts,
     /// For each file, the offset of its last line in the first result. No line before it is new.
     initial_offsets: HashMap<FileKey, u64>,
 }
 
-/// A node and a generation.
-type FileKey = (String, u64);
-
-fn get_file_key(line: &Line) -> FileKey {
-    (line.key.node.to_string(), line.key.id.generation)
-}
-
 impl SkippedLines {
-    pub fn new(first_key: LineKey, counts: Option<Counts>, first_result: &[Line]) -> SkippedLines {
+    pub fn new(first_key: LineKey, first_result: &[Line], nodes: BTreeSet<String>) -> SkippedLines {
         let mut initial_offsets = HashMap::default();
         for line in first_result {
             let offset = initial_offsets.entry(get_file_key(line)).or_default();
             *offset = line.key.id.offset.max(*offset);
         }
         SkippedLines {
+            seconds_start: floor_time(first_key.time.saturating_sub(HOUR), MINUTE),
             first_key,
-            counts,
+            uncounted_nodes: nodes,
+            retry_time: Micros::MIN,
+            counts: Counts::new(),
             initial_offsets,
         }
     }
 
-    /// Removes the skipped lines from `lines`, which holds whole seconds, newest first. `is_complete` says that
-    /// no node's lines are missing from it.
-    pub fn remove_from(&mut self, lines: &mut Vec<Line>, is_complete: bool) {
+    /// The length of the bucket that contains `time`.
+    pub fn get_step(&self, time: Micros) -> Micros {
+        if time < self.seconds_start {
+            MINUTE
+        } else {
+            SECOND
+        }
+    }
+
+    /// Adds `counts`, which are by bucket, to the left-out lines.
+    pub fn add_counts(&mut self, counts: &Counts) {
+        for (&bucket, count) in counts {
+            *self.counts.entry(bucket).or_default() += count;
+        }
+    }
+
+    /// Removes the left-out lines from `lines`, which holds whole buckets, newest first, but none for which
+    /// `is_returned` holds. `is_complete` says that no node's lines are missing from it.
+    pub fn remove_from(
+        &mut self,
+        lines: &mut Vec<Line>,
+        is_complete: bool,
+        is_returned: impl Fn(&Line) -> bool,
+    ) {
         let mut older = lines.split_off(lines.partition_point(|line| line.key >= self.first_key));
-        let Some(counts) = &mut self.counts else {
-            return;
-        };
-        let get_second = |line: &Line| floor_time(line.key.time, SECOND);
-        for second in older.chunk_by_mut(|left, right| get_second(left) == get_second(right)) {
-            let (count, known_count) = (
-                second.len() as u64,
-                counts.entry(get_second(&second[0])).or_default(),
-            );
+        older.retain(|line| !self.uncounted_nodes.contains(line.key.node.as_str()));
+        let mut buckets: BTreeMap<Micros, Vec<Line>> = BTreeMap::new();
+        for line in older {
+            let bucket = floor_time(line.key.time, self.get_step(line.key.time));
+            buckets.entry(bucket).or_default().push(line);
+        }
+        for (bucket, mut bucket_lines) in buckets.into_iter().rev() {
+            let count = bucket_lines.len() as u64;
+            let known_count = self.counts.entry(bucket).or_default();
             let new_count = count.saturating_sub(*known_count);
             if is_complete || new_count > 0 {
                 *known_count = count;
             }
-            let may_be_new = |line: &Line| {
-                self.initial_offsets.get(&get_file_key(line)) < Some(&line.key.id.offset)
-            };
-            lines.extend(
-                select_last_lines(second, new_count)
-                    .into_iter()
-                    .filter(may_be_new),
-            );
+            bucket_lines.sort_by_key(|line| std::cmp::Reverse(line.key.id.offset));
+            let mut file_counts: HashMap<FileKey, u64> = HashMap::default();
+            bucket_lines.retain(|line| {
+                let file_key = get_file_key(line);
+                let is_after_first_result =
+                    self.initial_offsets.get(&file_key) < Some(&line.key.id.offset);
+                let later_count = file_counts.entry(file_key).or_default();
+                *later_count += 1;
+                (*later_count <= new_count && is_after_first_result) || is_returned(line)
+            });
+            bucket_lines.sort_by(|left, right| right.key.cmp(&left.key));
+            lines.append(&mut bucket_lines);
         }
     }
-}
-
-/// The last `line_count` of each file's `lines`, newest first. Files only grow, so these include the `line_count` new ones.
-fn select_last_lines(lines: &mut [Line], line_count: u64) -> Vec<Line> {
-    lines.sort_by_key(|line| std::cmp::Reverse(line.key.id.offset));
-    let mut file_counts: HashMap<_, u64> = HashMap::default();
-    let is_selected = |line: &&Line| {
-        let count = file_counts.entry(get_file_key(line)).or_default();
-        *count += 1;
-        *count <= line_count
-    };
-    let mut selected: Vec<Line> = lines.iter().filter(is_selected).cloned().collect();
-    selected.sort_by(|left, right| right.key.cmp(&left.key));
-    selected
 }

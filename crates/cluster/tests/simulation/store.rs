@@ -116,6 +116,7 @@ impl Logs {
             steps: 0,
             is_matched: false,
             is_context: false,
+            is_last_in_file: false,
             duration: None,
             placement: Default::default(),
         }

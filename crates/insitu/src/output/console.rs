@@ -3,7 +3,10 @@
 use super::style::escape_lines;
 use crate::ExitStatus;
 use anyhow::Context;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 
 /// Returns the cursor to the start of the line and erases the line.
 const ERASE_LINE: &[u8] = b"\r\x1b[K";
@@ -28,11 +31,23 @@ impl Console {
         if std::mem::replace(&mut self.is_progress_visible, chunk.progress.is_some()) {
             stderr.write_all(ERASE_LINE)?;
         }
+        if chunk.stdout.is_empty() && chunk.stderr.is_empty() && has_lost_reader(&stdout)? {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
         stdout.write_all(&chunk.stdout)?;
         stdout.flush()?;
         stderr.write_all(chunk.stderr.as_bytes())?;
         stderr.write_all(chunk.progress.as_deref().unwrap_or_default().as_bytes())
     }
+}
+
+/// Whether a write to `output` would fail with `EPIPE`. A query that has nothing to write must notice that too.
+fn has_lost_reader(output: &impl AsFd) -> io::Result<bool> {
+    let mut descriptors = [PollFd::new(output, PollFlags::empty())];
+    retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))?;
+    Ok(descriptors[0]
+        .revents()
+        .intersects(PollFlags::ERR | PollFlags::HUP))
 }
 
 pub fn print_error(error: &impl std::fmt::Display) {

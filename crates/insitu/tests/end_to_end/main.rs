@@ -3,6 +3,7 @@
 mod check;
 mod errors;
 mod exports;
+mod follow;
 mod generate;
 mod index_faults;
 mod isolation;

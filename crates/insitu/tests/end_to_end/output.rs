@@ -421,7 +421,7 @@ fn follow_prints_a_late_line_that_is_older_than_the_limited_lines() {
     assert_eq!(output.matches("msg=followed").count(), 4, "{output}");
 }
 
-struct KillOnDrop(std::process::Child);
+pub struct KillOnDrop(pub std::process::Child);
 
 impl Drop for KillOnDrop {
     fn drop(&mut self) {

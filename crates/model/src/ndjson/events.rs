@@ -210,6 +210,7 @@ impl From<JsonLine> for Line {
             steps: steps.map(|step| 1 << step).sum::<StepMask>(),
             is_matched: line.matched == Some(true),
             is_context: line.context,
+            is_last_in_file: false,
             duration: None,
             placement: Placement {
                 span: line.span.unwrap_or(0),

@@ -37,6 +37,7 @@ fn build_line(node: &str, position: u64, time: i64) -> Line {
         steps: 0,
         is_matched: false,
         is_context: false,
+        is_last_in_file: false,
         duration: None,
         placement: Default::default(),
     }

@@ -209,6 +209,7 @@ impl NodeSnapshot {
             let (file_index, file) = (group[0].0, &self.files[group[0].0]);
             let locators: Vec<Locator> = group.iter().map(|(_, locator)| locator.clone()).collect();
             let mut reader = LocatedReader::new(&file.content, &self.work);
+            let mut frame_ends = Vec::with_capacity(locators.len());
             self.read_events(file, &mut reader, &locators, |located| {
                 let position = (file_index, located.locator.offset);
                 let is_key = || {
@@ -226,7 +227,14 @@ impl NodeSnapshot {
                 self.add_event_notices(file, &located);
                 positions.push(position);
                 lines.push(create_line(file, &located));
+                frame_ends.push(located.buffer_offset + located.event.frame.end as u64);
             });
+            for (line, &frame_end) in lines.iter_mut().rev().zip(frame_ends.iter().rev()) {
+                line.is_last_in_file = reader.is_last_frame(frame_end);
+                if !line.is_last_in_file {
+                    break;
+                }
+            }
         }
         (positions, lines)
     }
@@ -315,6 +323,7 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
         steps: 0,
         is_matched: false,
         is_context: false,
+        is_last_in_file: false,
         duration: find_logged_duration(event),
         placement: Placement::default(),
     }

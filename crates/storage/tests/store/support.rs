@@ -216,7 +216,9 @@ fn read_tuples(
 }
 
 /// Paths are cut to file names without `.gz`, so that answers from different directories compare equal.
+/// Removes what depends on whether the file is compressed.
 fn normalize_paths(line: &mut Line) {
+    line.is_last_in_file = false;
     let normalize = |path: &str| {
         path.rsplit('/')
             .next()
