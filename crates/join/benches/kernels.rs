@@ -46,6 +46,7 @@ fn measure_join(
             .zip(&fingerprints)
             .flat_map(|trace| (0..events_per_step).map(move |_| trace))
             .map(|(index, &fingerprint)| Tuple {
+                origin: Default::default(),
                 fingerprint,
                 time: index * 3_600_000_000 / trace_count as Micros
                     + Micros::from(step) * random.random_range(0..40_000),

@@ -16,6 +16,7 @@
 
 use insitu_model::store::Tuple;
 use insitu_model::varint::write_varint;
+use insitu_query::ids::is_unpaired_request;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::MILLISECOND;
 use insitu_query::{Micros, Resolution};
@@ -29,6 +30,8 @@ pub(crate) const MAX_SLICE_BITS: u8 = 7;
 pub(crate) const WORD_BYTES: usize = size_of::<u128>();
 const MAX_HEADER_BYTES: usize = 64;
 const RESOLUTION_BITS: u32 = 2;
+/// The position of the steps in the attributes.
+const STEPS_SHIFT: u32 = RESOLUTION_BITS + 1;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -53,10 +56,13 @@ pub(crate) struct FieldLayout {
     attribute_bits: u8,
 }
 
-/// A tuple's *attributes* are its steps above its resolution.
+/// A tuple's *attributes* are, from the highest bit, its steps, whether its ID is unpaired, and its resolution.
 #[inline]
 fn get_attributes(tuple: &Tuple) -> u32 {
-    u32::from(tuple.steps) << RESOLUTION_BITS | tuple.resolution as u32
+    let is_unpaired = is_unpaired_request(tuple.origin.rank);
+    u32::from(tuple.steps) << STEPS_SHIFT
+        | u32::from(is_unpaired) << RESOLUTION_BITS
+        | tuple.resolution as u32
 }
 
 #[inline]
@@ -127,8 +133,9 @@ impl FieldLayout {
         u128::from(tuple.fingerprint) << (self.count_bits() % u64::BITS) | u128::from(fields)
     }
 
+    /// The last value is [`crate::TraceEvent::is_unpaired`].
     #[inline(always)]
-    pub fn decode_fields(&self, record: u128) -> (Micros, StepMask, Resolution) {
+    pub fn decode_fields(&self, record: u128) -> (Micros, StepMask, Resolution, bool) {
         let time =
             (record as u64 & get_mask(self.time_bits.into())).wrapping_mul(self.get_time_unit());
         let attributes = match self.attribute_bits {
@@ -144,8 +151,9 @@ impl FieldLayout {
         };
         (
             self.min_time.wrapping_add_unsigned(time),
-            (attributes >> RESOLUTION_BITS) as StepMask,
+            (attributes >> STEPS_SHIFT) as StepMask,
             resolution,
+            attributes >> RESOLUTION_BITS & 1 == 1,
         )
     }
 }

@@ -229,7 +229,7 @@ fn decode_slices(
         header.position.wrapping_add(first_record as u64),
     );
     for event in events {
-        let (time, steps, resolution) = header
+        let (time, steps, resolution, is_unpaired) = header
             .fields
             .decode_fields(take_word(&mut records, record_bytes));
         *event = TraceEvent {
@@ -239,6 +239,7 @@ fn decode_slices(
             position,
             steps,
             resolution,
+            is_unpaired,
         };
         position = position.wrapping_add(1);
     }

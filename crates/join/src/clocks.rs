@@ -18,6 +18,8 @@ pub struct TraceEvent {
     pub position: u64,
     pub steps: StepMask,
     pub resolution: Resolution,
+    /// The event's trace is a request ID without a parent, which a pair on a missing node would replace.
+    pub is_unpaired: bool,
 }
 
 impl TraceEvent {

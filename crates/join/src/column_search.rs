@@ -58,7 +58,8 @@ impl ColumnSearch {
         traces: &[u32],
         matches: &mut Matches,
     ) {
-        let match_times = self.fill_columns(context.pattern.steps.len(), pass, traces);
+        let (match_times, is_unpaired) =
+            self.fill_columns(context.pattern.steps.len(), pass, traces);
         let mut results = [TestResult {
             is_possible: true,
             is_certain: true,
@@ -74,12 +75,13 @@ impl ColumnSearch {
             );
         }
         let window = context.window;
-        matches.replace_with(traces.iter().zip(&results).zip(&match_times).map(
-            |((&trace, result), &time)| {
-                let verdict = if result.is_certain {
-                    Verdict::Certain
-                } else {
-                    Verdict::Possible
+        let columns = traces.iter().zip(&results).zip(&match_times);
+        matches.replace_with(columns.zip(&is_unpaired).map(
+            |(((&trace, result), &time), &is_unpaired)| {
+                let verdict = match (result.is_certain, is_unpaired) {
+                    (true, false) => Verdict::Certain,
+                    (true, true) => Verdict::CertainIfCovered,
+                    (false, _) => Verdict::Possible,
                 };
                 (
                     result.is_possible & window.contains(time),
@@ -91,14 +93,15 @@ impl ColumnSearch {
         ));
     }
 
-    /// Returns the time of each trace's latest event.
+    /// Returns the time of each trace's latest event, and whether it has an unpaired one.
     #[inline(never)]
     fn fill_columns(
         &mut self,
         step_count: usize,
         pass: &Pass<'_>,
         traces: &[u32],
-    ) -> [Micros; MAX_MATCHES] {
+    ) -> ([Micros; MAX_MATCHES], [bool; MAX_MATCHES]) {
+        let mut is_unpaired = [false; MAX_MATCHES];
         let (mut match_times, mut tuples) = ([Micros::MIN; MAX_MATCHES], [0; MAX_MATCHES]);
         tuples[..traces.len()].copy_from_slice(traces);
         // A malformed event without steps would otherwise leave an index of an earlier pass.
@@ -107,13 +110,14 @@ impl ColumnSearch {
             for trace in 0..traces.len().min(MAX_MATCHES) {
                 let (tuple, event) = (tuples[trace], &pass.events[tuples[trace] as usize]);
                 self.columns[event.steps.trailing_zeros() as usize % MAX_STEPS][trace] = tuple;
+                is_unpaired[trace] |= event.is_unpaired;
                 (tuples[trace], match_times[trace]) = (
                     pass.table.get_previous(tuple),
                     event.time.max(match_times[trace]),
                 );
             }
         }
-        match_times
+        (match_times, is_unpaired)
     }
 }
 

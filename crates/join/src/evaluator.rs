@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Verdict {
     Possible,
-    /// The match rests on an absence, and only the coordinator knows whether every node was searched.
+    /// The match rests on an absence or on an unpaired request ID, and only the coordinator knows whether every node was searched.
     CertainIfCovered,
     Certain,
 }
@@ -85,6 +85,7 @@ pub fn find_match(context: MatchContext<'_>, events: &[TraceEvent]) -> Option<Ma
 pub(crate) enum Outcome {
     Certain,
     Absence,
+    UnpairedRequest,
     UncoveredAbsence,
     UnsettledAbsence,
     PossibleNegatedMatch,
@@ -98,7 +99,7 @@ impl Outcome {
     pub fn get_verdict(self) -> Verdict {
         match self {
             Outcome::Certain => Verdict::Certain,
-            Outcome::Absence => Verdict::CertainIfCovered,
+            Outcome::Absence | Outcome::UnpairedRequest => Verdict::CertainIfCovered,
             _ => Verdict::Possible,
         }
     }
@@ -112,6 +113,9 @@ impl Outcome {
             Outcome::Certain => return None,
             Outcome::Absence | Outcome::UncoveredAbsence => {
                 "a node is missing or partial in the range of a negated step".into()
+            }
+            Outcome::UnpairedRequest => {
+                "a missing or partial node may link this request ID to a trace".into()
             }
             Outcome::UnsettledAbsence => {
                 "newer than --settle, so a negated step may still occur".into()
@@ -196,10 +200,11 @@ impl<'a> Evaluator<'a> {
         }
         self.witness.clear();
         let is_settled = match_time <= self.context.settled_until;
-        Some((
-            self.evaluate_expression(&self.context.pattern.root, events, is_settled)?,
-            match_time,
-        ))
+        let outcome = self.evaluate_expression(&self.context.pattern.root, events, is_settled)?;
+        if outcome == Outcome::Certain && events.iter().any(|event| event.is_unpaired) {
+            return Some((Outcome::UnpairedRequest, match_time));
+        }
+        Some((outcome, match_time))
     }
 
     /// Appends the events of a match to the witness. Without a match, what it appends is to be discarded.

@@ -7,6 +7,8 @@
 //!    the pattern under clock skew, and returns counts and the newest matches. By a trace's size, that takes
 //!    `column_search`, `small_search` or `large_search`, which all test the pairs that `constraints` lists.
 //! 4. [`find_match`] marks the events of one match in a fetched timeline, with the same evaluator.
+//!
+//! [`links`] finds the traces of events without a key before step 1, and their lines before step 4.
 
 mod batch;
 mod batch_reader;
@@ -18,6 +20,7 @@ mod constraints;
 mod evaluator;
 mod id_filter;
 mod large_search;
+pub mod links;
 mod owner;
 mod small_search;
 mod steps;

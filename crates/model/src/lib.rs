@@ -1,13 +1,15 @@
 //! The requests and results that the other crates exchange. It opens no file or socket.
 //!
 //! - **Contracts.** A client sends a [`request`], and gets back [`record`]s that end with their [`coverage`].
-//!   [`store`] is what the cluster asks of one node's logs. [`varint`] encodes integers for the index and the join.
+//!   [`store`] is what the cluster asks of one node's logs, and [`links`] the part of that about IDs.
+//!   [`varint`] encodes integers for the index and the join.
 //! - **Results.** [`timeline`] stitches a trace's lines, and [`aggregate`] merges counts and percentiles.
 //!   [`ndjson`] writes and reads records, and [`display`] extracts an event's readable text.
 
 pub mod aggregate;
 pub mod coverage;
 pub mod display;
+pub mod links;
 pub mod ndjson;
 pub mod record;
 pub mod request;

@@ -2,6 +2,7 @@
 
 mod events;
 mod reports;
+mod shared_events;
 mod summary;
 
 pub use events::{format_line_id, parse_line_id};

@@ -9,6 +9,8 @@ use crate::coverage::{Coverage, GapReason, Round};
 use crate::store::StoreStatus;
 use crate::timeline::LoggedDuration;
 use compact_str::CompactString;
+use foldhash::HashSet;
+use insitu_query::ids::Id;
 use insitu_query::pattern::StepMask;
 use insitu_query::{Level, Micros, Resolution};
 use serde::{Deserialize, Serialize};
@@ -67,9 +69,39 @@ pub struct Line {
     pub duration: Option<LoggedDuration>,
     /// The default until the line is stitched into a timeline.
     pub placement: Placement,
+    /// `None` outside a trace, and if the trace ID in `content` is the event's only ID and names its trace.
+    pub ids: Option<Box<LineIds>>,
+}
+
+/// How a line belongs to one trace.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LineIds {
+    /// The ID that names the trace, if the line has it.
+    pub trace: Option<CompactString>,
+    /// The line's other IDs of the request.
+    pub others: Vec<(Id, CompactString)>,
+    /// `trace` is a request ID without a parent.
+    pub is_unpaired: bool,
+    /// Another trace may have the line too.
+    pub may_be_shared: bool,
+    /// The earlier trace of the result that has the line too. Only that one writes its text.
+    pub shared_with: Option<String>,
 }
 
 impl Line {
+    /// For a line of a trace, its spelling of the ID that names the trace. A linked line has none.
+    pub fn get_trace_name(&self) -> Option<&str> {
+        match &self.ids {
+            Some(ids) => ids.trace.as_deref(),
+            None => self.content.get_trace_id(),
+        }
+    }
+
+    /// The earlier trace of the result that has written this line.
+    pub fn get_shared_with(&self) -> Option<&str> {
+        self.ids.as_ref()?.shared_with.as_deref()
+    }
+
     /// The start and the end of what the event reports, if it happened at `time`.
     pub fn get_range(&self, time: Micros) -> (Micros, Micros) {
         self.duration
@@ -118,6 +150,19 @@ pub struct Trace {
 }
 
 impl Trace {
+    /// Every ID of the request: `trace_id`, and then the others in the order of their fields.
+    pub fn list_ids(&self) -> Vec<&str> {
+        let lines = self.events.iter().filter_map(|line| line.ids.as_ref());
+        let mut others = Vec::from_iter(lines.flat_map(|ids| &ids.others));
+        others.sort_unstable();
+        others.dedup_by_key(|(id, _)| *id);
+        others.sort_unstable_by_key(|(id, text)| (id.rank, text));
+        let texts = others.into_iter().map(|(_, text)| text.as_str());
+        let mut known_texts = HashSet::default();
+        let ids = [self.trace_id.as_str()].into_iter().chain(texts);
+        ids.filter(|text| known_texts.insert(*text)).collect()
+    }
+
     /// The corrected time from the trace's start to its end, or `None` if it has one event that states no duration.
     pub fn get_duration(&self) -> Option<Micros> {
         let span_ends = (self.spans.iter()).filter_map(|span| Some(span.offset + span.duration?));

@@ -1,6 +1,7 @@
 //! What a client asks. Filters and patterns travel as text, and each agent parses them.
 
 use crate::aggregate::{AggregateSpec, GroupBy};
+use crate::links::FieldOptions;
 use crate::record::LineKey;
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window};
@@ -77,6 +78,9 @@ pub struct Options {
     /// Overrides the configured bound and the measured offsets.
     pub clock_skew: Option<Micros>,
     pub max_timeline_events: u32,
+    pub fields: FieldOptions,
+    /// Leaves out the matches that are only possible.
+    pub only_certain: bool,
     pub explain: bool,
     /// Returns every revision of a search, pattern query, trace lookup or aggregate, instead of only the final
     /// one. An export, which has no `limit`, has only the final one.
@@ -96,6 +100,8 @@ impl Default for Options {
             stall_timeout: None,
             clock_skew: None,
             max_timeline_events: 100_000,
+            fields: FieldOptions::default(),
+            only_certain: false,
             explain: false,
             revisions: false,
             plan: PlanOverrides::default(),

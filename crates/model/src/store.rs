@@ -3,8 +3,10 @@
 
 use crate::aggregate::{Aggregate, AggregateSpec};
 use crate::coverage::Gap;
+use crate::links::{FoundEvent, LinkSnapshot, TupleOrigin};
 use crate::record::{Line, LineKey};
 use insitu_query::filter::Filter;
+use insitu_query::ids::{Id, IdFields};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution};
@@ -27,12 +29,12 @@ pub trait LogStore: Send + Sync {
 }
 
 /// One query's view of a node. Repeating a call gives the same answer, unless content is lost meanwhile.
-pub trait Snapshot: Send + Sync {
-    /// Counts the events that match each step and have a trace ID. If the counts add up to at most
+pub trait Snapshot: LinkSnapshot + Send + Sync {
+    /// Counts the events that match each step and have an ID. If the counts add up to at most
     /// `max_tuple_count`, the same scan also yields their tuples.
     fn count_steps(&self, steps: &[StepScan], max_tuple_count: u64) -> StepCounts;
 
-    /// Emits one tuple for each event that has a trace ID and matches a step. Runs come in any order, and
+    /// Emits one tuple for each primary ID of each event that matches a step. Runs come in any order, and
     /// from several threads. `group_by` names a field whose value each tuple carries.
     fn read_tuples(
         &self,
@@ -49,7 +51,18 @@ pub trait Snapshot: Send + Sync {
         window: Window,
         steps: &[StepScan],
         emit: &(dyn Fn(Vec<(u64, Line)>) -> ControlFlow<()> + Sync),
-    );
+    ) {
+        let list_ids =
+            |rank| (fingerprints.iter()).map(move |&fingerprint| Id { rank, fingerprint });
+        let ids = Vec::from_iter(IdFields::default().list_ranks().flat_map(list_ids));
+        self.visit_events(&ids, window, steps, &|event: &FoundEvent<'_>| {
+            let found = (event.ids.iter()).filter(|logged| {
+                logged.is_primary && fingerprints.contains(&logged.id.fingerprint)
+            });
+            let lines = found.map(|logged| (logged.id.fingerprint, (event.create_line)()));
+            let _ = emit(lines.collect());
+        });
+    }
 
     /// The keys of the newest matching events, without reading the events where the index decides.
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines;
@@ -96,6 +109,7 @@ pub struct Tuple {
     pub time: Micros,
     pub steps: StepMask,
     pub resolution: Resolution,
+    pub origin: TupleOrigin,
 }
 
 /// Tuples of one stream in file order, at most [`MAX_RUN_TUPLES`].
@@ -113,13 +127,15 @@ pub struct TupleRun {
 pub const MAX_RUN_TUPLES: usize = 1 << 16;
 
 impl TupleRun {
-    /// Adds the number of tuples of each step to its entry of `counts`.
+    /// Adds the number of events of each step to its entry of `counts`.
     pub fn add_step_counts(&self, counts: &mut [u64]) {
         for (step, count) in counts.iter_mut().enumerate() {
             *count += self
                 .tuples
                 .iter()
-                .map(|tuple| u64::from(tuple.steps >> step & 1))
+                .map(|tuple| {
+                    u64::from(tuple.steps >> step & u16::from(!tuple.origin.is_same_event))
+                })
                 .sum::<u64>();
         }
     }

@@ -10,7 +10,7 @@ pub use line::Spanning;
 pub use literals::Alternatives;
 pub(crate) use range::Interval;
 pub use range::{Compare, Subnet};
-pub use target::{CANONICAL_FIELDS, SourceFields, Target};
+pub use target::{CANONICAL_FIELDS, REQUEST_ID_NAME, SourceFields, Target};
 pub use text::{Equals, Phrase, RequiredWord, WordKind};
 
 use crate::names::is_within_name;
@@ -43,7 +43,7 @@ pub enum Test {
     Compare(Compare),
     Subnet(Subnet),
     Regex(regex::bytes::Regex),
-    /// Any spelling of one trace ID. Its target is always [`Target::TraceId`].
+    /// Any spelling of one ID. Its target is [`Target::TraceId`] or [`Target::RequestId`].
     SameTraceId(SameTraceId),
 }
 

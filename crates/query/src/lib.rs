@@ -2,10 +2,13 @@
 //!
 //! [`syntax`] parses text into a [`filter`], which tests one event, or a [`pattern`], which tests one trace.
 //! [`words`] and [`number`] define what a word and a number are, for filters and the index alike.
+//! [`ids`] has the fields that group events into traces, and [`extract`] those that a query takes from messages.
 //! [`time`] has time ranges, and times and durations as text.
 
 pub mod duration;
+pub mod extract;
 pub mod filter;
+pub mod ids;
 pub mod names;
 pub mod number;
 pub mod pattern;

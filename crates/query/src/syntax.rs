@@ -12,6 +12,7 @@ mod wildcards;
 use crate::filter::Filter;
 use crate::pattern::Pattern;
 use cursor::Cursor;
+pub(crate) use predicate::compile_regex;
 
 pub const MAX_QUERY_BYTES: usize = 64 * 1024;
 /// The deepest nesting of parentheses and `not`.

@@ -7,6 +7,7 @@ use insitu_formats::limits::MAX_FRAME_BYTES;
 use insitu_formats::{Event, EventReader, Format, Micros, ReadState, Resolution};
 use insitu_logfiles::{ContentMark, ContentReader, Generation, ReadError};
 use insitu_model::store::Work;
+use insitu_query::ids::IdKinds;
 use insitu_query::time::{SECOND, Window};
 use serde::{Deserialize, Serialize};
 use std::ops::{ControlFlow, Range};
@@ -26,11 +27,12 @@ pub struct Cursor {
     pub state: ReadState,
 }
 
-/// The times of a set of events, which need not be in time order.
+/// The times of a set of events, which need not be in time order, and the kinds of their IDs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeRange {
     pub min: Micros,
     pub max: Micros,
+    pub ids: IdKinds,
 }
 
 impl Default for TimeRange {
@@ -38,6 +40,7 @@ impl Default for TimeRange {
         TimeRange {
             min: Micros::MAX,
             max: Micros::MIN,
+            ids: IdKinds::default(),
         }
     }
 }
@@ -46,12 +49,14 @@ impl TimeRange {
     pub fn add_event(&mut self, event: &Event<'_>) {
         self.min = self.min.min(event.time);
         self.max = self.max.max(event.time);
+        self.ids.0 |= IdKinds::from_event(event).0;
     }
 
     pub fn merge(self, other: TimeRange) -> TimeRange {
         TimeRange {
             min: self.min.min(other.min),
             max: self.max.max(other.max),
+            ids: IdKinds(self.ids.0 | other.ids.0),
         }
     }
 

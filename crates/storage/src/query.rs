@@ -7,7 +7,9 @@ mod groups;
 mod line_page;
 mod lines;
 mod locate;
+mod lookup;
 mod output;
+mod pairs;
 mod plan;
 mod predicates;
 mod prefilter;
@@ -27,22 +29,25 @@ mod verify;
 use crate::layout::{Layout, LogFile, SegmentUse};
 use crate::store::Shared;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
 use insitu_model::record::{Line, LineKey};
 use insitu_model::store::{
     FoundLines, LinePage, LineSearch, Snapshot, SnapshotReport, StepCounts, StepScan, TupleRun,
     Work,
 };
 use insitu_query::Micros;
-use insitu_query::filter::{Filter, Target};
+use insitu_query::filter::Filter;
+use insitu_query::ids::{Id, Rank};
 use insitu_query::time::Window;
+use pairs::ScannedRange;
 use parking_lot::Mutex;
 use report::Findings;
 use search::LastSearch;
 use select::{Projection, Selection};
 use sinks::{AggregateSink, CountSink, TupleSink};
 use std::ops::ControlFlow;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 
 pub struct NodeSnapshot {
     shared: Arc<Shared>,
@@ -52,7 +57,9 @@ pub struct NodeSnapshot {
     files: Vec<LogFile>,
     /// Newest first.
     segments: Vec<SegmentUse>,
+    fields: OnceLock<Arc<QueryFields>>,
     findings: Mutex<Findings>,
+    scanned_ranges: Mutex<Vec<ScannedRange>>,
     last_search: Mutex<Option<Arc<LastSearch>>>,
 }
 
@@ -66,9 +73,15 @@ impl NodeSnapshot {
             time: layout.time,
             files: layout.files,
             segments,
+            fields: OnceLock::new(),
             findings,
+            scanned_ranges: Mutex::default(),
             last_search: Mutex::default(),
         }
+    }
+
+    fn get_fields(&self) -> &QueryFields {
+        self.fields.get_or_init(Arc::default)
     }
 
     /// Counts one unit of progress, and breaks if the query is cancelled.
@@ -85,7 +98,7 @@ impl NodeSnapshot {
 impl Snapshot for NodeSnapshot {
     fn count_steps(&self, steps: &[StepScan], max_tuple_count: u64) -> StepCounts {
         let sink = CountSink::new(steps.len(), max_tuple_count);
-        self.select_matches(&Selection::from_steps(steps, Projection::default()), &sink);
+        self.select_tuples(steps, Projection::default(), &sink);
         sink.into_counts()
     }
 
@@ -95,25 +108,13 @@ impl Snapshot for NodeSnapshot {
         group_by: Option<&str>,
         emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
     ) {
-        let targets = group_by.map(Target::from_name).into_iter().collect();
+        let targets =
+            Vec::from_iter(group_by.map(|name| self.get_fields().extracts.find_target(name)));
         let projection = Projection {
             targets,
-            aggregate: None,
+            ..Projection::default()
         };
-        self.select_matches(
-            &Selection::from_steps(steps, projection),
-            &TupleSink { emit },
-        );
-    }
-
-    fn read_traces(
-        &self,
-        fingerprints: &[u64],
-        window: Window,
-        steps: &[StepScan],
-        emit: &(dyn Fn(Vec<(u64, Line)>) -> ControlFlow<()> + Sync),
-    ) {
-        self.read_trace_lines(fingerprints, window, steps, emit);
+        self.select_tuples(steps, projection, &TupleSink { emit });
     }
 
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {
@@ -129,9 +130,10 @@ impl Snapshot for NodeSnapshot {
     }
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {
-        let sink = AggregateSink::new(spec);
+        let extracts = &self.get_fields().extracts;
+        let sink = AggregateSink::new(spec, extracts);
         self.select_matches(
-            &Selection::from_filter(filter, window, Projection::from_aggregate(spec)),
+            &Selection::from_filter(filter, window, Projection::from_aggregate(spec, extracts)),
             &sink,
         );
         sink.into_aggregate()
@@ -139,5 +141,35 @@ impl Snapshot for NodeSnapshot {
 
     fn get_report(&self, window: Window) -> SnapshotReport {
         self.create_report(window)
+    }
+}
+
+impl LinkSnapshot for NodeSnapshot {
+    fn bind_fields(&self, fields: Arc<QueryFields>) {
+        self.fields.get_or_init(|| fields);
+    }
+
+    fn get_id_presence(&self, window: Window) -> IdPresence {
+        self.find_id_presence(window)
+    }
+
+    fn visit_pairs(
+        &self,
+        rank: Rank,
+        children: Option<&[u64]>,
+        window: Window,
+        visit: &(dyn Fn(&[Pair]) + Sync),
+    ) {
+        self.find_pairs(rank, children, window, visit);
+    }
+
+    fn visit_events(
+        &self,
+        ids: &[Id],
+        window: Window,
+        steps: &[StepScan],
+        visit: &(dyn Fn(&FoundEvent<'_>) + Sync),
+    ) {
+        self.find_events(ids, window, steps, visit);
     }
 }

@@ -124,6 +124,8 @@ impl CommonArguments {
             max_timeline_events: self
                 .max_timeline_events
                 .unwrap_or(defaults.max_timeline_events),
+            fields: Default::default(),
+            only_certain: false,
             explain: self.explain,
             revisions: false,
             plan: PlanOverrides {

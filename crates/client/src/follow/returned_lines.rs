@@ -236,6 +236,7 @@ mod tests {
             is_matched: false,
             is_context: false,
             duration: None,
+            ids: None,
             placement: Default::default(),
         }
     }

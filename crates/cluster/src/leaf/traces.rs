@@ -26,6 +26,7 @@ pub(crate) fn get_trace_event(node: NodeIndex, line: &Line) -> TraceEvent {
         position,
         steps,
         resolution,
+        is_unpaired: false,
     }
 }
 

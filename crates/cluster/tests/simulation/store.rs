@@ -2,9 +2,11 @@
 
 use crate::runtime::START_TIME;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::links::*;
 use insitu_model::record::{ContentFields, EventId, Line, LineKey};
 use insitu_model::store::*;
 use insitu_query::filter::{Filter, Predicate, Target};
+use insitu_query::ids::{Id, KEY_RANK, LoggedId, Rank};
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution, fingerprint_trace_id};
 use parking_lot::Mutex;
@@ -119,6 +121,7 @@ impl Logs {
             is_last_in_file: false,
             duration: None,
             placement: Default::default(),
+            ids: None,
         }
     }
 }
@@ -183,6 +186,7 @@ impl Snapshot for StoreSnapshot {
                 time: event.time,
                 steps,
                 resolution,
+                origin: TupleOrigin::default(),
             });
             let run = TupleRun {
                 position: (index * RUN_LENGTH) as u64,
@@ -193,34 +197,6 @@ impl Snapshot for StoreSnapshot {
                 return;
             }
         }
-    }
-
-    fn read_traces(
-        &self,
-        fingerprints: &[u64],
-        window: Window,
-        steps: &[StepScan],
-        emit: &(dyn Fn(Vec<(u64, Line)>) -> ControlFlow<()> + Sync),
-    ) {
-        let events = self
-            .logs
-            .events
-            .iter()
-            .enumerate()
-            .filter(|(_, event)| window.contains(event.time));
-        let found = events
-            .map(|(index, event)| (get_fingerprint(event), index, event))
-            .filter(|entry| fingerprints.contains(&entry.0));
-        let lines = found.map(|(id, index, event)| {
-            (
-                id,
-                Line {
-                    steps: self.logs.get_steps(event, steps),
-                    ..self.logs.get_line(index)
-                },
-            )
-        });
-        assert!(emit(lines.collect()).is_continue());
     }
 
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {
@@ -268,6 +244,50 @@ impl Snapshot for StoreSnapshot {
             assumed: Vec::new(),
             snapshot_time: START_TIME,
             ..SnapshotReport::default()
+        }
+    }
+}
+
+impl LinkSnapshot for StoreSnapshot {
+    fn bind_fields(&self, _: Arc<QueryFields>) {}
+
+    fn get_id_presence(&self, _: Window) -> IdPresence {
+        IdPresence {
+            primary_ranks: 1 << KEY_RANK,
+            child_ranks: 0,
+        }
+    }
+
+    fn visit_pairs(&self, _: Rank, _: Option<&[u64]>, _: Window, _: &(dyn Fn(&[Pair]) + Sync)) {}
+
+    fn visit_events(
+        &self,
+        ids: &[Id],
+        window: Window,
+        steps: &[StepScan],
+        visit: &(dyn Fn(&FoundEvent<'_>) + Sync),
+    ) {
+        let ids: std::collections::HashSet<Id> = ids.iter().copied().collect();
+        for (index, event) in self.logs.events.iter().enumerate() {
+            let id = Id {
+                rank: KEY_RANK,
+                fingerprint: get_fingerprint(event),
+            };
+            if window.contains(event.time) && ids.contains(&id) {
+                let text = format_trace_id(event.trace);
+                visit(&FoundEvent {
+                    time: event.time,
+                    ids: &[LoggedId {
+                        id,
+                        is_primary: true,
+                        text: text.as_bytes(),
+                    }],
+                    create_line: &|| Line {
+                        steps: self.logs.get_steps(event, steps),
+                        ..self.logs.get_line(index)
+                    },
+                });
+            }
         }
     }
 }

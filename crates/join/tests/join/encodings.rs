@@ -4,6 +4,7 @@ use insitu_join::{
     get_existence_steps, join_batches, join_passes, read_fingerprints,
 };
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
+use insitu_model::links::TupleOrigin;
 use insitu_model::store::{Tuple, TupleRun, Work};
 use insitu_query::Resolution;
 use insitu_query::syntax::parse_pattern;
@@ -41,6 +42,7 @@ fn generate_runs(
             } else {
                 Resolution::Microsecond
             },
+            origin: TupleOrigin::default(),
         });
         (
             node,
@@ -120,6 +122,7 @@ fn check_join(
                 time,
                 steps,
                 resolution,
+                ..
             },
         ) in (run.position..).zip(&run.tuples)
         {
@@ -130,6 +133,7 @@ fn check_join(
                 position,
                 steps,
                 resolution,
+                is_unpaired: false,
             };
             traces.entry(fingerprint).or_default().push(event);
             let group = run

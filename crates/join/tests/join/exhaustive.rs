@@ -120,6 +120,7 @@ fn generate_events(random: &mut StdRng) -> Vec<TraceEvent> {
     let resolutions = &resolutions[..random.random_range(1..=3)];
     (0..random.random_range(1..16))
         .map(|position| TraceEvent {
+            is_unpaired: false,
             time: (position + random.random_range(0..jitter)) * spacing,
             node: random.random_range(0..node_count),
             stream: random.random_range(0..2),

@@ -20,6 +20,7 @@ fn create_event(node: u32, position: u64, time: Micros, steps: StepMask) -> Trac
         position,
         steps,
         resolution: Resolution::Microsecond,
+        is_unpaired: false,
     }
 }
 

@@ -1,5 +1,6 @@
 //! The JSON form of lines and traces.
 
+use super::shared_events::{JsonSharedEvent, restore_links};
 use super::{JsonTime, is_false};
 use crate::display::EventParser;
 use crate::record::{
@@ -32,7 +33,7 @@ pub fn parse_line_id(text: &str) -> Option<(String, EventId)> {
     Some((parts.next()?.to_owned(), EventId { generation, offset }))
 }
 
-struct JsonLineId(String, EventId);
+pub(super) struct JsonLineId(pub String, pub EventId);
 
 impl Serialize for JsonLineId {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -69,7 +70,7 @@ impl TryFrom<String> for Base64 {
 /// A duration as a number of milliseconds.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(from = "f64", into = "f64")]
-struct JsonMillis(Micros);
+pub(super) struct JsonMillis(pub Micros);
 
 impl From<JsonMillis> for f64 {
     fn from(duration: JsonMillis) -> f64 {
@@ -127,6 +128,16 @@ pub(super) struct JsonLine {
     whole_second: bool,
 }
 
+/// The indexes of `steps`.
+pub(super) fn list_steps(steps: StepMask) -> Vec<usize> {
+    Vec::from_iter((0..MAX_STEPS).filter(|step| steps >> step & 1 == 1))
+}
+
+pub(super) fn build_step_mask(indexes: &[usize]) -> StepMask {
+    let steps = (0..MAX_STEPS).filter(|step| indexes.contains(step));
+    steps.map(|step| 1 << step).sum()
+}
+
 impl JsonLine {
     pub fn new(line: Line, parser: Option<&mut EventParser>) -> JsonLine {
         let (message, fields) = parser
@@ -168,16 +179,13 @@ impl JsonLine {
             offset_ms: None,
             first_error: false,
             whole_second: false,
-            steps: (0..MAX_STEPS)
-                .filter(|step| line.steps >> step & 1 == 1)
-                .collect(),
+            steps: list_steps(line.steps),
         }
     }
 }
 
 impl From<JsonLine> for Line {
     fn from(line: JsonLine) -> Line {
-        let steps = (0..MAX_STEPS).filter(|step| line.steps.contains(step));
         let text = line
             .text
             .map(String::into_bytes)
@@ -207,7 +215,7 @@ impl From<JsonLine> for Line {
             content: content.into(),
             parts: line.parts,
             is_unterminated: line.unterminated,
-            steps: steps.map(|step| 1 << step).sum::<StepMask>(),
+            steps: build_step_mask(&line.steps),
             is_matched: line.matched == Some(true),
             is_context: line.context,
             is_last_in_file: false,
@@ -217,6 +225,7 @@ impl From<JsonLine> for Line {
                 offset: line.offset_ms.map_or(0, |offset| offset.0),
                 is_first_error: line.first_error,
             },
+            ids: None,
         }
     }
 }
@@ -278,6 +287,9 @@ impl From<JsonSpan> for Span {
 #[derive(Serialize, Deserialize)]
 pub(super) struct JsonTrace {
     trace_id: String,
+    /// Absent in the saved results of 0.2.0.
+    #[serde(default)]
+    ids: Vec<String>,
     #[serde(rename = "match")]
     certainty: Certainty,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -291,11 +303,15 @@ pub(super) struct JsonTrace {
     whole: Option<bool>,
     spans: Vec<JsonSpan>,
     events: Vec<JsonLine>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    shared_events: Vec<JsonSharedEvent>,
 }
 
 impl JsonTrace {
     pub fn new(trace: Trace, mut parser: Option<&mut EventParser>) -> JsonTrace {
         let (start, end) = trace.get_time_range();
+        let ids = trace.list_ids().into_iter().map(Into::into).collect();
+        let shared_events = JsonSharedEvent::list_from_lines(&trace.events);
         let convert_event = |line: Line| JsonLine {
             matched: Some(line.is_matched),
             span: Some(line.placement.span),
@@ -307,6 +323,7 @@ impl JsonTrace {
         JsonTrace {
             duration_ms: trace.get_duration().map(JsonMillis),
             trace_id: trace.trace_id,
+            ids,
             certainty: trace.certainty,
             reason: trace.reason,
             match_time: JsonTime(trace.match_time),
@@ -315,7 +332,11 @@ impl JsonTrace {
             truncated: trace.is_truncated,
             whole: Some(trace.is_whole),
             spans: trace.spans.into_iter().map(JsonSpan::from).collect(),
-            events: trace.events.into_iter().map(convert_event).collect(),
+            events: (trace.events.into_iter())
+                .filter(|line| line.get_shared_with().is_none())
+                .map(convert_event)
+                .collect(),
+            shared_events,
         }
     }
 }
@@ -325,6 +346,7 @@ impl From<JsonTrace> for Trace {
         let has_offsets = trace.spans.iter().all(|span| span.offset_ms.is_some());
         let mut spans = Vec::from_iter(trace.spans.into_iter().map(Span::from));
         let mut events = Vec::from_iter(trace.events.into_iter().map(Line::from));
+        restore_links(&mut events, trace.shared_events, trace.ids);
         if !has_offsets {
             place_as_logged(&mut events, &mut spans);
         }

@@ -40,5 +40,6 @@ fn build_line(node: &str, position: u64, time: i64) -> Line {
         is_last_in_file: false,
         duration: None,
         placement: Default::default(),
+        ids: None,
     }
 }

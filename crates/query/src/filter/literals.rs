@@ -56,7 +56,12 @@ fn get_predicate_literals(
 ) -> Vec<Alternatives> {
     let is_rewritten = matches!(
         target,
-        Target::Time | Target::Level | Target::TraceId | Target::Node | Target::Path
+        Target::Time
+            | Target::Level
+            | Target::TraceId
+            | Target::RequestId
+            | Target::Node
+            | Target::Path
     );
     if is_rewritten
         || target

@@ -1,8 +1,10 @@
 //! The values of an event that a field name stands for.
 
+use crate::extract::ExtractedField;
 use crate::names::is_same_name;
 use insitu_formats::{Event, Role};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Target {
@@ -16,13 +18,17 @@ pub enum Target {
     Level,
     Message,
     Service,
+    /// Each trace ID or, if the event has none, its request ID.
     TraceId,
+    /// The request ID or, if the event has none, a field named `request_id` whose value is no ID.
+    RequestId,
     SpanId,
     ParentSpanId,
     Node,
     Path,
     /// The event's own fields of this name in any spelling or, if it has none, the source's.
     Named(String),
+    Extracted(Arc<ExtractedField>),
 }
 
 /// The fields that every event of one file has, unless the event has its own.
@@ -35,12 +41,16 @@ pub struct SourceFields {
     pub labels: BTreeMap<String, String>,
 }
 
-pub const CANONICAL_FIELDS: [(&str, Target); 9] = [
+/// The name of [`Target::RequestId`].
+pub const REQUEST_ID_NAME: &str = "request_id";
+
+pub const CANONICAL_FIELDS: [(&str, Target); 10] = [
     ("time", Target::Time),
     ("level", Target::Level),
     ("message", Target::Message),
     ("service", Target::Service),
     ("trace_id", Target::TraceId),
+    (REQUEST_ID_NAME, Target::RequestId),
     ("span_id", Target::SpanId),
     ("parent_span_id", Target::ParentSpanId),
     ("node", Target::Node),
@@ -108,7 +118,21 @@ impl Target {
             Target::Level => event.level.map(|level| level.as_str().as_bytes()),
             Target::Message => Some(event.message).filter(|message| !message.is_empty()),
             Target::Service => event.service,
-            Target::TraceId => event.trace_id,
+            Target::TraceId => {
+                let others = event.more_trace_ids.iter().copied();
+                return (event.trace_id.into_iter().chain(others)).find(|value| accept(value));
+            }
+            Target::RequestId if event.request_id.is_none() => {
+                let fields =
+                    (event.fields()).filter(|field| field.name == REQUEST_ID_NAME.as_bytes());
+                return fields.map(|field| field.value).find(|value| accept(value));
+            }
+            Target::RequestId => event.request_id,
+            Target::Extracted(field) => {
+                let accept: &mut dyn FnMut(&'a [u8]) -> bool = &mut accept;
+                return (field.list_values(event.message).find(|value| accept(value)))
+                    .or_else(|| field.logged.find_value(event, source, accept));
+            }
             Target::SpanId => event.span_id,
             Target::ParentSpanId => event.parent_span_id,
             Target::Node | Target::Path => None,

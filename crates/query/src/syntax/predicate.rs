@@ -145,7 +145,14 @@ fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
         )));
     }
     let (text, end) = cursor.read_quoted(cursor.position)?;
-    let regex = regex::bytes::RegexBuilder::new(&widen_wildcards(&text))
+    let regex = compile_regex(&text).map_err(|message| cursor.fail(message))?;
+    cursor.advance(end - cursor.position);
+    Ok(build_filter(target, Test::Regex(regex)))
+}
+
+/// The error names the fault in `text`.
+pub(crate) fn compile_regex(text: &str) -> Result<regex::bytes::Regex, String> {
+    regex::bytes::RegexBuilder::new(&widen_wildcards(text))
         .crlf(true)
         .size_limit(MAX_REGEX_BYTES)
         .build()
@@ -157,8 +164,6 @@ fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
                 .last()
                 .unwrap_or_default()
                 .trim_start_matches("error: ");
-            cursor.fail(format!("invalid regex: {cause}"))
-        })?;
-    cursor.advance(end - cursor.position);
-    Ok(build_filter(target, Test::Regex(regex)))
+            format!("invalid regex: {cause}")
+        })
 }

@@ -48,6 +48,13 @@ pub(super) fn parse_value(
         (Target::TraceId, Some(id)) if let Some(id) = SameTraceId::new(id) => {
             vec![Test::SameTraceId(id)]
         }
+        // A small number is a counter, which is a plain value of a field named `request_id`.
+        (Target::RequestId, Some(id))
+            if id.parse::<u32>().is_err()
+                && let Some(id) = SameTraceId::new(id) =>
+        {
+            vec![Test::SameTraceId(id)]
+        }
         (Target::Level, Some(name)) => {
             // A level without a canonical name can only be found as logged.
             let logged = || build_filter(Target::Named("level".to_owned()), Test::Equals(equals()));

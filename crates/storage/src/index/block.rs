@@ -1,10 +1,12 @@
 //! A block: the rows of about 1 MB of a log, one per event, stored as columns.
 
+mod ids;
 mod lookup;
 mod numbers;
 mod reader;
 mod writer;
 
+pub use ids::IdColumn;
 pub use lookup::{FingerprintSet, TraceLookup};
 pub use numbers::NumberColumns;
 pub use reader::BlockReader;
@@ -26,15 +28,18 @@ pub enum Column {
     Shapes,
     Times,
     Traces,
+    /// The request IDs that are beside a trace ID. It is empty if the block has none.
+    Requests,
 }
 
 impl Column {
-    pub const ALL: [Column; 5] = [
+    pub const ALL: [Column; 6] = [
         Column::Numbers,
         Column::Starts,
         Column::Shapes,
         Column::Times,
         Column::Traces,
+        Column::Requests,
     ];
 }
 
@@ -86,10 +91,9 @@ pub struct Rows {
     /// Where the block's next event starts. Empty if that is always the next row's start.
     pub ends: Vec<u32>,
     pub times: Vec<Micros>,
-    /// Indexes into `fingerprints`.
-    pub traces: Vec<u32>,
-    /// 0 for "none", and then the fingerprints in the order of their first rows.
-    pub fingerprints: Vec<u64>,
+    /// Each row's first trace ID, or else its request ID.
+    pub traces: IdColumn,
+    pub requests: IdColumn,
     /// For each row, one number per number template of its shape, from the row's entry of `first_numbers` on.
     pub numbers: Vec<Decimal>,
     pub first_numbers: Vec<u32>,
@@ -102,7 +106,7 @@ impl Rows {
         self.ends.clear();
         self.times.clear();
         self.traces.clear();
-        self.fingerprints.clear();
+        self.requests.clear();
         self.numbers.clear();
         self.first_numbers.clear();
     }
@@ -113,16 +117,15 @@ impl Rows {
             self.starts.len(),
             self.shapes.len(),
             self.times.len(),
-            self.traces.len(),
+            self.traces.indexes.len(),
+            self.requests.indexes.len(),
         ];
         lengths[column as usize] > 0
     }
 
     #[inline]
     pub fn get_fingerprint(&self, row: usize) -> u64 {
-        self.traces
-            .get(row)
-            .map_or(0, |&index| self.fingerprints[index as usize])
+        self.traces.get_fingerprint(row)
     }
 
     #[inline]

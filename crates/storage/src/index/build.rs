@@ -268,18 +268,23 @@ impl SegmentBuilder {
             let number_count = rows.extend_first_numbers(&writer.dictionary.shapes);
             rows.numbers.extend_from_slice(&numbers[..number_count]);
             numbers = &numbers[number_count..];
-            trace_indexes.clear();
-            trace_indexes.insert(0, 0);
-            rows.fingerprints.push(0);
-            rows.traces.extend(collected.iter().map(|row| {
-                *trace_indexes.entry(row.fingerprint).or_insert_with(|| {
-                    rows.fingerprints.push(row.fingerprint);
-                    rows.fingerprints.len() as u32 - 1
-                })
-            }));
+            let first_row = self.collector.rows.len() - rest.len() - collected.len();
+            let (requests, other_traces) =
+                (self.collector.further_ids).select_rows(first_row..first_row + collected.len());
+            (rows.traces).fill(
+                collected.iter().map(|row| row.fingerprint),
+                &mut trace_indexes,
+            );
+            if !requests.is_empty() {
+                rows.requests.fill(requests.into_iter(), &mut trace_indexes);
+            }
+            let ids = [
+                rows.traces.list_fingerprints(),
+                rows.requests.list_fingerprints(),
+                &other_traces,
+            ];
             entries.extend(
-                rows.fingerprints[1..]
-                    .iter()
+                (ids.into_iter().flatten())
                     .map(|&fingerprint| Entry::new(get_key(fingerprint), index as u32)),
             );
             writer.add_block(block, &rows, &[])?;

@@ -5,6 +5,7 @@ use super::decimal::{Decimal, DecimalText};
 use super::words::Variables;
 use foldhash::HashMap;
 use insitu_formats::{Level, Resolution};
+use insitu_query::ids::IdKinds;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
@@ -83,6 +84,13 @@ impl Attributes {
     pub const IS_VERBATIM: u16 = 64;
     /// Each value is a substring of the raw bytes.
     pub const IS_BORROWED: u16 = 128;
+    /// The event's [`IdKinds`] are in the bits from this one on.
+    pub const ID_KINDS_SHIFT: u32 = 11;
+
+    #[inline]
+    pub fn get_id_kinds(self) -> IdKinds {
+        IdKinds((self.flags >> Self::ID_KINDS_SHIFT) as u8)
+    }
 
     #[inline]
     pub fn has(self, flag: u16) -> bool {

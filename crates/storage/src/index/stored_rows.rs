@@ -98,7 +98,7 @@ pub fn decode_stored_rows<'a>(
     rows: &mut Rows,
 ) -> Result<()> {
     rows.clear();
-    rows.fingerprints.push(0);
+    rows.traces.fingerprints.push(0);
     for (keys, details) in entries {
         let (keys, mut details) = (decode_keys(keys, block)?, Decoder(details));
         let count = keys.len();
@@ -106,7 +106,7 @@ pub fn decode_stored_rows<'a>(
             ensure((key.shape as usize) < shapes.len(), "stored shape")?;
             rows.shapes.push(key.shape);
             rows.times.push(key.time);
-            rows.fingerprints.push(key.fingerprint);
+            rows.traces.fingerprints.push(key.fingerprint);
         }
         let (starts, lengths) = (
             details.read_fixed_column(count)?,
@@ -122,10 +122,11 @@ pub fn decode_stored_rows<'a>(
         rows.numbers
             .extend((0..number_count).map(|index| Decimal(numbers.get(index))));
     }
-    rows.traces.extend(1..=rows.shapes.len() as u32);
+    rows.traces.indexes.extend(1..=rows.shapes.len() as u32);
     if !rows.starts.is_sorted() {
         // The traces hold the permutation, since each row has its own fingerprint.
         rows.traces
+            .indexes
             .sort_by_key(|&trace| rows.starts[trace as usize - 1]);
         for column in [
             &mut rows.shapes,
@@ -133,9 +134,9 @@ pub fn decode_stored_rows<'a>(
             &mut rows.ends,
             &mut rows.first_numbers,
         ] {
-            permute(column, &rows.traces);
+            permute(column, &rows.traces.indexes);
         }
-        permute(&mut rows.times, &rows.traces);
+        permute(&mut rows.times, &rows.traces.indexes);
     }
     let next_starts = rows.starts.iter().skip(1).chain([&block.length]);
     ensure(

@@ -194,7 +194,7 @@ impl BlockView<'_> {
     pub fn list_output_columns(&self) -> Vec<Column> {
         let selection = self.plan.decider.predicates.selection;
         let mut columns = vec![Column::Times];
-        columns.extend(selection.needs_trace.then_some(Column::Traces));
+        columns.extend(selection.ids.is_some().then_some(Column::Traces));
         columns.extend((selection.needs_locators || self.is_clipped()).then_some(Column::Starts));
         columns
     }
@@ -247,7 +247,7 @@ impl BlockView<'_> {
             if task.unknown_count > task.prefiltered_count {
                 self.decide_matches(matches, verifier);
             }
-            output.move_unprojected(&self.get_rows().shapes, matches, verifier);
+            output.move_unprojected(self, matches, verifier);
         }
         verifier.verify_rows(self, matches, output)?;
         let Goal::Counts(counts) = goal else {

@@ -6,6 +6,7 @@ use super::spanning::{TemplateFacts, find_spanning_probes};
 use crate::index::dictionary::{Attributes, FieldKey, Shape, Template};
 use crate::index::segment::ShapeTable;
 use insitu_query::filter::{Target, Test};
+use insitu_query::ids::IdKinds;
 use insitu_query::pattern::StepMask;
 use insitu_query::words::has_non_ascii_i;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -137,7 +138,9 @@ impl<'a> Decider<'a> {
                 Attributes::IS_VERBATIM,
             )),
             // The canonical spelling of an ID need not be the logged one.
-            Target::TraceId | Target::SpanId | Target::ParentSpanId => get_literal(),
+            Target::TraceId | Target::RequestId | Target::SpanId | Target::ParentSpanId => {
+                get_literal()
+            }
             _ if self.is_borrowed => get_regex(Attributes::IS_BORROWED).or_else(get_literal),
             _ => get_literal().or_else(|| get_regex(Attributes::IS_BORROWED)),
         }
@@ -205,7 +208,7 @@ impl<'a> Decider<'a> {
     pub fn decide_shape(&self, shape: &Shape, block: &BlockFacts, row: RowFacts) -> Verdict {
         let selection = self.predicates.selection;
         let mut verdict = Verdict::default();
-        if selection.needs_trace && !shape.attributes.has(Attributes::HAS_FINGERPRINT) {
+        if !selection.may_have_ids(shape.attributes) {
             return verdict;
         }
         for (step, (filter, _)) in selection.steps.iter().enumerate() {
@@ -246,7 +249,7 @@ impl<'a> Decider<'a> {
             shape.attributes,
         );
         let is_miss = row.misses.unbounded_shr(index as u32) & 1 == 1
-            && (info.fingerprint.is_some()
+            && (info.fingerprint.is_some() && is_in_trace_column(target, attributes)
                 || self
                     .get_prefilter(index)
                     .is_some_and(|(_, flag)| attributes.has(flag)));
@@ -269,6 +272,10 @@ impl<'a> Decider<'a> {
                     None
                 }
             };
+        }
+        if matches!(target, Target::Extracted(_)) {
+            open.needs_log |= !is_miss;
+            return is_miss.then_some(false);
         }
         let (mut result, mut has_own_value, mut may_have_own_value) = (Some(false), false, false);
         for &id in &shape.templates {
@@ -328,6 +335,14 @@ fn decide_column(
     None
 }
 
+/// Whether the only value of `target`, which is an ID, is the one in the row's trace column.
+fn is_in_trace_column(target: &Target, attributes: Attributes) -> bool {
+    match target {
+        Target::RequestId => attributes.get_id_kinds().has_any(IdKinds::LONE_REQUEST),
+        _ => !attributes.get_id_kinds().has_any(IdKinds::SEVERAL_TRACES),
+    }
+}
+
 /// Whether an event has a value for `target`, if that target has no template.
 #[inline]
 pub fn get_presence(target: &Target, attributes: Attributes) -> Option<bool> {
@@ -336,6 +351,10 @@ pub fn get_presence(target: &Target, attributes: Attributes) -> Option<bool> {
         Target::Level => attributes.level.is_some(),
         Target::Time => attributes.has(Attributes::HAS_TIME_FIELD),
         Target::TraceId => attributes.has(Attributes::HAS_TRACE_ID),
+        Target::RequestId => {
+            let kinds = IdKinds::LONE_REQUEST | IdKinds::PAIRED_REQUEST;
+            return attributes.get_id_kinds().has_any(kinds).then_some(true);
+        }
         Target::SpanId => attributes.has(Attributes::HAS_SPAN_ID),
         Target::ParentSpanId => attributes.has(Attributes::HAS_PARENT_SPAN_ID),
         Target::AnyValue
@@ -343,6 +362,7 @@ pub fn get_presence(target: &Target, attributes: Attributes) -> Option<bool> {
         | Target::Service
         | Target::Node
         | Target::Path
+        | Target::Extracted(_)
         | Target::Named(_) => return None,
     })
 }

@@ -238,5 +238,6 @@ fn add_group(time: Micros, count: u64, batch: &mut Batch) {
         time,
         steps: 1,
         resolution: Resolution::default(),
+        origin: Default::default(),
     });
 }

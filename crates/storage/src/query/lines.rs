@@ -326,6 +326,7 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
         is_last_in_file: false,
         duration: find_logged_duration(event),
         placement: Placement::default(),
+        ids: None,
     }
 }
 

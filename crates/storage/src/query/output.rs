@@ -36,12 +36,14 @@ impl<'a> Output<'a> {
         }
     }
 
-    /// Whether the index has the projected values of `shape`.
+    /// Whether the index has the IDs and the projected values of `shape`.
     #[inline]
     pub fn is_projected(&mut self, shape: u32) -> bool {
-        self.projector
-            .as_mut()
-            .is_none_or(|projector| projector.find_class(shape).is_some())
+        let decider = &self.plan.decider;
+        let attributes = decider.get_shapes()[shape as usize].attributes;
+        decider.predicates.selection.has_indexed_ids(attributes)
+            && (self.projector.as_mut())
+                .is_none_or(|projector| projector.find_class(shape).is_some())
     }
 
     /// Whether projected matches in `window` need no column but their shapes and numbers.
@@ -51,20 +53,21 @@ impl<'a> Output<'a> {
             .is_some_and(|groups| groups.ignores_times(window))
     }
 
-    /// Moves the rows of `matches` whose values must be read from the log to `verifier`.
+    /// Moves the rows of `matches` whose IDs or values must be read from the log to `verifier`.
     pub fn move_unprojected(
         &mut self,
-        shapes: &[u32],
+        view: &BlockView<'_>,
         matches: &mut Vec<RowMatch>,
         verifier: &mut Verifier,
     ) {
-        if let Some(projector) = &mut self.projector
-            && !projector.has_classes(matches.iter().map(|found| shapes[found.row as usize]))
+        let get_shape = |found: &RowMatch| view.get_rows().shapes[found.row as usize];
+        let selection = self.plan.decider.predicates.selection;
+        if !selection.has_only_indexed_ids(view.block.times.ids)
+            || (self.projector.as_ref())
+                .is_some_and(|projector| !projector.has_classes(matches.iter().map(get_shape)))
         {
-            let needs_log =
-                |found: &mut RowMatch| projector.find_class(shapes[found.row as usize]).is_none();
             matches
-                .extract_if(.., needs_log)
+                .extract_if(.., |found| !self.is_projected(get_shape(found)))
                 .for_each(|found| verifier.add_row(found, 0, 0));
         }
     }
@@ -131,7 +134,8 @@ impl<'a> Output<'a> {
             .projection
             .get_width();
         let (mut rest, mut parsed_values) = (matches, verifier.parsed_values.drain(..));
-        for parsed in &verifier.parsed_matches {
+        let parsed_tuples = (verifier.parsed_tuples).chunk_by(|_, next| next.origin.is_same_event);
+        for (parsed, tuples) in verifier.parsed_matches.iter().zip(parsed_tuples) {
             let count = rest
                 .iter()
                 .take_while(|found| found.row < parsed.row)
@@ -139,7 +143,9 @@ impl<'a> Output<'a> {
             self.add_projected(view, &rest[..count]);
             rest = &rest[count..];
             self.push_tuples(view, &[*parsed]);
-            self.batch.values.extend(parsed_values.by_ref().take(width));
+            self.batch.tuples.pop();
+            self.batch.tuples.extend(tuples);
+            (self.batch.values).extend(parsed_values.by_ref().take(width * tuples.len()));
         }
         self.add_projected(view, rest);
         Ok(())
@@ -170,22 +176,23 @@ impl<'a> Output<'a> {
             self.plan.decider.get_shapes(),
             view.block.start.offset,
         );
+        let selection = self.plan.decider.predicates.selection;
         if self.batch.tuples.is_empty() {
             self.batch.start_offset = start;
         }
         self.batch
             .tuples
             .extend(matches.iter().map(|&RowMatch { row, steps }| {
+                let attributes = shapes[rows.shapes[row as usize] as usize].attributes;
                 Tuple {
                     fingerprint: rows.get_fingerprint(row as usize),
                     time: rows.times[row as usize],
                     steps,
-                    resolution: shapes[rows.shapes[row as usize] as usize]
-                        .attributes
-                        .resolution,
+                    resolution: attributes.resolution,
+                    origin: selection.get_origin(attributes),
                 }
             }));
-        if self.plan.decider.predicates.selection.needs_locators {
+        if selection.needs_locators {
             self.batch.locators.extend(
                 matches
                     .iter()

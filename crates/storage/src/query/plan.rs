@@ -17,6 +17,7 @@ use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{COMPRESSED_BLOCK_COST, Cost};
 use insitu_model::store::Work;
 use insitu_query::Micros;
+use insitu_query::ids::IdKinds;
 use insitu_query::time::Window;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -308,9 +309,18 @@ impl<'a> SegmentPlan<'a> {
             false if self.has_tuple_keys(task) => Cost::from(task.row_count) * STORED_KEY_COST,
             false => Cost::from(task.row_count) * STORED_ROW_COST,
         };
-        let inflates = task.log_row_count > 0 && task.file.content.generation.is_compressed;
+        let log_row_count = match self
+            .decider
+            .predicates
+            .selection
+            .has_only_indexed_ids(IdKinds::default())
+        {
+            true => task.log_row_count,
+            false => task.row_count,
+        };
+        let inflates = log_row_count > 0 && task.file.content.generation.is_compressed;
         row_cost
-            + Cost::from(task.log_row_count) * LOG_ROW_COST
+            + Cost::from(log_row_count) * LOG_ROW_COST
             + if inflates { COMPRESSED_BLOCK_COST } else { 0 }
     }
 
@@ -323,7 +333,9 @@ impl<'a> SegmentPlan<'a> {
         let min_cost = sink
             .get_task_cost()
             .max(costs.iter().sum::<Cost>() / MAX_GROUPS_PER_SEGMENT);
-        let may_read_log = self.decider.predicates.selection.projection.get_width() > 0
+        let selection = self.decider.predicates.selection;
+        let may_read_log = selection.projection.get_width() > 0
+            || !selection.has_only_indexed_ids(IdKinds::default())
             || self.tasks.iter().any(|task| task.log_row_count > 0);
         let mut groups: Vec<TaskGroup> = Vec::new();
         for (index, (task, cost)) in self.tasks.iter().zip(costs).enumerate() {

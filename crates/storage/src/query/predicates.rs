@@ -10,7 +10,8 @@ use crate::index::words::{Alphabet, DIGITS, Variables, get_alphabet, get_word_ke
 use foldhash::HashMap;
 use insitu_formats::fingerprint_trace_id;
 use insitu_query::filter::{
-    Alternatives, Filter, Predicate, RequiredWord, SourceFields, Target, Test, WordKind,
+    Alternatives, Filter, Predicate, REQUEST_ID_NAME, RequiredWord, SourceFields, Target, Test,
+    WordKind,
 };
 use insitu_query::names::{is_same_name, is_within_name};
 use insitu_query::words::{find_words, with_folded_case};
@@ -336,6 +337,10 @@ pub fn is_target(target: &Target, field: &FieldKey) -> bool {
         Target::Service => has(FieldKey::SERVICE),
         Target::Named(name) => {
             has(FieldKey::ANONYMOUS) || has(FieldKey::NAMED) && is_same_name(&field.name, name)
+        }
+        Target::RequestId => {
+            has(FieldKey::ANONYMOUS)
+                || has(FieldKey::NAMED) && *field.name == *REQUEST_ID_NAME.as_bytes()
         }
         _ => false,
     }

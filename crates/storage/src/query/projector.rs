@@ -143,7 +143,8 @@ impl<'a> Projector<'a> {
                     );
                 }
                 (_, Some(is_present)) => return constant(None).filter(|_| !is_present),
-                (Target::Named(_), _) if is_anonymous => return None,
+                (Target::Named(_) | Target::RequestId, _) if is_anonymous => return None,
+                (Target::Extracted(_), _) => return None,
                 _ => {}
             }
             match templates().find(|(_, template)| is_target(target, &template.field)) {
@@ -171,7 +172,8 @@ impl<'a> Projector<'a> {
             };
             let names = templates().map(|(_, template)| &*template.field.name);
             values.push(Projected::Constant(
-                (!is_anonymous).then(|| join_field_names(names, source, has_value))?,
+                (!is_anonymous && projection.extracts.list_targets().next().is_none())
+                    .then(|| join_field_names(names, source, has_value))?,
             ));
         }
         Some(values)

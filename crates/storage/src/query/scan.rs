@@ -1,6 +1,7 @@
 //! Reads events by parsing the log, where the index does not cover it.
 
 use super::NodeSnapshot;
+use super::pairs::ScannedRange;
 use crate::boundary::find_cursor;
 use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
 use crate::index::block::Block;
@@ -211,6 +212,7 @@ impl NodeSnapshot {
     ) -> ControlFlow<()> {
         let file = task.file;
         let mut oldest_time = Micros::MAX;
+        let mut times = TimeRange::default();
         let visit_visible = |event: Option<LocatedEvent<'_, '_>>| match &event {
             None => visit(None)
                 .continue_value()
@@ -220,6 +222,9 @@ impl NodeSnapshot {
             }
             Some(located) => {
                 oldest_time = oldest_time.min(located.locator.time);
+                if task.times.is_none() {
+                    times.add_event(located.event);
+                }
                 visit(event)
             }
         };
@@ -234,6 +239,13 @@ impl NodeSnapshot {
         };
         file.oldest_scanned_time
             .fetch_min(oldest_time, Ordering::Relaxed);
+        if task.times.is_none() && !matches!(result, Ok(ControlFlow::Break(()))) {
+            self.scanned_ranges.lock().push(ScannedRange {
+                generation: file.content.generation.id,
+                offsets: task.start.offset..task.end.unwrap_or(u64::MAX),
+                times,
+            });
+        }
         result.unwrap_or_else(|error| {
             self.findings
                 .lock()

@@ -4,27 +4,39 @@ use super::NodeSnapshot;
 use super::plan::{SegmentPlan, TaskGroup};
 use super::predicates::Predicates;
 use super::scan::ScanTask;
+use super::sinks::DiscardingSink;
 use crate::content::{LocatedEvent, Locator};
+use crate::index::dictionary::Attributes;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, TASK_COST};
 use insitu_formats::{Event, fingerprint_trace_id};
 use insitu_model::aggregate::{AggregateSpec, GroupBy, MAX_GROUP_VALUE_BYTES};
+use insitu_model::links::TupleOrigin;
 use insitu_model::store::{StepScan, Tuple};
 use insitu_query::Micros;
+use insitu_query::extract::Extracts;
 use insitu_query::filter::{Filter, SourceFields, Target};
+use insitu_query::ids::{IdFields, IdKinds, KEY_RANK, RankMask};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
+use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 pub struct Selection<'a> {
     pub steps: Vec<(&'a Filter, Window)>,
-    /// Only events with a trace ID match.
-    pub needs_trace: bool,
+    /// If set, an event matches once for each of its primary IDs.
+    pub ids: Option<&'a IdFields>,
+    /// Unless it is 0, an event without any of these [`IdKinds`] need not be visited.
+    pub id_kinds: u8,
+    /// If set, each match is parsed, and goes here instead of to the sink.
+    pub visit: Option<VisitEvent<'a>>,
     pub needs_locators: bool,
     pub projection: Projection<'a>,
 }
+
+pub type VisitEvent<'a> = &'a (dyn Fn(&LogFile, &LocatedEvent<'_, '_>) + Sync);
 
 /// The values that each match carries.
 #[derive(Default)]
@@ -32,6 +44,8 @@ pub struct Projection<'a> {
     pub targets: Vec<Target>,
     /// If set, matches with equal values in one time bucket may be combined, and their order is free.
     pub aggregate: Option<&'a AggregateSpec>,
+    /// Their names are among those of an event's fields.
+    pub extracts: Extracts,
 }
 
 /// Not a byte of valid UTF-8.
@@ -95,14 +109,20 @@ pub enum Demand {
 }
 
 impl<'a> Selection<'a> {
-    pub fn from_steps(steps: &'a [StepScan], projection: Projection<'a>) -> Selection<'a> {
+    pub fn from_steps(
+        steps: &'a [StepScan],
+        ids: &'a IdFields,
+        projection: Projection<'a>,
+    ) -> Selection<'a> {
         let steps = steps
             .iter()
             .map(|step| (&step.filter, step.window))
             .collect();
         Selection {
             steps,
-            needs_trace: true,
+            ids: Some(ids),
+            id_kinds: 0,
+            visit: None,
             needs_locators: false,
             projection,
         }
@@ -115,9 +135,49 @@ impl<'a> Selection<'a> {
     ) -> Selection<'a> {
         Selection {
             steps: vec![(filter, window)],
-            needs_trace: false,
+            ids: None,
+            id_kinds: 0,
+            visit: None,
             needs_locators: false,
             projection,
+        }
+    }
+
+    /// False if no event with `attributes` has the IDs that a match needs.
+    #[inline]
+    pub fn may_have_ids(&self, attributes: Attributes) -> bool {
+        (self.id_kinds == 0 || attributes.get_id_kinds().has_any(self.id_kinds))
+            && (attributes.has(Attributes::HAS_FINGERPRINT)
+                || self.ids.is_none_or(|ids| !ids.is_default()))
+    }
+
+    /// Whether a match with `attributes` needs no parse for its IDs or for the visitor.
+    #[inline]
+    pub fn has_indexed_ids(&self, attributes: Attributes) -> bool {
+        self.visit.is_none()
+            && self.ids.is_none_or(|ids| {
+                ids.has_trace_key()
+                    && attributes.has(Attributes::HAS_FINGERPRINT)
+                    && !attributes.get_id_kinds().has_any(IdKinds::SEVERAL_TRACES)
+            })
+    }
+
+    /// Whether [`Self::has_indexed_ids`] holds for every match in a block with `kinds`.
+    #[inline]
+    pub fn has_only_indexed_ids(&self, kinds: IdKinds) -> bool {
+        self.visit.is_none()
+            && (self.ids)
+                .is_none_or(|ids| ids.is_default() && !kinds.has_any(IdKinds::SEVERAL_TRACES))
+    }
+
+    /// The origin of the tuple of a match that [`Self::has_indexed_ids`].
+    #[inline]
+    pub fn get_origin(&self, attributes: Attributes) -> TupleOrigin {
+        TupleOrigin {
+            rank: (self.ids).map_or(KEY_RANK, |ids| {
+                ids.get_primary_rank(attributes.get_id_kinds())
+            }),
+            is_same_event: false,
         }
     }
 
@@ -151,7 +211,7 @@ impl<'a> Selection<'a> {
 
 impl<'a> Projection<'a> {
     /// The field of `spec.value`, if any, and then the key.
-    pub fn from_aggregate(spec: &'a AggregateSpec) -> Projection<'a> {
+    pub fn from_aggregate(spec: &'a AggregateSpec, extracts: &Extracts) -> Projection<'a> {
         let key_names = if let GroupBy::Fields(names) = &spec.by {
             names.as_slice()
         } else {
@@ -161,11 +221,12 @@ impl<'a> Projection<'a> {
             .value
             .iter()
             .chain(key_names)
-            .map(|name| Target::from_name(name))
+            .map(|name| extracts.find_target(name))
             .collect();
         Projection {
             targets,
             aggregate: Some(spec),
+            extracts: extracts.clone(),
         }
     }
 
@@ -198,7 +259,9 @@ impl<'a> Projection<'a> {
         if self.has_field_names() {
             let own_names = event.fields().map(|field| field.name);
             let has_value = |target: &Target| target.get_value(event, source).is_some();
-            values.push(join_field_names(own_names, source, has_value));
+            let extracted = (self.extracts.list_targets()).filter(|(_, target)| has_value(target));
+            let names = own_names.chain(extracted.map(|(name, _)| name.as_bytes()));
+            values.push(join_field_names(names, source, has_value));
         }
     }
 }
@@ -243,6 +306,40 @@ impl Batch {
 }
 
 impl NodeSnapshot {
+    /// Selects the events that match `steps` and have an ID.
+    pub(super) fn select_tuples(
+        &self,
+        steps: &[StepScan],
+        projection: Projection<'_>,
+        sink: &dyn Sink,
+    ) {
+        let ids = &self.get_fields().ids;
+        let mut steps = Cow::Borrowed(steps);
+        if !ids.is_default() {
+            for step in steps.to_mut() {
+                let has_id = ids.build_presence_filter(RankMask::MAX);
+                step.filter = Filter::And(vec![step.filter.clone(), has_id]);
+            }
+        }
+        self.select_matches(&Selection::from_steps(&steps, ids, projection), sink);
+    }
+
+    /// Parses and visits the events in `window` that match `filter`. `id_kinds` is [`Selection::id_kinds`].
+    pub(super) fn visit_matches(
+        &self,
+        filter: &Filter,
+        id_kinds: u8,
+        window: Window,
+        visit: VisitEvent<'_>,
+    ) {
+        let selection = Selection {
+            id_kinds,
+            visit: Some(visit),
+            ..Selection::from_filter(filter, window, Projection::default())
+        };
+        self.select_matches(&selection, &DiscardingSink);
+    }
+
     pub(super) fn select_matches(&self, selection: &Selection<'_>, sink: &dyn Sink) {
         let window = selection.get_window();
         let segments: Vec<&SegmentUse> = self
@@ -321,40 +418,77 @@ impl NodeSnapshot {
         if sink.get_demand(task.get_window()) == Demand::Nothing {
             return ControlFlow::Continue(());
         }
-        let source = task.file.get_fields();
         let mut batch = Batch::default();
         self.scan(task, |located| {
             let Some(located) = located else {
                 return batch.flush(task.file, sink);
             };
-            let steps = selection.match_event(&located, source);
-            let fingerprint = match selection.needs_trace && steps != 0 {
-                true => self.get_fingerprint(located.event),
-                false => Some(0),
-            };
-            if let Some(fingerprint) = fingerprint.filter(|_| steps != 0) {
-                let locator = located.locator;
-                if batch.tuples.is_empty() {
-                    batch.start_offset = locator.offset;
-                }
-                batch.tuples.push(Tuple {
-                    fingerprint,
-                    time: locator.time,
-                    steps,
-                    resolution: locator.resolution,
-                });
-                batch
-                    .locators
-                    .extend(selection.needs_locators.then_some(locator));
-                selection
-                    .projection
-                    .add_values(located.event, source, &mut batch.values);
+            if batch.tuples.is_empty() {
+                batch.start_offset = located.locator.offset;
+            }
+            if self.add_parsed_event(
+                selection,
+                task.file,
+                &located,
+                &mut batch.tuples,
+                &mut batch.values,
+            ) {
+                (batch.locators).extend(selection.needs_locators.then_some(located.locator));
             }
             ControlFlow::Continue(())
         })
     }
 
-    pub(super) fn get_fingerprint(&self, event: &Event<'_>) -> Option<u64> {
-        fingerprint_trace_id(self.shared.fingerprint_seed, event.trace_id?)
+    /// Appends the tuples of `located` with their projected values, and returns whether it has any.
+    #[inline]
+    pub(super) fn add_parsed_event(
+        &self,
+        selection: &Selection<'_>,
+        file: &LogFile,
+        located: &LocatedEvent<'_, '_>,
+        tuples: &mut Vec<Tuple>,
+        values: &mut Vec<Value>,
+    ) -> bool {
+        let event = located.event;
+        let steps = selection.match_event(located, file.get_fields());
+        if steps == 0 {
+            return false;
+        }
+        if let Some(visit) = selection.visit {
+            visit(file, located);
+            return false;
+        }
+        let first_index = tuples.len();
+        let mut add_tuple = |rank, fingerprint| {
+            tuples.push(Tuple {
+                fingerprint,
+                time: located.locator.time,
+                steps,
+                resolution: located.locator.resolution,
+                origin: TupleOrigin {
+                    rank,
+                    is_same_event: tuples.len() > first_index,
+                },
+            });
+            selection
+                .projection
+                .add_values(event, file.get_fields(), values);
+        };
+        let seed = self.shared.fingerprint_seed;
+        match (selection.ids, event.trace_id) {
+            (None, _) => add_tuple(KEY_RANK, 0),
+            (Some(ids), Some(id)) if ids.has_trace_key() && event.more_trace_ids.is_empty() => {
+                if let Some(fingerprint) = fingerprint_trace_id(seed, id) {
+                    add_tuple(
+                        ids.get_primary_rank(IdKinds::from_event(event)),
+                        fingerprint,
+                    );
+                }
+            }
+            (Some(ids), _) => (ids.list_ids(seed, event, file.get_fields()).iter())
+                .filter(|logged| logged.is_primary)
+                .for_each(|logged| add_tuple(logged.id.rank, logged.id.fingerprint)),
+        }
+        tuples.len() > first_index
     }
 }

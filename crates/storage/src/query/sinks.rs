@@ -7,6 +7,7 @@ use crate::pool::{Cost, TASK_COST};
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::store::{LineSearch, MAX_RUN_TUPLES, StepCounts, TupleRun};
 use insitu_query::Micros;
+use insitu_query::extract::Extracts;
 use insitu_query::number::Number;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
@@ -100,6 +101,15 @@ impl Sink for CountSink {
     }
 }
 
+/// For a selection whose visitor takes the matches.
+pub struct DiscardingSink;
+
+impl Sink for DiscardingSink {
+    fn accept(&self, _file: &LogFile, _batch: &mut Batch) -> ControlFlow<()> {
+        ControlFlow::Continue(())
+    }
+}
+
 pub struct TupleSink<'a> {
     pub emit: &'a (dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
 }
@@ -127,7 +137,12 @@ fn visit_runs(
 ) -> ControlFlow<()> {
     // The last run takes over the batch's vectors, so only an oversized batch is copied.
     while !batch.tuples.is_empty() {
-        let start = batch.tuples.len().saturating_sub(MAX_RUN_TUPLES);
+        let min_start = batch.tuples.len().saturating_sub(MAX_RUN_TUPLES);
+        // The tuples of one event stay in one run.
+        let is_first = |index: &usize| !batch.tuples[*index].origin.is_same_event;
+        let start = (min_start..batch.tuples.len())
+            .find(is_first)
+            .unwrap_or(min_start);
         let (tuples, groups) = match start {
             0 => (
                 std::mem::take(&mut batch.tuples),
@@ -270,10 +285,10 @@ pub struct AggregateSink<'a> {
 }
 
 impl<'a> AggregateSink<'a> {
-    pub fn new(spec: &'a AggregateSpec) -> AggregateSink<'a> {
+    pub fn new(spec: &'a AggregateSpec, extracts: &Extracts) -> AggregateSink<'a> {
         AggregateSink {
             spec,
-            projection: Projection::from_aggregate(spec),
+            projection: Projection::from_aggregate(spec, extracts),
             idle_aggregates: Mutex::default(),
             total: Mutex::default(),
         }

@@ -132,6 +132,7 @@ impl SegmentPlan<'_> {
             && task.unknown_count == 0
             && !selection.needs_locators
             && selection.projection.is_empty()
+            && selection.has_only_indexed_ids(block.times.ids)
             && block.start.offset >= task.file.visible_start
     }
 
@@ -177,14 +178,15 @@ impl SegmentPlan<'_> {
                 ensure((shape as usize) < shapes.len(), "stored shape")?;
                 let steps = shape_steps[shape as usize] & task.get_steps_at(time, selection);
                 if steps != 0 {
-                    let resolution = shapes[shape as usize].attributes.resolution;
+                    let attributes = shapes[shape as usize].attributes;
                     visit(
                         rank,
                         Tuple {
                             fingerprint,
                             time,
                             steps,
-                            resolution,
+                            resolution: attributes.resolution,
+                            origin: selection.get_origin(attributes),
                         },
                     );
                 }

@@ -1,219 +1,90 @@
-//! Reads the events of given traces.
+//! Finds the events that have given primary IDs.
 
 use super::NodeSnapshot;
 use super::lines::create_line;
-use super::scan::{ScanTask, get_task_bytes};
+use super::lookup::{BlockGroup, IdLookup};
+use super::scan::ScanTask;
 use super::select::{Projection, Selection};
 use crate::content::LocatedEvent;
-use crate::index::block::{Block, FingerprintSet, TraceLookup};
-use crate::index::codec::Result;
-use crate::index::directory::{Entry, get_key};
-use crate::index::segment::{Segment, ShapeTable};
-use crate::index::trace_directory::group_by_directory;
-use crate::layout::{LogFile, SegmentUse};
+use crate::index::block::{FingerprintSet, TraceLookup};
+use crate::layout::LogFile;
 use crate::located::LocatedReader;
-use crate::pool::{COMPRESSED_BLOCK_COST, Cost};
-use insitu_model::record::Line;
+use foldhash::HashSet;
+use insitu_model::links::FoundEvent;
 use insitu_model::store::StepScan;
+use insitu_query::filter::Filter;
+use insitu_query::ids::{Id, IdField, IdFields, IdKinds, KEY_RANK};
 use insitu_query::time::Window;
+use parking_lot::Mutex;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
-/// Includes a share for a read from the disk, so that a search of many segments overlaps its reads.
-const SEGMENT_COST: Cost = 40_000;
-const KEY_COST: Cost = 1_000;
-/// Searching a block, and reading and parsing about a dozen of its lines.
-const BLOCK_COST: Cost = 120_000;
-/// Each group opens its file and trains a parser.
-const GROUP_COST: Cost = 8 * BLOCK_COST;
-/// Lines are emitted when they have this many bytes.
-const BATCH_BYTES: usize = 256 << 10;
-
-pub type EmitLines<'a> = &'a (dyn Fn(Vec<(u64, Line)>) -> ControlFlow<()> + Sync);
-
-struct TraceSearch<'a> {
+struct EventSearch<'a> {
     snapshot: &'a NodeSnapshot,
+    fields: &'a IdFields,
+    ids: HashSet<Id>,
     fingerprints: FingerprintSet,
     window: Window,
     selection: Selection<'a>,
-    emit: EmitLines<'a>,
-}
-
-/// Blocks of one file that the trace directory names, in file order.
-struct BlockGroup<'a> {
-    segment: &'a Segment,
-    table: Arc<ShapeTable>,
-    file: &'a LogFile,
-    blocks: Vec<Block>,
-}
-
-/// Lines that are not emitted yet, each with its trace's fingerprint.
-#[derive(Default)]
-struct PendingLines {
-    lines: Vec<(u64, Line)>,
-    byte_count: usize,
+    visit: &'a (dyn Fn(&FoundEvent<'_>) + Sync),
 }
 
 impl NodeSnapshot {
-    pub(super) fn read_trace_lines(
+    /// The trace directory has trace and request IDs. The values of other fields are read from the log.
+    pub(super) fn find_events(
         &self,
-        fingerprints: &[u64],
+        ids: &[Id],
         window: Window,
         steps: &[StepScan],
-        emit: EmitLines<'_>,
+        visit: &(dyn Fn(&FoundEvent<'_>) + Sync),
     ) {
-        let mut keys: Vec<u32> = fingerprints.iter().copied().map(get_key).collect();
-        keys.sort_unstable();
-        let search = TraceSearch {
+        let fields = &self.get_fields().ids;
+        let list_fingerprints = |ids: &[Id]| Vec::from_iter(ids.iter().map(|id| id.fingerprint));
+        let create_search = |ids: &[Id]| EventSearch {
             snapshot: self,
-            fingerprints: FingerprintSet::new(fingerprints),
+            fields,
+            ids: ids.iter().copied().collect(),
+            fingerprints: FingerprintSet::new(&list_fingerprints(ids)),
             window,
-            selection: Selection::from_steps(steps, Projection::default()),
-            emit,
+            selection: Selection::from_steps(steps, fields, Projection::default()),
+            visit,
         };
-        let mut scan_tasks = self.list_scan_tasks(window);
-        let segments = self.look_up_traces(&keys, window, &mut scan_tasks);
-        let cost = segments.len() as Cost * SEGMENT_COST;
-        let results = self.shared.pool.map(&segments, cost, |(used, entries)| {
-            search.find_blocks(used, entries)
-        });
-        let mut groups = Vec::new();
-        for ((used, _), result) in segments.iter().zip(results) {
-            match result {
-                Ok(segment_groups) => groups.extend(segment_groups),
-                Err(error) => scan_tasks.extend(self.replace_by_scans(used, window, &error)),
-            }
+        let (other_ids, indexed_ids): (Vec<Id>, Vec<Id>) = (ids.iter())
+            .partition(|id| matches!(fields.get_field(id.rank), Some(IdField::Other(_))));
+        if !indexed_ids.is_empty() {
+            let search = create_search(&indexed_ids);
+            let lookup = IdLookup {
+                fingerprints: Some(&list_fingerprints(&indexed_ids)),
+                kinds: u8::MAX,
+                window,
+            };
+            self.run_lookup(
+                &lookup,
+                |group| search.search_blocks(group),
+                |task| search.scan(task),
+            );
         }
-        let cost = groups.iter().map(BlockGroup::estimate_cost).sum();
-        if self
-            .shared
-            .pool
-            .run(&groups, cost, |group| search.read_blocks(group))
-            .is_continue()
-        {
-            let cost = scan_tasks.iter().map(ScanTask::estimate_cost).sum();
-            let _ = self
-                .shared
-                .pool
-                .run(&scan_tasks, cost, |task| search.scan(task));
+        if !other_ids.is_empty() {
+            create_search(&other_ids).search_log();
         }
-    }
-
-    /// The segments in `window` that have one of `keys`, each with its entries. Adds those whose directory
-    /// is damaged to `scan_tasks`.
-    fn look_up_traces<'a>(
-        &'a self,
-        keys: &[u32],
-        window: Window,
-        scan_tasks: &mut Vec<ScanTask<'a>>,
-    ) -> Vec<(&'a SegmentUse, Vec<Entry>)> {
-        let segments = self
-            .segments
-            .iter()
-            .filter(|used| used.window.overlaps(window));
-        let groups = group_by_directory(segments, |used| used.get_trace_directory());
-        let cost = groups.len() as Cost * (SEGMENT_COST + keys.len() as Cost * KEY_COST);
-        let results = self.shared.pool.map(&groups, cost, |members| {
-            members[0]
-                .get_trace_directory()
-                .find_entries(keys, &self.work)
-        });
-        let mut found = Vec::new();
-        for (members, result) in groups.iter().zip(results) {
-            for &used in members {
-                match &result {
-                    Ok(entries) => {
-                        found.push((used, used.get_trace_directory().select_entries(entries)))
-                    }
-                    Err(error) => scan_tasks.extend(self.replace_by_scans(used, window, error)),
-                }
-            }
-        }
-        found.retain(|(_, entries)| !entries.is_empty());
-        found
     }
 }
 
-impl BlockGroup<'_> {
-    fn estimate_cost(&self) -> Cost {
-        self.blocks.len() as Cost
-            * if self.file.content.generation.is_compressed {
-                COMPRESSED_BLOCK_COST
-            } else {
-                BLOCK_COST
-            }
-    }
-}
-
-impl<'a> TraceSearch<'a> {
-    fn find_blocks(&self, used: &'a SegmentUse, entries: &[Entry]) -> Result<Vec<BlockGroup<'a>>> {
-        let (
-            NodeSnapshot {
-                shared,
-                work,
-                files,
-                ..
-            },
-            segment,
-        ) = (self.snapshot, &*used.segment);
-        let mut indexes: Vec<u32> = entries.iter().map(|entry| entry.get_block()).collect();
-        indexes.sort_unstable();
-        indexes.dedup();
-        let mut groups: Vec<BlockGroup<'a>> = Vec::new();
-        let (blocks, table) = (
-            shared.index.load_block_table(segment, work)?,
-            shared.index.load_shape_table(segment, work)?,
-        );
-        for index in indexes {
-            let position = used
-                .extents
-                .partition_point(|(_, extent)| extent.blocks.end <= index);
-            let Some((file_index, _)) = used
-                .extents
-                .get(position)
-                .filter(|(_, extent)| extent.blocks.start <= index)
-            else {
-                continue;
-            };
-            let (file, block) = (&files[*file_index], blocks[index as usize].clone());
-            if !block.times.to_window().overlaps(self.window) {
-                continue;
-            }
-            let has_capacity = |group: &BlockGroup<'_>| {
-                let distance = block
-                    .start
-                    .offset
-                    .checked_sub(group.blocks[group.blocks.len() - 1].get_range().end);
-                std::ptr::eq(group.file, file)
-                    && distance.is_some()
-                    && (group.estimate_cost() < GROUP_COST || get_task_bytes(file) == u64::MAX)
-            };
-            match groups.last_mut() {
-                Some(group) if has_capacity(group) => group.blocks.push(block),
-                _ => groups.push(BlockGroup {
-                    segment,
-                    table: table.clone(),
-                    file,
-                    blocks: vec![block],
-                }),
-            }
-        }
-        Ok(groups)
-    }
-
-    fn read_blocks(&self, group: &BlockGroup<'_>) -> ControlFlow<()> {
-        let (file, shapes, work) = (
-            group.file,
-            &group.table.dictionary.shapes,
-            &self.snapshot.work,
-        );
-        let (mut lookup, mut output) = (TraceLookup::default(), PendingLines::default());
+impl EventSearch<'_> {
+    fn search_blocks(&self, group: &BlockGroup<'_>) -> ControlFlow<()> {
+        let file = group.file;
+        let work = &self.snapshot.work;
+        let mut lookup = TraceLookup::default();
         let mut reader = LocatedReader::new(&file.content, work);
         for block in &group.blocks {
             self.snapshot.report_progress()?;
+            // The column has one ID for each row, which is its first trace ID or else its request ID.
+            if !self.fields.has_trace_key() || block.times.ids.has_any(IdKinds::SEVERAL_TRACES) {
+                self.scan(&ScanTask::from_block(file, block))?;
+                continue;
+            }
             match lookup.find_events(
                 (&group.segment.reader, work),
-                (block, shapes),
+                (block, &group.table.dictionary.shapes),
                 &self.fingerprints,
             ) {
                 Ok(mut locators) => {
@@ -222,9 +93,8 @@ impl<'a> TraceSearch<'a> {
                     });
                     self.snapshot
                         .read_events(file, &mut reader, &locators, |located| {
-                            self.add_line(file, &located, &mut output)
+                            self.test_event(file, &located, || true)
                         });
-                    self.flush(&mut output, BATCH_BYTES)?;
                 }
                 Err(error) => {
                     group.segment.mark_damaged(&error);
@@ -232,48 +102,71 @@ impl<'a> TraceSearch<'a> {
                 }
             }
         }
-        self.flush(&mut output, 0)
+        ControlFlow::Continue(())
     }
 
     fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {
-        let mut output = PendingLines::default();
         self.snapshot.scan(task, |located| {
-            let Some(located) = located else {
-                return self.flush(&mut output, BATCH_BYTES);
-            };
-            if self.window.contains(located.locator.time) {
-                self.add_line(task.file, &located, &mut output);
+            if let Some(located) = located
+                && self.window.contains(located.locator.time)
+                && self.may_have_id(&located)
+            {
+                self.test_event(task.file, &located, || true);
             }
             ControlFlow::Continue(())
-        })?;
-        self.flush(&mut output, 0)
+        })
     }
 
-    fn add_line(&self, file: &LogFile, located: &LocatedEvent<'_, '_>, output: &mut PendingLines) {
-        if let Some(fingerprint) = self
-            .snapshot
-            .get_fingerprint(located.event)
-            .filter(|&value| self.fingerprints.contains(value))
-        {
-            let steps = self.selection.match_event(located, file.get_fields());
-            self.snapshot.add_event_notices(file, located);
-            output.lines.push((
-                fingerprint,
-                Line {
-                    steps,
-                    ..create_line(file, located)
-                },
-            ));
-            output.byte_count += located.event.raw.len() + size_of::<Line>();
+    /// Rejects most events without listing their IDs.
+    fn may_have_id(&self, located: &LocatedEvent<'_, '_>) -> bool {
+        let event = located.event;
+        let seed = self.snapshot.shared.fingerprint_seed;
+        let request_id =
+            (event.request_id).filter(|_| !event.has_trace_id || !self.fields.has_trace_key());
+        let mut fingerprints = (event.trace_ids().chain(request_id))
+            .filter_map(|id| insitu_query::fingerprint_trace_id(seed, id));
+        fingerprints.any(|fingerprint| self.fingerprints.contains(fingerprint))
+    }
+
+    /// Reads the events that have one of the IDs' fields.
+    fn search_log(&self) {
+        let ranks = self.ids.iter().fold(0, |ranks, id| ranks | 1 << id.rank);
+        let mut conditions = vec![self.fields.build_presence_filter(ranks)];
+        if self.fields.has_trace_key() {
+            let has_key = self.fields.build_presence_filter(1 << KEY_RANK);
+            conditions.push(Filter::Not(Box::new(has_key)));
         }
+        // The scan of a damaged block may repeat events.
+        let visited = Mutex::new(HashSet::default());
+        let filter = Filter::And(conditions);
+        self.snapshot
+            .visit_matches(&filter, 0, self.window, &|file, located| {
+                let identity = (file.content.generation.id, located.locator.offset);
+                self.test_event(file, located, || visited.lock().insert(identity))
+            });
     }
 
-    /// Emits the lines of `output` if they have more than `min_bytes`.
-    fn flush(&self, output: &mut PendingLines, min_bytes: usize) -> ControlFlow<()> {
-        if output.byte_count > min_bytes {
-            (self.emit)(std::mem::take(output).lines)
-        } else {
-            ControlFlow::Continue(())
+    /// Visits `located` if it has one of the IDs and `is_new` agrees.
+    fn test_event(
+        &self,
+        file: &LogFile,
+        located: &LocatedEvent<'_, '_>,
+        is_new: impl FnOnce() -> bool,
+    ) {
+        let seed = self.snapshot.shared.fingerprint_seed;
+        let ids = self.fields.list_ids(seed, located.event, file.get_fields());
+        if (ids.iter()).any(|logged| logged.is_primary && self.ids.contains(&logged.id)) && is_new()
+        {
+            (self.visit)(&FoundEvent {
+                time: located.locator.time,
+                ids: &ids,
+                create_line: &|| {
+                    self.snapshot.add_event_notices(file, located);
+                    let mut line = create_line(file, located);
+                    line.steps = self.selection.match_event(located, file.get_fields());
+                    line
+                },
+            });
         }
     }
 }

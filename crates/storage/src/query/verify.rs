@@ -13,6 +13,7 @@ use crate::index::codec::{IndexError, Result};
 use crate::located::{group_frames, parse_located_events};
 use insitu_formats::{EventReader, ReadState};
 use insitu_logfiles::ReadError;
+use insitu_model::store::Tuple;
 use std::ops::Range;
 
 /// With a prefiltered row per this many bytes, reading the whole block is cheaper than listing the rows.
@@ -43,8 +44,9 @@ pub struct Verifier {
     hits: Vec<Hit>,
     log: Option<(Reader, EventReader)>,
     buffer: Vec<u8>,
-    /// The rows that matched when they were parsed, in file order, and their projected values.
+    /// The rows that matched when they were parsed, in file order, and their tuples with their projected values.
     pub parsed_matches: Vec<RowMatch>,
+    pub parsed_tuples: Vec<Tuple>,
     pub parsed_values: Vec<Value>,
 }
 
@@ -60,6 +62,7 @@ impl Verifier {
         self.pending.clear();
         self.open_predicates = 0;
         self.parsed_matches.clear();
+        self.parsed_tuples.clear();
         self.parsed_values.clear();
     }
 
@@ -186,22 +189,25 @@ impl Verifier {
                 .get_locator(row as usize, block, decider.get_shapes())
         };
         let locators: Vec<Locator> = parsed_rows.iter().map(get_locator).collect();
-        let (selection, source) = (decider.predicates.selection, file.get_fields());
+        let selection = decider.predicates.selection;
         Ok(parse_located_events(
             parser,
             bytes,
             first.start,
             &locators,
             |index, located| {
-                let steps = selection.match_event(&located, source);
-                if steps != 0 {
+                let tuples = &mut self.parsed_tuples;
+                if (view.snapshot).add_parsed_event(
+                    selection,
+                    file,
+                    &located,
+                    tuples,
+                    &mut self.parsed_values,
+                ) {
                     self.parsed_matches.push(RowMatch {
                         row: parsed_rows[index],
-                        steps,
+                        steps: tuples[tuples.len() - 1].steps,
                     });
-                    selection
-                        .projection
-                        .add_values(located.event, source, &mut self.parsed_values);
                 }
             },
         )?)

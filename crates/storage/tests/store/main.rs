@@ -5,6 +5,7 @@ mod boundaries;
 mod equivalence;
 mod indexer;
 mod layouts;
+mod links;
 mod long_lines;
 mod random;
 mod shared_directories;

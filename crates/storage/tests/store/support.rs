@@ -2,6 +2,7 @@
 
 use insitu_formats::FormatConfig;
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
+use insitu_model::links::TupleOrigin;
 use insitu_model::record::ContentFields;
 use insitu_model::record::{Line, LineKey};
 use insitu_model::store::{LineSearch, LogStore, Snapshot, StepCounts, StepScan, Work};
@@ -155,8 +156,8 @@ impl Query {
     }
 }
 
-/// Stream, fingerprint, time, steps, resolution and group.
-type TupleRow = (u32, u64, i64, u16, i64, Option<Arc<[u8]>>);
+/// Stream, fingerprint, time, steps, resolution, group and origin.
+type TupleRow = (u32, u64, i64, u16, i64, Option<Arc<[u8]>>, TupleOrigin);
 
 #[derive(Debug, PartialEq)]
 pub struct Answer {
@@ -209,6 +210,7 @@ fn read_tuples(
                 tuple.steps,
                 tuple.resolution.as_micros(),
                 group,
+                tuple.origin,
             )
         })
     });
@@ -272,7 +274,7 @@ pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
         assert_eq!(
             tuples[0]
                 .iter()
-                .filter(|tuple| tuple.3 >> step & 1 == 1)
+                .filter(|tuple| tuple.3 >> step & 1 == 1 && !tuple.6.is_same_event)
                 .count() as u64,
             count,
             "{:?}",

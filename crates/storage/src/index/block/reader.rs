@@ -1,6 +1,6 @@
 //! Decodes the columns of a block.
 
-use super::{Block, Column, NumberColumns, Rows};
+use super::{Block, Column, IdColumn, NumberColumns, Rows};
 use crate::index::codec::{Decoder, Result, ensure};
 use crate::index::dictionary::Shape;
 use crate::index::section::{Section, SectionReader};
@@ -51,7 +51,9 @@ impl BlockReader {
                 Column::Shapes => decode_shapes(decoder, row_count, shapes, rows)?,
                 Column::Starts => decode_starts(decoder, block, shapes, rows)?,
                 Column::Times => decode_times(decoder, row_count, rows)?,
-                Column::Traces => decode_traces(decoder, row_count, rows)?,
+                Column::Traces => decode_ids(decoder, row_count, &mut rows.traces)?,
+                Column::Requests if range.is_empty() => {}
+                Column::Requests => decode_ids(decoder, row_count, &mut rows.requests)?,
                 Column::Numbers => self.numbers.decode_rows(decoder, shapes, rows)?,
             }
         }
@@ -60,10 +62,9 @@ impl BlockReader {
 
     /// The encoded columns of the last load that are the same with any dictionary.
     pub fn list_portable_columns(&self) -> Vec<(Column, &[u8])> {
-        let payloads = self
-            .payloads
-            .iter()
-            .filter(|(column, _)| matches!(column, Column::Times | Column::Traces));
+        let payloads = self.payloads.iter().filter(|(column, _)| {
+            matches!(column, Column::Times | Column::Traces | Column::Requests)
+        });
         payloads
             .map(|(column, range)| (*column, &self.bytes[range.clone()]))
             .collect()
@@ -130,15 +131,15 @@ fn decode_times(mut decoder: Decoder<'_>, row_count: usize, rows: &mut Rows) -> 
 /// The column has the distinct fingerprints. Then a row has 0 for none, 1 for the next, and else 2 plus the
 /// distance back from the latest, which is short because a trace's events are close together.
 #[multiversion(targets("x86_64+avx2"))]
-fn decode_traces(mut decoder: Decoder<'_>, row_count: usize, rows: &mut Rows) -> Result<()> {
+fn decode_ids(mut decoder: Decoder<'_>, row_count: usize, ids: &mut IdColumn) -> Result<()> {
     let count = decoder.read_varint()? as usize;
-    rows.fingerprints.push(0);
+    ids.fingerprints.push(0);
     let (fingerprints, _) = decoder.read_bytes(count.saturating_mul(8))?.as_chunks();
-    rows.fingerprints
+    ids.fingerprints
         .extend(fingerprints.iter().copied().map(u64::from_le_bytes));
-    decoder.read_column(row_count, &mut rows.traces, truncate_value)?;
+    decoder.read_column(row_count, &mut ids.indexes, truncate_value)?;
     let (mut seen_count, mut new_counts) = (0u32, [0u8; 128]);
-    for codes in rows.traces.chunks_mut(new_counts.len()) {
+    for codes in ids.indexes.chunks_mut(new_counts.len()) {
         for (is_new, &code) in new_counts.iter_mut().zip(&*codes) {
             *is_new = u8::from(code == 1);
         }
@@ -150,7 +151,7 @@ fn decode_traces(mut decoder: Decoder<'_>, row_count: usize, rows: &mut Rows) ->
         seen_count += u32::from(new_counts[codes.len() - 1]);
     }
     ensure(
-        are_all_below(&rows.traces, rows.fingerprints.len()),
+        are_all_below(&ids.indexes, ids.fingerprints.len()),
         "trace index",
     )
 }

@@ -1,6 +1,6 @@
 //! Encodes the columns of a block. The functions that decode them describe their formats.
 
-use super::{Block, Column, Rows};
+use super::{Block, Column, IdColumn, Rows};
 use crate::index::codec::{Result, write_column, write_signed};
 use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::Shape;
@@ -43,7 +43,9 @@ impl BlockWriter {
                 Column::Starts => self.encode_starts(rows, shapes),
                 Column::Shapes => self.write_values(rows.shapes.iter().map(|&shape| shape.into())),
                 Column::Times => self.encode_times(&rows.times),
-                Column::Traces => self.encode_traces(rows),
+                Column::Traces => self.encode_ids(&rows.traces),
+                Column::Requests if rows.requests.indexes.is_empty() => {}
+                Column::Requests => self.encode_ids(&rows.requests),
             }
             let section = writer.write_section(&self.bytes)?;
             block.column_sizes[column as usize] = section.end - section.start;
@@ -86,13 +88,13 @@ impl BlockWriter {
         }
     }
 
-    fn encode_traces(&mut self, rows: &Rows) {
-        write_varint(&mut self.bytes, rows.fingerprints.len() as u64 - 1);
-        rows.fingerprints[1..]
+    fn encode_ids(&mut self, ids: &IdColumn) {
+        write_varint(&mut self.bytes, ids.fingerprints.len() as u64 - 1);
+        ids.fingerprints[1..]
             .iter()
             .for_each(|fingerprint| self.bytes.extend_from_slice(&fingerprint.to_le_bytes()));
         let mut seen_count = 0;
-        self.write_values(rows.traces.iter().map(|&index| {
+        self.write_values(ids.indexes.iter().map(|&index| {
             let code = if index == 0 {
                 0
             } else {

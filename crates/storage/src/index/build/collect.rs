@@ -1,6 +1,7 @@
 //! The first pass of a build: turns each event into a row and a list of value IDs.
 
 mod fields;
+mod further_ids;
 mod layout;
 mod opaque;
 mod plan;
@@ -16,9 +17,11 @@ use crate::index::dictionary::{Attributes, FieldKey, Kind};
 pub use fields::ANONYMOUS_FIELD;
 use fields::{Field, MAX_OCCURRENCE};
 use foldhash::fast::FixedState;
+use further_ids::FurtherIds;
 use hashbrown::HashTable;
 use insitu_formats::scan::{mask_any, search_each};
 use insitu_formats::{Event, Micros, fingerprint_trace_id};
+use insitu_query::ids::IdKinds;
 use layout::{Action, LayoutCache};
 use plan::PlanCache;
 pub use plan::{NO_PATTERN, Pattern};
@@ -45,6 +48,7 @@ pub struct Collector {
     pub values: Vec<Value>,
     template_bytes: usize,
     pub rows: Vec<Row>,
+    pub further_ids: FurtherIds,
     pub value_ids: Vec<u32>,
     /// One for each [`Kind::Number`] value of `value_ids`.
     pub numbers: Vec<Decimal>,
@@ -78,6 +82,7 @@ impl Collector {
             values: Vec::new(),
             template_bytes: 0,
             rows: Vec::new(),
+            further_ids: FurtherIds::default(),
             value_ids: Vec::new(),
             numbers: Vec::new(),
             patterns: Vec::new(),
@@ -102,6 +107,7 @@ impl Collector {
         size_of_val(self.rows.as_slice())
             + size_of_val(self.value_ids.as_slice())
             + size_of_val(self.numbers.as_slice())
+            + self.further_ids.get_memory_size()
             + self.tokens.get_memory_size()
             // Choosing templates takes a mapping, its tokens and hash table entries for each value.
             + 3 * (size_of_val(self.values.as_slice()) + self.template_bytes)
@@ -118,6 +124,7 @@ impl Collector {
     /// Keeps the first `row_count` rows. What the others added to values and tokens does no harm.
     pub fn discard_rows(&mut self, row_count: usize) {
         self.rows.truncate(row_count);
+        self.further_ids.discard_rows(row_count);
         let discarded_ids = self
             .value_ids
             .drain(self.rows.last().map_or(0, |row| row.values_end as usize)..);
@@ -250,7 +257,12 @@ impl Collector {
                 event.parts.len() == 1 && is_borrowed,
             ),
         ];
-        let flags = flags.iter().fold(0, |flags, &(flag, is_set)| {
+        let id_kinds = IdKinds::from_event(event);
+        if id_kinds.has_any(IdKinds::PAIRED_REQUEST | IdKinds::SEVERAL_TRACES) {
+            (self.further_ids).add_event(self.rows.len(), event, self.fingerprint_seed);
+        }
+        let id_flags = u16::from(id_kinds.0) << Attributes::ID_KINDS_SHIFT;
+        let flags = flags.iter().fold(id_flags, |flags, &(flag, is_set)| {
             flags | (flag * u16::from(is_set))
         });
         self.rows.push(Row {

@@ -1,0 +1,113 @@
+//! Links the events that lack a key to their traces. `docs/linked-ids.md` has the rule.
+//!
+//! Traces never merge. A [`Link`] says that an event with its child ID is in the traces of its parent ID.
+//!
+//! - Before the join, a [`ParentSearch`] finds the links that lead from the IDs of tuples without a key to their
+//!   traces. Each node then rewrites its tuples with [`LinkGraph::resolve_run`], so the join sees only traces.
+//! - Before the fetch, a [`MemberSearch`] finds the IDs that lead to the winners, and at which times.
+//!   [`visit_trace_lines`] then reads a node's lines of those.
+//!
+//! Both searches are state machines that yield one [`LinkRequest`] for each round. A node answers with
+//! [`answer_request`].
+
+mod collect;
+mod graph;
+mod lines;
+mod members;
+mod node;
+mod parents;
+mod time_set;
+
+pub use collect::MAX_PARENT_COUNT;
+pub use graph::{LinkGraph, list_keyless_ids};
+pub use lines::visit_trace_lines;
+pub use members::{Member, MemberSearch};
+pub use node::answer_request;
+pub use parents::ParentSearch;
+
+use insitu_model::links::IdPresence;
+use insitu_query::Micros;
+use insitu_query::ids::{Id, IdFields, Rank, RankMask};
+use insitu_query::time::{HOUR, Window};
+use serde::{Deserialize, Serialize};
+
+/// An event at one of `times` whose primary ID is `child` is in the traces that `parent` leads to at that time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    pub child: Id,
+    pub parent: Id,
+    pub times: Window,
+}
+
+/// What all nodes must agree on to link the events of one query.
+#[derive(Clone, Copy)]
+pub struct LinkContext<'a> {
+    pub fields: &'a IdFields,
+    pub fingerprint_seed: u64,
+    /// The longest distance between an event and a pair that links it. `Micros::MAX` is no limit.
+    pub margin: Micros,
+    /// Contains the events to link.
+    pub window: Window,
+}
+
+impl LinkContext<'_> {
+    /// The range that decides the links: the margin around the events, in whole hours.
+    pub fn get_pair_window(&self) -> Window {
+        round_to_hours(self.window.widen(self.margin, self.margin))
+    }
+}
+
+/// Whether a child is a constant is decided for each hour, so only whole hours are read.
+fn round_to_hours(window: Window) -> Window {
+    Window {
+        since: window.since.saturating_sub(window.since.rem_euclid(HOUR)),
+        until: (window.until).saturating_add((HOUR - window.until.rem_euclid(HOUR)) % HOUR),
+    }
+}
+
+/// What one round asks of the nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkRequest {
+    /// The links of these children, which have `rank`.
+    Parents { rank: Rank, children: Vec<u64> },
+    /// The links of these parents whose children have one of `child_ranks`.
+    Children {
+        parents: Vec<Id>,
+        child_ranks: RankMask,
+    },
+}
+
+impl LinkRequest {
+    /// False if a node with `presence` would reply with nothing.
+    pub fn is_for_node(&self, presence: IdPresence) -> bool {
+        match self {
+            LinkRequest::Parents { rank, .. } => presence.child_ranks >> rank & 1 == 1,
+            LinkRequest::Children {
+                parents,
+                child_ranks,
+            } => {
+                let ranks = parents.iter().fold(0, |ranks, id| ranks | 1 << id.rank);
+                let has_parent = presence.primary_ranks & ranks != 0;
+                has_parent && (presence.child_ranks | presence.primary_ranks) & child_ranks != 0
+            }
+        }
+    }
+}
+
+/// The reply of one node to a [`LinkRequest`], or of several after [`LinkReply::merge`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkReply {
+    pub links: Vec<Link>,
+    /// The requested parents that are the primary ID of an event, each with a spelling.
+    pub found_parents: Vec<(Id, String)>,
+}
+
+impl LinkReply {
+    /// Adds the reply of other nodes.
+    pub fn merge(&mut self, mut other: LinkReply) {
+        self.links.append(&mut other.links);
+        self.found_parents.append(&mut other.found_parents);
+        self.found_parents.sort_unstable();
+        self.found_parents.dedup_by_key(|found| found.0);
+    }
+}

@@ -1,0 +1,82 @@
+//! Reads one node's lines of given traces.
+
+use super::Member;
+use super::members::list_own_ids;
+use foldhash::HashMap;
+use insitu_model::links::{FoundEvent, LinkSnapshot};
+use insitu_model::record::{Line, LineIds};
+use insitu_model::store::StepScan;
+use insitu_query::ids::{Id, IdFields, KEY_RANK, LoggedId, is_unpaired_request};
+use insitu_query::time::Window;
+
+/// Visits each line in `window` once for each of `traces` that it is in, with that trace's fingerprint.
+/// `members` is the result of a [`super::MemberSearch`] for them. [`Line::steps`] is set from `steps`.
+pub fn visit_trace_lines(
+    snapshot: &dyn LinkSnapshot,
+    fields: &IdFields,
+    (traces, members): (&[u64], &[Member]),
+    (window, steps): (Window, &[StepScan]),
+    visit: &(dyn Fn(u64, Line) + Sync),
+) {
+    const ALL_TIMES: &[Window] = &[Window::ALL];
+    let mut traces_by_id: HashMap<Id, Vec<(u64, &[Window])>> = HashMap::default();
+    for member in members
+        .iter()
+        .filter(|member| traces.contains(&member.trace))
+    {
+        (traces_by_id.entry(member.id).or_default()).push((member.trace, &member.times));
+    }
+    for id in list_own_ids(fields, traces) {
+        let entries = traces_by_id.entry(id).or_default();
+        if entries.iter().all(|(trace, _)| *trace != id.fingerprint) {
+            entries.push((id.fingerprint, ALL_TIMES));
+        }
+    }
+    let ids = Vec::from_iter(traces_by_id.keys().copied());
+    snapshot.visit_events(&ids, window, steps, &|event| {
+        let mut paths: Vec<(u64, &LoggedId<'_>)> = Vec::new();
+        for logged in event.ids.iter().filter(|logged| logged.is_primary) {
+            let entries = traces_by_id.get(&logged.id).into_iter().flatten();
+            let entries =
+                entries.filter(|(_, times)| times.iter().any(|times| times.contains(event.time)));
+            paths.extend(entries.map(|(trace, _)| (*trace, logged)));
+        }
+        paths.sort_by_key(|(trace, _)| *trace);
+        for paths in paths.chunk_by(|left, right| left.0 == right.0) {
+            let mut line = (event.create_line)();
+            line.ids = list_line_ids(event, paths, &line);
+            visit(paths[0].0, line);
+        }
+    });
+}
+
+/// `paths` has the primary IDs of `event` that lead to one trace, each with that trace's fingerprint.
+fn list_line_ids(
+    event: &FoundEvent<'_>,
+    paths: &[(u64, &LoggedId<'_>)],
+    line: &Line,
+) -> Option<Box<LineIds>> {
+    let is_own = |(trace, logged): &&(u64, &LoggedId<'_>)| logged.id.fingerprint == *trace;
+    let own_id = paths.iter().find(is_own).map(|(_, logged)| *logged);
+    let has_one_primary = event.ids.iter().filter(|logged| logged.is_primary).count() == 1;
+    let is_exclusive = has_one_primary && own_id.is_some_and(|logged| logged.id.rank == KEY_RANK);
+    let content_id = line.content.get_trace_id().map(str::as_bytes);
+    if is_exclusive && event.ids.len() == 1 && content_id == own_id.map(|logged| logged.text) {
+        return None;
+    }
+    let linked_ids = paths
+        .iter()
+        .filter(|path| !is_own(path))
+        .map(|(_, logged)| *logged);
+    let later_ids = event.ids.iter().filter(|logged| !logged.is_primary);
+    let get_text = |logged: &LoggedId<'_>| String::from_utf8_lossy(logged.text).into();
+    Some(Box::new(LineIds {
+        trace: own_id.map(get_text),
+        others: Vec::from_iter(
+            (linked_ids.chain(later_ids)).map(|logged| (logged.id, get_text(logged))),
+        ),
+        is_unpaired: own_id.is_some_and(|logged| is_unpaired_request(logged.id.rank)),
+        may_be_shared: !is_exclusive,
+        shared_with: None,
+    }))
+}

@@ -1,0 +1,138 @@
+//! What linking IDs asks of one node's logs. [`insitu_query::ids`] defines ranks and primary IDs.
+
+use crate::record::Line;
+use crate::store::StepScan;
+use insitu_query::Micros;
+use insitu_query::extract::Extracts;
+use insitu_query::ids::{Id, IdFields, LoggedId, Rank, RankMask};
+use insitu_query::time::Window;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// The options that define fields, and how events form traces.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldOptions {
+    /// The field whose values name traces. `None` is the trace ID.
+    pub key: Option<String>,
+    /// The further fields that link events to a trace, from the key outwards.
+    pub links: Vec<String>,
+    /// Request IDs and trace IDs do not link to each other.
+    pub no_link: bool,
+    /// Regexes whose named groups are fields.
+    pub extracts: Vec<String>,
+}
+
+/// The parsed form of [`FieldOptions`].
+#[derive(Clone, Debug, Default)]
+pub struct QueryFields {
+    pub ids: IdFields,
+    pub extracts: Extracts,
+}
+
+impl QueryFields {
+    /// The error names the option and its fault.
+    pub fn parse(options: &FieldOptions) -> Result<QueryFields, String> {
+        let extracts = Extracts::parse(&options.extracts)?;
+        let key = options.key.as_deref();
+        let ids = IdFields::new(key, &options.links, !options.no_link, &extracts)?;
+        Ok(QueryFields { ids, extracts })
+    }
+}
+
+/// The part of [`crate::store::Snapshot`] that is about IDs. Visitors run on several threads and in any order.
+pub trait LinkSnapshot {
+    /// Sets the fields for all calls on the snapshot. Without this call, or after another, they are the defaults.
+    fn bind_fields(&self, fields: Arc<QueryFields>);
+
+    /// The ranks that may occur in `window`. It may list too many, and reads no log that a scan has read.
+    fn get_id_presence(&self, window: Window) -> IdPresence;
+
+    /// Visits the pairs in `window` whose child has `rank` and is one of `children`, or any if that is `None`.
+    /// A pair may be visited twice.
+    fn visit_pairs(
+        &self,
+        rank: Rank,
+        children: Option<&[u64]>,
+        window: Window,
+        visit: &(dyn Fn(&[Pair]) + Sync),
+    );
+
+    /// Visits each event in `window` that has a primary ID among `ids`, once. [`Line::steps`] is set from `steps`.
+    fn visit_events(
+        &self,
+        ids: &[Id],
+        window: Window,
+        steps: &[StepScan],
+        visit: &(dyn Fn(&FoundEvent<'_>) + Sync),
+    );
+}
+
+/// The ranks that occur in a set of events.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdPresence {
+    /// Those of primary IDs.
+    pub primary_ranks: RankMask,
+    /// Those of the children of pairs.
+    pub child_ranks: RankMask,
+}
+
+impl IdPresence {
+    /// The ranks whose events a pair may link. Without any, linking changes nothing.
+    pub fn get_linked_ranks(self) -> RankMask {
+        self.primary_ranks & self.child_ranks
+    }
+
+    /// The presence in both sets of events.
+    pub fn unite(self, other: IdPresence) -> IdPresence {
+        IdPresence {
+            primary_ranks: self.primary_ranks | other.primary_ranks,
+            child_ranks: self.child_ranks | other.child_ranks,
+        }
+    }
+}
+
+/// A primary ID of an event, and an ID of a later field or the low half of one of its 128-bit trace IDs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Pair {
+    pub child: Id,
+    pub parent: Id,
+    pub time: Micros,
+}
+
+impl Pair {
+    /// The pairs of an event at `time` with `ids`. `seed` is that of their fingerprints.
+    pub fn list_from_ids(
+        fields: &IdFields,
+        seed: u64,
+        ids: &[LoggedId<'_>],
+        time: Micros,
+    ) -> impl Iterator<Item = Pair> {
+        let (parents, children) = ids.split_at(ids.partition_point(|logged| logged.is_primary));
+        let find_low_half = move |logged| fields.find_low_half(seed, logged);
+        let children = (children.iter().map(|logged| logged.id))
+            .chain(children.iter().filter_map(find_low_half));
+        parents.iter().flat_map(move |parent| {
+            (children.clone().chain(find_low_half(parent))).map(move |child| Pair {
+                child,
+                parent: parent.id,
+                time,
+            })
+        })
+    }
+}
+
+/// An event that [`LinkSnapshot::visit_events`] has found.
+pub struct FoundEvent<'a> {
+    pub time: Micros,
+    /// As [`IdFields::list_ids`] gives them.
+    pub ids: &'a [LoggedId<'a>],
+    pub create_line: &'a dyn Fn() -> Line,
+}
+
+/// What a tuple's fingerprint is, before it is resolved to a trace.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TupleOrigin {
+    pub rank: Rank,
+    /// The previous tuple of the run is of the same event, which has several IDs.
+    pub is_same_event: bool,
+}

@@ -1,0 +1,220 @@
+//! Finds the pairs of IDs that events have, and the kinds of IDs that a range has at all.
+
+use super::NodeSnapshot;
+use super::lookup::{BlockGroup, IdLookup};
+use super::scan::ScanTask;
+use crate::content::{LocatedEvent, TimeRange};
+use crate::index::block::{Block, BlockReader, Column, FingerprintSet};
+use crate::index::codec::Result;
+use crate::layout::LogFile;
+use insitu_model::links::{IdPresence, Pair};
+use insitu_query::ids::{Id, IdField, IdFields, IdKinds, KEY_RANK, Rank, RankMask};
+use insitu_query::time::Window;
+use std::ops::{ControlFlow, Range};
+
+/// A range that had never been parsed, and what a scan of this snapshot found in it.
+pub struct ScannedRange {
+    pub generation: u64,
+    pub offsets: Range<u64>,
+    pub times: TimeRange,
+}
+
+struct PairSearch<'a> {
+    snapshot: &'a NodeSnapshot,
+    fields: &'a IdFields,
+    rank: Rank,
+    children: Option<FingerprintSet>,
+    window: Window,
+    visit: &'a (dyn Fn(&[Pair]) + Sync),
+}
+
+impl NodeSnapshot {
+    /// The index has the pairs of a trace ID and a request ID. Others are read from the log.
+    pub(super) fn find_pairs(
+        &self,
+        rank: Rank,
+        children: Option<&[u64]>,
+        window: Window,
+        visit: &(dyn Fn(&[Pair]) + Sync),
+    ) {
+        let fields = &self.get_fields().ids;
+        let search = PairSearch {
+            snapshot: self,
+            fields,
+            rank,
+            children: children.map(FingerprintSet::new),
+            window,
+            visit,
+        };
+        let kinds = match fields.get_field(rank).filter(|_| fields.has_trace_key()) {
+            Some(IdField::Request) => {
+                let lookup = IdLookup {
+                    fingerprints: children,
+                    kinds: IdKinds::PAIRED_REQUEST,
+                    window,
+                };
+                return self.run_lookup(
+                    &lookup,
+                    |group| search.search_blocks(group),
+                    |task| search.scan(task),
+                );
+            }
+            Some(IdField::ShortTrace) => IdKinds::TRACE,
+            _ => 0,
+        };
+        let filter = fields.build_presence_filter(1 << rank);
+        self.visit_matches(&filter, kinds, window, &|file, located| {
+            search.add_event(file, located)
+        });
+    }
+
+    pub(super) fn find_id_presence(&self, window: Window) -> IdPresence {
+        let fields = &self.get_fields().ids;
+        let kinds = self.find_id_kinds(window);
+        let mut presence = IdPresence::default();
+        for rank in fields.list_ranks() {
+            let (is_primary, is_child) = get_rank_presence(fields, rank, kinds);
+            presence.primary_ranks |= RankMask::from(is_primary) << rank;
+            presence.child_ranks |= RankMask::from(is_child && rank != KEY_RANK) << rank;
+        }
+        presence
+    }
+
+    fn find_id_kinds(&self, window: Window) -> IdKinds {
+        let get_kinds =
+            |times: TimeRange| times.ids.0 * u8::from(times.to_window().overlaps(window));
+        let tasks = self.list_scan_tasks(window);
+        let unknown_tasks =
+            Vec::from_iter(tasks.iter().filter(|task| self.find_times(task).is_none()));
+        let cost = unknown_tasks.iter().map(|task| task.estimate_cost()).sum();
+        let _ = self.shared.pool.run(&unknown_tasks, cost, |task| {
+            self.scan(task, |_| ControlFlow::Continue(()))
+        });
+        let scanned_kinds = (tasks.iter()).filter_map(|task| self.find_times(task).map(get_kinds));
+        let extents = self.segments.iter().flat_map(|used| &used.extents);
+        let indexed_kinds = extents.map(|(_, extent)| get_kinds(extent.chunk.times));
+        IdKinds((scanned_kinds.chain(indexed_kinds)).fold(0, |all, kinds| all | kinds))
+    }
+
+    /// What is known of the events of `task`, or of a range that contains it.
+    fn find_times(&self, task: &ScanTask<'_>) -> Option<TimeRange> {
+        task.times.or_else(|| {
+            let ranges = self.scanned_ranges.lock();
+            let range = ranges.iter().find(|range| {
+                range.generation == task.file.content.generation.id
+                    && range.offsets.start <= task.start.offset
+                    && task.end.unwrap_or(u64::MAX) <= range.offsets.end
+            });
+            range.map(|range| range.times)
+        })
+    }
+}
+
+/// Whether IDs of `rank` may be primary, and whether they may be children, in events with `kinds`.
+fn get_rank_presence(fields: &IdFields, rank: Rank, kinds: IdKinds) -> (bool, bool) {
+    let has = |kind| kinds.has_any(kind);
+    let has_request = has(IdKinds::LONE_REQUEST | IdKinds::PAIRED_REQUEST);
+    match (fields.get_field(rank), fields.has_trace_key()) {
+        (Some(IdField::Trace), true) => (kinds != IdKinds::default(), false),
+        (Some(IdField::Trace), false) => (has(IdKinds::TRACE), has(IdKinds::TRACE)),
+        (Some(IdField::ShortTrace), true) => (has(IdKinds::SHORT_TRACE), has(IdKinds::TRACE)),
+        (Some(IdField::ShortTrace), false) => (
+            has(IdKinds::SHORT_TRACE),
+            has(IdKinds::TRACE | IdKinds::SHORT_TRACE),
+        ),
+        (Some(IdField::Request), true) => {
+            (has(IdKinds::LONE_REQUEST), has(IdKinds::PAIRED_REQUEST))
+        }
+        (Some(IdField::Request), false) => (has_request, has_request),
+        _ => (true, true),
+    }
+}
+
+impl PairSearch<'_> {
+    fn is_child(&self, fingerprint: u64) -> bool {
+        (self.children.as_ref()).is_none_or(|children| children.contains(fingerprint))
+    }
+
+    fn search_blocks(&self, group: &BlockGroup<'_>) -> ControlFlow<()> {
+        let mut reader = BlockReader::default();
+        for block in &group.blocks {
+            self.snapshot.report_progress()?;
+            // The column has only the first trace ID of each row.
+            let is_read = !block.times.ids.has_any(IdKinds::SEVERAL_TRACES)
+                && (self.read_columns(group, block, &mut reader))
+                    .inspect_err(|error| group.segment.mark_damaged(error))
+                    .is_ok();
+            if !is_read {
+                self.scan(&ScanTask::from_block(group.file, block))?;
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn read_columns(
+        &self,
+        group: &BlockGroup<'_>,
+        block: &Block,
+        reader: &mut BlockReader,
+    ) -> Result<()> {
+        let shapes = &group.table.dictionary.shapes;
+        let visible_start = group.file.visible_start.saturating_sub(block.start.offset);
+        let mut columns = vec![Column::Times, Column::Traces, Column::Requests];
+        columns.extend((visible_start > 0).then_some(Column::Starts));
+        reader.rows.clear();
+        let work = &self.snapshot.work;
+        reader.load_columns(&group.segment.reader, work, block, shapes, &columns)?;
+        let rows = &reader.rows;
+        let is_child = Vec::from_iter(
+            rows.requests
+                .fingerprints
+                .iter()
+                .map(|&child| self.is_child(child)),
+        );
+        let first_row = (rows.starts).partition_point(|&start| u64::from(start) < visible_start);
+        let requests = rows.requests.indexes.iter().enumerate().skip(first_row);
+        let found = requests.filter(|&(row, &index)| {
+            index != 0 && is_child[index as usize] && self.window.contains(rows.times[row])
+        });
+        let pairs = found.map(|(row, _)| {
+            let kinds = shapes[rows.shapes[row] as usize].attributes.get_id_kinds();
+            Pair {
+                child: Id {
+                    rank: self.rank,
+                    fingerprint: rows.requests.get_fingerprint(row),
+                },
+                parent: Id {
+                    rank: self.fields.get_primary_rank(kinds),
+                    fingerprint: rows.get_fingerprint(row),
+                },
+                time: rows.times[row],
+            }
+        });
+        (self.visit)(&Vec::from_iter(pairs));
+        Ok(())
+    }
+
+    fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {
+        self.snapshot.scan(task, |located| {
+            if let Some(located) = located
+                && located.event.request_id.is_some()
+                && self.window.contains(located.locator.time)
+            {
+                self.add_event(task.file, &located);
+            }
+            ControlFlow::Continue(())
+        })
+    }
+
+    fn add_event(&self, file: &LogFile, located: &LocatedEvent<'_, '_>) {
+        let seed = self.snapshot.shared.fingerprint_seed;
+        let ids = self.fields.list_ids(seed, located.event, file.get_fields());
+        let pairs = Pair::list_from_ids(self.fields, seed, &ids, located.locator.time);
+        let is_selected =
+            |pair: &Pair| pair.child.rank == self.rank && self.is_child(pair.child.fingerprint);
+        let pairs = Vec::from_iter(pairs.filter(is_selected));
+        if !pairs.is_empty() {
+            (self.visit)(&pairs);
+        }
+    }
+}
