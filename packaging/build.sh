@@ -1,8 +1,16 @@
 #!/bin/sh
-# Builds a static binary and a .deb that contains it, into dist/. Needs cargo, a C compiler, make and dpkg-deb.
+# Builds a static binary and a .deb that contains it, into dist/. Needs cargo, a C compiler, make, dpkg-deb and
+# glibc 2.34 or later.
 set -eu
 cd "$(dirname "$0")/.."
 umask 022
+
+# An older glibc has no resolver built in, so the binary would load the host's libraries to resolve a host name.
+glibc_version=$(getconf GNU_LIBC_VERSION | cut -d ' ' -f 2)
+if dpkg --compare-versions "$glibc_version" lt 2.34; then
+    echo "the build needs glibc 2.34 or later, found $glibc_version" >&2
+    exit 1
+fi
 
 # Naming the target keeps the static linking away from build scripts and procedural macros.
 target=$(rustc --print host-tuple)

@@ -14,8 +14,8 @@ use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
 use insitu_query::time::HOUR;
 use insitu_trust::{
-    Authority, Credential, Inventory, Node, Revocations, Role, SignedInventory, Visibility,
-    get_current_time, write_atomically,
+    Authority, Credential, Inventory, Node, OPERATOR_USER, Revocations, Role, SignedInventory,
+    Visibility, get_current_time, write_atomically,
 };
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -32,8 +32,7 @@ const AUTHORITY_FILE_NAME: &str = "authority.pem";
 const DEFAULTS_FILE_NAME: &str = "defaults.toml";
 const FIRST_USER: &str = "admin";
 
-/// The user in whose name the commands deliver inventories, with a credential that is never stored.
-const OPERATOR_USER: &str = "(authority)";
+/// Of the credential that the commands reach agents with, which is never stored.
 const OPERATOR_LIFETIME: Micros = HOUR;
 
 /// One node's settings: the keys of its `agent.toml`, and its entry in the inventory.
@@ -172,10 +171,38 @@ impl Deployment {
             || self.revocations != self.published.revocations;
         if is_changed {
             self.inventory.serial += 1;
-            self.published = self
-                .authority
-                .sign_inventory(self.inventory.clone(), self.revocations.clone());
-            let path = self.directory.join(INVENTORY_FILE_NAME);
+            self.published = self.sign_inventory();
+        }
+        self.write_inventory()?;
+        Ok(is_changed)
+    }
+
+    /// Takes over `signed`. If an inventory with `discarded_serial` conflicts with it, it is signed again under a
+    /// higher serial number, so that the clients with the discarded one adopt it.
+    pub fn replace_inventory(
+        &mut self,
+        signed: SignedInventory,
+        discarded_serial: Option<u64>,
+    ) -> anyhow::Result<()> {
+        self.inventory = (*signed.inventory).clone();
+        self.revocations = signed.revocations.clone();
+        self.published = signed;
+        if let Some(serial) = discarded_serial.filter(|&serial| serial >= self.inventory.serial) {
+            self.inventory.serial = serial + 1;
+            self.published = self.sign_inventory();
+        }
+        self.write_inventory()
+    }
+
+    fn sign_inventory(&self) -> SignedInventory {
+        self.authority
+            .sign_inventory(self.inventory.clone(), self.revocations.clone())
+    }
+
+    /// Puts the published inventory in the directory itself, and in each node's and user's.
+    fn write_inventory(&self) -> anyhow::Result<()> {
+        let path = self.directory.join(INVENTORY_FILE_NAME);
+        if std::fs::read(&path)? != self.published.as_bytes() {
             write_atomically(&path, self.published.as_bytes(), Visibility::Public, true)?;
         }
         for node in self.inventory.list_active_nodes() {
@@ -193,7 +220,7 @@ impl Deployment {
                 self.link_inventory(&entry.path())?;
             }
         }
-        Ok(is_changed)
+        Ok(())
     }
 
     /// A hard link makes each directory complete without storing the inventory once per node.

@@ -3,7 +3,8 @@
 //! [`run_command_line`] parses the arguments and runs one module of `commands`. [`config`] reads the agent's
 //! and the client's config files. [`load_client`] turns a client config into a client of the cluster, for the
 //! commands, the tests and the benchmarks alike. `agent` assembles the daemon, `deployment` maintains the operator's
-//! directory of keys and configs, and `local_cluster` runs such a deployment on one machine.
+//! directory of keys and configs, `fleet` compares it with the running agents, and `local_cluster` runs such a
+//! deployment on one machine.
 
 mod agent;
 mod allocator;
@@ -11,8 +12,11 @@ mod commands;
 pub mod config;
 mod deployment;
 mod exit_status;
+mod fleet;
 mod host;
 mod local_cluster;
+#[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+mod name_service;
 mod output;
 
 use clap::Parser;
@@ -31,6 +35,8 @@ struct CommandLine {
 
 /// Runs the command in the process's arguments, and prints its error on stderr if it fails.
 pub fn run_command_line() -> ExitStatus {
+    #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+    name_service::select_built_in_modules();
     CommandLine::parse().command.run().unwrap_or_else(|error| {
         output::print_error(&format_args!("{error:#}"));
         ExitStatus::Failure

@@ -1,5 +1,7 @@
 //! The long-lived state of one node.
 
+mod identities;
+
 use crate::config::{OpenError, StoreConfig};
 use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
 use crate::index::Index;
@@ -88,6 +90,10 @@ impl LogStore for Store {
         }
         layout.join_continuations(&self.shared.scan_cache, &work);
         Arc::new(NodeSnapshot::new(self.shared.clone(), work, layout))
+    }
+
+    fn list_stream_identities(&self) -> Vec<(u64, String)> {
+        identities::list_stream_identities(&self.shared.catalog.list())
     }
 
     fn get_status(&self) -> StoreStatus {

@@ -1,45 +1,72 @@
-//! Delivers an inventory to one agent: a 4-byte length and the signed bytes, answered by the 8-byte serial number
-//! that the agent then has. It does not depend on `PROTOCOL_VERSION`, so a revocation also reaches an agent of
-//! another release.
+//! An operator's exchange of inventories with one agent. Each side sends a 4-byte length and a signed inventory:
+//! the operator one to adopt, or none, and the agent the one that it then has, or none if that is the same. It does
+//! not depend on `PROTOCOL_VERSION`, so a revocation also reaches an agent of another release.
 
 use crate::frame::read_payload;
 use crate::tls::run_with_timeout;
 use crate::{MAX_INVENTORY_BYTES, TransportError};
-use insitu_trust::{SignedInventory, TrustStore, Verifier};
+use bytes::Bytes;
+use insitu_trust::{Identity, OPERATOR_USER, Role, TrustStore, Verifier};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub(crate) async fn send_inventory(
+/// Returns the agent's inventory after it has seen `offered`, which may be empty.
+pub(crate) async fn offer_inventory(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    signed: &SignedInventory,
-) -> Result<u64, TransportError> {
+    offered: &[u8],
+) -> Result<Vec<u8>, TransportError> {
     let exchange = async {
-        stream.write_u32(signed.as_bytes().len() as u32).await?;
-        stream.write_all(signed.as_bytes()).await?;
-        stream.flush().await?;
-        stream.read_u64().await
+        write_inventory(&mut stream, offered).await?;
+        let answer = read_inventory(&mut stream).await?;
+        Ok::<_, TransportError>(if answer.is_empty() { offered } else { &answer }.to_vec())
     };
-    run_with_timeout("delivering the inventory", EXCHANGE_TIMEOUT, exchange).await
+    run_with_timeout("exchanging inventories", EXCHANGE_TIMEOUT, exchange).await
 }
 
-/// Answers only once the inventory is on disk, so that a confirmed revocation survives a restart.
-pub(crate) async fn receive_inventory(
+/// Confirms an inventory only once it is on disk, so that a confirmed revocation survives a restart.
+pub(crate) async fn answer_offer(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    peer: &Identity,
     trust: Arc<TrustStore>,
 ) -> Result<(), TransportError> {
+    if (peer.role, peer.name.as_str()) != (Role::User, OPERATOR_USER) {
+        let cause = "only the authority can deliver or fetch an inventory";
+        return Err(TransportError::Unauthorized(cause.into()));
+    }
     let exchange = async {
-        let length = stream.read_u32().await? as usize;
-        trust.import_inventory(&read_payload(&mut stream, length, MAX_INVENTORY_BYTES).await?)?;
-        let serial = trust.get_inventory().serial;
-        let store_result = tokio::task::spawn_blocking(move || trust.store_inventory()).await;
-        store_result
-            .map_err(std::io::Error::other)?
-            .map_err(std::io::Error::other)?;
-        stream.write_u64(serial).await?;
+        let offered = read_inventory(&mut stream).await?;
+        if !offered.is_empty()
+            && let Err(error) = trust.import_inventory(&offered)
+        {
+            tracing::warn!(%error, "cannot adopt the operator's inventory");
+        }
+        let mut current = trust.export_inventory();
+        if current == offered {
+            let store_result = tokio::task::spawn_blocking(move || trust.store_inventory()).await;
+            store_result
+                .map_err(std::io::Error::other)?
+                .map_err(std::io::Error::other)?;
+            current.clear();
+        }
+        write_inventory(&mut stream, &current).await?;
         Ok::<(), TransportError>(stream.shutdown().await?)
     };
-    run_with_timeout("receiving an inventory", EXCHANGE_TIMEOUT, exchange).await
+    run_with_timeout("exchanging inventories", EXCHANGE_TIMEOUT, exchange).await
+}
+
+async fn write_inventory(
+    stream: &mut (impl AsyncWrite + Unpin),
+    signed_inventory: &[u8],
+) -> std::io::Result<()> {
+    stream.write_u32(signed_inventory.len() as u32).await?;
+    stream.write_all(signed_inventory).await?;
+    stream.flush().await
+}
+
+async fn read_inventory(stream: &mut (impl AsyncRead + Unpin)) -> Result<Bytes, TransportError> {
+    let length = stream.read_u32().await? as usize;
+    read_payload(stream, length, MAX_INVENTORY_BYTES).await
 }

@@ -7,7 +7,7 @@
 //! From the bottom up: `socket` buffers and counts bytes, `tls` authenticates both ends and agrees on the
 //! protocol version, `frame` is the wire format, `multiplexer` holds the channels' queues and flow control
 //! without doing I/O, and `connection` moves frames between the two. `inventory` is a separate protocol of one
-//! exchange, with which an operator delivers a new inventory.
+//! exchange, with which an operator delivers or fetches an inventory.
 
 mod connection;
 mod frame;

@@ -2,7 +2,7 @@
 
 use crate::connection::{ChannelAcceptor, Connection, send_refusal};
 use crate::frame::ChannelId;
-use crate::inventory::receive_inventory;
+use crate::inventory::answer_offer;
 use crate::tls::{Endpoint, Protocol, Session};
 use crate::{
     Incoming, MAX_MESSAGE_BYTES, MAX_USER_MESSAGE_BYTES, Peer, TlsNetwork, TransportError,
@@ -86,7 +86,7 @@ impl Listener {
             Err(error) => return self.log_end(address, None, &error),
         };
         if protocol == Protocol::Inventory {
-            if let Err(error) = receive_inventory(&mut stream, self.trust.clone()).await {
+            if let Err(error) = answer_offer(&mut stream, &peer, self.trust.clone()).await {
                 self.log_end(address, Some(&peer), &error);
             }
             return;

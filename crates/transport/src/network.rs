@@ -113,18 +113,26 @@ impl TlsNetwork {
         self.endpoint.counters.clone()
     }
 
-    /// Sends `signed` to `node` on a connection of its own, and returns the serial number that it then enforces.
-    pub async fn deliver_inventory(
+    /// Offers `signed` to `node` on a connection of its own, and returns the inventory that it then enforces.
+    pub async fn exchange_inventory(
         &self,
         node: &str,
         address: &str,
-        signed: &SignedInventory,
-    ) -> Result<u64, TransportError> {
+        signed: Option<&SignedInventory>,
+    ) -> Result<SignedInventory, TransportError> {
         let session = self
             .endpoint
             .connect(node, address, Protocol::Inventory)
             .await?;
-        inventory::send_inventory(session.stream, signed).await
+        let offered = signed.map_or(&[][..], SignedInventory::as_bytes);
+        let enforced = inventory::offer_inventory(session.stream, offered).await?;
+        match signed {
+            Some(signed) if enforced == offered => Ok(signed.clone()),
+            _ => Ok(SignedInventory::parse(
+                &enforced,
+                &(self.endpoint.get_credential)(),
+            )?),
+        }
     }
 }
 

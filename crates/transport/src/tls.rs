@@ -35,7 +35,7 @@ impl Protocol {
     fn get_alpn_name(self) -> Vec<u8> {
         match self {
             Protocol::Channels => format!("insitu/{PROTOCOL_VERSION}").into_bytes(),
-            Protocol::Inventory => b"insitu-inventory/1".to_vec(),
+            Protocol::Inventory => b"insitu-inventory/2".to_vec(),
         }
     }
 }

@@ -5,7 +5,7 @@ use crate::signature::{Purpose, decode_value, sign_value, verify_signature};
 use crate::{Credential, TrustError};
 use ring::signature::Ed25519KeyPair;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -58,7 +58,7 @@ impl Inventory {
 pub type Revocations = BTreeMap<String, u64>;
 
 /// An inventory whose signature was checked.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct SignedInventory {
     pub inventory: Arc<Inventory>,
     pub revocations: Revocations,
@@ -110,14 +110,11 @@ impl SignedInventory {
     /// Describes a node, a retirement or a revocation that `older` has and this inventory lacks. There is one only
     /// if the two come from different copies of the operator's directory.
     pub fn find_loss(&self, older: &SignedInventory) -> Option<String> {
-        for (index, old) in older.inventory.nodes.iter().enumerate() {
-            let name = &old.name;
-            match self
-                .inventory
-                .nodes
-                .get(index)
-                .filter(|new| new.name == *name)
-            {
+        let nodes = self.inventory.nodes.iter();
+        let nodes: HashMap<&str, &Node> = nodes.map(|node| (node.name.as_str(), node)).collect();
+        for old in &older.inventory.nodes {
+            let name = old.name.as_str();
+            match nodes.get(name) {
                 None => return Some(format!("the addition of node {name:?}")),
                 Some(new) if old.retired.is_some() && new.retired.is_none() => {
                     return Some(format!("the retirement of node {name:?}"));
@@ -131,9 +128,14 @@ impl SignedInventory {
         Some(format!("the revocation of user {user:?}"))
     }
 
-    /// Whether a node with `older` adopts this inventory.
-    pub fn supersedes(&self, older: &SignedInventory) -> bool {
-        self.inventory.serial > older.inventory.serial && self.find_loss(older).is_none()
+    /// Whether this inventory is `other`, or one that a running agent with `other` adopts: a newer one that undoes
+    /// nothing, and has each node at the same index.
+    pub fn includes(&self, other: &SignedInventory) -> bool {
+        let mut pairs = self.inventory.nodes.iter().zip(&other.inventory.nodes);
+        self.bytes == other.bytes
+            || (self.inventory.serial > other.inventory.serial
+                && pairs.all(|(new, old)| new.name == old.name)
+                && self.find_loss(other).is_none())
     }
 
     pub fn as_bytes(&self) -> &[u8] {

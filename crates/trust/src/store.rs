@@ -54,8 +54,8 @@ impl Membership {
 }
 
 impl TrustStore {
-    /// Loads a node's credential and its last inventory, or the installed one if that supersedes it. An adopted
-    /// inventory that is absent or invalid is ignored, since peers send it again.
+    /// Loads a node's credential and its last inventory, or the installed one if that is newer and undoes nothing.
+    /// An adopted inventory that is absent or invalid is ignored, since peers send it again.
     pub fn open(paths: TrustPaths) -> Result<TrustStore, TrustError> {
         let credential = Credential::load(&paths.credential, Role::Node)?;
         let installed = SignedInventory::load(&paths.installed_inventory, &credential)?;
@@ -69,7 +69,10 @@ impl TrustStore {
                     .find_node(&credential.identity.name)
                     .is_some()
             })
-            .filter(|adopted| !installed.supersedes(adopted));
+            .filter(|adopted| {
+                installed.inventory.serial <= adopted.inventory.serial
+                    || installed.find_loss(adopted).is_some()
+            });
         let stored_serial = stored_serial.filter(|_| newest.is_some());
         let newest = newest.unwrap_or(installed);
         Ok(TrustStore {
@@ -157,7 +160,9 @@ impl TrustStore {
         if serial <= current_serial {
             return Ok(());
         }
-        if let Some(loss) = signed.find_loss(&membership.signed) {
+        if !signed.includes(&membership.signed) {
+            let loss = signed.find_loss(&membership.signed);
+            let loss = loss.unwrap_or_else(|| "the order of the nodes".into());
             return Err(TrustError(format!(
                 "inventory {serial} lacks {loss} in inventory {current_serial}, so it comes from an outdated \
                  copy of the operator's directory; run `insitu node pull`"

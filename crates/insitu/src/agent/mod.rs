@@ -11,12 +11,17 @@ use crate::deployment::ADOPTED_INVENTORY_FILE_NAME;
 use crate::host;
 use anyhow::{Context, anyhow, ensure};
 use insitu_cluster::{AgentConfig, run_agent};
+use insitu_query::Micros;
+use insitu_query::time::DAY;
 use insitu_storage::{StoreConfig, open_store};
 use insitu_transport::{Listener, TlsNetwork};
-use insitu_trust::{Node, TrustPaths, TrustStore, Verifier, format_time, get_current_time};
+use insitu_trust::{
+    EXPIRY_NOTICE_PERIOD, Node, TrustPaths, TrustStore, Verifier, format_time, get_current_time,
+};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::MissedTickBehavior;
 
 pub use pid_file::find_running_agent;
 
@@ -173,11 +178,25 @@ fn build_agent_config(config: &AgentFile, node: &Node) -> AgentConfig {
     }
 }
 
-/// Picks up a renewed credential or a replaced inventory file, and stores an inventory that came from a peer.
+/// Picks up a renewed credential or a replaced inventory file, stores an inventory that came from a peer, and warns
+/// daily of a credential that expires soon.
 async fn reload_trust_files(trust: Arc<TrustStore>) {
     let mut logged_errors = Vec::new();
+    let mut last_expiry_warning = Micros::MIN;
+    let mut interval = tokio::time::interval(RELOAD_INTERVAL);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        tokio::time::sleep(RELOAD_INTERVAL).await;
+        interval.tick().await;
+        let now = get_current_time();
+        let expiry = trust.get_certificate_expiry();
+        if expiry - now < EXPIRY_NOTICE_PERIOD && now.saturating_sub(last_expiry_warning) >= DAY {
+            last_expiry_warning = now;
+            let expiry = format_time(expiry);
+            tracing::warn!(
+                expiry,
+                "the credential expires soon; run `insitu node renew`"
+            );
+        }
         let trust = trust.clone();
         let reload = move || {
             let renewal = trust.reload_credential().map(|is_renewed| {

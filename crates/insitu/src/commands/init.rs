@@ -3,6 +3,7 @@
 use crate::ExitStatus;
 use crate::config::read_inventory_file;
 use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment};
+use crate::fleet::check_directory;
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
 use std::collections::HashSet;
@@ -23,9 +24,10 @@ pub struct Arguments {
     lifetime: Micros,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let (defaults, mut nodes) = read_inventory_file(&arguments.inventory)?;
     let mut deployment = Deployment::open_or_create(&arguments.dir)?;
+    check_directory(&deployment).await?;
     let listed_names: HashSet<String> = nodes
         .iter()
         .map(|settings| settings.node.name.clone())

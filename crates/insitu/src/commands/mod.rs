@@ -55,7 +55,7 @@ pub enum Command {
     Check(check::Arguments),
     /// Create or update a cluster's authority, credentials and configs from an inventory file
     Init(init::Arguments),
-    /// Add or retire nodes, or renew their credentials
+    /// Add or retire nodes, renew their credentials, or publish or pull the inventory
     Node(operator::Arguments<node::Action>),
     /// Issue or revoke users' credentials
     User(operator::Arguments<user::Action>),
@@ -83,7 +83,7 @@ impl Command {
             Command::Demo(arguments) => block_on(demo::run(arguments)),
             Command::Local(arguments) => block_on(local::run(arguments)),
             Command::Check(arguments) => check::run(arguments),
-            Command::Init(arguments) => init::run(arguments),
+            Command::Init(arguments) => block_on(init::run(arguments)),
             Command::Node(arguments) => block_on(node::run(arguments)),
             Command::User(arguments) => block_on(user::run(arguments)),
             Command::Generate(arguments) => generate::run(arguments),

@@ -1,9 +1,10 @@
 //! `insitu node`: adds and retires nodes, and renews their credentials.
 
-use super::operator::{Arguments, deliver_inventory};
+use super::operator::Arguments;
 use crate::ExitStatus;
 use crate::config::{Name, merge_tables};
 use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment, NodeSettings};
+use crate::fleet::{check_directory, deliver_inventory, fetch_oldest_log_times, pull_inventory};
 use anyhow::{Context, ensure};
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
@@ -28,6 +29,8 @@ pub enum Action {
     },
     /// Send the newest inventory to every agent, and name those that do not confirm it
     Publish,
+    /// Replace the directory's inventory with the fleet's newest, as after restoring a backup
+    Pull,
 }
 
 #[derive(clap::Args)]
@@ -57,7 +60,11 @@ fn parse_label(text: &str) -> Result<(String, String), &'static str> {
 
 pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
     let mut deployment = Deployment::open(&arguments.dir)?;
+    if !matches!(arguments.action, Action::Pull) {
+        check_directory(&deployment).await?;
+    }
     match arguments.action {
+        Action::Pull => pull_inventory(&mut deployment).await,
         Action::Add(node) => add_node(&mut deployment, node),
         Action::Retire { names } => retire_nodes(&mut deployment, &names).await,
         Action::Renew { names, lifetime } => renew_credentials(&deployment, names, lifetime),
@@ -101,15 +108,18 @@ fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitSt
 }
 
 async fn retire_nodes(deployment: &mut Deployment, names: &[String]) -> anyhow::Result<ExitStatus> {
+    let oldest_log_times = fetch_oldest_log_times(deployment).await?;
     for name in names {
         let node = deployment
             .inventory
             .nodes
             .iter_mut()
             .find(|node| node.name == *name);
-        node.with_context(|| format!("the inventory has no node {name:?}"))?
-            .retired
-            .get_or_insert_with(get_current_time);
+        let node = node.with_context(|| format!("the inventory has no node {name:?}"))?;
+        if node.retired.is_none() {
+            node.retired = Some(get_current_time());
+            node.oldest_log = oldest_log_times.get(name).copied();
+        }
     }
     ensure!(
         deployment.inventory.list_active_nodes().next().is_some(),

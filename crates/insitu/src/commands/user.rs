@@ -1,13 +1,14 @@
 //! `insitu user`: issues and revokes the credentials that can query.
 
-use super::operator::{Arguments, deliver_inventory};
+use super::operator::Arguments;
 use crate::ExitStatus;
 use crate::config::Name;
 use crate::deployment::Deployment;
+use crate::fleet::{check_directory, deliver_inventory};
 use anyhow::ensure;
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
-use insitu_trust::{format_time, get_current_time};
+use insitu_trust::{OPERATOR_USER, format_time, get_current_time};
 
 /// Each request carries the name to every node.
 const MAX_USER_NAME_BYTES: usize = 64;
@@ -32,6 +33,12 @@ pub enum Action {
 
 pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
     let mut deployment = Deployment::open(&arguments.dir)?;
+    let (Action::Add { name, .. } | Action::Revoke { name, .. }) = &arguments.action;
+    ensure!(
+        name.0 != OPERATOR_USER,
+        "the name {OPERATOR_USER:?} is reserved"
+    );
+    check_directory(&deployment).await?;
     match arguments.action {
         Action::Add {
             name: Name(name),

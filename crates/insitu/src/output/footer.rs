@@ -11,7 +11,8 @@ use insitu_model::record::{Progress, Status, Summary};
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
 use insitu_query::syntax::parse_pattern;
-use insitu_query::time::{MILLISECOND, MINUTE};
+use insitu_query::time::{DAY, HOUR, MILLISECOND, MINUTE, SECOND, get_current_time};
+use std::cmp::Reverse;
 
 /// The number of nodes that a line names before it counts the rest.
 const NAMED_NODE_COUNT: usize = 3;
@@ -175,7 +176,8 @@ fn list_names(names: impl Iterator<Item = String>, total: usize) -> String {
     names.join(", ")
 }
 
-fn describe_failure(node: &NodeCoverage) -> String {
+/// `now` is for the time since the node was last seen.
+fn describe_failure(node: &NodeCoverage, now: Micros) -> String {
     let gap = node
         .gaps
         .iter()
@@ -187,12 +189,29 @@ fn describe_failure(node: &NodeCoverage) -> String {
     let path = gap
         .and_then(|gap| gap.path.as_ref())
         .map(|path| format!(" {}", escape_text(path)));
+    let silence = node.last_seen.map(|time| now.saturating_sub(time));
+    let silence = silence.map(|silence| format!(", last seen {} ago", format_age(silence)));
     format!(
-        "{} ({}{})",
+        "{} ({}{}{})",
         escape_text(&node.node),
         format_variant(reason),
-        path.unwrap_or_default()
+        path.unwrap_or_default(),
+        silence.unwrap_or_default()
     )
+}
+
+/// `age` in its largest whole unit.
+fn format_age(age: Micros) -> String {
+    let units = [(DAY, "d"), (HOUR, "h"), (MINUTE, "min")];
+    let (unit, name) = units
+        .into_iter()
+        .find(|&(unit, _)| age >= 2 * unit)
+        .unwrap_or((SECOND, "s"));
+    format!("{} {name}", (age / unit).max(1))
+}
+
+fn is_retired(node: &NodeCoverage) -> bool {
+    node.reason == Some(GapReason::Retired)
 }
 
 fn describe_coverage(coverage: &Coverage) -> String {
@@ -210,19 +229,42 @@ fn describe_coverage(coverage: &Coverage) -> String {
         format_count(complete_count as u64),
         format_count(searched_count as u64)
     );
-    for status in [NodeStatus::Missing, NodeStatus::Partial]
-        .into_iter()
-        .filter(|status| count_nodes(*status) > 0)
-    {
-        let names = list_names(
-            select_nodes(status).map(describe_failure),
-            count_nodes(status),
-        );
-        text += &format!("; {} {names}", format_variant(status));
+    let now = get_current_time();
+    for status in [NodeStatus::Missing, NodeStatus::Partial] {
+        let mut nodes = Vec::from_iter(select_nodes(status).filter(|node| !is_retired(node)));
+        // The time is unknown for a node that has only just failed.
+        nodes.sort_by_key(|node| Reverse(node.last_seen.unwrap_or(Micros::MAX)));
+        if !nodes.is_empty() {
+            let names = nodes.iter().map(|node| describe_failure(node, now));
+            text += &format!(
+                "; {} {}",
+                format_variant(status),
+                list_names(names, nodes.len())
+            );
+        }
+    }
+    let mut retired =
+        Vec::from_iter(select_nodes(NodeStatus::Missing).filter(|node| is_retired(node)));
+    retired.sort_by_key(|node| Reverse(node.gaps.iter().map(|gap| gap.window.until).max()));
+    if !retired.is_empty() {
+        let names = retired
+            .iter()
+            .map(|node| escape_text(&node.node).into_owned());
+        text += &format!("; retired {}", list_names(names, retired.len()));
+    }
+    let has_no_logs = |node: &&NodeCoverage| {
+        let mut gaps = node.gaps.iter();
+        gaps.any(|gap| gap.reason == GapReason::BeforeOldestLog && gap.path.is_none())
+    };
+    let empty = Vec::from_iter(select_nodes(NodeStatus::Complete).filter(has_no_logs));
+    if !empty.is_empty() {
+        let names = empty
+            .iter()
+            .map(|node| escape_text(&node.node).into_owned());
+        text += &format!("; no logs on {}", list_names(names, empty.len()));
     }
     // A node that was retired before the window is no longer part of the cluster.
-    let excluded =
-        select_nodes(NodeStatus::Excluded).filter(|node| node.reason != Some(GapReason::Retired));
+    let excluded = select_nodes(NodeStatus::Excluded).filter(|node| !is_retired(node));
     if let excluded_count @ 1.. = excluded.count() {
         text += &format!("; {} excluded", format_count(excluded_count as u64));
     }
@@ -239,7 +281,7 @@ fn describe_retention(terminal: &Terminal, coverage: &Coverage) -> Option<String
         let gaps = node
             .gaps
             .iter()
-            .filter(|gap| gap.reason == GapReason::BeforeOldestLog);
+            .filter(|gap| gap.reason == GapReason::BeforeOldestLog && gap.path.is_some());
         starts.extend(
             gaps.map(|gap| (gap.window.until.min(end), &node.node))
                 .filter(|(start, _)| *start > threshold),
@@ -258,10 +300,16 @@ fn describe_retention(terminal: &Terminal, coverage: &Coverage) -> Option<String
         ..MINUTE => format!("at {first}"),
         _ => format!("between {first} and {}", shorten_end(&first, &last)),
     };
+    starts.sort_by_key(|&(start, node)| (node, Reverse(start)));
     starts.dedup_by_key(|(_, node)| *node);
+    starts.sort_by_key(|&(start, _)| Reverse(start));
+    let names = starts
+        .iter()
+        .map(|(_, node)| escape_text(node).into_owned());
     Some(format!(
-        "; logs on {} do not reach back to --since: they start {range}",
-        format_quantity(starts.len(), "node")
+        "; logs on {} do not reach back to --since: they start {range} ({})",
+        format_quantity(starts.len(), "node"),
+        list_names(names, starts.len())
     ))
 }
 

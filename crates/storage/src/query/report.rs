@@ -157,6 +157,15 @@ impl NodeSnapshot {
                 });
             }
         }
+        if self.files.is_empty() {
+            gaps.push(Gap {
+                window,
+                reason: GapReason::BeforeOldestLog,
+                path: None,
+                round: None,
+                detail: Some("no source has a log file with content".into()),
+            });
+        }
         gaps.retain(|gap| gap.window.overlaps(window));
         for gap in &mut gaps {
             gap.window = gap.window.intersect(window);

@@ -2,7 +2,7 @@
 
 use crate::fixture::{Server, open_trust_store};
 use insitu_transport::{Listener, Network, Peer, TlsNetwork, TransportError};
-use insitu_trust::{Inventory, Node, Revocations, Verifier};
+use insitu_trust::{Inventory, Node, OPERATOR_USER, Revocations, Verifier};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -111,12 +111,19 @@ async fn delivered_inventory_is_stored_and_retires_a_connected_peer() {
         },
         Revocations::new(),
     );
-    assert_eq!(
-        peer.deliver_inventory("server", &server.address, &signed)
+    let exchange = async |network: &TlsNetwork, offered| {
+        network
+            .exchange_inventory("server", &server.address, offered)
             .await
-            .unwrap(),
-        5
-    );
+    };
+    assert!(exchange(&peer, Some(&signed)).await.is_err());
+    let credential = server
+        .authority
+        .issue_user_credential(OPERATOR_USER, i64::MAX, 0);
+    let operator = TlsNetwork::for_user(credential.unwrap()).unwrap();
+    assert!(exchange(&operator, None).await.unwrap().inventory.serial < 5);
+    assert_eq!(exchange(&operator, Some(&signed)).await.unwrap(), signed);
+    assert_eq!(exchange(&operator, None).await.unwrap(), signed);
     assert_eq!(
         std::fs::read(server.directory.path().join("server-inventory")).unwrap(),
         server.trust.export_inventory()

@@ -1,0 +1,224 @@
+//! Compares the operator's directory with the running agents, and delivers its inventory to them.
+
+use crate::deployment::Deployment;
+use crate::{ExitStatus, host};
+use anyhow::{bail, ensure};
+use futures::StreamExt;
+use insitu_cluster::Client;
+use insitu_model::record::Record;
+use insitu_model::request::{Operation, Options, Request};
+use insitu_query::Micros;
+use insitu_query::time::{SECOND, Window};
+use insitu_transport::TlsNetwork;
+use insitu_trust::{Node, SignedInventory, UserSigner};
+use rand::seq::SliceRandom;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, timeout_at};
+
+const MAX_CONCURRENT_DELIVERIES: usize = 256;
+/// An inventory reaches all running agents within a second, so a sample of them shows what the fleet has.
+const SAMPLE_NODE_COUNT: usize = 16;
+const MAX_CONCURRENT_FETCHES: usize = 64;
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the rest of a sample may take after its first answer.
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Micros = 5 * SECOND;
+const PULL_REMEDY: &str =
+    "--dir is an outdated copy, such as a backup: run `insitu node pull` first";
+
+/// The names and inventories of some running agents. Empty if none answers.
+async fn sample_inventories(
+    deployment: &Deployment,
+) -> anyhow::Result<Vec<(String, SignedInventory)>> {
+    let network = &TlsNetwork::for_user(deployment.operator.clone())?;
+    let inventory = &deployment.get_published_inventory().inventory;
+    let mut nodes = Vec::from_iter(inventory.list_active_nodes());
+    nodes.shuffle(&mut rand::rng());
+    let fetch = async |node: &Node| {
+        let result = network
+            .exchange_inventory(&node.name, &node.address, None)
+            .await;
+        Some((node.name.clone(), result.ok()?))
+    };
+    let mut answers = futures::stream::iter(nodes)
+        .map(fetch)
+        .buffer_unordered(MAX_CONCURRENT_FETCHES)
+        .filter_map(std::future::ready)
+        .take(SAMPLE_NODE_COUNT);
+    let mut sample = Vec::new();
+    let mut deadline = Instant::now() + FIRST_ANSWER_TIMEOUT;
+    while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
+        deadline = deadline.min(Instant::now() + SAMPLE_TIMEOUT);
+        sample.push(answer);
+    }
+    sample.sort_by(|left, right| left.0.cmp(&right.0));
+    Ok(sample)
+}
+
+/// Fails if a running agent has an inventory that the directory's does not include. Call it before any change.
+pub async fn check_directory(deployment: &Deployment) -> anyhow::Result<()> {
+    let own = deployment.get_published_inventory();
+    let sample = sample_inventories(deployment).await?;
+    if sample.is_empty() && !own.inventory.nodes.is_empty() {
+        eprintln!("warning: no agent answers, so --dir is taken to be up to date");
+    }
+    let has_majority = 2 * count_included(own, &sample) > sample.len();
+    for (name, other) in sample.iter().filter(|(_, other)| !own.includes(other)) {
+        // The fleet has refused that inventory, and only this directory can bring its node back.
+        if has_majority && !other.includes(own) && other.inventory.serial < own.inventory.serial {
+            eprintln!("warning: {}", describe_conflict(name));
+            continue;
+        }
+        let loss = own.find_loss(other).unwrap_or_else(|| "a change".into());
+        let serial = other.inventory.serial;
+        bail!(
+            "inventory {serial} on node {name:?} has {loss} that the directory lacks; {PULL_REMEDY}"
+        );
+    }
+    Ok(())
+}
+
+fn count_included(inventory: &SignedInventory, sample: &[(String, SignedInventory)]) -> usize {
+    let others = sample.iter().map(|(_, other)| other);
+    others.filter(|other| inventory.includes(other)).count()
+}
+
+fn describe_conflict(name: &str) -> String {
+    format!(
+        "node {name:?} has a conflicting inventory: delete adopted-inventory.signed in its state directory, \
+         install its files again, and restart its agent"
+    )
+}
+
+/// Replaces the directory's inventory with the one that includes those of the most agents.
+pub async fn pull_inventory(deployment: &mut Deployment) -> anyhow::Result<ExitStatus> {
+    let sample = sample_inventories(deployment).await?;
+    ensure!(
+        !sample.is_empty(),
+        "no agent of the directory's inventory answers; if all were replaced, copy adopted-inventory.signed \
+         from an agent's state directory to inventory.signed in --dir"
+    );
+    let own = deployment.get_published_inventory().clone();
+    let candidates = || sample.iter().map(|(_, other)| other).chain([&own]);
+    let newest = candidates()
+        .max_by_key(|candidate| {
+            (
+                count_included(candidate, &sample),
+                candidate.inventory.serial,
+            )
+        })
+        .unwrap_or(&own);
+    if !newest.includes(&own) {
+        let loss = newest.find_loss(&own).unwrap_or_else(|| "a change".into());
+        eprintln!(
+            "warning: the fleet has refused {loss} in --dir: repeat it, and any later change"
+        );
+    }
+    for (name, _) in sample.iter().filter(|(_, other)| !newest.includes(other)) {
+        eprintln!("warning: {}", describe_conflict(name));
+    }
+    let discarded = candidates().filter(|other| !newest.includes(other));
+    let discarded_serial = discarded.map(|other| other.inventory.serial).max();
+    deployment.replace_inventory(newest.clone(), discarded_serial)?;
+    println!(
+        "inventory {} has {} nodes{}",
+        deployment.inventory.serial,
+        deployment.inventory.list_active_nodes().count(),
+        if deployment.get_published_inventory() == &own {
+            " and is unchanged"
+        } else {
+            ""
+        }
+    );
+    Ok(ExitStatus::Complete)
+}
+
+/// The time of the oldest log of each node that answers and can read all its logs.
+pub async fn fetch_oldest_log_times(
+    deployment: &Deployment,
+) -> anyhow::Result<BTreeMap<String, Micros>> {
+    let nodes = deployment.inventory.list_active_nodes();
+    let client = Client::new(
+        Arc::new(TlsNetwork::for_user(deployment.operator.clone())?),
+        Arc::new(UserSigner::new(&deployment.operator)?),
+        nodes
+            .map(|node| (node.name.clone(), node.address.clone()))
+            .collect(),
+    );
+    let mut response = client.run(Request {
+        operation: Operation::Status,
+        window: Window::ALL,
+        options: Options {
+            timeout: STATUS_TIMEOUT,
+            ..Options::default()
+        },
+    });
+    let mut times = BTreeMap::new();
+    while let Ok(Some(record)) = response.next_record().await {
+        if let Record::Node(report) = record
+            && let Ok(health) = report.health
+            && health.store.notices.is_empty()
+        {
+            times.extend(health.store.oldest_time.map(|time| (report.node, time)));
+        }
+    }
+    Ok(times)
+}
+
+/// Publishes the changes in `deployment`, and names the active nodes that did not confirm them. The nodes in
+/// `retired_names` get the inventory too, so that they stop serving, but may be gone.
+pub async fn deliver_inventory(
+    deployment: &mut Deployment,
+    retired_names: &[String],
+) -> anyhow::Result<ExitStatus> {
+    host::raise_descriptor_limit()?;
+    deployment.publish_inventory()?;
+    let network = &TlsNetwork::for_user(deployment.operator.clone())?;
+    let (signed, serial) = (
+        deployment.get_published_inventory(),
+        deployment.inventory.serial,
+    );
+    let deliver = async |node: &Node| {
+        let cause = match network
+            .exchange_inventory(&node.name, &node.address, Some(signed))
+            .await
+        {
+            Ok(enforced) if enforced == *signed => return None,
+            Ok(enforced) => {
+                let serial = enforced.inventory.serial;
+                format!("it keeps its own inventory {serial}; {PULL_REMEDY}")
+            }
+            Err(error) => error.to_string(),
+        };
+        node.retired.is_none().then(|| (node.name.clone(), cause))
+    };
+    let nodes = signed
+        .inventory
+        .nodes
+        .iter()
+        .filter(|node| node.retired.is_none() || retired_names.contains(&node.name));
+    let deliveries = futures::stream::iter(nodes)
+        .map(deliver)
+        .buffer_unordered(MAX_CONCURRENT_DELIVERIES);
+    let mut failures: Vec<(String, String)> =
+        deliveries.filter_map(std::future::ready).collect().await;
+    failures.sort();
+
+    let node_count = signed.inventory.list_active_nodes().count();
+    println!(
+        "{} of {node_count} nodes enforce inventory {serial}",
+        node_count - failures.len()
+    );
+    for (name, cause) in &failures {
+        println!("not yet enforced on {name}: {cause}");
+    }
+    if failures.is_empty() {
+        return Ok(ExitStatus::Complete);
+    }
+    println!(
+        "these nodes get it from their peers when they return; `insitu node publish` checks again"
+    );
+    Ok(ExitStatus::Partial)
+}
