@@ -142,3 +142,33 @@ impl SignedInventory {
         &self.bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Authority;
+    use crate::credential::{PRIVATE_KEY_TAG, PemBlocks};
+    use crate::signature::parse_private_key;
+
+    #[test]
+    fn join_time_of_release_0_2_0_is_not_taken_for_the_oldest_log() {
+        let authority = Authority::generate().unwrap();
+        let credential = authority.issue_node_credential("a", i64::MAX).unwrap();
+        let mut blocks = PemBlocks::parse(authority.to_pem().as_bytes()).unwrap();
+        let key = parse_private_key(&blocks.take_block(PRIVATE_KEY_TAG).unwrap()).unwrap();
+        let node = Node {
+            oldest_log: Some(7),
+            ..Node::default()
+        };
+        let inventory = Inventory {
+            nodes: vec![node],
+            ..Inventory::default()
+        };
+        let old = sign_value(Purpose::Inventory, &(&inventory, Revocations::new()), &key);
+        let new = authority.sign_inventory(inventory, Revocations::new());
+        for (bytes, expected) in [(&old[..], None), (new.as_bytes(), Some(7))] {
+            let parsed = SignedInventory::parse(bytes, &credential).unwrap();
+            assert_eq!(parsed.inventory.nodes[0].oldest_log, expected);
+        }
+    }
+}

@@ -244,3 +244,37 @@ fn reload_takes_a_renewed_credential_and_keeps_the_old_one_otherwise() {
     assert!(fixture.store.reload_credential().unwrap());
     assert_eq!(fixture.store.get_certificate_expiry(), NOW + 9 * HOUR);
 }
+
+#[test]
+fn newer_inventory_that_undoes_a_change_is_refused_also_after_a_restart() {
+    let fixture = Fixture::new();
+    let mut current = build_inventory(2);
+    current.nodes[1].retired = Some(NOW);
+    let revocations = Revocations::from([("alice".to_owned(), 2)]);
+    fixture.import(current.clone(), revocations.clone());
+    fixture.store.store_inventory().unwrap();
+    let newer = Inventory {
+        serial: 3,
+        ..current
+    };
+    let without_node = Inventory {
+        nodes: newer.nodes[..1].to_vec(),
+        ..newer.clone()
+    };
+    let cases = [
+        (without_node, revocations.clone(), "addition of node \"b\""),
+        (build_inventory(3), revocations, "retirement of node \"b\""),
+        (newer, Revocations::new(), "revocation of user \"alice\""),
+    ];
+    for (inventory, revocations, expected) in cases {
+        let signed = fixture.authority.sign_inventory(inventory, revocations);
+        let error = fixture
+            .store
+            .import_inventory(signed.as_bytes())
+            .unwrap_err();
+        assert!(error.0.contains(expected), "{error}");
+        write_file(&fixture.paths.installed_inventory, signed.as_bytes());
+        let restarted = TrustStore::open(fixture.paths.clone()).unwrap();
+        assert_eq!(restarted.get_inventory().serial, 2);
+    }
+}

@@ -18,6 +18,8 @@ use std::cmp::Reverse;
 const NAMED_NODE_COUNT: usize = 3;
 /// The number of notices that are printed in full when nothing matched.
 const MAX_NOTICES: usize = 8;
+/// The number of notices on the footer's last line.
+const LAST_LINE_NOTICE_COUNT: usize = 3;
 
 /// At most three lines, but a result without matches is preceded by whatever explains it.
 pub fn build_footer(terminal: &Terminal, request: &Request, summary: &Summary) -> String {
@@ -58,13 +60,14 @@ pub fn build_footer(terminal: &Terminal, request: &Request, summary: &Summary) -
         Status::Partial => (ERROR, format!("PARTIAL {nodes}")),
         _ => (ERROR, format!("TRUNCATED ({reason}) {nodes}")),
     });
-    lines.extend(notices.next().map(|notice| match notices.len() {
-        0 => (WARNING, notice),
-        count => (
-            WARNING,
-            format!("{notice} (+{count} more in --output ndjson)"),
-        ),
-    }));
+    let last_notices = Vec::from_iter(notices.by_ref().take(LAST_LINE_NOTICE_COUNT));
+    if !last_notices.is_empty() {
+        let rest = match notices.len() {
+            0 => String::new(),
+            count => format!(" (+{count} more in --output ndjson)"),
+        };
+        lines.push((WARNING, last_notices.join(" | ") + &rest));
+    }
     lines
         .into_iter()
         .map(|(style, line)| format!("{}\n", terminal.paint(style, line)))

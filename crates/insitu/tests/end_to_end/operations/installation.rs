@@ -161,6 +161,13 @@ impl Installation {
         .unwrap();
     }
 
+    /// Copies what is in `source` into `destination`, which is created. Both are relative paths.
+    pub fn copy_directory(&self, source: &str, destination: &str) {
+        let mut command = std::process::Command::new("cp");
+        command.args(["-R", "-T", source, destination]);
+        assert!(command.current_dir(&self.root).status().unwrap().success());
+    }
+
     pub fn deploy_node(&mut self, node: &str) {
         write_log(&self.get_path(node).join("logs"), node);
         for file in ["agent.toml", "credential.pem", "inventory.signed"] {

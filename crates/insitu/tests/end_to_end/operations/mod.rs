@@ -5,3 +5,5 @@ mod config_errors;
 mod installation;
 mod lifecycle;
 mod local;
+mod manual;
+mod membership;
