@@ -14,8 +14,8 @@ use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
 use insitu_query::time::HOUR;
 use insitu_trust::{
-    Authority, Credential, Inventory, Node, OPERATOR_USER, Revocations, Role, SignedInventory,
-    Visibility, get_current_time, write_atomically,
+    Authority, Credential, Inventory, Node, Revocations, Role, SignedInventory, Visibility,
+    get_current_time, write_atomically,
 };
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -32,7 +32,8 @@ const AUTHORITY_FILE_NAME: &str = "authority.pem";
 const DEFAULTS_FILE_NAME: &str = "defaults.toml";
 const FIRST_USER: &str = "admin";
 
-/// Of the credential that the commands reach agents with, which is never stored.
+/// The user in whose name the commands reach agents, with a credential that is never stored.
+pub const OPERATOR_USER: &str = "(authority)";
 const OPERATOR_LIFETIME: Micros = HOUR;
 
 /// One node's settings: the keys of its `agent.toml`, and its entry in the inventory.

@@ -1,6 +1,7 @@
 //! Compares the operator's directory with the running agents, and delivers its inventory to them.
 
 use crate::deployment::Deployment;
+use crate::inventory_sample::sample_inventories;
 use crate::{ExitStatus, host};
 use anyhow::{bail, ensure};
 use futures::StreamExt;
@@ -11,56 +12,22 @@ use insitu_query::Micros;
 use insitu_query::time::{SECOND, Window};
 use insitu_transport::TlsNetwork;
 use insitu_trust::{Node, SignedInventory, UserSigner};
-use rand::seq::SliceRandom;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::time::{Instant, timeout_at};
 
 const MAX_CONCURRENT_DELIVERIES: usize = 256;
-/// An inventory reaches all running agents within a second, so a sample of them shows what the fleet has.
-const SAMPLE_NODE_COUNT: usize = 16;
-const MAX_CONCURRENT_FETCHES: usize = 64;
-const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long the rest of a sample may take after its first answer.
-const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Micros = 5 * SECOND;
 const PULL_REMEDY: &str =
     "--dir is an outdated copy, such as a backup: run `insitu node pull` first";
 
-/// The names and inventories of some running agents. Empty if none answers.
-async fn sample_inventories(
-    deployment: &Deployment,
-) -> anyhow::Result<Vec<(String, SignedInventory)>> {
-    let network = &TlsNetwork::for_user(deployment.operator.clone())?;
-    let inventory = &deployment.get_published_inventory().inventory;
-    let mut nodes = Vec::from_iter(inventory.list_active_nodes());
-    nodes.shuffle(&mut rand::rng());
-    let fetch = async |node: &Node| {
-        let result = network
-            .exchange_inventory(&node.name, &node.address, None)
-            .await;
-        Some((node.name.clone(), result.ok()?))
-    };
-    let mut answers = futures::stream::iter(nodes)
-        .map(fetch)
-        .buffer_unordered(MAX_CONCURRENT_FETCHES)
-        .filter_map(std::future::ready)
-        .take(SAMPLE_NODE_COUNT);
-    let mut sample = Vec::new();
-    let mut deadline = Instant::now() + FIRST_ANSWER_TIMEOUT;
-    while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
-        deadline = deadline.min(Instant::now() + SAMPLE_TIMEOUT);
-        sample.push(answer);
-    }
-    sample.sort_by(|left, right| left.0.cmp(&right.0));
-    Ok(sample)
-}
-
 /// Fails if a running agent has an inventory that the directory's does not include. Call it before any change.
 pub async fn check_directory(deployment: &Deployment) -> anyhow::Result<()> {
     let own = deployment.get_published_inventory();
-    let sample = sample_inventories(deployment).await?;
+    let sample = sample_inventories(
+        &deployment.operator,
+        own.inventory.list_active_nodes().collect(),
+    )
+    .await?;
     if sample.is_empty() && !own.inventory.nodes.is_empty() {
         eprintln!("warning: no agent answers, so --dir is taken to be up to date");
     }
@@ -94,13 +61,28 @@ fn describe_conflict(name: &str) -> String {
 
 /// Replaces the directory's inventory with the one that includes those of the most agents.
 pub async fn pull_inventory(deployment: &mut Deployment) -> anyhow::Result<ExitStatus> {
-    let sample = sample_inventories(deployment).await?;
+    let own = deployment.get_published_inventory().clone();
+    let first_sample = sample_inventories(
+        &deployment.operator,
+        own.inventory.list_active_nodes().collect(),
+    )
+    .await?;
+    // The nodes that the directory lacks count too.
+    let inventories = first_sample.iter().map(|(_, other)| other).chain([&own]);
+    let nodes: BTreeMap<_, _> = inventories
+        .flat_map(|signed| signed.inventory.list_active_nodes())
+        .map(|node| ((&node.name, &node.address), node))
+        .collect();
+    let mut sample =
+        sample_inventories(&deployment.operator, nodes.into_values().collect()).await?;
+    if sample.is_empty() {
+        sample = first_sample;
+    }
     ensure!(
         !sample.is_empty(),
         "no agent of the directory's inventory answers; if all were replaced, copy adopted-inventory.signed \
          from an agent's state directory to inventory.signed in --dir"
     );
-    let own = deployment.get_published_inventory().clone();
     let candidates = || sample.iter().map(|(_, other)| other).chain([&own]);
     let newest = candidates()
         .max_by_key(|candidate| {

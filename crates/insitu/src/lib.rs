@@ -14,6 +14,7 @@ mod deployment;
 mod exit_status;
 mod fleet;
 mod host;
+mod inventory_sample;
 mod local_cluster;
 #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
 mod name_service;

@@ -3,6 +3,7 @@
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Coverage {
@@ -94,7 +95,28 @@ pub enum Round {
     Fetch,
 }
 
+impl NodeCoverage {
+    pub fn is_retired(&self) -> bool {
+        self.reason == Some(GapReason::Retired)
+    }
+}
+
 impl Coverage {
+    /// The nodes of which the result may lack matches, in the order in which to name them: the newest failure
+    /// first, and retired nodes last.
+    pub fn list_failed_nodes(&self) -> Vec<&NodeCoverage> {
+        let mut nodes = Vec::from_iter(self.nodes.iter().filter(|node| node.status.is_failed()));
+        nodes.sort_by_key(|node| match node.is_retired() {
+            true => (
+                true,
+                Reverse(node.gaps.iter().map(|gap| gap.window.until).max()),
+            ),
+            // The time is unknown for a node that has only just failed.
+            false => (false, Reverse(node.last_seen.or(Some(Micros::MAX)))),
+        });
+        nodes
+    }
+
     /// The window's upper bound or, without one, the latest snapshot time of any node.
     pub fn get_end(&self) -> Option<Micros> {
         let is_bounded = |until: &Micros| *until != Micros::MAX;

@@ -1,12 +1,12 @@
-//! An operator's exchange of inventories with one agent. Each side sends a 4-byte length and a signed inventory:
-//! the operator one to adopt, or none, and the agent the one that it then has, or none if that is the same. It does
+//! An operator's or a client's exchange of inventories with one agent. Each side sends a 4-byte length and a signed inventory:
+//! the caller one to adopt, or none, and the agent the one that it then has, or none if that is the same. It does
 //! not depend on `PROTOCOL_VERSION`, so a revocation also reaches an agent of another release.
 
 use crate::frame::read_payload;
 use crate::tls::run_with_timeout;
 use crate::{MAX_INVENTORY_BYTES, TransportError};
 use bytes::Bytes;
-use insitu_trust::{Identity, OPERATOR_USER, Role, TrustStore, Verifier};
+use insitu_trust::{Identity, Role, TrustStore, Verifier};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -32,8 +32,8 @@ pub(crate) async fn answer_offer(
     peer: &Identity,
     trust: Arc<TrustStore>,
 ) -> Result<(), TransportError> {
-    if (peer.role, peer.name.as_str()) != (Role::User, OPERATOR_USER) {
-        let cause = "only the authority can deliver or fetch an inventory";
+    if peer.role != Role::User || trust.has_revocation(&peer.name) {
+        let cause = "only a user who was never revoked can fetch or deliver an inventory";
         return Err(TransportError::Unauthorized(cause.into()));
     }
     let exchange = async {
@@ -41,7 +41,7 @@ pub(crate) async fn answer_offer(
         if !offered.is_empty()
             && let Err(error) = trust.import_inventory(&offered)
         {
-            tracing::warn!(%error, "cannot adopt the operator's inventory");
+            tracing::warn!(%error, "cannot adopt a delivered inventory");
         }
         let mut current = trust.export_inventory();
         if current == offered {

@@ -24,9 +24,6 @@ pub use inventory::{Inventory, Node, Revocations, SignedInventory};
 pub use request::UserSigner;
 pub use store::{TrustPaths, TrustStore};
 
-/// The user in whose name the authority reaches agents.
-pub const OPERATOR_USER: &str = "(authority)";
-
 /// How long before a credential expires each result gets a notice: 14 days.
 pub const EXPIRY_NOTICE_PERIOD: i64 = 14 * 86_400 * 1_000_000;
 

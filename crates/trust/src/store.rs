@@ -103,6 +103,11 @@ impl TrustStore {
         }
     }
 
+    /// Whether any credential of `user` is revoked. Only a signed request tells which credential a user has.
+    pub fn has_revocation(&self, user: &str) -> bool {
+        self.membership.read().signed.revocations.contains_key(user)
+    }
+
     /// Reads the credential file, and returns whether it was renewed. On an error the old credential stays.
     pub fn reload_credential(&self) -> Result<bool, TrustError> {
         let (old, new) = (

@@ -3,6 +3,7 @@
 use crate::agent::Agent;
 use crate::membership::InventoryVersion;
 use crate::protocol::{FromClient, ToClient, Wire, WireError};
+use futures::future::BoxFuture;
 use insitu_model::coverage::{Gap, GapReason, NodeCoverage, NodeStatus};
 use insitu_model::record::{Status, Summary};
 use insitu_transport::MAX_INVENTORY_BYTES;
@@ -23,6 +24,10 @@ pub trait ClientInventory: Send + Sync {
 
     /// Adopts and stores a coordinator's inventory if its signature is valid and its serial number is higher.
     fn import_inventory(&self, signed_inventory: &[u8]);
+
+    /// Fetches the inventory from nodes that the client does not use as coordinators, since all of those have
+    /// failed, and may have been moved or retired.
+    fn refresh_inventory(&self) -> BoxFuture<'_, ()>;
 
     /// The name and address of each node of `inventory` that the client may use.
     fn list_coordinators(&self, inventory: &Inventory) -> Vec<(String, String)>;

@@ -45,9 +45,13 @@ struct PinnedInventory {
     version: InventoryVersion,
 }
 
+type Batches = mpsc::Receiver<Result<Vec<Record>, ClientError>>;
+
 pub struct Response {
     client: Arc<ClientState>,
-    batches: mpsc::Receiver<Result<Vec<Record>, ClientError>>,
+    batches: Batches,
+    /// Present until the first batch, since only a query without results can start over.
+    retry: Option<(Client, Request)>,
     current_batch: std::vec::IntoIter<Record>,
     interrupt: CancellationToken,
 }
@@ -109,25 +113,56 @@ impl Client {
 
     /// Starts `request`. Dropping the response cancels the query on every node.
     pub fn run(&self, request: Request) -> Response {
-        let (sender, batches) = mpsc::channel(1);
+        let state = self.get_current_state();
         let interrupt = CancellationToken::new();
-        let client = self.get_current_state();
-        let failover = Failover::new(client.clone(), request, interrupt.clone());
-        client.runtime.spawn(Box::pin(async move {
-            if let Some(Err(error)) = run_until(failover.run(&sender), sender.closed()).await {
-                sender.send(Err(error)).await.ok();
-            }
-        }));
+        let failover = Failover::new(state.clone(), request.clone(), interrupt.clone());
         Response {
-            client,
-            batches,
+            batches: state.spawn_query(async { Ok(failover) }),
+            retry: state.inventory.is_some().then(|| (self.clone(), request)),
+            client: state,
             current_batch: Vec::new().into_iter(),
             interrupt,
         }
     }
+
+    /// Runs `request` again if the coordinators of `failed`, with which it ended in `error`, are outdated.
+    fn retry_after_refresh(
+        self,
+        failed: &Arc<ClientState>,
+        request: Request,
+        interrupt: CancellationToken,
+        error: ClientError,
+    ) -> Batches {
+        let previous = failed.clone();
+        failed.spawn_query(async move {
+            if let Some(pinned) = &previous.inventory {
+                run_until(pinned.store.refresh_inventory(), interrupt.cancelled()).await;
+            }
+            let state = self.get_current_state();
+            if state.coordinators == previous.coordinators {
+                return Err(error);
+            }
+            Ok(Failover::new(state, request, interrupt))
+        })
+    }
 }
 
 impl ClientState {
+    /// Runs the query that `start` yields, until the returned receiver is dropped.
+    fn spawn_query(
+        &self,
+        start: impl Future<Output = Result<Failover, ClientError>> + Send + 'static,
+    ) -> Batches {
+        let (sender, batches) = mpsc::channel(1);
+        self.runtime.spawn(Box::pin(async move {
+            let run = async { start.await?.run(&sender).await };
+            if let Some(Err(error)) = run_until(run, sender.closed()).await {
+                sender.send(Err(error)).await.ok();
+            }
+        }));
+        batches
+    }
+
     /// A copy with the coordinators of the current inventory of `store`, which prefers the same one if it can.
     fn pin_inventory(&self, store: Arc<dyn ClientInventory>) -> Arc<ClientState> {
         let content = store.get_inventory();
@@ -170,7 +205,14 @@ impl Response {
             let Some(batch) = self.batches.recv().await else {
                 return Ok(None);
             };
-            self.current_batch = batch?.into_iter();
+            match (batch, self.retry.take()) {
+                (Err(error), Some((client, request))) => {
+                    let interrupt = self.interrupt.clone();
+                    self.batches =
+                        client.retry_after_refresh(&self.client, request, interrupt, error);
+                }
+                (batch, _) => self.current_batch = batch?.into_iter(),
+            }
         }
     }
 

@@ -3,12 +3,12 @@
 use super::operator::Arguments;
 use crate::ExitStatus;
 use crate::config::Name;
-use crate::deployment::Deployment;
+use crate::deployment::{Deployment, OPERATOR_USER};
 use crate::fleet::{check_directory, deliver_inventory};
 use anyhow::ensure;
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
-use insitu_trust::{OPERATOR_USER, format_time, get_current_time};
+use insitu_trust::{format_time, get_current_time};
 
 /// Each request carries the name to every node.
 const MAX_USER_NAME_BYTES: usize = 64;

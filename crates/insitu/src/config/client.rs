@@ -4,7 +4,9 @@ use super::ConfigText;
 use crate::deployment::{
     ADOPTED_INVENTORY_FILE_NAME, CLIENT_CONFIG_FILE_NAME, CREDENTIAL_FILE_NAME, INVENTORY_FILE_NAME,
 };
+use crate::inventory_sample::sample_inventories;
 use anyhow::{Context, ensure};
+use futures::future::BoxFuture;
 use insitu_cluster::{Client, ClientInventory};
 use insitu_transport::TlsNetwork;
 use insitu_trust::{
@@ -131,7 +133,21 @@ impl ClientInventory for ClientSetup {
     }
 
     fn import_inventory(&self, signed_inventory: &[u8]) {
-        *self.import_error.write() = self.store_inventory(signed_inventory).err();
+        if let Err(error) = self.store_inventory(signed_inventory) {
+            *self.import_error.write() = Some(error);
+        }
+    }
+
+    fn refresh_inventory(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {
+            let inventory = self.get_inventory();
+            let is_untried = |node: &&Node| !self.coordinators.is_empty() && !self.is_listed(node);
+            let nodes = Vec::from_iter(inventory.list_active_nodes().filter(is_untried));
+            let sample = sample_inventories(&self.credential, nodes).await;
+            for (_, signed) in sample.into_iter().flatten() {
+                self.import_inventory(signed.as_bytes());
+            }
+        })
     }
 
     fn list_coordinators(&self, inventory: &Inventory) -> Vec<(String, String)> {

@@ -213,10 +213,6 @@ fn format_age(age: Micros) -> String {
     format!("{} {name}", (age / unit).max(1))
 }
 
-fn is_retired(node: &NodeCoverage) -> bool {
-    node.reason == Some(GapReason::Retired)
-}
-
 fn describe_coverage(coverage: &Coverage) -> String {
     let select_nodes = |status| {
         coverage
@@ -233,10 +229,10 @@ fn describe_coverage(coverage: &Coverage) -> String {
         format_count(searched_count as u64)
     );
     let now = get_current_time();
+    let failed_nodes = coverage.list_failed_nodes().into_iter();
+    let (retired, active): (Vec<_>, Vec<_>) = failed_nodes.partition(|node| node.is_retired());
     for status in [NodeStatus::Missing, NodeStatus::Partial] {
-        let mut nodes = Vec::from_iter(select_nodes(status).filter(|node| !is_retired(node)));
-        // The time is unknown for a node that has only just failed.
-        nodes.sort_by_key(|node| Reverse(node.last_seen.unwrap_or(Micros::MAX)));
+        let nodes = Vec::from_iter(active.iter().filter(|node| node.status == status));
         if !nodes.is_empty() {
             let names = nodes.iter().map(|node| describe_failure(node, now));
             text += &format!(
@@ -246,9 +242,6 @@ fn describe_coverage(coverage: &Coverage) -> String {
             );
         }
     }
-    let mut retired =
-        Vec::from_iter(select_nodes(NodeStatus::Missing).filter(|node| is_retired(node)));
-    retired.sort_by_key(|node| Reverse(node.gaps.iter().map(|gap| gap.window.until).max()));
     if !retired.is_empty() {
         let names = retired
             .iter()
@@ -267,7 +260,7 @@ fn describe_coverage(coverage: &Coverage) -> String {
         text += &format!("; no logs on {}", list_names(names, empty.len()));
     }
     // A node that was retired before the window is no longer part of the cluster.
-    let excluded = select_nodes(NodeStatus::Excluded).filter(|node| !is_retired(node));
+    let excluded = select_nodes(NodeStatus::Excluded).filter(|node| !node.is_retired());
     if let excluded_count @ 1.. = excluded.count() {
         text += &format!("; {} excluded", format_count(excluded_count as u64));
     }

@@ -81,7 +81,7 @@ pub(super) fn describe_coverage(summary: &Summary) -> String {
             .iter()
             .filter(|node| node.status != NodeStatus::Excluded),
     );
-    let incomplete = nodes.iter().filter(|node| node.status.is_failed());
+    let incomplete = summary.coverage.list_failed_nodes().into_iter();
     let names: Vec<&str> = incomplete.map(|node| node.node.as_str()).collect();
     let mut description = format!(
         "{} of {} nodes complete",

@@ -2,7 +2,7 @@
 
 use crate::fixture::{Server, open_trust_store};
 use insitu_transport::{Listener, Network, Peer, TlsNetwork, TransportError};
-use insitu_trust::{Inventory, Node, OPERATOR_USER, Revocations, Verifier};
+use insitu_trust::{Inventory, Node, Revocations, Verifier};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -119,7 +119,7 @@ async fn delivered_inventory_is_stored_and_retires_a_connected_peer() {
     assert!(exchange(&peer, Some(&signed)).await.is_err());
     let credential = server
         .authority
-        .issue_user_credential(OPERATOR_USER, i64::MAX, 0);
+        .issue_user_credential("operator", i64::MAX, 0);
     let operator = TlsNetwork::for_user(credential.unwrap()).unwrap();
     assert!(exchange(&operator, None).await.unwrap().inventory.serial < 5);
     assert_eq!(exchange(&operator, Some(&signed)).await.unwrap(), signed);
