@@ -2,6 +2,8 @@
 
 use crate::record::Line;
 use insitu_formats::{Event, EventReader, Format, FormatConfig, Level, ReadState, Role};
+use insitu_query::Micros;
+use insitu_query::time::get_current_time;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -88,25 +90,49 @@ pub struct EventParser {
 }
 
 impl EventParser {
-    /// The whole text becomes the message unless it parses as exactly one event.
-    pub fn parse_line(&mut self, line: &Line) -> EventText {
+    fn read_events(&mut self, text: &[u8], time: Micros, mut visit: impl FnMut(&Event<'_>)) {
         if self.reader.is_none() {
             let format = Format::new(&FormatConfig {
                 timezone: Some("UTC".to_owned()),
                 ..FormatConfig::default()
             });
-            self.reader = format.ok().map(|format| {
-                EventReader::new(Arc::new(format), line.key.time, ReadState::default())
-            });
+            self.reader = format
+                .ok()
+                .map(|format| EventReader::new(Arc::new(format), time, ReadState::default()));
         }
-        let (mut text, mut event_count) = (None, 0);
         if let Some(reader) = &mut self.reader {
-            reader.read(line.content.get_text(), true, |event| {
-                event_count += 1;
-                text = Some(describe_event(event, line));
+            reader.read(text, true, |event| {
+                visit(event);
                 ControlFlow::Continue(())
             });
         }
+    }
+
+    /// The name and the unescaped value of each field of `text` that a [`Line`] does not have by itself.
+    pub fn list_fields(&mut self, text: &[u8]) -> Vec<(String, String)> {
+        let mut fields = Vec::new();
+        self.read_events(text, get_current_time(), |event| {
+            for field in event.fields().filter(|field| !field.name.is_empty()) {
+                if !matches!(
+                    field.role,
+                    Role::Time | Role::Level | Role::Message | Role::Service | Role::TraceId
+                ) {
+                    let [name, value] = [field.name, field.value].map(String::from_utf8_lossy);
+                    fields.push((name.into_owned(), value.into_owned()));
+                }
+            }
+        });
+        fields
+    }
+
+    /// The whole text becomes the message unless it parses as exactly one event.
+    pub fn parse_line(&mut self, line: &Line) -> EventText {
+        let mut text = None;
+        let mut event_count = 0;
+        self.read_events(line.content.get_text(), line.key.time, |event| {
+            event_count += 1;
+            text = Some(describe_event(event, line));
+        });
         let text = text.filter(|text| {
             event_count == 1 && !(text.message.is_empty() && text.fields.is_empty())
         });

@@ -1,18 +1,18 @@
 //! The query commands over HTTP. Parameters are the CLI's flags, and the body is its NDJSON output.
 
 use crate::error::ApiError;
-use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
+use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, post};
+use axum::{Json, Router};
 use futures::{StreamExt, stream};
 use insitu_client::arguments::{
-    BuildQuery, ContextArguments, FieldsArguments, QueriesArguments, SearchArguments,
-    StatsArguments, StatusArguments, TraceArguments, TracesArguments, ValuesArguments,
-    parse_parameters,
+    BuildQuery, CancelArguments, ContextArguments, FieldsArguments, QueriesArguments,
+    SearchArguments, StatsArguments, StatusArguments, TraceArguments, TracesArguments,
+    ValuesArguments, parse_parameters,
 };
 use insitu_client::{CancellationToken, run_query};
 use insitu_cluster::Client;
@@ -20,9 +20,13 @@ use insitu_model::display::EventParser;
 use insitu_model::ndjson::write_record;
 use insitu_model::record::Record;
 use insitu_model::request::Request;
-use serde_json::json;
+use jiff::tz::TimeZone;
+use serde_json::{Value, json};
 use std::io;
 use tokio::sync::mpsc;
+
+/// Above the longest event, even after its invalid bytes have been replaced.
+const MAX_EVENT_BYTES: usize = 32 << 20;
 
 pub(crate) fn create_router() -> Router<Client> {
     Router::new()
@@ -35,6 +39,21 @@ pub(crate) fn create_router() -> Router<Client> {
         .route("/api/v1/context", get(stream_result::<ContextArguments>))
         .route("/api/v1/status", get(stream_result::<StatusArguments>))
         .route("/api/v1/queries", get(stream_result::<QueriesArguments>))
+        .route("/api/v1/cancel", post(stream_result::<CancelArguments>))
+        .route(
+            "/api/v1/decode",
+            post(decode_event).layer(DefaultBodyLimit::max(MAX_EVENT_BYTES)),
+        )
+}
+
+/// Lists the fields of the event whose text is the body.
+async fn decode_event(text: Bytes) -> Json<Value> {
+    let fields = EventParser::default().list_fields(&text).into_iter();
+    Json(
+        fields
+            .map(|(name, value)| json!({ "name": name, "value": value }))
+            .collect(),
+    )
 }
 
 /// A slow reader slows the query down, and one that disconnects cancels it, since the body owns the receiver.
@@ -46,8 +65,20 @@ async fn stream_result<Arguments: BuildQuery>(
     let is_readable = parameters
         .extract_if(.., |(name, _)| name == "readable")
         .any(|(_, value)| value != "false");
-    let now = jiff::ZonedDateTime::now();
-    let query = parse_parameters::<Arguments>(&parameters, &now).map_err(ApiError::bad_request)?;
+    let has_revisions = parameters
+        .extract_if(.., |(name, _)| name == "revisions")
+        .any(|(_, value)| value != "false");
+    let zone = match parameters
+        .extract_if(.., |(name, _)| name == "timezone")
+        .last()
+    {
+        Some((_, name)) => TimeZone::get(&name).map_err(ApiError::bad_request)?,
+        None => TimeZone::system(),
+    };
+    let now = jiff::ZonedDateTime::now().with_time_zone(zone);
+    let mut query =
+        parse_parameters::<Arguments>(&parameters, &now).map_err(ApiError::bad_request)?;
+    query.request.options.revisions = has_revisions;
     let request = query.request.clone();
     let (sender, mut receiver) = mpsc::channel(1);
     let task =

@@ -8,22 +8,43 @@ const HTML: &str = "text/html; charset=utf-8";
 const CSS: &str = "text/css; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 10] = [
+macro_rules! embed_file {
+    ($name:literal, $content_type:expr) => {
+        (
+            concat!("/", $name),
+            $content_type,
+            include_str!(concat!("../ui/", $name)),
+        )
+    };
+}
+
+/// The path, the content type and the content.
+const FILES: &[(&str, &str, &str)] = &[
     ("/", HTML, include_str!("../ui/index.html")),
-    ("/style.css", CSS, include_str!("../ui/style.css")),
-    ("/api.js", SCRIPT, include_str!("../ui/api.js")),
-    ("/app.js", SCRIPT, include_str!("../ui/app.js")),
-    ("/dom.js", SCRIPT, include_str!("../ui/dom.js")),
-    ("/format.js", SCRIPT, include_str!("../ui/format.js")),
-    ("/histogram.js", SCRIPT, include_str!("../ui/histogram.js")),
-    ("/inspector.js", SCRIPT, include_str!("../ui/inspector.js")),
-    ("/summary.js", SCRIPT, include_str!("../ui/summary.js")),
-    ("/timeline.js", SCRIPT, include_str!("../ui/timeline.js")),
+    embed_file!("style.css", CSS),
+    embed_file!("api.js", SCRIPT),
+    embed_file!("app.js", SCRIPT),
+    embed_file!("charts.js", SCRIPT),
+    embed_file!("completion.js", SCRIPT),
+    embed_file!("dom.js", SCRIPT),
+    embed_file!("fleet.js", SCRIPT),
+    embed_file!("format.js", SCRIPT),
+    embed_file!("histogram.js", SCRIPT),
+    embed_file!("inspector.js", SCRIPT),
+    embed_file!("line-view.js", SCRIPT),
+    embed_file!("list.js", SCRIPT),
+    embed_file!("query-text.js", SCRIPT),
+    embed_file!("results.js", SCRIPT),
+    embed_file!("summary.js", SCRIPT),
+    embed_file!("timeline.js", SCRIPT),
+    embed_file!("trace-view.js", SCRIPT),
+    embed_file!("url.js", SCRIPT),
 ];
 
 pub(crate) fn create_router() -> Router {
     FILES
-        .into_iter()
+        .iter()
+        .copied()
         .fold(Router::new(), |router, (path, content_type, content)| {
             router.route(
                 path,

@@ -2,11 +2,10 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { appendFileSync, mkdirSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { chromium } from "playwright-core";
 
 const BINARY = process.env.INSITU_BINARY ?? join(import.meta.dirname, "../../../target/debug/insitu");
 
@@ -21,55 +20,58 @@ export function runCommand(...commandArguments) {
 }
 
 /** Returns the process and the line that it prints once it is ready. */
-async function startCommand(...commandArguments) {
-  const child = spawn(BINARY, commandArguments, { stdio: ["ignore", "pipe", "inherit"] });
+async function startCommand(zone, ...commandArguments) {
+  const env = { ...process.env, TZ: zone };
+  const child = spawn(BINARY, commandArguments, { env, stdio: ["ignore", "pipe", "inherit"] });
   for await (const line of createInterface(child.stdout)) {
     if (line.startsWith("ready")) return { child, line };
   }
   throw new Error(`insitu ${commandArguments[0]} exited before it was ready`);
 }
 
-/** `eventsByNode` maps a node's name to the objects that become its JSON log. */
-export async function startCluster(eventsByNode) {
+async function stopCommand({ child }) {
+  if (child.kill()) await once(child, "exit");
+}
+
+/**
+ * `source` is a directory of logs, or maps a node's name to the objects that become its JSON log. The server runs in
+ * another time zone than the agents and the browser.
+ */
+export async function startCluster(source) {
   const directory = mkdtempSync(join(tmpdir(), "insitu-ui-"));
-  const [logs, state] = [join(directory, "logs"), join(directory, "state")];
-  for (const [node, events] of Object.entries(eventsByNode)) {
+  const logs = typeof source === "string" ? source : join(directory, "logs");
+  const state = join(directory, "state");
+  const appendEvents = (node, events) => {
     mkdirSync(join(logs, node), { recursive: true });
-    writeFileSync(
+    appendFileSync(
       join(logs, node, `${node}.log`),
       events.map((event) => `${JSON.stringify(event)}\n`).join(""),
     );
-  }
-  const local = await startCommand("local", "--logs", logs, "--state", state);
+  };
+  if (logs !== source) for (const [node, events] of Object.entries(source)) appendEvents(node, events);
+  const local = await startCommand("UTC", "local", "--logs", logs, "--state", state);
   const config = join(state, "client.toml");
+  const hostNames = ["--host-name", "localhost", "--host-name", PUBLIC_NAME];
   const serve = await startCommand(
+    "Asia/Kolkata",
     "serve",
     "--config",
     config,
     "--listen",
     "127.0.0.1:0",
-    "--host-name",
-    "localhost",
-    "--host-name",
-    PUBLIC_NAME,
+    ...hostNames,
   );
   return {
     config,
+    appendEvents,
     url: new URL(serve.line.split(" ")[1]),
-    killAgent: (node) =>
-      process.kill(Number(readFileSync(join(state, "nodes", node, "pid"), "utf8")), "SIGKILL"),
+    killAgent: (node, signal = "SIGKILL") =>
+      process.kill(Number(readFileSync(join(state, "nodes", node, "pid"), "utf8")), signal),
+    stopServer: () => stopCommand(serve),
     async stop() {
-      for (const { child } of [serve, local]) {
-        child.kill();
-        await once(child, "exit");
-      }
+      await stopCommand(serve);
+      await stopCommand(local);
       rmSync(directory, { recursive: true });
     },
   };
-}
-
-export function launchBrowser() {
-  const executablePath =
-    process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  return chromium.launch({ executablePath });
 }

@@ -1,8 +1,11 @@
 // Calls the HTTP API with the token that `insitu serve` printed.
 
-/** @import { Progress, Result, ResultRecord } from "./records" */
+/** @import { Field, Progress, Result, ResultRecord } from "./records" */
+/** @import { Parameters } from "./url.js" */
 
 const TOKEN_KEY = "insitu-token";
+const SERVER_STOPPED =
+  "The server does not answer. Check that `insitu serve` is still running, then search again.";
 
 /** Moves the token from the URL's fragment to this origin's storage, so that the URL can be shared. */
 export function storeToken() {
@@ -14,47 +17,101 @@ export function storeToken() {
 }
 
 /**
+ * `fetch` and its body report every network failure as a `TypeError`.
+ * @param {Error} error
+ * @returns {never}
+ */
+function explainNetworkError(error) {
+  throw error instanceof TypeError ? new Error(SERVER_STOPPED) : error;
+}
+
+/**
  * @param {string} command
- * @param {Record<string, string>} parameters Empty values are left out.
+ * @param {Parameters} parameters Empty values are left out.
+ * @param {RequestInit} options
+ */
+export async function callApi(command, parameters, options) {
+  const search = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
+  search.set("timezone", "UTC");
+  const headers = { Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` };
+  const response = await fetch(`api/v1/${command}?${search}`, { ...options, headers }).catch(
+    explainNetworkError,
+  );
+  if (response.ok) return response;
+  // Any other body comes from a proxy in front of the server.
+  const isJson = response.headers.get("Content-Type") === "application/json";
+  const message = isJson ? (await response.json()).error : SERVER_STOPPED;
+  throw new Error(message.replace(/--(since|until|by|limit|margin)\b/g, "$1"));
+}
+
+/**
+ * The records of a command, in the batches in which they arrive.
+ * @param {string} command
+ * @param {Parameters} parameters
+ * @param {AbortSignal} signal
+ * @returns {AsyncGenerator<ResultRecord[]>}
+ */
+export async function* streamRecords(command, parameters, signal) {
+  const { body } = await callApi(command, { ...parameters, readable: "true" }, { signal });
+  const reader = /** @type {NonNullable<typeof body>} */ (body)
+    .pipeThrough(new TextDecoderStream())
+    .getReader();
+  let partialLine = "";
+  for (;;) {
+    const chunk = await reader.read().catch(explainNetworkError);
+    if (chunk.done) return;
+    const lines = chunk.value.split("\n");
+    lines[0] = partialLine + lines[0];
+    partialLine = lines.pop() ?? "";
+    const records = lines.map((line) => JSON.parse(line));
+    yield records.filter((record) => record.type !== "error");
+    if (records.at(-1)?.type === "error") throw new Error(records.at(-1).error);
+  }
+}
+
+/**
+ * Each revision of a command's result. The last is final.
+ * @param {string} command
+ * @param {Parameters} parameters
  * @param {AbortSignal} signal
  * @param {(progress: Progress) => void} [showProgress]
- * @returns {Promise<Result>}
+ * @returns {AsyncGenerator<Result>}
  */
-export async function runQuery(command, parameters, signal, showProgress) {
-  const search = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
-  search.set("readable", "true");
-  const headers = { Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` };
-  const response = await fetch(`api/v1/${command}?${search}`, { headers, signal });
-  if (!response.ok || !response.body) {
-    throw new Error((await response.json()).error);
-  }
-  /** @type {Omit<Result, "summary">} */
-  const result = { lines: [], traces: [], rows: [] };
-  for await (const record of readRecords(response.body)) {
-    if (record.type === "summary") return { ...result, summary: record };
-    if (record.type === "line") result.lines.push(record);
-    if (record.type === "trace") result.traces.push(record);
-    if (record.type === "row") result.rows.push(record);
-    if (record.type === "progress") showProgress?.(record);
+export async function* streamRevisions(command, parameters, signal, showProgress) {
+  /** @type {ResultRecord[]} */
+  let records = [];
+  for await (const batch of streamRecords(command, parameters, signal)) {
+    for (const record of batch) {
+      if (record.type === "progress") showProgress?.(record);
+      else if (record.type !== "summary") records.push(record);
+      else {
+        signal.throwIfAborted();
+        yield/** @type {Result} */ ({ ...Object.groupBy(records, ({ type }) => type), summary: record });
+        if (record.final) return;
+        records = [];
+      }
+    }
   }
   throw new Error("The result ended before its summary.");
 }
 
 /**
- * @param {ReadableStream<Uint8Array<ArrayBuffer>>} body
- * @returns {AsyncGenerator<ResultRecord>}
+ * The final result of a command.
+ * @param {string} command
+ * @param {Parameters} parameters
+ * @param {AbortSignal} signal
  */
-async function* readRecords(body) {
-  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
-  let partialLine = "";
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-    const lines = chunk.value.split("\n");
-    lines[0] = partialLine + lines[0];
-    partialLine = lines.pop() ?? "";
-    for (const line of lines) {
-      const record = JSON.parse(line);
-      if (record.type === "error") throw new Error(record.error);
-      yield record;
-    }
-  }
+export async function runQuery(command, parameters, signal) {
+  return (await Array.fromAsync(streamRevisions(command, parameters, signal)))[0];
+}
+
+/**
+ * An event's values by name, unescaped.
+ * @param {string} text
+ * @param {AbortSignal} signal
+ * @returns {Promise<Field[]>}
+ */
+export async function decodeFields(text, signal) {
+  const response = await callApi("decode", {}, { method: "POST", body: text, signal });
+  return response.json();
 }

@@ -2,22 +2,30 @@
 
 /** @import { Line } from "./records" */
 
-/**
- * Milliseconds since the Unix epoch, with the microseconds that `Date` would drop.
- * @param {string} time
- */
-export function parseTime(time) {
-  return Date.parse(time) + Number(time.slice(23, 26)) / 1000;
-}
+const MAX_PREVIEW_LENGTH = 400;
+// biome-ignore lint/suspicious/noControlCharactersInRegex: A terminal's control sequences start with ESC.
+const CONTROL_SEQUENCE = /\x1b\[[0-?]*[ -/]*[@-~]/g;
 
 /** @param {string} time */
 export function formatTime(time) {
   return `${time.slice(0, 10)} ${time.slice(11, 19)}`;
 }
 
-/** @param {string} time */
-export function formatTimeOfDay(time) {
-  return time.slice(11, 23);
+/**
+ * With milliseconds, and with the date unless it is today's.
+ * @param {string} time
+ */
+export function formatRowTime(time) {
+  const isToday = time.slice(0, 10) === new Date().toISOString().slice(0, 10);
+  return time.slice(isToday ? 11 : 0, 23).replace("T", " ");
+}
+
+/**
+ * @param {string} time
+ * @param {number} milliseconds
+ */
+export function addMilliseconds(time, milliseconds) {
+  return new Date(Date.parse(time) + milliseconds).toISOString();
 }
 
 /** @param {number} count */
@@ -25,9 +33,36 @@ export function formatCount(count) {
   return count.toLocaleString("en-US");
 }
 
-/** @param {number} milliseconds */
+/**
+ * @param {number} count
+ * @param {string} noun In the singular.
+ */
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {number} fraction */
+export function formatShare(fraction) {
+  return `${Math.round(100 * fraction)}%`;
+}
+
+/** @param {number} bytes */
+export function formatBytes(bytes) {
+  const options = /** @type {const} */ ({
+    notation: "compact",
+    style: "unit",
+    unit: "byte",
+    unitDisplay: "narrow",
+  });
+  return bytes.toLocaleString("en-US", options).replace("BB", "GB");
+}
+
+/** @param {number | null} milliseconds */
 export function formatMilliseconds(milliseconds) {
-  return `${milliseconds.toFixed(Math.abs(milliseconds) < 1000 ? 1 : 0)} ms`;
+  if (milliseconds === null) return "–";
+  return Math.abs(milliseconds) < 1000
+    ? `${milliseconds.toFixed(1)} ms`
+    : `${(milliseconds / 1000).toFixed(2)} s`;
 }
 
 /**
@@ -41,17 +76,20 @@ export function getText(line) {
 }
 
 /**
+ * Removes color codes, and spells out the characters that would reorder the text around them.
+ * @param {string} text
+ */
+export function cleanText(text) {
+  const spellOut = (/** @type {string} */ character) =>
+    `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`;
+  return text.replace(CONTROL_SEQUENCE, "").replace(/\p{Bidi_Control}/gu, spellOut);
+}
+
+/**
  * The start of the event's message and other fields, on one line.
  * @param {Line} line
  */
 export function getPreview(line) {
-  return `${line.message.split("\n", 1)[0]}  ${line.fields}`.slice(0, 400).replace(/\p{Cc}+/gu, " ");
-}
-
-/**
- * A value as a quoted string of the query language.
- * @param {string} value
- */
-export function quoteValue(value) {
-  return `"${value.replace(/["\\]/g, "\\$&")}"`;
+  const text = `${line.message.split("\n", 1)[0]}  ${line.fields}`.slice(0, MAX_PREVIEW_LENGTH);
+  return cleanText(text).replace(/\p{Cc}+/gu, " ");
 }

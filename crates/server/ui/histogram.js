@@ -1,16 +1,16 @@
-// Counts over time, and counts by a field's value.
+// Counts over time.
 
 import { createElement } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 
-/** @import { Result } from "./records" */
+/** @import { Result, TimeWindow } from "./records" */
 
 const MAX_BUCKET_COUNT = 150;
 const STEPS_IN_SECONDS = [0.01, 0.1, 1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 86400];
 
 /**
  * The bucket width in milliseconds for a window.
- * @param {{since: string, until: string}} window
+ * @param {TimeWindow} window
  */
 export function chooseStep({ since, until }) {
   const minSeconds = (Date.parse(until) - Date.parse(since)) / 1000 / MAX_BUCKET_COUNT;
@@ -21,60 +21,75 @@ export function chooseStep({ since, until }) {
 
 /**
  * @param {Result} result
+ * @param {TimeWindow} window
  * @param {number} step In milliseconds.
- * @param {(since: string, until: string) => void} zoom Gets the range that the user clicks or drags over.
+ * @param {(window: TimeWindow) => void} zoom Gets the range that the user selects.
  */
-export function createHistogram({ rows, summary: { coverage } }, step, zoom) {
-  const start = Math.floor(Date.parse(coverage.since) / step) * step;
-  const getTime = (/** @type {number} */ index) => new Date(start + index * step).toISOString();
+export function createHistogram({ row: rows = [] }, window, step, zoom) {
+  const origin = Date.parse(rows[0]?.time ?? window.since);
+  const start = origin + Math.floor((Date.parse(window.since) - origin) / step) * step;
+  const bucketCount = Math.ceil((Date.parse(window.until) - start) / step);
+  // The first and the last bucket count only their part of the window, so they open only that part.
+  const getTime = (/** @type {number} */ index) => {
+    if (index === 0) return window.since;
+    return index === bucketCount ? window.until : new Date(start + index * step).toISOString();
+  };
   const rowsByIndex = new Map(rows.map((row) => [(Date.parse(row.time ?? "") - start) / step, row]));
   const maxCount = Math.max(0, ...rows.map((row) => row.count));
-  /** @type {number | undefined} */
-  let dragStart;
-  const buckets = Array.from(
-    { length: Math.ceil((Date.parse(coverage.until) - start) / step) },
-    (_, index) => {
-      const { count = 0, partial = false } = rowsByIndex.get(index) ?? {};
-      const bar = createElement("div", "");
-      bar.style.height = count > 0 ? `max(2px, ${(100 * count) / maxCount}%)` : "0";
-      const bucket = createElement("div", partial ? "bucket partial" : "bucket", bar);
-      bucket.title = `${formatTime(getTime(index))}: ${formatCount(count)}${partial ? " or more, not fully covered" : ""}`;
-      const getRange = () => [Math.min(dragStart ?? index, index), Math.max(dragStart ?? index, index) + 1];
-      bucket.onmousedown = () => {
-        dragStart = index;
-      };
-      bucket.onmouseenter = (event) => {
-        if (event.buttons === 0) dragStart = undefined;
-        const [first, end] = dragStart === undefined ? [0, 0] : getRange();
-        for (const [position, other] of buckets.entries()) {
-          other.classList.toggle("selected", first <= position && position < end);
-        }
-      };
-      bucket.onmouseup = () => {
-        const [first, end] = getRange();
-        zoom(getTime(first), getTime(end));
-      };
-      return bucket;
-    },
-  );
+  const buckets = Array.from({ length: bucketCount }, (_, index) => {
+    const { count = 0, partial = false, covered } = rowsByIndex.get(index) ?? {};
+    const bar = createElement("div", "");
+    bar.style.height = count > 0 ? `max(2px, ${(100 * count) / maxCount}%)` : "0";
+    const bucket = createElement("div", partial ? "bucket partial" : "bucket", bar);
+    bucket.classList.toggle("cut", Boolean(covered));
+    bucket.title = `${formatTime(getTime(index))}: ${formatCount(count)}${partial ? " in the covered logs" : ""}`;
+    if (covered) bucket.title += ", in the window's part of this bucket";
+    return bucket;
+  });
+  const chart = createElement("div", "buckets", ...buckets);
+  addRangeSelection(chart, buckets, (first, end) => zoom({ since: getTime(first), until: getTime(end) }));
   const hint = `peak ${formatCount(maxCount)} per ${step / 1000} s · drag to zoom`;
-  const labels = [formatTime(getTime(0)), hint, formatTime(getTime(buckets.length))];
-  return [
-    createElement("div", "buckets", ...buckets),
-    createElement("div", "axis", ...labels.map((label) => createElement("span", "", label))),
-  ];
+  const labels = [formatTime(window.since), hint, `${formatTime(window.until)} UTC`];
+  return [chart, createElement("div", "axis", ...labels.map((label) => createElement("span", "", label)))];
 }
 
-/** @param {Result} result */
-export function createGroups({ rows, summary }) {
-  return rows.map(({ group, count, partial }) => {
-    const label = Object.values(group).map((value) => value ?? "(absent)");
-    return createElement(
-      "div",
-      "row",
-      createElement("span", "text", label.join(" ")),
-      createElement("span", partial ? "level-error" : "", `${formatCount(count)}${partial ? "+" : ""}`),
-      createElement("span", "level muted", `${Math.round((100 * count) / (summary.count.total || 1))}%`),
-    );
+/**
+ * Lets the pointer, or the arrow keys with Shift and Enter, select a range of `buckets`.
+ * @param {HTMLElement} chart
+ * @param {HTMLElement[]} buckets
+ * @param {(first: number, end: number) => void} select
+ */
+function addRangeSelection(chart, buckets, select) {
+  let anchor = 0;
+  let cursor = -1;
+  const finishSelection = () => select(Math.min(anchor, cursor), Math.max(anchor, cursor) + 1);
+  const moveCursor = (/** @type {number} */ index, /** @type {boolean} */ isExtending) => {
+    cursor = Math.max(0, Math.min(index, buckets.length - 1));
+    if (!isExtending) anchor = cursor;
+    for (const [position, bucket] of buckets.entries()) {
+      bucket.classList.toggle("selected", (position - anchor) * (position - cursor) <= 0);
+    }
+  };
+  const findBucket = (/** @type {PointerEvent} */ event) => {
+    const { left, width } = chart.getBoundingClientRect();
+    return Math.floor(((event.clientX - left) / width) * buckets.length);
+  };
+  Object.assign(chart, {
+    tabIndex: 0,
+    role: "group",
+    ariaLabel: "Histogram. Arrow keys select, Enter zooms.",
   });
+  chart.onpointerdown = (event) => {
+    if (event.button !== 0) return;
+    chart.setPointerCapture(event.pointerId);
+    moveCursor(findBucket(event), false);
+  };
+  chart.onpointermove = (event) =>
+    chart.hasPointerCapture(event.pointerId) && moveCursor(findBucket(event), true);
+  chart.onpointerup = (event) => chart.hasPointerCapture(event.pointerId) && finishSelection();
+  chart.onkeydown = ({ key, shiftKey }) => {
+    if (key === "Enter" && cursor >= 0) finishSelection();
+    if (key === "ArrowLeft") moveCursor(cursor < 0 ? Infinity : cursor - 1, shiftKey);
+    if (key === "ArrowRight") moveCursor(cursor + 1, shiftKey);
+  };
 }

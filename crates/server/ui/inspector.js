@@ -1,39 +1,85 @@
-// One event's exact text, its neighbours in its file, and links to related queries.
+// One event: its decoded fields, its exact text, its neighbours in its file, and links to related queries.
 
-import { runQuery } from "./api.js";
-import { createElement, createLink } from "./dom.js";
-import { getText, quoteValue } from "./format.js";
-import { createCoverage } from "./summary.js";
+import { decodeFields, runQuery } from "./api.js";
+import { createButton, createElement, getElement, highlightText, showError } from "./dom.js";
+import { addMilliseconds, cleanText, getText } from "./format.js";
+import { formatTerm, narrowQuery } from "./query-text.js";
+import { createCoverageNote } from "./summary.js";
+import { createLink } from "./url.js";
 
-/** @import { Line } from "./records" */
+/** @import { Field, Line } from "./records" */
 
 const CONTEXT_LINE_COUNT = "20";
 const NEARBY_MILLISECONDS = 2000;
+const NEARBY_LIMIT = "10000";
 
 /**
  * @param {Line} line
+ * @param {RegExp | undefined} highlighter
  * @param {AbortSignal} signal
- * @param {(error: Error) => void} showError
  */
-export function createInspector(line, signal, showError) {
-  const body = createElement("div", "scroll", createElement("pre", "", getText(line)));
-  const contextButton = createElement("button", "", "Context");
-  contextButton.onclick = () => showContext(line, body, signal).catch(showError);
-  const getTime = (/** @type {number} */ offset) => new Date(Date.parse(line.time) + offset).toISOString();
+export function showInspector(line, highlighter, signal) {
+  const text = getText(line);
+  const fields = createElement("div", "fields");
+  const body = createElement(
+    "div",
+    "scroll",
+    createElement("pre", "message", ...highlightText(cleanText(line.message), highlighter)),
+    fields,
+    createElement("pre", "muted", `${line.node}:${line.path} at byte ${line.offset} · ${line.time}`),
+    createElement("pre", "raw muted", cleanText(text)),
+  );
   const nearby = {
-    query: `node:${quoteValue(line.node)}`,
-    since: getTime(-NEARBY_MILLISECONDS),
-    until: getTime(NEARBY_MILLISECONDS),
+    query: formatTerm("node", line.node),
+    since: addMilliseconds(line.time, -NEARBY_MILLISECONDS),
+    until: addMilliseconds(line.time, NEARBY_MILLISECONDS),
+    limit: NEARBY_LIMIT,
+    line: line.id,
+    time: line.time,
+    around: "true",
   };
   const header = createElement(
     "header",
     "",
-    createElement("span", "muted", `${line.node}:${line.path} at byte ${line.offset} · ${line.time}`),
-    contextButton,
+    createButton("Context", () => showContext(line, body, signal)),
+    createCopyButton("Copy", text),
     createLink("This node, ±2 s", nearby),
     line.trace_id ? createLink("Timeline", { query: line.trace_id, command: "trace" }) : "",
+    createButton("Close", () => getElement("inspector").replaceChildren()),
   );
-  return [header, body];
+  getElement("inspector").replaceChildren(header, body);
+  const { node, service, level, trace_id } = line;
+  const canonical = Object.entries({ node, service, level, trace_id }).flatMap(([name, value]) =>
+    value ? [{ name, value }] : [],
+  );
+  decodeFields(text, signal)
+    .then((decoded) => fields.append(...[...canonical, ...decoded].map(createFieldRow)))
+    .catch(showError);
+}
+
+/**
+ * @param {string} label
+ * @param {string} text
+ */
+function createCopyButton(label, text) {
+  return createButton(label, async (button) => {
+    await navigator.clipboard.writeText(text);
+    button.textContent = "Copied";
+  });
+}
+
+/** @param {Field} field */
+function createFieldRow({ name, value }) {
+  const term = formatTerm(name, value);
+  return createElement(
+    "div",
+    "field",
+    createElement("span", "muted", cleanText(name)),
+    createElement("pre", "", cleanText(value)),
+    createLink("filter", narrowQuery(term)),
+    createLink("exclude", narrowQuery(term, true)),
+    createCopyButton("copy", value),
+  );
 }
 
 /**
@@ -43,10 +89,10 @@ export function createInspector(line, signal, showError) {
  */
 async function showContext(line, body, signal) {
   const parameters = { query: line.id, time: line.time, context: CONTEXT_LINE_COUNT };
-  const { lines, summary } = await runQuery("context", parameters, signal);
+  const { line: lines = [], summary } = await runQuery("context", parameters, signal);
   const blocks = lines
     .reverse()
-    .map((other) => createElement("pre", other.id === line.id ? "matched" : "", getText(other)));
-  body.replaceChildren(summary.status === "complete" ? "" : createCoverage(summary), ...blocks);
+    .map((other) => createElement("pre", other.id === line.id ? "matched" : "", cleanText(getText(other))));
+  body.replaceChildren(createCoverageNote(summary), ...blocks);
   body.querySelector(".matched")?.scrollIntoView({ block: "center" });
 }

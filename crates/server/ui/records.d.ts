@@ -1,7 +1,7 @@
 /** The NDJSON records that the page reads. docs/cli.md describes them. */
 
 export interface Line {
-  type?: "line";
+  type: "line";
   id: string;
   node: string;
   service: string;
@@ -16,15 +16,28 @@ export interface Line {
   text?: string;
   text_base64?: string;
   matched?: boolean;
+  span?: number;
+  offset_ms?: number;
+  first_error?: boolean;
+  whole_second?: boolean;
 }
+
+export interface Field {
+  name: string;
+  value: string;
+}
+
+export type TimeWindow = { since: string; until: string };
+export type TimeRange = { from: string; to: string };
 
 export interface Span {
   span_id: string | null;
   service: string;
   node: string;
   depth: number;
-  start: string;
-  end: string;
+  offset_ms: number;
+  duration_ms: number | null;
+  clock?: "measured" | "inferred";
   inferred?: boolean;
 }
 
@@ -35,7 +48,8 @@ export interface Trace {
   reason?: string;
   match_time: string;
   start: string;
-  end: string;
+  duration_ms: number | null;
+  whole?: boolean;
   truncated: boolean;
   spans: Span[];
   events: Line[];
@@ -47,20 +61,25 @@ export interface Row {
   group: Record<string, string | null>;
   count: number;
   partial: boolean;
+  covered?: TimeRange;
 }
 
 export interface NodeCoverage {
   node: string;
-  status: "complete" | "partial" | "missing" | "excluded";
+  status: "complete" | "partial" | "pending" | "missing" | "excluded";
   reason?: string;
+  services?: string[];
+  last_seen?: string;
+  ranges: TimeRange[];
   gaps: { from: string; to: string; reason: string; path?: string; detail?: string }[];
 }
 
 export interface Summary {
   type: "summary";
+  final: boolean;
   status: "complete" | "partial" | "truncated" | "refused";
   reason?: string;
-  count: { total: number; certain: number; possible: number; exact: boolean };
+  count: { total: number; certain: number; possible: number; exact: boolean; estimate?: { value: number } };
   returned: number;
   notices: string[];
   first_seen?: string;
@@ -76,11 +95,29 @@ export interface Progress {
   waiting_for: string[];
 }
 
-export type ResultRecord = Line | Trace | Row | Summary | Progress;
-
-export interface Result {
-  lines: Line[];
-  traces: Trace[];
-  rows: Row[];
-  summary: Summary;
+export interface NodeStatus {
+  type: "node";
+  node: string;
+  reachable: boolean;
+  reason?: string;
+  services?: string[];
+  clock_offset_ms?: number | null;
+  index_lag_bytes?: number;
+  oldest_time?: string | null;
+  newest_time?: string | null;
+  notices?: string[];
 }
+
+export interface RunningQuery {
+  type: "query";
+  query_id: string;
+  user: string;
+  started: string;
+  text: string;
+}
+
+type DataRecord = Line | Trace | Row | NodeStatus | RunningQuery;
+export type ResultRecord = DataRecord | Summary | Progress;
+
+/** One revision: its records by type, and its summary. */
+export type Result = { [Record in DataRecord as Record["type"]]?: Record[] } & { summary: Summary };

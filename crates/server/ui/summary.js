@@ -1,19 +1,21 @@
 // A result's count and coverage.
 
 import { createElement } from "./dom.js";
-import { formatCount, formatMilliseconds, formatTime } from "./format.js";
+import { formatCount, formatMilliseconds, formatQuantity, formatShare, formatTime } from "./format.js";
 
-/** @import { NodeCoverage, Summary } from "./records" */
+/** @import { NodeCoverage, Summary, TimeRange } from "./records" */
 
 const NAMED_NODE_COUNT = 5;
+const NAMED_SERVICE_COUNT = 3;
 
 /**
  * @param {Summary} summary
  * @param {string} noun What the query counts, in the singular.
  */
 export function createSummary({ count, returned, first_seen, notices, stats }, noun) {
-  const total = `${count.exact ? "" : "about "}${formatCount(count.total)} ${noun}${count.total === 1 ? "" : "s"}`;
+  const total = `${formatQuantity(count.total, noun)}${count.exact ? "" : " in the covered logs"}`;
   const facts = [
+    count.estimate && `an estimated ${formatCount(count.estimate.value)} in the whole window`,
     count.possible > 0 && `${formatCount(count.certain)} certain, ${formatCount(count.possible)} possible`,
     returned < count.total && `showing the newest ${formatCount(returned)}`,
     first_seen && `first seen ${formatTime(first_seen)}`,
@@ -27,30 +29,27 @@ export function createSummary({ count, returned, first_seen, notices, stats }, n
 }
 
 /**
- * One line if the result is complete, and a red banner if it is not. Both open into the list of gaps.
+ * One line if the result is complete, and a banner if it is not. Both open into the list of gaps.
  * @param {Summary} summary
+ * @param {string} [since] Replaces the start of a window that has no lower bound.
  */
-export function createCoverage({ status, reason, coverage }) {
+export function createCoverage({ status, final, reason, coverage }, since = coverage.since) {
   const searched = coverage.nodes.filter((node) => node.status !== "excluded");
-  const incomplete = searched.filter((node) => node.status !== "complete");
-  const names = incomplete
-    .slice(0, NAMED_NODE_COUNT)
-    .map((node) => `${node.node} ${node.status} (${node.reason ?? node.gaps[0]?.reason})`);
+  const incomplete = listFailedNodes(coverage.nodes);
+  const names = incomplete.slice(0, NAMED_NODE_COUNT).map(describeState);
   const hasShortLogs = searched.some((node) => node.gaps.some((gap) => gap.reason === "before_oldest_log"));
+  const nodeCounts = `${formatCount(searched.length - incomplete.length)}/${formatCount(searched.length)} nodes`;
   const facts = [
-    `${status.toUpperCase()} ${formatCount(searched.length - incomplete.length)}/${formatCount(searched.length)} nodes`,
+    `${final ? status.toUpperCase() : "SO FAR"} ${nodeCounts}`,
     reason,
     names.join(", "),
     incomplete.length > names.length && `+${formatCount(incomplete.length - names.length)} more`,
-    `${formatTime(coverage.since)} to ${formatTime(coverage.until)} UTC`,
+    `${formatTime(since)} to ${formatTime(coverage.until)} UTC`,
     hasShortLogs && "some logs start later",
   ];
   const heading = createElement("summary", "", facts.filter(Boolean).join(" · "));
-  const details = createElement(
-    "details",
-    status === "complete" ? "coverage" : "coverage incomplete",
-    heading,
-  );
+  const finalState = status === "complete" ? "" : "incomplete";
+  const details = createElement("details", `coverage ${final ? finalState : "pending"}`, heading);
   const listNodes = () => {
     const nodes = [...incomplete, ...searched.filter((node) => node.status === "complete")];
     details.append(createElement("pre", "", nodes.map(describeNode).join("\n")));
@@ -59,10 +58,50 @@ export function createCoverage({ status, reason, coverage }) {
   return details;
 }
 
+/**
+ * The coverage of a result that stands beside the main one, unless it is complete.
+ * @param {Summary} summary
+ */
+export function createCoverageNote({ status, reason, coverage }) {
+  if (status === "complete") return "";
+  const nodes = listFailedNodes(coverage.nodes);
+  const names = nodes.slice(0, NAMED_NODE_COUNT).map(({ node }) => node);
+  if (nodes.length > names.length) names.push(`+${formatCount(nodes.length - names.length)} more`);
+  return createElement("div", "notice", reason ?? `not covered: ${names.join(", ")}`);
+}
+
+/**
+ * The newest failure first, and retired nodes last.
+ * @param {NodeCoverage[]} nodes
+ */
+function listFailedNodes(nodes) {
+  const getRank = (/** @type {NodeCoverage} */ { reason, last_seen }) =>
+    reason === "retired" ? 0 : Date.parse(last_seen ?? "") || Number.MAX_SAFE_INTEGER;
+  const failed = nodes.filter((node) => !["complete", "excluded"].includes(node.status));
+  return failed.sort((left, right) => getRank(right) - getRank(left));
+}
+
+/** @param {TimeRange[]} ranges */
+function sumLengths(ranges) {
+  return ranges.reduce((sum, { from, to }) => sum + Date.parse(to) - Date.parse(from), 0);
+}
+
+/**
+ * `pricing-2 pending (40% searched; pricing)`.
+ * @param {NodeCoverage} node
+ */
+function describeState({ node, status, reason, ranges, gaps, last_seen, services = [] }) {
+  const lastSeen = last_seen && `last seen ${formatTime(last_seen)}`;
+  const share = sumLengths(ranges) / (sumLengths([...ranges, ...gaps]) || 1);
+  const cause = status === "pending" ? `${formatShare(share)} searched` : (reason ?? gaps[0]?.reason);
+  const serviceNames = services.slice(0, NAMED_SERVICE_COUNT).join(", ");
+  return `${node} ${status} (${[cause, serviceNames, lastSeen].filter(Boolean).join("; ")})`;
+}
+
 /** @param {NodeCoverage} node */
-function describeNode({ node, status, gaps }) {
+function describeNode({ node, status, gaps, services = [] }) {
   const descriptions = gaps.map(({ from, to, reason, path, detail }) =>
     [`${formatTime(from)} to ${formatTime(to)}`, reason, path, detail].filter(Boolean).join(" "),
   );
-  return `${node.padEnd(24)} ${status.padEnd(9)} ${descriptions.join("; ")}`;
+  return `${node.padEnd(24)} ${status.padEnd(9)} ${[...descriptions, ...services].join("; ")}`;
 }

@@ -1,71 +1,97 @@
 // One trace as a waterfall: each span's bar, followed by its matched events and errors, or by all its events.
 
-import { createElement, createList } from "./dom.js";
-import { formatCount, formatMilliseconds, formatTime, getPreview, parseTime } from "./format.js";
+import { createElement, highlightText } from "./dom.js";
+import { formatMilliseconds, formatQuantity, formatTime, getPreview } from "./format.js";
+import { List } from "./list.js";
 
 /** @import { Line, Span, Trace } from "./records" */
 /** @typedef {{span: Span, events: Line[], event?: Line}} Item A span's bar or, with `event`, one of its lines. */
 
 const MAX_INDENT_DEPTH = 12;
 
-/**
- * @param {Trace} trace
- * @param {(line: Line) => void} inspect
- */
-export function createTimeline(trace, inspect) {
-  const start = parseTime(trace.start);
-  const duration = parseTime(trace.end) - start;
-  const eventsBySpan = Map.groupBy(trace.events, getSpanKey);
+export class Timeline {
+  #header = createElement("header", "");
+  #checkbox = Object.assign(createElement("input", ""), { type: "checkbox" });
+  /** @type {List<Item>} */
+  #list;
   /** @type {Item[]} */
-  const allItems = trace.spans.flatMap((span) => {
-    const events = eventsBySpan.get(getSpanKey(span)) ?? [];
-    return [{ span, events }, ...events.map((event) => ({ span, events, event }))];
-  });
-  const createRow = (/** @type {Item} */ item) =>
-    item.event ? createEventRow(item.event, item.span, start) : createSpanRow(item, start, duration);
-  const checkbox = createElement("input", "");
-  checkbox.type = "checkbox";
-  checkbox.checked = !trace.events.some((event) => event.matched);
-  const createRows = () => {
-    const items = allItems.filter(
-      ({ event }) => checkbox.checked || !event || event.matched || isError(event),
-    );
-    return createList(items, createRow, (item) => inspect(item.event ?? item.events[0]));
-  };
-  let list = createRows();
-  checkbox.onchange = () => {
-    const replacement = createRows();
-    list.replaceWith(replacement);
-    list = replacement;
-  };
-  const header = createElement("header", "", ...describeTrace(trace));
-  header.append(createElement("label", "muted", checkbox, " all events"));
-  return [header, list];
+  #items = [];
+  #duration = 1;
+
+  /**
+   * Shows `trace` in `panel`, opened at its first error.
+   * @param {HTMLElement} panel
+   * @param {Trace} trace
+   * @param {RegExp | undefined} highlighter
+   * @param {(line: Line) => void} inspect
+   */
+  constructor(panel, trace, highlighter, inspect) {
+    this.#list = new List({
+      label: "Waterfall",
+      getKey: ({ event, events }) => event?.id ?? `span ${events[0].id}`,
+      createRow: (item) =>
+        item.event ? createEventRow(item.event, item.span, highlighter) : createSpanRow(item, this.#duration),
+      select: ({ event, events }) => inspect(event ?? findMainEvent(events)),
+    });
+    this.#checkbox.checked = !trace.events.some((event) => event.matched);
+    this.#checkbox.onchange = () => this.#filterItems();
+    panel.replaceChildren(this.#header, this.#list.element);
+    this.setTrace(trace);
+    const firstError = trace.events.find((event) => event.first_error);
+    if (firstError) this.#list.revealItem(firstError.id);
+  }
+
+  /**
+   * Shows a later revision of the same trace, without moving the visible rows.
+   * @param {Trace} trace
+   */
+  setTrace(trace) {
+    const eventsBySpan = Map.groupBy(trace.events, (event) => event.span);
+    this.#items = trace.spans.flatMap((span, index) => {
+      const events = eventsBySpan.get(index) ?? [];
+      return [{ span, events }, ...events.map((event) => ({ span, events, event }))];
+    });
+    this.#duration = trace.duration_ms || 1;
+    const label = createElement("label", "muted", this.#checkbox, " all events");
+    this.#header.replaceChildren(...describeTrace(trace), label);
+    this.#filterItems();
+  }
+
+  #filterItems() {
+    const isShown = (/** @type {Item} */ { event }) =>
+      this.#checkbox.checked || !event || event.matched || isError(event);
+    this.#list.setItems(this.#items.filter(isShown));
+  }
 }
 
 /** @param {Trace} trace */
-function describeTrace({ trace_id, start, end, events, spans, reason, truncated }) {
-  const nodeCount = new Set(events.map((event) => event.node)).size;
-  const duration = formatMilliseconds(parseTime(end) - parseTime(start));
-  const warnings = [
-    reason && `possible: ${reason}`,
-    truncated && "truncated",
-    spans.some((span) => span.inferred) && "~ nesting inferred from timestamps",
-  ];
-  return [
-    createElement("strong", "", trace_id),
-    createElement(
-      "span",
-      "muted",
-      `${formatTime(start)} · ${duration} · ${formatCount(events.length)} events on ${formatCount(nodeCount)} nodes`,
-    ),
-    createElement("span", "notice", warnings.filter(Boolean).join(" · ")),
-  ];
+export function formatTraceDuration({ duration_ms, events }) {
+  return (events.some((event) => event.whole_second) ? "≈" : "") + formatMilliseconds(duration_ms);
 }
 
-/** @param {Span | Line} item */
-function getSpanKey({ span_id, node, service }) {
-  return span_id ?? `${node} ${service}`;
+/** @param {Trace} trace */
+function describeTrace(trace) {
+  const { events, spans } = trace;
+  const nodeCount = new Set(events.map((event) => event.node)).size;
+  const size = `${formatQuantity(events.length, "event")} on ${formatQuantity(nodeCount, "node")}`;
+  const facts = [
+    `${formatTime(trace.start)} UTC`,
+    formatTraceDuration(trace),
+    size,
+    spans.some((span) => span.clock === "measured") && "corrected by measured clocks",
+    spans.some((span) => span.clock === "inferred") && "shifted to fit spans in their parents",
+    spans.some((span) => span.inferred) && "~ nesting inferred",
+  ];
+  const warnings = [
+    trace.reason && `possible: ${trace.reason}`,
+    trace.truncated && "truncated",
+    trace.whole === false && "may lack the events of nodes that are not covered",
+  ];
+  return [
+    createElement("strong", "", trace.trace_id),
+    createElement("span", "muted", facts.filter(Boolean).join(" · ")),
+    createElement("span", "notice", warnings.filter(Boolean).join(" · ")),
+  ];
 }
 
 /** @param {Line} line */
@@ -74,45 +100,50 @@ function isError(line) {
 }
 
 /**
+ * The event that a click on a span opens.
+ * @param {Line[]} events
+ */
+function findMainEvent(events) {
+  return events.find((event) => event.first_error) ?? events.find(isError) ?? events[0];
+}
+
+/**
  * @param {Item} item
- * @param {number} traceStart
  * @param {number} traceDuration
  */
-function createSpanRow({ span, events }, traceStart, traceDuration) {
-  const offset = parseTime(span.start) - traceStart;
-  const duration = parseTime(span.end) - parseTime(span.start);
+function createSpanRow({ span, events }, traceDuration) {
   const bar = createElement("div", events.some(isError) ? "failed" : "");
-  bar.style.marginLeft = `${(99.5 * offset) / (traceDuration || 1)}%`;
-  bar.style.width = `${(99.5 * duration) / (traceDuration || 1)}%`;
+  bar.style.marginLeft = `${(98 * span.offset_ms) / traceDuration}%`;
+  bar.style.width = `${(98 * (span.duration_ms ?? 0)) / traceDuration}%`;
   const name = createElement("strong", "", `${span.inferred ? "~" : ""}${span.service}`);
   const label = createElement(
     "span",
     "label",
-    getIndent(span),
+    createIndent(span),
     name,
     createElement("span", "muted", ` ${span.node}`),
   );
-  const length = createElement("span", "offset muted", formatMilliseconds(duration));
-  return createElement("button", "row span", label, createElement("div", "track", bar), length);
+  const length = createElement("span", "offset muted", formatMilliseconds(span.duration_ms));
+  return createElement("div", "row span", label, createElement("div", "track", bar), length);
 }
 
 /**
  * @param {Line} event
  * @param {Span} span
- * @param {number} traceStart
+ * @param {RegExp | undefined} highlighter
  */
-function createEventRow(event, span, traceStart) {
+function createEventRow(event, span, highlighter) {
   return createElement(
-    "button",
-    event.matched ? "row event matched" : "row event",
-    createElement("span", "", getIndent(span)),
-    createElement("span", "offset muted", `+${formatMilliseconds(parseTime(event.time) - traceStart)}`),
+    "div",
+    `row event${event.matched ? " matched" : ""}${event.first_error ? " first-error" : ""}`,
+    createIndent(span),
+    createElement("span", "offset muted", `+${formatMilliseconds(event.offset_ms ?? 0)}`),
     createElement("span", `level level-${event.level}`, event.level ?? ""),
-    createElement("span", "text", getPreview(event)),
+    createElement("span", "text", ...highlightText(getPreview(event), highlighter)),
   );
 }
 
 /** @param {Span} span */
-function getIndent(span) {
-  return "  ".repeat(Math.min(span.depth, MAX_INDENT_DEPTH));
+function createIndent(span) {
+  return createElement("span", "indent", " ".repeat(Math.min(span.depth, MAX_INDENT_DEPTH)));
 }

@@ -131,11 +131,11 @@ impl Schedule {
     }
 
     pub fn get_correction(&self, node: usize) -> Option<ClockCorrection> {
-        match (self.shifts[node], self.clocks[node].offset) {
-            (0, 0) => None,
-            (0, _) => Some(ClockCorrection::Measured),
-            _ => Some(ClockCorrection::Inferred),
+        // A smaller shift only makes up for the rounding of a measurement.
+        if self.shifts[node].abs() > MILLISECOND {
+            return Some(ClockCorrection::Inferred);
         }
+        (self.clocks[node].offset != 0).then_some(ClockCorrection::Measured)
     }
 
     pub fn has_shifts(&self) -> bool {

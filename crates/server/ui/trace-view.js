@@ -1,0 +1,113 @@
+// The list of a pattern's traces, and the selected one's waterfall.
+
+import { runQuery } from "./api.js";
+import { createElement, getElement } from "./dom.js";
+import { formatRowTime, getPreview } from "./format.js";
+import { showInspector } from "./inspector.js";
+import { List } from "./list.js";
+import { createCoverageNote } from "./summary.js";
+import { formatTraceDuration, Timeline } from "./timeline.js";
+import { readUrl, updateUrl } from "./url.js";
+
+/** @import { Result, Trace } from "./records" */
+
+export class TraceView {
+  /** @type {List<Trace>} */
+  #list;
+  /** @type {Timeline | undefined} */
+  #timeline;
+  /** The trace that is on the screen, or that the page's URL asks for. */
+  #selectedId = readUrl().trace;
+  #hasList;
+  #highlighter;
+  #signal;
+
+  /**
+   * @param {boolean} isLookup The query is one ID, which needs a list only if it leads to several traces.
+   * @param {RegExp | undefined} highlighter
+   * @param {AbortSignal} signal
+   */
+  constructor(isLookup, highlighter, signal) {
+    this.#hasList = (/** @type {Trace[]} */ traces) => traces.length > (isLookup ? 1 : 0);
+    this.#highlighter = highlighter;
+    this.#signal = signal;
+    this.#list = new List({
+      label: "Traces",
+      lineCount: 2,
+      getKey: (trace) => trace.trace_id,
+      createRow: createTraceRow,
+      select: (trace) => this.#openTrace(trace),
+    });
+  }
+
+  /** @param {Result} result */
+  async showRevision({ trace: traces = [], summary }) {
+    if (this.#hasList(traces) && !this.#list.element.isConnected)
+      getElement("results").append(this.#list.element);
+    this.#list.setItems(traces);
+    const selected = this.#selectedId
+      ? traces.find((trace) => trace.trace_id === this.#selectedId)
+      : traces[0];
+    if (selected && this.#timeline) {
+      this.#timeline.setTrace(selected);
+      getElement("link-note").replaceChildren();
+    } else if (selected) {
+      this.#openTrace(selected);
+      this.#list.revealItem(selected.trace_id);
+    } else if (this.#timeline) {
+      getElement("link-note").textContent = "The open trace is no longer among the listed results.";
+    } else if (this.#selectedId && summary.final) {
+      await this.#findLinkedTrace();
+    }
+  }
+
+  async #findLinkedTrace() {
+    const id = this.#selectedId;
+    const { trace: traces = [], summary } = await runQuery("trace", { query: id }, this.#signal);
+    if (this.#timeline) return;
+    if (traces[0]) this.#openTrace(traces[0]);
+    const note = traces[0]
+      ? "The linked trace is not among the listed results, so it was opened by its ID."
+      : `The linked trace ${id} cannot be opened: no covered log has it.`;
+    getElement("link-note").replaceChildren(note, createCoverageNote(summary));
+  }
+
+  /** @param {Trace} trace */
+  #openTrace(trace) {
+    this.#selectedId = trace.trace_id;
+    updateUrl({ trace: trace.trace_id });
+    getElement("link-note").replaceChildren();
+    getElement("inspector").replaceChildren();
+    this.#timeline = new Timeline(getElement("timeline"), trace, this.#highlighter, (line) =>
+      showInspector(line, this.#highlighter, this.#signal),
+    );
+  }
+}
+
+/** @param {Trace} trace */
+function createTraceRow(trace) {
+  const error = trace.events.find((event) => event.first_error);
+  const services = new Set(
+    trace.spans.toSorted((left, right) => left.depth - right.depth).map((span) => span.service),
+  );
+  const row = createElement(
+    "div",
+    "trace",
+    createElement(
+      "div",
+      "row",
+      createElement("span", "muted", formatRowTime(trace.match_time)),
+      createElement("span", "", formatTraceDuration(trace)),
+      createElement("span", "text muted", [...services].join(" ")),
+      trace.match === "possible" ? createElement("span", "possible", "possible") : "",
+    ),
+    createElement(
+      "div",
+      "row",
+      createElement("span", "id muted", trace.trace_id),
+      error ? createElement("span", "text level-error", `${error.service}: ${getPreview(error)}`) : "",
+    ),
+  );
+  row.title = trace.trace_id;
+  return row;
+}
