@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const STATE_FILE_NAME: &str = "files.state";
 /// The seed of the state file's checksum, so that a file of another version fails it.
-const STATE_VERSION: u64 = 5;
+const STATE_VERSION: u64 = 6;
 const CHECKPOINT_EXTENSION: &str = "checkpoints";
 const TEMPORARY_EXTENSION: &str = "partial";
 

@@ -87,6 +87,11 @@ impl Catalog {
         self.0.cache.quota.set(bytes);
     }
 
+    /// Deletes all gzip checkpoints. A later pass over a file stores them again, if the quota allows it.
+    pub fn delete_checkpoints(&self) {
+        self.0.cache.retain_checkpoints(&HashSet::default());
+    }
+
     /// Stores what was learned since the last call, which dropping the catalog does too. Deletes cache files
     /// of generations that neither `listing` nor the latest listing has, and returns the size of the others.
     pub fn prune_cache(&self, listing: &Listing) -> u64 {

@@ -115,11 +115,14 @@ impl FileCursor {
 
     /// Decodes one step of the way to `offset`, and returns whether more steps may be needed.
     pub fn step_toward(&mut self, offset: u64) -> Result<bool, ReadError> {
-        let step = self
-            .decompressor
-            .as_ref()
-            .and_then(|decompressor| decompressor.find_step_toward(offset));
-        step.map_or(Ok(false), |step| self.has_content_at(step))
+        let Some(decompressor) = &mut self.decompressor else {
+            return Ok(false);
+        };
+        let result = decompressor.step_toward(offset);
+        if !matches!(result, Ok(false)) {
+            self.check_content()?;
+        }
+        Ok(result?)
     }
 
     /// Decodes a compressed file to its end, which shows its length and stores its checkpoints.

@@ -1,6 +1,6 @@
 //! Identifies the content of one file from a few short reads.
 
-use crate::decode::{Archive, Compression, DecodedEnd, Decompressor, MAGIC_LENGTH};
+use crate::decode::{Archive, Checkpoints, Compression, DecodedEnd, Decompressor, MAGIC_LENGTH};
 use crate::error::ReadError;
 use crate::file::{LogFile, clip_buffer};
 use crate::mark::{ContentMark, MARK_LENGTH};
@@ -222,7 +222,7 @@ impl Fingerprint {
             let end = DecodedEnd {
                 mark: plain.anchors[1],
                 damage: None,
-                has_checkpoints: false,
+                checkpoints: Checkpoints::Absent,
                 is_verified: false,
             };
             self.decoded_end.lock().get_or_insert(end);

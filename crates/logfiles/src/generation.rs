@@ -2,7 +2,7 @@
 
 use crate::cache::Cache;
 use crate::catalog::SharedCatalog;
-use crate::decode::{Compression, SPACING};
+use crate::decode::{Checkpoints, Compression, SPACING};
 use crate::error::ReadError;
 use crate::fingerprint::Fingerprint;
 use crate::mark::{ContentMark, MARK_LENGTH};
@@ -68,13 +68,28 @@ impl Generation {
             })
     }
 
-    /// Whether a read at any offset is cheap: the file is plain, small, or has checkpoints.
+    /// The file's `ctime`, in microseconds since the Unix epoch.
+    pub fn get_change_time(&self) -> i64 {
+        self.fingerprint.stamp.changed.div_euclid(1000)
+    }
+
+    /// Whether [`Generation::build_checkpoints`] would read the file.
+    pub fn needs_checkpoints(&self) -> bool {
+        let end = self.fingerprint.decoded_end.lock();
+        self.fingerprint.compression == Some(Compression::Gzip)
+            && self.cache.is_enabled()
+            && end.as_ref().is_none_or(|end| {
+                end.checkpoints == Checkpoints::Absent && end.mark.offset > SPACING
+            })
+    }
+
+    /// Whether a read at any offset is cheap: the file is plain, small, or has dense checkpoints.
     pub fn is_seekable(&self) -> bool {
         let end = self.fingerprint.decoded_end.lock();
         !self.is_compressed
-            || end
-                .as_ref()
-                .is_some_and(|end| end.has_checkpoints || end.mark.offset <= SPACING)
+            || end.as_ref().is_some_and(|end| {
+                end.checkpoints == Checkpoints::Dense || end.mark.offset <= SPACING
+            })
     }
 
     /// Makes a gzip file seekable, by one pass over it. Does nothing for other files, or without a cache directory.
@@ -83,10 +98,7 @@ impl Generation {
     }
 
     fn run_checkpoint_pass(self: &Arc<Self>, report_progress: &dyn Fn()) -> Result<(), ReadError> {
-        if self.fingerprint.compression != Some(Compression::Gzip)
-            || !self.cache.is_enabled()
-            || self.is_seekable()
-        {
+        if !self.needs_checkpoints() {
             return Ok(());
         }
         self.open_reader().decode_to_end(report_progress)

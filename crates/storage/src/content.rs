@@ -338,6 +338,8 @@ pub struct EventStream {
     pending_length: usize,
     offset: u64,
     stage: Stage,
+    /// Has the parsed bytes since [`Self::start_checksum`].
+    hasher: Option<crc32fast::Hasher>,
 }
 
 impl EventStream {
@@ -356,12 +358,22 @@ impl EventStream {
             pending_length: 0,
             offset: start.offset,
             stage: Stage::Reading,
+            hasher: None,
         }
     }
 
     /// See [`EventReader::prefer_skeletons`].
     pub fn prefer_skeletons(&mut self) {
         self.parser.prefer_skeletons();
+    }
+
+    pub fn start_checksum(&mut self) {
+        self.hasher = Some(crc32fast::Hasher::new());
+    }
+
+    /// The CRC-32 of the bytes that were parsed since [`Self::start_checksum`].
+    pub fn get_checksum(&self) -> u32 {
+        self.hasher.clone().unwrap_or_default().finalize()
     }
 
     pub fn get_stage(&self) -> Stage {
@@ -452,6 +464,9 @@ impl EventStream {
         } else {
             parsed_length
         };
+        if let Some(hasher) = &mut self.hasher {
+            hasher.update(&self.buffer[..length]);
+        }
         self.buffer.copy_within(length..self.pending_length, 0);
         self.pending_length -= length;
         self.offset += length as u64;

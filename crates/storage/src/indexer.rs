@@ -6,6 +6,7 @@
 mod compaction;
 mod disk;
 mod jobs;
+mod recheck;
 
 use crate::config::{IndexConfig, OpenError};
 use crate::layout::{Layout, SegmentUse};
@@ -17,6 +18,7 @@ use foldhash::{HashMap, HashSet};
 use insitu_model::store::{StoreStatus, Work};
 use jobs::Jobs;
 use parking_lot::{Condvar, Mutex};
+use recheck::Rechecker;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -76,7 +78,8 @@ impl IndexerHandle {
             thread_count.min(MAX_THREAD_COUNT)
         };
         let jobs = Jobs::new(&config, thread_count);
-        let disk = Disk::open(shared.clone(), config)?;
+        let rechecker = Rechecker::open(&config.directory);
+        let disk = Disk::open(shared.clone(), config);
         let thread_control = control.clone();
         let thread = std::thread::Builder::new()
             .name("indexer".to_owned())
@@ -94,6 +97,7 @@ impl IndexerHandle {
                     pool,
                     disk,
                     jobs,
+                    rechecker,
                     unused_since,
                     write_error: None,
                     is_backfilling: true,
@@ -149,6 +153,7 @@ struct Indexer {
     pool: Pool,
     disk: Disk,
     jobs: Jobs,
+    rechecker: Rechecker,
     /// By segment ID.
     unused_since: HashMap<u64, Instant>,
     write_error: Option<(Instant, String)>,
@@ -179,26 +184,28 @@ impl Indexer {
     /// Returns the time until the next pass.
     fn run_pass(&mut self) -> Duration {
         let started = Instant::now();
+        self.disk.close_deleted_segments();
+        self.disk.yield_space();
         let layout = Layout::create(&self.shared, &self.control.work);
         self.disk.update_cache(&layout.listing);
         let interval = (started.elapsed() * LISTING_TIME_DIVISOR).clamp(INTERVAL, MAX_INTERVAL);
+        let has_recheck_work =
+            self.rechecker
+                .run_step(&layout, &self.shared.index, &self.control.work);
         let uses = layout.group_by_segment();
+        // The next pass deletes the segments that the recheck has discarded, and builds them again.
+        if uses.iter().any(|used| used.segment.is_damaged()) {
+            return Duration::ZERO;
+        }
         self.delete_unused_segments(&layout, &uses);
-        self.write_error
-            .take_if(|(time, _)| time.elapsed() >= WRITE_RETRY_DELAY);
         self.jobs.update(&layout, &self.disk);
-        let result = match &self.write_error {
-            Some(_) => Ok(interval),
-            None => self
-                .disk
-                .check_free_space(0)
-                .and_then(|()| self.run_next_job(&layout, &uses, interval)),
+        let delay = match self
+            .write_error
+            .take_if(|(time, _)| time.elapsed() >= WRITE_RETRY_DELAY)
+        {
+            None if self.write_error.is_some() => interval,
+            previous_error => self.try_next_job(&layout, &uses, interval, previous_error.is_some()),
         };
-        let delay = result.unwrap_or_else(|error| {
-            tracing::warn!(%error, "indexing is paused");
-            self.write_error = Some((Instant::now(), format!("indexing is paused: {error}")));
-            interval
-        });
         let mut report = self.control.report.lock();
         (report.skipped, report.notices) = self.jobs.get_skipped();
         report
@@ -206,7 +213,37 @@ impl Indexer {
             .extend(self.write_error.iter().map(|(_, message)| message.clone()));
         (report.is_paused, report.cache_bytes) =
             (self.write_error.is_some(), self.disk.cache_bytes);
-        delay
+        if has_recheck_work {
+            Duration::ZERO
+        } else {
+            delay
+        }
+    }
+
+    /// Pauses indexing if a write fails. `is_retry` says that it was paused. Returns the time until the next pass.
+    fn try_next_job(
+        &mut self,
+        layout: &Layout,
+        uses: &[SegmentUse],
+        interval: Duration,
+        is_retry: bool,
+    ) -> Duration {
+        let mut run_job = || {
+            self.disk.check_free_space(0)?;
+            if is_retry {
+                self.disk.check_writable()?;
+            }
+            self.rechecker.save_state();
+            self.run_next_job(layout, uses, interval)
+        };
+        run_job().unwrap_or_else(|error: WriteError| {
+            if !is_retry {
+                tracing::warn!(%error, "indexing is paused");
+            }
+            self.write_error = Some((Instant::now(), format!("indexing is paused: {error}")));
+            self.jobs.close_files();
+            interval
+        })
     }
 
     fn run_next_job(

@@ -3,7 +3,6 @@
 //! One thread writes them from a bounded queue, so a slow disk or a full pipe never blocks a query. Refusals have
 //! their own audit file, so that many of them cannot rotate the record of accepted queries away.
 
-use anyhow::Context;
 use insitu_storage::{SourceConfig, SourcePaths};
 use std::fs::File;
 use std::io::{self, Write};
@@ -59,8 +58,13 @@ impl Logger {
         max_audit_bytes: u64,
         level: LevelFilter,
     ) -> anyhow::Result<Logger> {
-        let open_file = |name| RotatingFile::open(state_directory.join(name), max_audit_bytes / 4);
-        let (queries, refusals) = (open_file(QUERIES_FILE)?, open_file(REFUSALS_FILE)?);
+        let open_file = |name| RotatingFile {
+            path: state_directory.join(name),
+            max_bytes: max_audit_bytes / 4,
+        };
+        let queries = open_file(QUERIES_FILE);
+        let refusals = open_file(REFUSALS_FILE);
+        let write_result = queries.append_line(&[]);
         let (queue, entries) = sync_channel(QUEUE_LENGTH);
         let logger = Logger {
             queue,
@@ -81,6 +85,13 @@ impl Logger {
             .with(filter)
             .with(format)
             .try_init()?;
+        if let Err(error) = write_result {
+            tracing::warn!(
+                state_directory = %state_directory.display(),
+                %error,
+                "cannot write to state_directory: the audit log goes to stderr, and queries scan what is not indexed"
+            );
+        }
         Ok(logger)
     }
 
@@ -152,11 +163,14 @@ fn write_entries(
     refusals: RotatingFile,
     counters: &LogCounters,
 ) {
+    let write_stderr = |line: &[u8]| io::stderr().write_all(line);
+    let write_audit =
+        |file: &RotatingFile, line: &[u8]| file.append_line(line).or_else(|_| write_stderr(line));
     for entry in entries {
         let result = match entry {
-            Entry::Line(Destination::Stderr, line) => io::stderr().write_all(&line),
-            Entry::Line(Destination::Queries, line) => queries.append_line(&line),
-            Entry::Line(Destination::Refusals, line) => refusals.append_line(&line),
+            Entry::Line(Destination::Stderr, line) => write_stderr(&line),
+            Entry::Line(Destination::Queries, line) => write_audit(&queries, &line),
+            Entry::Line(Destination::Refusals, line) => write_audit(&refusals, &line),
             Entry::Flush(sender) => {
                 drop(sender);
                 Ok(())
@@ -175,15 +189,9 @@ struct RotatingFile {
 }
 
 impl RotatingFile {
-    fn open(path: PathBuf, max_bytes: u64) -> anyhow::Result<RotatingFile> {
-        let directory = path.parent().unwrap_or(&path);
-        std::fs::create_dir_all(directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
-        Ok(RotatingFile { path, max_bytes })
-    }
-
     /// Opens the file for each line, so that an operator can move or delete it at any time.
     fn append_line(&self, line: &[u8]) -> io::Result<()> {
+        std::fs::create_dir_all(self.path.parent().unwrap_or(&self.path))?;
         if self
             .path
             .metadata()
@@ -236,7 +244,10 @@ mod tests {
     fn rotation_bounds_the_size_and_keeps_the_newest_whole_lines() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(QUERIES_FILE);
-        let file = RotatingFile::open(path.clone(), 10).unwrap();
+        let file = RotatingFile {
+            path: path.clone(),
+            max_bytes: 10,
+        };
         for number in 100..105 {
             file.append_line(format!("{number}\n").as_bytes()).unwrap();
         }

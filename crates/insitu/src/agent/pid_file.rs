@@ -1,9 +1,10 @@
 //! The file `pid` in the state directory. Its lock keeps a second agent out, and shows whether the PID is live.
 
-use anyhow::{Context, bail};
+use anyhow::bail;
+use rustix::io::Errno;
 use rustix::process::Pid;
 use std::fs::{File, TryLockError};
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -12,47 +13,52 @@ const FILE_NAME: &str = "pid";
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Writes this process's ID. The lock lasts as long as the returned file.
-pub fn claim_state_directory(state_directory: &Path) -> anyhow::Result<File> {
-    let path = state_directory.join(FILE_NAME);
-    let mut file = std::fs::create_dir_all(state_directory)
-        .and_then(|()| {
-            File::options()
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .open(&path)
-        })
-        .with_context(|| {
-            format!(
-                "cannot write to state_directory {}",
+/// Writes this process's ID. The lock lasts as long as the returned file. Returns `None` if the file cannot be
+/// written: the state directory holds nothing that an agent needs in order to answer.
+pub fn claim_state_directory(state_directory: &Path) -> anyhow::Result<Option<File>> {
+    match write_pid_file(state_directory) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+            bail!(
+                "another agent is running with state_directory {}",
                 state_directory.display()
             )
-        })?;
-    let deadline = Instant::now() + LOCK_TIMEOUT;
-    while let Err(error) = file.try_lock() {
-        match error {
-            TryLockError::WouldBlock if Instant::now() < deadline => {
-                std::thread::sleep(LOCK_POLL_INTERVAL)
-            }
-            TryLockError::WouldBlock => {
-                bail!(
-                    "another agent is running with state_directory {}",
-                    state_directory.display()
-                )
-            }
-            TryLockError::Error(error) => {
-                return Err(error).context(format!("cannot lock {}", path.display()));
-            }
         }
+        result => Ok(result.ok()),
     }
+}
+
+fn write_pid_file(state_directory: &Path) -> io::Result<File> {
+    let path = state_directory.join(FILE_NAME);
+    std::fs::create_dir_all(state_directory)?;
+    let mut writer = File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .open(&path)?;
+    // A descriptor that is open for writing blocks a read-only remount, but NFS locks no other.
+    let locked_file = match lock_file(File::open(&path)?) {
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::BADF) => {
+            lock_file(writer.try_clone()?)
+        }
+        result => result,
+    }?;
     // Overwriting in place needs no new block, so an agent can restart on a full disk.
     let line = format!("{}\n", std::process::id());
-    let result = file
-        .write_all(line.as_bytes())
-        .and_then(|()| file.set_len(line.len() as u64));
-    result.with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(file)
+    writer.write_all(line.as_bytes())?;
+    writer.set_len(line.len() as u64)?;
+    Ok(locked_file)
+}
+
+fn lock_file(file: File) -> io::Result<File> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(LOCK_POLL_INTERVAL)
+            }
+            result => return Ok(result.map(|()| file)?),
+        }
+    }
 }
 
 /// The ID of the agent that holds `state_directory` now.

@@ -5,6 +5,7 @@ mod errors;
 mod exports;
 mod follow;
 mod generate;
+mod host;
 mod index_faults;
 mod isolation;
 mod logrotate;

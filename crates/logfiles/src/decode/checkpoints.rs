@@ -11,6 +11,7 @@
 
 use super::inflate::WINDOW_LENGTH;
 use crate::cache::{Quota, create_temporary_file};
+use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
@@ -24,6 +25,18 @@ const FORMAT_VERSION: u64 = 1;
 const WINDOW_COMPRESSION_LEVEL: i32 = 3;
 const HEADER_LENGTH: usize = 24;
 const SLOT_LENGTH: usize = 24;
+
+/// A file with a longer deflate block, in units of [`SPACING`], is not worth reading in parallel.
+const MAX_DENSE_DISTANCE: usize = 32;
+
+/// Which checkpoints are stored for a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Checkpoints {
+    Absent,
+    /// A checkpoint needs a block boundary, and some encoders write a whole file as one block.
+    Sparse,
+    Dense,
+}
 
 /// The state that an inflater needs to start at a block boundary.
 pub(super) struct Checkpoint {
@@ -144,7 +157,7 @@ impl CheckpointWriter {
         self.result = self.write_record(checkpoint);
     }
 
-    pub fn finish(mut self, content_length: u64) -> io::Result<()> {
+    pub fn finish(mut self, content_length: u64) -> io::Result<Checkpoints> {
         std::mem::replace(&mut self.result, Ok(()))?;
         self.repeat_last_slot(content_length / SPACING + 1);
         let mut output = self.take_output()?;
@@ -156,7 +169,13 @@ impl CheckpointWriter {
             ]))?;
         }
         output.into_inner()?.persist(&self.target.path)?;
-        Ok(())
+        let mut runs = self
+            .slots
+            .chunk_by(|left, right| left.content_offset == right.content_offset);
+        Ok(match runs.all(|run| run.len() <= MAX_DENSE_DISTANCE) {
+            true => Checkpoints::Dense,
+            false => Checkpoints::Sparse,
+        })
     }
 
     fn write_record(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {

@@ -4,7 +4,7 @@ mod checkpoints;
 mod gzip;
 mod inflate;
 
-pub(crate) use checkpoints::{CheckpointFile, SPACING};
+pub(crate) use checkpoints::{CheckpointFile, Checkpoints, SPACING};
 
 use crate::error::ReadError;
 use crate::file::{FileRange, LogFile, clip_buffer};
@@ -66,9 +66,15 @@ pub(crate) struct DecodedEnd {
     pub mark: ContentMark,
     /// Why decoding stopped early.
     pub damage: Option<String>,
-    pub has_checkpoints: bool,
+    pub checkpoints: Checkpoints,
     /// False if the end is only inferred from the plain file that was compressed.
     pub is_verified: bool,
+}
+
+impl DecodedEnd {
+    fn has_checkpoints(&self) -> bool {
+        self.checkpoints != Checkpoints::Absent
+    }
 }
 
 /// A compressed file, and what all of its readers know about it.
@@ -118,10 +124,11 @@ impl Decompressor {
                 .clone()
                 .map_or(Ok(0), |cause| Err(ReadError::Damaged(cause)));
         }
-        let has_checkpoints = known_end.as_ref().is_some_and(|end| end.has_checkpoints);
+        let has_checkpoints = known_end.as_ref().is_some_and(|end| end.has_checkpoints());
         let mut filled = self.copy_history(offset, buffer);
         if filled < buffer.len() {
-            self.seek(offset + filled as u64, known_end.as_ref())?;
+            self.choose_decoder(offset + filled as u64, known_end.as_ref())?;
+            self.skip_to(offset + filled as u64)?;
             let kept_length = if has_checkpoints {
                 0
             } else {
@@ -139,19 +146,29 @@ impl Decompressor {
         }
     }
 
-    /// An offset on the way to `offset`, if reading there would have to decode more than one step's content.
-    pub fn find_step_toward(&self, offset: u64) -> Option<u64> {
-        let known_end = self.archive.end.lock();
-        let is_direct = known_end.as_ref().is_some_and(|end| {
-            end.has_checkpoints || (end.is_verified && offset >= end.mark.offset)
-        });
-        let is_ahead = offset >= self.position - self.history.len() as u64;
-        let step = if is_ahead {
-            self.position + STEP_LENGTH
-        } else {
-            STEP_LENGTH
-        };
-        (step < offset && !is_direct && !(is_ahead && self.reached_end.is_some())).then_some(step)
+    /// Decodes up to `STEP_LENGTH` bytes of the way to `offset`, and returns whether more may remain. If not,
+    /// a read at `offset` decodes at most as many.
+    pub fn step_toward(&mut self, offset: u64) -> io::Result<bool> {
+        let known_end = self.archive.end.lock().clone();
+        let is_past_end = known_end
+            .as_ref()
+            .is_some_and(|end| end.is_verified && offset >= end.mark.offset);
+        if is_past_end || self.is_near(offset) {
+            return Ok(false);
+        }
+        self.choose_decoder(offset, known_end.as_ref())?;
+        if self.is_near(offset) {
+            return Ok(false);
+        }
+        self.skip_to(self.position + STEP_LENGTH)?;
+        Ok(self.reached_end.is_none())
+    }
+
+    /// Whether the current decoder reaches `offset`, or its end, within one step.
+    fn is_near(&self, offset: u64) -> bool {
+        self.decoder.is_some()
+            && offset >= self.position - self.history.len() as u64
+            && (self.reached_end.is_some() || offset <= self.position + STEP_LENGTH)
     }
 
     /// Shares the end and the checkpoints, if the decoder has reached the end, and returns whether they are
@@ -168,13 +185,13 @@ impl Decompressor {
                 .filter(|_| end.mark.offset > SPACING)
         {
             let result = writer.finish(end.mark.offset);
-            end.has_checkpoints = result
+            end.checkpoints = result
                 .inspect_err(|error| tracing::warn!(%error, "cannot store gzip checkpoints"))
-                .is_ok();
+                .unwrap_or(Checkpoints::Absent);
         }
         let mut known_end = self.archive.end.lock();
         let is_new =
-            known_end.as_ref().is_none_or(|known| !known.is_verified) || end.has_checkpoints;
+            known_end.as_ref().is_none_or(|known| !known.is_verified) || end.has_checkpoints();
         if is_new {
             *known_end = Some(end);
         }
@@ -194,8 +211,8 @@ impl Decompressor {
         buffer.len()
     }
 
-    /// Moves the decoder to `offset`, or to the end of the content if that comes first.
-    fn seek(&mut self, offset: u64, known_end: Option<&DecodedEnd>) -> io::Result<()> {
+    /// Replaces the decoder if it is past `offset`, or if a checkpoint is nearer.
+    fn choose_decoder(&mut self, offset: u64, known_end: Option<&DecodedEnd>) -> io::Result<()> {
         let can_continue = self.decoder.is_some() && self.position <= offset;
         if !can_continue || offset / SPACING != self.position / SPACING {
             let checkpoint = self.find_checkpoint(
@@ -210,6 +227,11 @@ impl Decompressor {
                 self.reached_end = None;
             }
         }
+        Ok(())
+    }
+
+    /// Moves the decoder forward to `offset`, or to the end of the content if that comes first.
+    fn skip_to(&mut self, offset: u64) -> io::Result<()> {
         let mut skipped = vec![0; (offset - self.position).min(SKIP_BUFFER_LENGTH as u64) as usize];
         while self.position < offset && self.reached_end.is_none() {
             self.decode(
@@ -226,11 +248,11 @@ impl Decompressor {
         floor: u64,
         known_end: Option<&DecodedEnd>,
     ) -> Option<Checkpoint> {
-        let length = known_end.filter(|end| end.has_checkpoints)?.mark.offset;
+        let length = known_end.filter(|end| end.has_checkpoints())?.mark.offset;
         let checkpoint_file = self.archive.checkpoint_file.as_ref()?;
         checkpoint_file.find(offset.min(length), floor, length).unwrap_or_else(|error| {
             tracing::warn!(path = %checkpoint_file.path.display(), %error, "discarding gzip checkpoints");
-            self.archive.end.lock().as_mut()?.has_checkpoints = false;
+            self.archive.end.lock().as_mut()?.checkpoints = Checkpoints::Absent;
             None
         })
     }
@@ -254,7 +276,7 @@ impl Decompressor {
                 Decoder::Gzip(GzipDecoder::resume(input, checkpoint)?.into())
             }
             (Compression::Gzip, None) => {
-                let has_checkpoints = end.lock().as_ref().is_some_and(|end| end.has_checkpoints);
+                let has_checkpoints = end.lock().as_ref().is_some_and(|end| end.has_checkpoints());
                 let writer = checkpoint_file
                     .clone()
                     .filter(|_| !has_checkpoints)
@@ -306,7 +328,7 @@ impl Decompressor {
             self.reached_end = Some(DecodedEnd {
                 mark: ContentMark::new(self.position, self.history.make_contiguous()),
                 damage: damage.map(|error| format!("{error} at content offset {}", self.position)),
-                has_checkpoints: false,
+                checkpoints: Checkpoints::Absent,
                 is_verified: true,
             });
         }

@@ -128,6 +128,8 @@ impl SegmentBuilder {
         let (start, first_block, log_bytes) =
             (stream.get_cursor(), self.blocks.len(), self.get_log_bytes());
         let (mut end, mut result) = (start.clone(), Ok(()));
+        let mut checksum = 0;
+        stream.start_checksum();
         while stream.get_stage() < last_stage
             && (is_last_frame || !self.is_full(log_bytes + end.offset - start.offset))
         {
@@ -136,6 +138,7 @@ impl SegmentBuilder {
                 break;
             }
             end = stream.get_cursor();
+            checksum = stream.get_checksum();
         }
         if end.offset == start.offset {
             return result;
@@ -161,6 +164,7 @@ impl SegmentBuilder {
                 is_last_frame,
                 mark,
             },
+            checksum,
             blocks: first_block as u32..self.blocks.len() as u32,
             head,
         });

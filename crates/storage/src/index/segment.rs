@@ -24,7 +24,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Ends every segment. Its last byte is the format's version, and a file of another version counts as absent.
-const MAGIC: [u8; 8] = *b"insitu\0\x09";
+const MAGIC: [u8; 8] = *b"insitu\0\x0a";
 /// The position of the header, and then [`MAGIC`].
 const FOOTER_BYTES: usize = 4 + MAGIC.len();
 
@@ -36,6 +36,8 @@ pub struct Extent {
     pub format_digest: u64,
     pub context: insitu_formats::FileContext,
     pub chunk: Chunk,
+    /// The CRC-32 of the range's content.
+    pub checksum: u32,
     pub blocks: Range<u32>,
     pub head: Head,
 }
@@ -43,6 +45,12 @@ pub struct Extent {
 impl Extent {
     /// `next` starts where this extent ends.
     pub fn append(&mut self, next: Extent) {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum);
+        hasher.combine(&crc32fast::Hasher::new_with_initial_len(
+            next.checksum,
+            next.chunk.get_length(),
+        ));
+        self.checksum = hasher.finalize();
         self.blocks.end = next.blocks.end;
         self.chunk.times = self.chunk.times.merge(next.chunk.times);
         (self.chunk.end, self.chunk.mark, self.head) = (next.chunk.end, next.chunk.mark, next.head);

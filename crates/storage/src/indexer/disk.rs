@@ -1,6 +1,6 @@
 //! The index directory: atomic writes, the disk budget and the free-space floor.
 
-use crate::config::{IndexConfig, OpenError};
+use crate::config::IndexConfig;
 use crate::index::codec::IndexError;
 use crate::index::directory_merge::write_shared_directory;
 use crate::index::merge::merge_segments;
@@ -11,8 +11,9 @@ use insitu_formats::Micros;
 use insitu_logfiles::Listing;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 const SEGMENT_EXTENSION: &str = "segment";
 const TEMPORARY_EXTENSION: &str = "partial";
@@ -23,6 +24,9 @@ const CACHE_QUOTA_DIVISOR: u64 = 16;
 const MAX_CACHE_DIVISOR: u64 = 4;
 /// A smaller segment is rebuilt faster than it is synced, and its checksums expose a write that was lost.
 const MIN_SYNCED_BYTES: u64 = 8 << 20;
+/// The index yields its space below this share of `min_free_bytes`. Up to the whole, it only stops growing, so that
+/// it does not build and delete the same segment in turn.
+const YIELD_DIVISOR: u64 = 2;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Debug, thiserror::Error)]
@@ -50,6 +54,8 @@ pub struct Disk {
     pub cache_bytes: u64,
     /// What they may add before the next pass.
     cache_quota: u64,
+    /// The segments that were deleted to free space, which a running query may still hold open.
+    yielded_segments: Vec<Weak<Segment>>,
 }
 
 /// A shared directory is evicted after all segments.
@@ -65,19 +71,15 @@ fn get_newest_time(segment: &Segment) -> Micros {
 
 impl Disk {
     /// Publishes the valid segments, and deletes the others and what an interrupted write left behind.
-    pub fn open(shared: Arc<Shared>, config: IndexConfig) -> Result<Disk, OpenError> {
+    /// A directory that cannot be read counts as empty, and the first write reports the cause.
+    pub fn open(shared: Arc<Shared>, config: IndexConfig) -> Disk {
         let list_paths = |directory: &Path| -> io::Result<Vec<PathBuf>> {
             fs::create_dir_all(directory)?;
             fs::read_dir(directory)?
                 .map(|entry| Ok(entry?.path()))
                 .collect()
         };
-        let paths = list_paths(&config.directory).map_err(|error| {
-            OpenError(format!(
-                "cannot open the index directory {}: {error}",
-                config.directory.display()
-            ))
-        })?;
+        let paths = list_paths(&config.directory).unwrap_or_default();
         let parse_name = |path: PathBuf| {
             let id = u64::from_str_radix(path.file_stem()?.to_str()?, 16)
                 .ok()
@@ -102,13 +104,66 @@ impl Disk {
             .index
             .publish(segments.into_iter().flatten().collect());
         let next_id = files.iter().map(|(id, _)| id + 1).max().unwrap_or(0);
-        Ok(Disk {
+        Disk {
             shared,
             config,
             next_id,
             cache_bytes: 0,
             cache_quota: 0,
-        })
+            yielded_segments: Vec::new(),
+        }
+    }
+
+    /// Closes the segments that an operator has deleted, which frees their space.
+    pub fn close_deleted_segments(&self) {
+        let segments = self.shared.index.get_segments();
+        let is_deleted = |segment: &&Arc<Segment>| {
+            segment
+                .reader
+                .file
+                .metadata()
+                .is_ok_and(|file| file.nlink() == 0)
+        };
+        let deleted = segments.segments.iter().filter(is_deleted);
+        self.replace_segments(&Vec::from_iter(deleted.map(|segment| segment.id)), None);
+    }
+
+    /// Deletes the oldest segments, and last the gzip checkpoints, while the disk is nearly full.
+    pub fn yield_space(&mut self) {
+        self.yielded_segments
+            .retain(|segment| segment.strong_count() > 0);
+        let Ok(free_bytes) = self.measure_free_bytes() else {
+            return;
+        };
+        let open_segments = self.yielded_segments.iter().filter_map(Weak::upgrade);
+        let mut free_bytes = free_bytes
+            + open_segments
+                .map(|segment| segment.reader.length)
+                .sum::<u64>();
+        while free_bytes < self.config.min_free_bytes / YIELD_DIVISOR {
+            let Some(segment) = self.evict_segment(Micros::MAX) else {
+                return self.shared.catalog.delete_checkpoints();
+            };
+            tracing::warn!(path = %segment.path.display(), free_bytes, "deleted an index segment because the disk is full");
+            free_bytes += segment.reader.length;
+            self.yielded_segments.push(Arc::downgrade(&segment));
+        }
+    }
+
+    /// Writes a small file, which finds a read-only or full disk without the cost of building a segment.
+    pub fn check_writable(&self) -> Result<(), WriteError> {
+        let path = self
+            .get_segment_path(self.next_id)
+            .with_extension(TEMPORARY_EXTENSION);
+        let result = fs::write(&path, [0]);
+        let _ = fs::remove_file(&path);
+        result.map_err(|error| self.wrap_error(error.into()))
+    }
+
+    fn get_segment_path(&self, id: u64) -> PathBuf {
+        self.config
+            .directory
+            .join(format!("{id:012x}.{SEGMENT_EXTENSION}"))
     }
 
     fn get_used_bytes(&self) -> u64 {
@@ -144,8 +199,8 @@ impl Disk {
             .min(self.config.max_bytes / MERGE_QUOTA_DIVISOR)
     }
 
-    /// Deletes the oldest segment if all its events are before `time`, and returns whether it did.
-    fn evict_segment(&mut self, time: Micros) -> bool {
+    /// Deletes the oldest segment if all its events are before `time`, and returns it.
+    fn evict_segment(&mut self, time: Micros) -> Option<Arc<Segment>> {
         let segments = self.shared.index.get_segments();
         let oldest = segments
             .segments
@@ -154,18 +209,20 @@ impl Disk {
         oldest
             .filter(|segment| get_newest_time(segment) < time)
             .inspect(|segment| self.replace_segments(&[segment.id], None))
-            .is_some()
+            .cloned()
     }
 
     /// Evicts segments that are older than `time` until `size` bytes fit, and returns whether they do.
     pub fn evict_segments(&mut self, size: u64, time: Micros) -> bool {
-        while self.get_build_quota() < size && self.evict_segment(time) {}
+        while self.get_build_quota() < size && self.evict_segment(time).is_some() {}
         self.get_build_quota() >= size
     }
 
     /// Needed when the budget was lowered or the catalog's files have grown.
     fn enforce_budget(&mut self) {
-        while self.get_used_bytes() > self.config.max_bytes && self.evict_segment(Micros::MAX) {}
+        while self.get_used_bytes() > self.config.max_bytes
+            && self.evict_segment(Micros::MAX).is_some()
+        {}
     }
 
     fn measure_free_bytes(&self) -> io::Result<u64> {
@@ -270,10 +327,7 @@ impl Disk {
         write: impl FnOnce(&mut File) -> Result<(), IndexError>,
     ) -> Result<(), WriteError> {
         self.check_free_space(size)?;
-        let path = self
-            .config
-            .directory
-            .join(format!("{id:012x}.{SEGMENT_EXTENSION}"));
+        let path = self.get_segment_path(id);
         let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
         let write_file = || {
             let mut file = File::create(&temporary_path)?;

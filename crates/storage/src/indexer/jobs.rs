@@ -28,6 +28,13 @@ const STEP_SLICE_COUNT: u64 = 6;
 const LIVE_TIME: Micros = 60 * SECOND;
 const MAX_LIVE_BYTES: u64 = 8 << 20;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(300);
+/// A paused decoder keeps its file open, which blocks an unmount.
+const PAUSED_STREAM_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Whether two listings of a generation found a file of the same size and modification time.
+fn is_unchanged(earlier: &Generation, later: &Generation) -> bool {
+    (earlier.file_size, earlier.modified) == (later.file_size, later.modified)
+}
 
 /// An unindexed range.
 #[derive(Clone)]
@@ -92,8 +99,8 @@ pub struct Jobs {
     /// Indexed gzip files that have no checkpoints yet, and the sizes by ID of those that were tried.
     unseekable: Vec<Arc<Generation>>,
     checkpointed: HashMap<u64, u64>,
-    /// The decoders of compressed files, which cannot be opened again at an offset cheaply.
-    paused_streams: Mutex<HashMap<u64, EventStream>>,
+    /// The decoders of compressed files, which cannot be opened again at an offset cheaply, and their last use.
+    paused_streams: Mutex<HashMap<u64, (EventStream, Instant)>>,
     failures: HashMap<u64, Failure>,
     /// The time of the newest job that did not fit the budget, and the size of its segment.
     budget_cutoff: Option<(Micros, u64)>,
@@ -130,19 +137,12 @@ impl Jobs {
             .iter()
             .map(|file| (file.content.generation.id, &file.content.generation))
             .collect();
-        self.failures.retain(
-            |id,
-             Failure {
-                 generation: failed,
-                 time,
-                 ..
-             }| {
-                let is_unchanged = |listed: &&Arc<Generation>| {
-                    (listed.file_size, listed.modified) == (failed.file_size, failed.modified)
-                };
-                generations.get(id).is_some_and(is_unchanged) && time.elapsed() < READ_RETRY_DELAY
-            },
-        );
+        self.failures.retain(|id, failure| {
+            generations
+                .get(id)
+                .is_some_and(|listed| is_unchanged(&failure.generation, listed))
+                && failure.time.elapsed() < READ_RETRY_DELAY
+        });
         self.checkpointed.retain(|id, file_size| {
             generations
                 .get(id)
@@ -180,14 +180,25 @@ impl Jobs {
         });
         let generations = indexed.map(|file| &file.content.generation);
         self.unseekable = generations
-            .filter(|listed| !listed.is_seekable() && !self.checkpointed.contains_key(&listed.id))
+            .filter(|listed| {
+                listed.needs_checkpoints() && !self.checkpointed.contains_key(&listed.id)
+            })
             .cloned()
             .collect();
-        self.paused_streams.get_mut().retain(|id, stream| {
-            self.jobs.iter().any(|job| {
-                job.content.generation.id == *id && job.start.offset == stream.get_offset()
-            })
+        // The decoder of an archive that has grown since would stop at its old size, and report damage.
+        self.paused_streams.get_mut().retain(|id, (stream, time)| {
+            let is_continued = |job: &Job| {
+                job.content.generation.id == *id
+                    && job.start.offset == stream.get_offset()
+                    && is_unchanged(&stream.reader.content.generation, &job.content.generation)
+            };
+            time.elapsed() < PAUSED_STREAM_TIMEOUT && self.jobs.iter().any(is_continued)
         });
+    }
+
+    /// Closes the files of the paused decoders.
+    pub fn close_files(&mut self) {
+        self.paused_streams.get_mut().clear();
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -416,6 +427,7 @@ impl Jobs {
                 .paused_streams
                 .lock()
                 .remove(&generation.id)
+                .map(|(stream, _)| stream)
                 .filter(|stream| stream.get_offset() == start.offset);
             let mut stream =
                 paused.unwrap_or_else(|| EventStream::new(content, work, start.clone(), *end));
@@ -424,7 +436,9 @@ impl Jobs {
                 Ok(false) => {
                     if generation.is_compressed {
                         stream.pause();
-                        self.paused_streams.lock().insert(generation.id, stream);
+                        self.paused_streams
+                            .lock()
+                            .insert(generation.id, (stream, Instant::now()));
                     }
                     break;
                 }

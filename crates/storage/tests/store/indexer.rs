@@ -336,8 +336,9 @@ fn a_long_file_is_indexed_from_its_end_and_scanned_in_pieces() {
     let total_bytes = store.get_status().log_bytes;
     wait_until(|| store.get_status().index_lag_bytes < total_bytes);
     drop(store);
-    node.index.min_free_bytes = u64::MAX;
-    let store = node.open();
+    // This rate allows one more slice.
+    node.index.backfill_bytes_per_second = Some(1);
+    let store = open_store(create_config(&node.logs, Some(node.index.clone()))).unwrap();
     assert_eq!(count_matches(&*store, "retrying").0, 4_400);
     // The scan above has recorded the times of the unindexed chunks.
     let work = std::sync::Arc::new(insitu_model::store::Work::default());
@@ -356,10 +357,7 @@ fn a_long_file_is_indexed_from_its_end_and_scanned_in_pieces() {
         "the start was indexed first"
     );
     drop(store);
-    (
-        node.index.min_free_bytes,
-        node.index.backfill_bytes_per_second,
-    ) = (0, None);
+    node.index.backfill_bytes_per_second = None;
     assert_eq!(
         count_matches(&*node.open(), "charged or retrying"),
         (220_000, 0)

@@ -3,6 +3,7 @@
 
 mod boundaries;
 mod equivalence;
+mod host;
 mod indexer;
 mod layouts;
 mod links;

@@ -1,0 +1,255 @@
+//! The store on a host in trouble: a full or read-only disk, an unmount, and files that change under it.
+
+use crate::indexer::{Node, create_content};
+use crate::support::*;
+use insitu_model::store::{LogStore, Work};
+use insitu_query::time::Window;
+use insitu_storage::open_store;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// Whether the calling test may mount. If not, runs it in a process with its own mount namespace.
+fn enter_mount_namespace() -> bool {
+    const VARIABLE: &str = "INSITU_TEST_IN_MOUNT_NAMESPACE";
+    if std::env::var_os(VARIABLE).is_some() {
+        return true;
+    }
+    let unshare = || {
+        let mut command = Command::new("unshare");
+        command
+            .args(["--map-root-user", "--mount"])
+            .env(VARIABLE, "1");
+        command
+    };
+    if !unshare()
+        .arg("true")
+        .status()
+        .is_ok_and(|status| status.success())
+    {
+        eprintln!("skipped: cannot create a mount namespace");
+        return false;
+    }
+    let test_name = std::thread::current().name().unwrap().to_owned();
+    let test_binary = std::env::current_exe().unwrap();
+    let output = unshare()
+        .arg(test_binary)
+        .args(["--exact", &test_name])
+        .output()
+        .unwrap();
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    assert!(stdout.contains("1 passed"), "{stdout}");
+    false
+}
+
+fn mount_tmpfs(path: &Path, options: &str) {
+    fs::create_dir_all(path).unwrap();
+    let status = Command::new("mount")
+        .args(["-t", "tmpfs", "-o", options, "tmpfs"])
+        .arg(path)
+        .status();
+    assert!(status.unwrap().success());
+}
+
+fn measure_free_bytes(path: &Path) -> u64 {
+    let statistics = rustix::fs::statvfs(path).unwrap();
+    statistics.f_bavail * statistics.f_frsize
+}
+
+/// The files below `directory` that this process has open, also deleted ones.
+fn list_open_files(directory: &Path) -> Vec<PathBuf> {
+    let links = fs::read_dir("/proc/self/fd").unwrap();
+    let targets = links.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
+    targets
+        .filter(|target| target.starts_with(directory))
+        .collect()
+}
+
+fn has_notice(store: &dyn LogStore, text: &str) -> bool {
+    store
+        .get_status()
+        .notices
+        .iter()
+        .any(|notice| notice.contains(text))
+}
+
+/// Overwrites the `retrying` of a line in the middle of the file, and appends one line.
+fn redact_and_append(path: &Path) {
+    let content = fs::read(path).unwrap();
+    let middle = content.len() / 2;
+    let offset = middle + memchr::memmem::find(&content[middle..], b"retrying").unwrap();
+    let file = File::options().write(true).open(path).unwrap();
+    file.write_all_at(&create_content(1..2), content.len() as u64)
+        .unwrap();
+    file.write_all_at(b"REDACTED", offset as u64).unwrap();
+}
+
+#[test]
+fn edit_in_place_leaves_the_index_once_the_file_has_stopped_even_across_a_restart() {
+    let node = Node::new(30_000);
+    let path = node.logs.join("app.log");
+    let store = node.open();
+    redact_and_append(&path);
+    wait_until(|| count_matches(&*store, "retrying") == (599, 0));
+    drop(store);
+    redact_and_append(&path);
+    let store = node.open();
+    wait_until(|| count_matches(&*store, "retrying") == (598, 0));
+    assert_eq!(count_matches(&*store, "redacted").0, 2);
+}
+
+#[test]
+fn edit_in_place_leaves_the_index_of_a_file_that_keeps_growing() {
+    let node = Node::new(30_000);
+    let path = node.logs.join("app.log");
+    let store = node.open();
+    redact_and_append(&path);
+    let mut file = File::options().append(true).open(&path).unwrap();
+    wait_until(|| {
+        file.write_all(&create_content(1..2)).unwrap();
+        count_matches(&*store, "retrying").0 == 599
+    });
+}
+
+#[test]
+fn recheck_keeps_the_merged_segments_of_unchanged_content() {
+    let mut node = Node::new(60_000);
+    // The rate makes slices of 4 MiB, whose merge combines their checksums.
+    node.index.backfill_bytes_per_second = Some(4 << 20);
+    fs::remove_file(node.logs.join("app.log")).unwrap();
+    let path = node.logs.join("app.log.gz");
+    write_log(&path, &create_content(0..60_000));
+    let store = node.open();
+    let segments = list_segments(&node.index.directory);
+    File::open(&path)
+        .unwrap()
+        .set_modified(std::time::SystemTime::now())
+        .unwrap();
+    std::thread::sleep(Duration::from_secs(5));
+    assert!(segments.iter().all(|path| path.exists()));
+    assert_eq!(count_matches(&*store, "retrying"), (1_200, 0));
+}
+
+#[test]
+fn edited_archive_is_indexed_again() {
+    let node = Node::new(0);
+    let content = String::from_utf8(create_content(0..30_000)).unwrap();
+    write_log(&node.logs.join("app.log.1.gz"), content.as_bytes());
+    let store = node.open();
+    let edited = content.replace("o-10105007", "o-XXXXXXXX");
+    let edited_path = node.index.directory.with_file_name("edited.gz");
+    write_log(&edited_path, edited.as_bytes());
+    fs::rename(edited_path, node.logs.join("app.log.1.gz")).unwrap();
+    assert_eq!(count_matches(&*store, "xxxxxxxx").0, 1);
+}
+
+#[test]
+fn archive_that_is_finished_during_its_backfill_is_indexed_whole() {
+    let mut node = Node::new(0);
+    node.index.backfill_bytes_per_second = Some(2 << 20);
+    let path = node.logs.join("app.log.1.gz");
+    write_log(&path, &create_content(0..80_000));
+    let archive = fs::read(&path).unwrap();
+    let (first_half, second_half) = archive.split_at(archive.len() / 2);
+    fs::write(&path, first_half).unwrap();
+    let store = open_store(create_config(&node.logs, Some(node.index.clone()))).unwrap();
+    wait_until(|| !list_segments(&node.index.directory).is_empty());
+    File::options()
+        .append(true)
+        .open(&path)
+        .unwrap()
+        .write_all(second_half)
+        .unwrap();
+    wait_until_indexed(&*store);
+    assert_eq!(count_matches(&*store, "retrying"), (1_600, 0));
+    assert_eq!(store.get_status().notices, [""; 0]);
+}
+
+#[test]
+fn deleted_index_is_closed_and_built_again() {
+    let node = Node::new(5_000);
+    let store = node.open();
+    list_segments(&node.index.directory)
+        .iter()
+        .for_each(|path| fs::remove_file(path).unwrap());
+    wait_until(|| {
+        list_open_files(&node.index.directory)
+            .iter()
+            .all(|path| path.exists())
+    });
+    wait_until(|| count_matches(&*store, "retrying") == (100, 0));
+}
+
+#[test]
+fn full_disk_takes_the_oldest_segments_and_closes_the_logs() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let mut node = Node::new(0);
+    let volume = node.index.directory.clone();
+    mount_tmpfs(&volume, "size=16m");
+    node.index.min_free_bytes = 4 << 20;
+    node.index.backfill_bytes_per_second = Some(1 << 20);
+    write_log(&node.logs.join("app.log.1.gz"), &create_content(0..200_000));
+    let store = open_store(create_config(&node.logs, Some(node.index.clone()))).unwrap();
+    wait_until(|| list_segments(&volume).len() >= 4);
+    let filler = File::create(volume.join("filler")).unwrap();
+    let mut filler_length = 0;
+    let mut leave_free = |free_bytes| {
+        let length = measure_free_bytes(&volume) - free_bytes;
+        filler
+            .write_all_at(&vec![1; length as usize], filler_length)
+            .unwrap();
+        filler_length += length;
+    };
+    leave_free(3 << 20);
+    wait_until(|| has_notice(&*store, "indexing is paused"));
+    wait_until(|| list_open_files(&node.logs).is_empty());
+
+    let segments = list_segments(&volume);
+    leave_free((2 << 20) - 4096);
+    wait_until(|| measure_free_bytes(&volume) >= 2 << 20);
+    assert_eq!(list_segments(&volume), segments[1..]);
+    leave_free(0);
+    wait_until(|| list_segments(&volume).is_empty());
+    assert_eq!(count_matches(&*store, "retrying").0, 4_000);
+}
+
+#[test]
+fn store_opens_on_a_read_only_disk_and_indexes_once_it_is_writable() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let mut node = Node::new(5_000);
+    let volume = node.index.directory.clone();
+    mount_tmpfs(&volume, "ro");
+    node.index.directory.push("index");
+    let store = node.open();
+    assert!(has_notice(&*store, "Read-only file system"));
+    assert_eq!(count_matches(&*store, "retrying").0, 100);
+    mount_tmpfs(&volume, "remount,rw");
+    wait_until(|| count_matches(&*store, "retrying") == (100, 0));
+}
+
+#[test]
+fn fetch_from_a_gzip_file_of_one_block_reports_progress() {
+    let node = Node::new(0);
+    // Level 1 writes one deflate block.
+    write_log(&node.logs.join("app.log.1.gz"), &create_content(0..600_000));
+    let store = node.open();
+    let work = Arc::new(Work::default());
+    let snapshot = store.open_snapshot(work.clone());
+    let (_, keys) = find_lines(&*snapshot, "retrying", Window::ALL, 1);
+    let previous_progress = work.progress.load(Relaxed);
+    assert_eq!(snapshot.read_lines(&keys, 0).len(), 1);
+    let step_count = work.progress.load(Relaxed) - previous_progress;
+    assert!(
+        step_count >= keys[0].id.offset / (8 << 20),
+        "{step_count} steps"
+    );
+}
