@@ -42,4 +42,5 @@ pub use generation::Generation;
 pub use mark::ContentMark;
 pub use pattern::SourcePaths;
 pub use reader::ContentReader;
+pub use stamp::Stamp;
 pub use stream::Stream;

@@ -13,7 +13,7 @@ const TICK_MARGIN_NANOS: i64 = 20_000_000;
 
 /// Times are nanoseconds since the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Stamp {
+pub struct Stamp {
     pub device: u64,
     pub inode: u64,
     pub size: u64,

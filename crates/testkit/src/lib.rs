@@ -17,6 +17,8 @@ mod query;
 pub mod random;
 pub mod reference;
 mod rotation;
+mod scripted;
+mod skip;
 pub mod time;
 
 pub use answer::Answer;
@@ -25,3 +27,5 @@ pub use cluster::{LocalCluster, wait_until};
 pub use damage::damage_files;
 pub use query::{Grouping, Operation, Query};
 pub use reference::{Expected, Reference};
+pub use scripted::ScriptedLogs;
+pub use skip::skip_test;

@@ -158,6 +158,11 @@ impl Query {
         start..self.window.end.saturating_add(self.margin)
     }
 
+    /// The arguments of `insitu`, without `--config`.
+    pub fn to_ndjson_arguments(&self) -> Vec<String> {
+        [self.to_arguments(), vec!["--output=ndjson".into()]].concat()
+    }
+
     /// The arguments of `insitu`, without `--config` and `--output`.
     pub fn to_arguments(&self) -> Vec<String> {
         let mut arguments = match self.operation.clone() {

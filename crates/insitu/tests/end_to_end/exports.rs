@@ -1,91 +1,91 @@
 //! An export that loses a node, even its coordinator, after the first record neither repeats nor skips a result.
 
-use crate::support::{ALL_TIME, Fixture, share_machine, start_cluster, write_fleet};
+use crate::support::{ALL_TIME, FLEET_START, Fixture, share_machine, start_cluster, write_fleet};
 use insitu_generator::FleetConfig;
-use insitu_testkit::answer::{Line, NodeStatus, Status};
-use insitu_testkit::time::MINUTE;
-use insitu_testkit::{Answer, Client, Query};
+use insitu_testkit::answer::Status;
+use insitu_testkit::time::{HOUR, MILLISECOND, MINUTE};
+use insitu_testkit::{Answer, Client, Query, ScriptedLogs};
+use rustix::process::Pid;
 use std::io::{BufRead, BufReader, Read};
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 
-/// Calls `inject_fault` after the first record, while backpressure holds the export.
-pub fn run_export(client: &Client, query: &Query, inject_fault: impl FnOnce()) -> Answer {
-    let arguments = query
-        .clone()
-        .with_arguments(&["--output=ndjson"])
-        .to_arguments();
-    let mut process = client
-        .build_command(&arguments)
-        .stdout(Stdio::piped())
-        .stderr(Stdio::null())
-        .spawn()
-        .unwrap();
-    let mut stdout = BufReader::new(process.stdout.take().unwrap());
-    let mut ndjson = String::new();
-    stdout.read_line(&mut ndjson).unwrap();
-    inject_fault();
-    stdout.read_to_string(&mut ndjson).unwrap();
-    Answer::parse(&ndjson, process.wait().unwrap().code().unwrap()).unwrap()
+/// A CLI process whose output nobody reads yet.
+pub struct RunningQuery(Child);
+
+pub fn start_query(client: &Client, query: &Query) -> RunningQuery {
+    let mut command = client.build_command(&query.to_ndjson_arguments());
+    RunningQuery(
+        command
+            .stdout(Stdio::piped())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap(),
+    )
 }
 
-/// `answer` has the lines of `healthy` in the same order, except for some of `lost_node`, which it then names.
-/// A truncated answer may end early.
-fn check_export(answer: &Answer, healthy: &Answer, lost_node: &str) {
-    assert_eq!(answer.exit_code, answer.summary.status.get_exit_code());
-    assert_eq!(
-        answer.summary.returned as usize,
-        answer.lines.len() + answer.traces.len()
+impl RunningQuery {
+    pub fn get_pid(&self) -> Pid {
+        Pid::from_child(&self.0)
+    }
+
+    /// Calls `inject_fault` after the first record, while backpressure holds the rest.
+    pub fn finish_after_first_record(mut self, inject_fault: impl FnOnce()) -> Answer {
+        let mut stdout = BufReader::new(self.0.stdout.take().unwrap());
+        let mut ndjson = String::new();
+        stdout.read_line(&mut ndjson).unwrap();
+        inject_fault();
+        stdout.read_to_string(&mut ndjson).unwrap();
+        Answer::parse(&ndjson, self.0.wait().unwrap().code().unwrap()).unwrap()
+    }
+}
+
+pub fn run_export(client: &Client, query: &Query, inject_fault: impl FnOnce()) -> Answer {
+    start_query(client, query).finish_after_first_record(inject_fault)
+}
+
+/// `answer` is right for its coverage, which lacks at most `lost_node`. The window is closed, so nothing is cut.
+fn check_export(fixture: &Fixture, query: &Query, answer: &Answer, lost_node: &str) {
+    fixture.reference.check_claims(query, answer).unwrap();
+    assert!(
+        answer.summary.status <= Status::Partial,
+        "{:?}",
+        answer.summary
     );
-    let coverage = answer
-        .summary
-        .coverage
-        .nodes
-        .iter()
-        .find(|node| node.node == lost_node)
+    assert!(
+        answer
+            .get_uncovered_nodes()
+            .iter()
+            .all(|node| *node == lost_node)
+    );
+}
+
+/// Without the coordinator's events, the match time of half of the traces moves back behind the cursor.
+#[test]
+fn resumed_export_repeats_no_trace_whose_match_time_has_moved() {
+    let _machine = share_machine();
+    let nodes = ["alpha", "beta", "gamma"].map(String::from);
+    let mut logs = ScriptedLogs::new(&nodes).unwrap();
+    for trace in 0..60_000 {
+        let time = FLEET_START + trace as i64 * MILLISECOND;
+        logs.add_event("gamma", time, trace, "start");
+        logs.add_event(&nodes[trace % 2], time + HOUR, trace, "end");
+    }
+    let mut fixture = Fixture::start_scripted(&logs);
+    let client = fixture
+        .cluster
+        .client
+        .with_coordinators(&nodes[..2])
         .unwrap();
-    let has_contributed = answer.get_all_lines().any(|line| line.node == lost_node);
-    assert!(
-        !has_contributed || coverage.status != NodeStatus::Missing,
-        "lines came from {coverage:?}"
-    );
-    let is_lost_node_named = answer.get_uncovered_nodes().contains(&lost_node);
-    let select_ids = |answer: &Answer| -> Vec<String> {
-        let is_due = |line: &&Line| line.node != lost_node || !is_lost_node_named;
-        answer
-            .get_all_lines()
-            .filter(is_due)
-            .map(|line| line.id.clone())
-            .collect()
-    };
-    let (mut actual, mut expected) = (select_ids(answer), select_ids(healthy));
-    if !healthy.traces.is_empty() {
-        // Without the lost node's spans, the events of a timeline may merge in another order.
-        actual.sort();
-        expected.sort();
-    }
-    if answer.summary.status == Status::Truncated {
-        assert!(!healthy.traces.is_empty() || expected.starts_with(&actual));
-    } else {
-        assert!(
-            actual == expected,
-            "{} lines, expected {}: {:?}",
-            actual.len(),
-            expected.len(),
-            answer.summary
-        );
-        assert!(
-            answer
-                .get_uncovered_nodes()
-                .iter()
-                .all(|node| *node == lost_node)
-        );
-    }
-    assert!(
-        answer
-            .lines
-            .is_sorted_by(|newer, older| (newer.time, &newer.id) > (older.time, &older.id))
-    );
-    assert!(actual.windows(2).all(|pair| pair[0] != pair[1]));
+    let query = Query::traces("{*}", FLEET_START..FLEET_START + 2 * HOUR).with_limit(None);
+    let mut coordinator = String::new();
+    let answer = run_export(&client, &query, || {
+        let running = client.run_ndjson(&["queries"]).unwrap().other_records;
+        coordinator = running[0]["coordinator"].as_str().unwrap().into();
+        fixture.cluster.kill_agent(&coordinator).unwrap();
+    });
+    check_export(&fixture, &query, &answer, &coordinator);
+    assert_eq!(answer.get_uncovered_nodes(), [&coordinator]);
+    assert_eq!(answer.traces.len(), 60_000);
 }
 
 #[test]
@@ -111,19 +111,19 @@ fn export_survives_the_loss_of_any_node() {
         Query::traces("{service:gateway}", window),
     ] {
         let query = query.with_limit(None);
-        let healthy = fixture.check_query(&query);
+        fixture.check_query(&query);
         for node in &nodes {
             let answer = run_export(&client, &query, || {
                 fixture.cluster.kill_agent(node).unwrap()
             });
-            check_export(&answer, &healthy, node);
+            check_export(&fixture, &query, &answer, node);
             fixture.cluster.restart_agent(node).unwrap();
             fixture.cluster.wait_until_complete().unwrap();
         }
         let answer = run_export(&client, &query, || {
             fixture.cluster.pause_agent(&nodes[0]).unwrap()
         });
-        check_export(&answer, &healthy, &nodes[0]);
+        check_export(&fixture, &query, &answer, &nodes[0]);
         fixture.cluster.resume_agent(&nodes[0]).unwrap();
         fixture.cluster.wait_until_complete().unwrap();
     }

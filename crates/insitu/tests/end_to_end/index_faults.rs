@@ -176,7 +176,7 @@ fn full_disk_only_delays_the_index() {
     fleet.cluster.client.wait_until_indexed().unwrap();
     fleet.cluster.kill_agent(NODE).unwrap();
     let Some(disk) = Tmpfs::mount(&fleet.index_directory, "32k") else {
-        return eprintln!("skipped: this user cannot mount a tmpfs");
+        return insitu_testkit::skip_test("root", "this user cannot mount a tmpfs");
     };
     // Without a floor, the writes themselves fail.
     let config_path = fleet.cluster.get_node_directory(NODE).join("agent.toml");

@@ -371,7 +371,7 @@ impl RotatedNode {
 #[test]
 fn queries_return_each_line_once_while_logrotate_runs() {
     if !Path::new(LOGROTATE).exists() {
-        return eprintln!("skipped: {LOGROTATE} is absent");
+        return insitu_testkit::skip_test("logrotate", &format!("{LOGROTATE} is absent"));
     }
     let _machine = reserve_machine();
     let root = tempfile::tempdir().unwrap();

@@ -1,24 +1,28 @@
-//! A real cluster equals the reference over random logs, queries and plans.
+//! A real cluster satisfies the oracle over random logs, queries and plans.
 //!
 //! `INSITU_TEST_SEEDS=100..200` selects other seeds.
 
-use crate::support::{ALL_TIME, read_variable, share_machine, start_cluster};
-use anyhow::{Context, Result, ensure};
-use insitu_testkit::answer::Line;
+use crate::support::{ALL_TIME, BINARY, LONG_STALL_TIMEOUT, read_variable, share_machine};
+use anyhow::{Context, Result, anyhow, ensure};
+use insitu_testkit::answer::{Line, Status};
 use insitu_testkit::random::{RandomLogs, draw_plan, draw_query};
 use insitu_testkit::time::{MINUTE, Micros};
-use insitu_testkit::{Client, Query, Reference};
+use insitu_testkit::{Client, LocalCluster, Operation, Query, Reference};
 use rand::prelude::*;
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::Range;
+use std::panic::catch_unwind;
 use std::path::Path;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-const STAGE_COUNT: usize = 4;
-const QUERIES_PER_CHECK: usize = 15;
+const STAGE_COUNT: usize = 3;
+const QUERIES_PER_CHECK: usize = 10;
+const MAX_CONCURRENT_SEEDS: usize = 4;
 
 fn get_seeds() -> Range<u64> {
-    let text = read_variable("INSITU_TEST_SEEDS").unwrap_or_else(|| String::from("0..4"));
+    let text = read_variable("INSITU_TEST_SEEDS").unwrap_or_else(|| String::from("0..12"));
     let (start, end) = text
         .split_once("..")
         .expect("INSITU_TEST_SEEDS is START..END");
@@ -35,26 +39,47 @@ fn no_event_is_lost_while_the_indexer_catches_up() {
     check_seeds(check_many_stages);
 }
 
-/// `check_seed` returns the number of results that it compared.
+/// `check_seed` returns the number of results that it compared. A failing seed keeps its logs and indexes.
 fn check_seeds(check_seed: fn(u64, &Path) -> Result<u64>) {
     let _machine = share_machine();
-    let (mut result_count, mut failures) = (0, Vec::new());
-    for seed in get_seeds() {
+    let seeds = Mutex::new(get_seeds());
+    let result_count = AtomicU64::new(0);
+    let failures = Mutex::new(Vec::new());
+    let check_next_seed = || {
+        let seed = seeds.lock().unwrap().next()?;
         let directory = tempfile::tempdir().unwrap();
-        match check_seed(seed, directory.path()) {
-            Ok(count) => result_count += count,
-            Err(error) => failures.push(format!(
-                "seed {seed}, logs kept in {}: {error:#}",
+        let result = catch_unwind(|| check_seed(seed, directory.path()));
+        match result.unwrap_or_else(|_| Err(anyhow!("a panic, which is printed above"))) {
+            Ok(count) => _ = result_count.fetch_add(count, Relaxed),
+            Err(error) => failures.lock().unwrap().push(format!(
+                "INSITU_TEST_SEEDS={seed}..{}, kept in {}: {error:#}",
+                seed + 1,
                 directory.keep().display()
             )),
         }
-    }
+        Some(())
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..MAX_CONCURRENT_SEEDS {
+            scope.spawn(|| while check_next_seed().is_some() {});
+        }
+    });
+    let failures = failures.into_inner().unwrap();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    assert!(result_count > 0, "no query had a result");
+    assert!(result_count.into_inner() > 0, "no query had a result");
+}
+
+fn start_cluster(directory: &Path) -> Result<LocalCluster> {
+    let state_directory = directory.join("state");
+    let mut cluster =
+        LocalCluster::start_with(BINARY, directory.join("logs"), Some(&state_directory), &[])?;
+    cluster.client.stall_timeout = Some(LONG_STALL_TIMEOUT);
+    Ok(cluster)
 }
 
 /// Some nodes get no index.
 fn create_logs(rng: &mut StdRng, directory: &Path) -> Result<RandomLogs> {
+    let directory = &directory.join("logs");
     let logs = RandomLogs::create(rng, directory)?;
     for node in logs.node_names.iter().filter(|_| rng.random_bool(0.2)) {
         let mut settings = std::fs::File::options()
@@ -75,7 +100,7 @@ fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
     stage_ends.sort_unstable();
     stage_ends.push(Micros::MAX);
     logs.write_until(stage_ends[0])?;
-    let mut cluster = start_cluster(directory);
+    let mut cluster = start_cluster(directory)?;
     let client = cluster.client.clone();
     let mut result_count = 0;
     for (stage, end) in stage_ends.into_iter().enumerate() {
@@ -100,7 +125,7 @@ fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
 fn check_many_stages(seed: u64, directory: &Path) -> Result<u64> {
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut logs = create_logs(rng, directory)?;
-    let cluster = start_cluster(directory);
+    let cluster = start_cluster(directory)?;
     let queries = [
         Query::search("*", ALL_TIME),
         Query::traces("{not alice} times 2", ALL_TIME),
@@ -114,7 +139,7 @@ fn check_many_stages(seed: u64, directory: &Path) -> Result<u64> {
             let since = rng.random_range(logs.window.start - MINUTE..time);
             let window = since..rng.random_range(since + 1..time + MINUTE);
             let query = Query {
-                window,
+                window: move_to_event_times(rng, &logs, window),
                 lookback: 0,
                 limit: Some(1),
                 extra_arguments: draw_plan(rng),
@@ -128,6 +153,39 @@ fn check_many_stages(seed: u64, directory: &Path) -> Result<u64> {
     Ok(result_count)
 }
 
+/// Often puts a bound of `window` on the timestamp of an event, or just after it.
+fn move_to_event_times(
+    rng: &mut StdRng,
+    logs: &RandomLogs,
+    window: Range<Micros>,
+) -> Range<Micros> {
+    let [first, second] = [window.start, window.end].map(|bound| {
+        let time = logs.draw_event_time(rng).filter(|_| rng.random());
+        time.map_or(bound, |time| time + i64::from(rng.random_bool(0.3)))
+    });
+    first.min(second)..first.max(second).max(first.min(second) + 1)
+}
+
+fn check_cut_timelines(
+    client: &Client,
+    reference: &Reference,
+    query: &Query,
+    max_event_count: usize,
+) -> Result<()> {
+    let query = Query {
+        max_timeline_events: Some(max_event_count),
+        ..query.clone()
+    };
+    let answer = client.run_query(&query)?;
+    let is_cut = answer.traces.iter().any(|trace| trace.truncated);
+    ensure!(
+        is_cut == (answer.summary.status == Status::Truncated),
+        "{query}: {:?}",
+        answer.summary
+    );
+    reference.check_claims(&query, &answer)
+}
+
 fn check_queries(
     rng: &mut StdRng,
     logs: &RandomLogs,
@@ -136,10 +194,16 @@ fn check_queries(
 ) -> Result<u64> {
     let mut result_count = 0;
     for _ in 0..QUERIES_PER_CHECK {
-        let query = draw_query(rng, logs);
+        let mut query = draw_query(rng, logs);
+        if !matches!(query.operation, Operation::Trace { .. }) {
+            query.window = move_to_event_times(rng, logs, query.window);
+        }
         let answer = client.run_query(&query)?;
         reference.check(&query, &answer)?;
         result_count += answer.summary.returned;
+        if !answer.traces.is_empty() && rng.random_bool(0.2) {
+            check_cut_timelines(client, reference, &query, rng.random_range(1..10))?;
+        }
         if answer.lines.len() == 7 {
             check_context(client, reference, &query, rng.random_range(1..=3))?;
         }
@@ -173,13 +237,15 @@ fn check_context(
     reference.check(&query, &answer)?;
 
     let get_key = |line: &Line| (line.path.clone(), line.offset, line.text.clone(), line.time);
+    let get_stream = |line: &Line| line.path.split(".log").next().map(String::from);
     let matches: BTreeSet<_> = answer.lines.iter().map(get_key).collect();
     let mut events = reference
         .evaluate(&Query::search("*", ALL_TIME).with_limit(None))?
         .lines;
     events.sort_by_key(|event| (event.occurrence.stream, event.occurrence.position));
     let mut expected = BTreeSet::new();
-    for stream in events.chunk_by(|left, right| left.occurrence.stream == right.occurrence.stream) {
+    // Context lines cross a rotation even if position does not order the two files.
+    for stream in events.chunk_by(|left, right| get_stream(&left.line) == get_stream(&right.line)) {
         for index in
             (0..stream.len()).filter(|&index| matches.contains(&get_key(&stream[index].line)))
         {

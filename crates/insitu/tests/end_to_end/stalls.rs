@@ -5,7 +5,7 @@
 use crate::support::{BINARY, Fixture, reserve_machine, write_fleet};
 use insitu_generator::{FLAGSHIP_PATTERN, FleetConfig};
 use insitu_testkit::time::{Micros, SECOND};
-use insitu_testkit::{Client, LocalCluster, Query, Reference, wait_until};
+use insitu_testkit::{Client, LocalCluster, Query, Reference, skip_test, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -220,7 +220,7 @@ fn hung_disk_under_a_live_agent_is_named() {
     fs::create_dir(&mount_point).unwrap();
     let mirror = match FuseMirror::mount(&source, &mount_point) {
         Ok(mirror) => mirror,
-        Err(error) => return eprintln!("skipped: this test needs FUSE and bindfs: {error}"),
+        Err(error) => return skip_test("fuse", &format!("cannot mount with bindfs: {error}")),
     };
     let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
     let reference = Reference::open(logs.path()).unwrap();

@@ -2,7 +2,7 @@
 
 use insitu_generator::{Fleet, FleetConfig, LogWriter};
 use insitu_testkit::time::{Micros, SECOND};
-use insitu_testkit::{Answer, Client, LocalCluster, Query, Reference};
+use insitu_testkit::{Answer, Client, LocalCluster, Query, Reference, ScriptedLogs, skip_test};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -44,7 +44,7 @@ pub fn find_sample(name: &str) -> Option<PathBuf> {
         .join("../../../shared/samples")
         .join(name);
     path.canonicalize()
-        .inspect_err(|_| eprintln!("skipped: {} is absent", path.display()))
+        .inspect_err(|_| skip_test("samples", &format!("{} is absent", path.display())))
         .ok()
 }
 
@@ -73,10 +73,27 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn start(logs_directory: &Path) -> Fixture {
+        Fixture::start_with_reference(logs_directory, Reference::open(logs_directory).unwrap())
+    }
+
+    /// Writes the files of `logs` first.
+    pub fn start_scripted(logs: &ScriptedLogs) -> Fixture {
+        Fixture::start_with_reference(logs.get_directory(), logs.write_files().unwrap())
+    }
+
+    pub fn start_with_reference(logs_directory: &Path, reference: Reference) -> Fixture {
         Fixture {
             cluster: start_cluster(logs_directory),
-            reference: Reference::open(logs_directory).unwrap(),
+            reference,
         }
+    }
+
+    /// Asserts that the answer is right for whatever coverage it claims, and returns it.
+    #[track_caller]
+    pub fn check_claims(&self, query: &Query) -> Answer {
+        let answer = self.cluster.client.run_query(query).unwrap();
+        self.reference.check_claims(query, &answer).unwrap();
+        answer
     }
 
     /// Keeps the default stall timeout.

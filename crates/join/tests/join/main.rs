@@ -1,5 +1,6 @@
 //! The evaluator against an exhaustive search, and the encodings against their inputs.
 
+mod clock_offsets;
 mod encodings;
 mod exhaustive;
 mod large_traces;

@@ -113,7 +113,10 @@ mod tests {
         // A short read leaves a readahead marker, which starts readahead in spite of `POSIX_FADV_RANDOM`.
         file.read_at(&mut [0; 4096], 0).unwrap();
         if scan_range(&file, 0..FILE_LENGTH) == 0 {
-            return eprintln!("skipped: the temporary directory is not on a block device");
+            return insitu_testkit::skip_test(
+                "block-device",
+                "the temporary directory is not on a block device",
+            );
         }
         assert_eq!(scan_range(&file, FILE_LENGTH * 3 / 4..FILE_LENGTH), 0);
         let input_bytes = scan_range(&file, 0..FILE_LENGTH / 2);

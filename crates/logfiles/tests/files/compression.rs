@@ -287,7 +287,7 @@ fn restart_needs_no_read_to_list_and_one_short_read_to_fetch() {
     let logs = LogDirectory::new();
     let content = generate_lines(0..100_000);
     logs.write("a.log.1.gz", compress_gzip(&content));
-    wait_for_settled_stamps();
+    logs.wait_for_settled_stamps();
     let catalog = logs.open_catalog();
     let generation = list_generations(&catalog).remove(0);
     generation.build_checkpoints().unwrap();

@@ -152,7 +152,7 @@ fn another_users_symlink_reaches_only_that_users_files() {
         .try_for_each(change_owner)
         .is_err()
     {
-        return eprintln!("skipped: this user cannot change the owner of a file");
+        return insitu_testkit::skip_test("root", "this user cannot change the owner of a file");
     }
     let catalog = logs.open_catalog();
     let streams = catalog.list().streams;
@@ -189,7 +189,7 @@ fn changes_after_an_idle_period_are_seen_at_once() {
         ),
     ];
     for (change, expected) in steps {
-        wait_for_settled_stamps();
+        logs.wait_for_settled_stamps();
         catalog.list();
         change();
         assert_content(&catalog, &generate_lines(expected));

@@ -17,7 +17,10 @@ fn scan_of_a_cold_file_leaves_it_cold() {
     let [first, second] =
         [0; 2].map(|_| measure_io("read_bytes", || assert_content(&catalog, &content)).0);
     if first == 0 {
-        return eprintln!("skipped: the temporary directory is not on a block device");
+        return insitu_testkit::skip_test(
+            "block-device",
+            "the temporary directory is not on a block device",
+        );
     }
     assert!(
         second > first / 2,

@@ -119,7 +119,7 @@ fn overwrite_with_equal_size_and_mtime_is_noticed() {
     let logs = LogDirectory::new();
     let content = generate_lines(0..100);
     logs.write("a.log", &content);
-    wait_for_settled_stamps();
+    logs.wait_for_settled_stamps();
     let catalog = logs.open_catalog();
     let listed = list_generations(&catalog).remove(0);
     let modified = fs::metadata(logs.get_path("a.log"))
@@ -144,7 +144,7 @@ fn edit_between_the_samples_invalidates_the_marks_and_keeps_the_id() {
         let logs = LogDirectory::new();
         let content = generate_lines(0..3000);
         logs.write("a.log", &content);
-        wait_for_settled_stamps();
+        logs.wait_for_settled_stamps();
         let listed = list_generations(&logs.open_catalog()).remove(0);
         let mark = listed
             .open_reader()
@@ -271,7 +271,7 @@ fn file_with_only_the_banner_is_no_copy() {
     ];
     for (name, content) in ["a.log.2", "a.log.1", "a.log"].iter().zip(&contents) {
         logs.write(name, content);
-        wait_for_settled_stamps();
+        logs.wait_for_settled_stamps();
     }
     assert_content(&logs.open_catalog(), &contents.concat());
 }

@@ -1,13 +1,16 @@
 //! A log directory to act on, and ways to read it back through a catalog.
 
 use flate2::write::GzEncoder;
+use insitu_logfiles::Stamp;
 use insitu_logfiles::{Catalog, Generation, Listing, ReadError, SourcePaths};
+use insitu_testkit::wait_until;
 use rand::prelude::*;
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use tempfile::TempDir;
 
 pub struct LogDirectory(TempDir);
@@ -207,7 +210,23 @@ pub fn count_bytes_read(action: impl FnOnce()) -> u64 {
     total - own_length
 }
 
-/// Waits until the stamps of files that were just written prove them unchanged.
-pub fn wait_for_settled_stamps() {
-    std::thread::sleep(std::time::Duration::from_millis(30));
+impl LogDirectory {
+    /// Waits until the stamp of each file and directory proves it unchanged.
+    pub fn wait_for_settled_stamps(&self) {
+        let are_all_settled = || Ok(is_tree_settled(&self.get_path("")));
+        wait_until(
+            "all stamps are settled",
+            Duration::from_secs(30),
+            are_all_settled,
+        )
+        .unwrap();
+    }
+}
+
+fn is_tree_settled(path: &Path) -> bool {
+    let mut entries = path.read_dir().into_iter().flatten().flatten();
+    Stamp::read(path)
+        .ok()
+        .is_none_or(|stamp| stamp.is_settled())
+        && entries.all(|entry| is_tree_settled(&entry.path()))
 }

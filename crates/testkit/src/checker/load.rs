@@ -60,12 +60,7 @@ fn run_user(
     while get_current_time() < schedule.start + schedule.duration {
         let start = get_current_time();
         let request = Request::draw(rng, schedule, start);
-        let output = client.run(
-            &request
-                .to_query(schedule)
-                .with_arguments(&["--output=ndjson"])
-                .to_arguments(),
-        );
+        let output = client.run(&request.to_query(schedule).to_ndjson_arguments());
         let period = start..get_current_time();
         if records
             .send(Record::new(

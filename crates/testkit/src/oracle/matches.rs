@@ -97,15 +97,27 @@ impl KnownTrace<'_> {
                 && member.inclusions.count != Inclusion::Forbidden
                 && member.event.groups.iter().flatten().any(Option::is_some)
         };
-        let mut candidates: Vec<_> = self.members.iter().filter(has_value).collect();
-        candidates
-            .sort_by_key(|member| (member.event.occurrence.time, member.event.get_position()));
-        let mut groups = BTreeSet::new();
-        for member in candidates.iter().rev() {
-            groups.extend(member.event.groups.iter().cloned());
-            if member.inclusions.count == Inclusion::Required {
-                return groups;
-            }
+        let candidates: Vec<_> = self.members.iter().filter(has_value).collect();
+        let required = candidates
+            .iter()
+            .filter(|member| member.inclusions.count == Inclusion::Required);
+        let required: Vec<_> = required.map(|member| member.event.occurrence).collect();
+        // Equal timestamps in different streams have no defined order.
+        let is_latest = |member: &&&Member<'_>| {
+            let event = member.event.occurrence;
+            !required.iter().any(|other| {
+                other.time > event.time
+                    || (other.time == event.time
+                        && other.stream == event.stream
+                        && other.position > event.position)
+            })
+        };
+        let latest = candidates.iter().filter(is_latest);
+        let mut groups: BTreeSet<_> = latest
+            .flat_map(|member| member.event.groups.clone())
+            .collect();
+        if !required.is_empty() {
+            return groups;
         }
         groups.insert(vec![None; query.grouping.by.len()]);
         groups

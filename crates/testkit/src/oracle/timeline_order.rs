@@ -2,7 +2,7 @@
 
 use crate::answer::Trace;
 use anyhow::{Result, ensure};
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// `positions[i]` is the stream of `trace.events[i]` and its position in that stream's file order.
 pub fn check_order(trace: &Trace, positions: &[(u32, u64)]) -> Result<()> {
@@ -19,13 +19,29 @@ pub fn check_order(trace: &Trace, positions: &[(u32, u64)]) -> Result<()> {
         }
     }
     let parent_edges = find_parent_edges(trace);
-    for &(parent, child) in &parent_edges {
-        edges[parent].push(child);
+    // A span with events in several streams can start in any of them.
+    let list_span_starts = |first: usize| -> Vec<usize> {
+        let mut streams = HashSet::new();
+        let is_start = |index: &usize| {
+            trace.events[*index].span_id == trace.events[first].span_id
+                && streams.insert(positions[*index].0)
+        };
+        (first..trace.events.len()).filter(is_start).collect()
+    };
+    if parent_edges.iter().any(|(parent, child)| parent > child) {
+        for &(parent, child) in &parent_edges {
+            for start in list_span_starts(parent) {
+                edges[start].extend(list_span_starts(child));
+            }
+        }
     }
     for (parent, child) in parent_edges {
-        // A path back to the parent means that no order satisfies all constraints.
+        // A path from the child span back to the parent means that no order satisfies all constraints.
         ensure!(
-            parent <= child || has_path(&edges, child, parent),
+            parent <= child
+                || list_span_starts(child)
+                    .into_iter()
+                    .any(|index| has_path(&edges, index, parent)),
             "event {child} precedes event {parent}, the first of its parent span, although file order allows both"
         );
     }
@@ -33,7 +49,7 @@ pub fn check_order(trace: &Trace, positions: &[(u32, u64)]) -> Result<()> {
 }
 
 /// The indexes of the first event of each parent span and the first event of its child.
-fn find_parent_edges(trace: &Trace) -> Vec<(usize, usize)> {
+fn find_parent_edges(trace: &Trace) -> BTreeSet<(usize, usize)> {
     let mut first_events = HashMap::new();
     for (index, event) in trace
         .events

@@ -9,7 +9,8 @@ use anyhow::Result;
 use rand::prelude::*;
 use serde_json::{Value, json};
 use std::collections::VecDeque;
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 
@@ -55,8 +56,12 @@ struct Stream {
     service: &'static str,
     /// The longest delay between an event's timestamp and its write, which puts timestamps out of order.
     max_delay: Micros,
-    /// By the time of the write. `None` is a rotation.
-    pending: VecDeque<(Micros, Option<LoggedEvent>)>,
+    /// The processes that append to the file. All but the first flush their lines once a second.
+    writer_count: usize,
+    /// How long after a rotation all writers but the first still append to the renamed file.
+    reopen_delay: Micros,
+    /// By the time of the write. An event has its writer's index, and `None` is a rotation.
+    pending: VecDeque<(Micros, Option<(usize, LoggedEvent)>)>,
     /// Oldest first, each with the epoch seconds of its rotation.
     rotated_files: Vec<(i64, Vec<WrittenEvent>)>,
     live_events: Vec<WrittenEvent>,
@@ -98,18 +103,23 @@ impl RandomLogs {
         for service in SERVICES.sample(rng, stream_count).collect::<Vec<_>>() {
             let file_count = rng.random_range(1..=5);
             let interval = (self.window.end - self.window.start) / file_count;
+            let scheme = choose(rng, &Scheme::ALL);
             self.streams.push(Stream {
                 node: node.into(),
                 region,
                 rotated_files: Vec::new(),
                 live_events: Vec::new(),
-                log: RotatingLog::open(
-                    directory.join(format!("{service}.log")),
-                    choose(rng, &Scheme::ALL),
-                )?,
+                log: RotatingLog::open(directory.join(format!("{service}.log")), scheme)?,
                 logger: choose(rng, &Logger::ALL),
                 service,
                 max_delay: choose(rng, &[0, 0, 2 * SECOND]),
+                writer_count: choose(rng, &[1, 1, 3]),
+                // The other schemes leave no uncompressed, renamed file.
+                reopen_delay: if scheme == Scheme::Numbered {
+                    choose(rng, &[0, 5 * SECOND])
+                } else {
+                    0
+                },
                 pending: (1..file_count)
                     .map(|index| (START + index * interval, None))
                     .collect(),
@@ -131,8 +141,10 @@ impl RandomLogs {
             if index > 0 && rng.random_bool(0.9) {
                 ids.push(("parent_span_id", json!(choose(rng, &span_ids[..index]))));
             }
-            let stream_index = rng.random_range(0..self.streams.len());
+            // The first streams get the most events, so some nodes send their tuples inline and others do not.
+            let stream_index = (rng.random::<f64>().powi(3) * self.streams.len() as f64) as usize;
             let stream = &mut self.streams[stream_index];
+            let writer = rng.random_range(0..stream.writer_count);
             for _ in 0..rng.random_range(1..=4) {
                 let time = start
                     + rng.random_range(0..grid_steps) * GRID
@@ -142,10 +154,11 @@ impl RandomLogs {
                 } else {
                     Vec::new()
                 };
-                let event = (
-                    time + rng.random_range(0..=stream.max_delay),
-                    Some(draw_event(rng, time, ids)),
-                );
+                let mut write_time = time + rng.random_range(0..=stream.max_delay);
+                if writer > 0 {
+                    write_time += SECOND - write_time % SECOND;
+                }
+                let event = (write_time, Some((writer, draw_event(rng, time, ids))));
                 stream.pending.extend(std::iter::repeat_n(
                     event,
                     if rng.random_bool(0.03) { 2 } else { 1 },
@@ -163,7 +176,7 @@ impl RandomLogs {
                 .pop_front_if(|(write_time, _)| *write_time < time)
             {
                 match event {
-                    Some(event) => stream.append_event(&event)?,
+                    Some((writer, event)) => stream.append_event(writer, write_time, &event)?,
                     None => stream.rotate_file(write_time / SECOND)?,
                 }
             }
@@ -198,12 +211,29 @@ impl RandomLogs {
 }
 
 impl Stream {
-    fn append_event(&mut self, event: &LoggedEvent) -> Result<()> {
-        let last = self.live_events.last();
-        let offset = last.map_or(0, |last| last.offset + last.bytes.len() as u64);
+    fn append_event(
+        &mut self,
+        writer: usize,
+        write_time: Micros,
+        event: &LoggedEvent,
+    ) -> Result<()> {
+        let (path, events) = match self.rotated_files.last_mut() {
+            Some((seconds, events))
+                if writer > 0 && write_time < *seconds * SECOND + self.reopen_delay =>
+            {
+                (self.log.get_rotated_path(*seconds, 0), events)
+            }
+            _ => (self.log.get_path().into(), &mut self.live_events),
+        };
+        let offset = events
+            .last()
+            .map_or(0, |last| last.offset + last.bytes.len() as u64);
         let event = self.logger.write_event(event, self.service, offset);
-        self.log.append(&event.bytes)?;
-        self.live_events.push(event);
+        File::options()
+            .append(true)
+            .open(path)?
+            .write_all(&event.bytes)?;
+        events.push(event);
         Ok(())
     }
 

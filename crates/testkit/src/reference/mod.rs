@@ -4,6 +4,7 @@ mod expected;
 mod filter;
 pub mod pattern;
 mod rows;
+mod runs;
 mod scan;
 mod sources;
 mod syntax;
@@ -20,10 +21,11 @@ use crate::oracle::{Timing, TraceKey, check_answer};
 use crate::time::{MILLISECOND, Micros};
 use crate::{Answer, Query};
 use anyhow::{Context, Result, ensure};
-use insitu_formats::normalize_trace_id;
+use insitu_formats::{Event, normalize_trace_id};
 use rayon::prelude::*;
 use sources::LogFile;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -42,6 +44,31 @@ struct ReferenceFile {
     file: LogFile,
     /// The writer's record. Without it, the file is read and parsed.
     written_events: Option<Vec<WrittenEvent>>,
+    /// File position does not order its events against those of the stream's older files.
+    starts_run: bool,
+}
+
+impl ReferenceFile {
+    fn new(file: LogFile, written_events: Option<Vec<WrittenEvent>>) -> ReferenceFile {
+        ReferenceFile {
+            file,
+            written_events,
+            starts_run: false,
+        }
+    }
+
+    /// Visits each event with its offset and, if the writer knows it, its line ID.
+    fn visit_events(&self, mut visit: impl FnMut(&Event<'_>, u64, &str)) -> Result<()> {
+        match &self.written_events {
+            Some(events) => written::visit_written_events(&self.file, events, |event, written| {
+                visit(event, written.offset, &written.line_id)
+            }),
+            None => self.file.visit_events(|event, offset| {
+                visit(event, offset, "");
+                ControlFlow::Continue(())
+            }),
+        }
+    }
 }
 
 impl Reference {
@@ -57,10 +84,7 @@ impl Reference {
             .flatten()
             .filter(|entry| entry.path().is_dir())
             .collect();
-        let wrap_file = |file| ReferenceFile {
-            file,
-            written_events: None,
-        };
+        let wrap_file = |file| ReferenceFile::new(file, None);
         let nodes = entries.par_iter().map(|entry| {
             let node = entry.file_name().to_string_lossy().into_owned();
             let streams = sources::find_streams(&node, &entry.path())?.into_iter();
@@ -71,15 +95,17 @@ impl Reference {
                     .collect(),
             ))
         });
-        Ok(Reference::new(nodes.collect::<Result<_>>()?))
+        Reference::new(nodes.collect::<Result<_>>()?)
     }
 
-    fn new(nodes: BTreeMap<String, Vec<Vec<ReferenceFile>>>) -> Reference {
-        Reference {
+    fn new(mut nodes: BTreeMap<String, Vec<Vec<ReferenceFile>>>) -> Result<Reference> {
+        let streams = nodes.par_iter_mut().flat_map(|(_, streams)| streams);
+        streams.try_for_each(|files| runs::mark_runs(files))?;
+        Ok(Reference {
             nodes: Arc::new(nodes),
             missing_nodes: BTreeSet::new(),
             timing: None,
-        }
+        })
     }
 
     /// The same cluster while `nodes` do not answer.

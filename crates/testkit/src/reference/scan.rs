@@ -2,7 +2,6 @@
 
 use super::pattern::Occurrence;
 use super::sources::LogFile;
-use super::written::visit_written_events;
 use super::{Group, Reference, ReferenceFile, filter, normalize_id, syntax};
 use crate::answer::Line;
 use crate::oracle::{EventSource, KnownEvent, Timing, TraceKey, violation};
@@ -12,7 +11,7 @@ use anyhow::Result;
 use insitu_formats::Event;
 use rayon::prelude::*;
 use std::collections::{HashMap, HashSet};
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use xxhash_rust::xxh3::xxh3_64;
@@ -39,34 +38,25 @@ impl Reference {
         window: &Range<Micros>,
         visit: impl Fn(&mut Vec<Item>, ScannedEvent<'_>) + Sync,
     ) -> Result<Vec<Item>> {
-        let nodes = self.nodes.values().zip(0..);
-        let streams =
-            nodes.flat_map(|(streams, node)| streams.iter().map(move |stream| (node, stream)));
         let mut files = Vec::new();
-        for ((node, stream_files), stream) in streams.zip(0..) {
-            for (file, generation) in stream_files.iter().zip(0u64..) {
-                let position = generation << 40;
-                files.push((
-                    file,
-                    Occurrence {
-                        node,
-                        stream,
-                        position,
-                        ..Occurrence::default()
-                    },
-                ));
+        let mut run_count = 0;
+        for (streams, node) in self.nodes.values().zip(0..) {
+            for (file, generation) in streams.iter().flat_map(|files| files.iter().zip(0u64..)) {
+                run_count += u32::from(generation == 0 || file.starts_run);
+                let occurrence = Occurrence {
+                    node,
+                    stream: run_count,
+                    position: generation << 40,
+                    ..Occurrence::default()
+                };
+                files.push((file, occurrence));
             }
         }
-        let scan_file = |(
-            ReferenceFile {
-                file,
-                written_events,
-            },
-            mut occurrence,
-        ): (&ReferenceFile, Occurrence)| {
+        let scan_file = |(source, mut occurrence): (&ReferenceFile, Occurrence)| {
             let mut items = Vec::new();
+            let file = &source.file;
             let path = &Arc::from(file.path.to_string_lossy());
-            let mut visit_event = |event: &Event<'_>, offset, line_id: &str| {
+            source.visit_events(|event, offset, line_id| {
                 occurrence.position += 1;
                 occurrence.time = event.time;
                 occurrence.resolution = event.resolution.as_micros();
@@ -83,16 +73,7 @@ impl Reference {
                         },
                     );
                 }
-            };
-            match written_events {
-                Some(events) => visit_written_events(file, events, |event, written| {
-                    visit_event(event, written.offset, &written.line_id)
-                })?,
-                None => file.visit_events(|event, offset| {
-                    visit_event(event, offset, "");
-                    ControlFlow::Continue(())
-                })?,
-            }
+            })?;
             Ok(items)
         };
         let items: Vec<_> = files

@@ -56,19 +56,17 @@ impl Reference {
                 fields.insert("node".into(), node.name.clone());
                 fields.insert("path".into(), written.path.to_string_lossy().into());
                 fields.insert("service".into(), written.service);
-                Ok(ReferenceFile {
-                    file: LogFile::new(written.path, fields)?,
-                    written_events: Some(written.events),
-                })
+                Ok(ReferenceFile::new(
+                    LogFile::new(written.path, fields)?,
+                    Some(written.events),
+                ))
             };
             let streams = node.streams.into_iter();
             let streams =
                 streams.map(|files| files.into_iter().map(convert_file).collect::<Result<_>>());
             Ok((node.name.clone(), streams.collect::<Result<_>>()?))
         };
-        Ok(Reference::new(
-            nodes.into_iter().map(convert_node).collect::<Result<_>>()?,
-        ))
+        Reference::new(nodes.into_iter().map(convert_node).collect::<Result<_>>()?)
     }
 }
 

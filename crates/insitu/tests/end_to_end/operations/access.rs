@@ -4,12 +4,15 @@ use super::installation::*;
 use insitu_model::record::{Record, Status};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::time::Window;
+use insitu_testkit::wait_until;
 use insitu_transport::{MAX_USER_MESSAGE_BYTES, Network, PROTOCOL_VERSION, TlsNetwork};
 use insitu_trust::{Authority, Credential, NODE_DNS_NAME, Role, Signer, UserSigner};
 use rustls::pki_types::PrivateKeyDer;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 /// One agent, named "a".
 struct Target {
@@ -217,7 +220,7 @@ async fn node_credential_cannot_start_a_query() {
     target
         .assert_search_fails(&target.node, UserSigner::new(&target.user).unwrap())
         .await;
-    target.expect_refusal("node");
+    target.expect_refusal("a node's credential cannot start a query");
 
     let installation = &target.installation;
     std::fs::copy(
@@ -241,7 +244,7 @@ async fn receive_call_as_node(installation: &mut Installation) -> (TlsNetwork, V
         adopted_inventory: installation.get_path("b/unused"),
     });
     let trust = Arc::new(trust.unwrap());
-    let socket = std::net::TcpListener::bind(installation.read_setting("b", "address")).unwrap();
+    let socket = TcpListener::bind(installation.read_setting("b", "address")).unwrap();
     let network = TlsNetwork::for_node(trust.clone()).unwrap();
     let mut incoming = insitu_transport::Listener::start(socket, &network, trust).unwrap();
     installation
@@ -300,7 +303,7 @@ async fn user_credential_cannot_act_as_a_node() {
         .await
         .unwrap();
     channel.sender.send(message.into()).await.unwrap();
-    installation.expect_audit_line("a", "refusals", "admin");
+    installation.expect_audit_line("a", "refusals", "a user's credential cannot act as a node");
 
     std::fs::copy(
         installation.get_path("cluster/users/admin/credential.pem"),
@@ -313,6 +316,81 @@ async fn user_credential_cannot_act_as_a_node() {
         installation.get_path("b/agent.toml").to_str().unwrap(),
     ]);
     assert_output(&output.unwrap(), 1, "expected a node's credential");
+}
+
+/// Serves TLS at `address` with `credential` until the process ends. Counts the connections that sent data.
+fn start_tls_server(
+    address: &str,
+    credential: Credential,
+    protocol_version: u32,
+) -> Arc<AtomicUsize> {
+    #[expect(
+        deprecated,
+        reason = "the default provider is the one that the transport uses"
+    )]
+    let builder = rustls::ServerConfig::builder().with_no_client_auth();
+    let key = PrivateKeyDer::Pkcs8(credential.private_key.into());
+    let mut config = builder
+        .with_single_cert(vec![credential.certificate.into()], key)
+        .unwrap();
+    config.alpn_protocols = vec![format!("insitu/{protocol_version}").into_bytes()];
+    let config = Arc::new(config);
+    let listener = TcpListener::bind(address).unwrap();
+    let sender_count = Arc::new(AtomicUsize::new(0));
+    let counter = sender_count.clone();
+    std::thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            socket
+                .set_read_timeout(Some(Duration::from_secs(2)))
+                .unwrap();
+            let connection = rustls::ServerConnection::new(config.clone()).unwrap();
+            let mut stream = rustls::StreamOwned::new(connection, socket);
+            counter.fetch_add(usize::from(stream.read_exact(&mut [0]).is_ok()), Relaxed);
+        }
+    });
+    sender_count
+}
+
+#[test]
+fn user_credential_cannot_serve_as_the_node_of_the_same_name() {
+    for (role, is_trusted) in [(Role::Node, true), (Role::User, false)] {
+        let mut installation = Installation::start(&["a"]);
+        installation.add_user("a", "1d");
+        installation.stop_agent("a");
+        let path = if is_trusted {
+            "a/credential.pem"
+        } else {
+            "cluster/users/a/credential.pem"
+        };
+        let credential = Credential::load(&installation.get_path(path), role).unwrap();
+        let sender_count = start_tls_server(
+            &installation.read_setting("a", "address"),
+            credential,
+            PROTOCOL_VERSION,
+        );
+        assert_eq!(installation.admin.run(&SEARCH_ALL).unwrap().exit_code, 1);
+        assert_eq!(sender_count.load(Relaxed) > 0, is_trusted, "{role:?}");
+    }
+}
+
+#[test]
+fn node_of_another_protocol_version_is_named() {
+    let mut installation = Installation::start(&["a", "b"]);
+    installation.stop_agent("b");
+    let credential =
+        Credential::load(&installation.get_path("b/credential.pem"), Role::Node).unwrap();
+    start_tls_server(
+        &installation.read_setting("b", "address"),
+        credential,
+        PROTOCOL_VERSION + 100,
+    );
+    let arguments = [&SEARCH_ALL[..], &["--coordinator=a"]].concat();
+    wait_until("node b is named for its version", TIMEOUT, || {
+        let answer = installation.admin.run_ndjson(&arguments)?;
+        check_answer(&answer);
+        Ok(answer.summary.coverage.nodes[1].reason.as_deref() == Some("version"))
+    })
+    .unwrap();
 }
 
 #[tokio::test]

@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::fs;
 use std::io::Read;
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::Duration;
 use tempfile::TempDir;
 
@@ -39,10 +40,13 @@ pub fn write_log(directory: &Path, node: &str) {
     fs::write(directory.join("app.log"), build_log(node)).unwrap();
 }
 
-/// Below the ephemeral ports and those of `insitu local`, so that it stays free while its agent is down.
+/// An address that stays free while its agent is down. Its loopback IP address holds this process's ID, so neither
+/// another test process nor an outgoing connection uses it, and each port is handed out once.
 pub fn find_free_address() -> String {
-    let socket = (0..1000)
-        .find_map(|_| TcpListener::bind(("127.0.0.1", rand::random_range(2000..10_000))).ok());
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(2_000);
+    let ip = Ipv4Addr::from_bits(0x7f80_0000 | std::process::id());
+    let socket =
+        (0..1_000).find_map(|_| TcpListener::bind((ip, NEXT_PORT.fetch_add(1, Relaxed))).ok());
     socket.unwrap().local_addr().unwrap().to_string()
 }
 
