@@ -8,8 +8,8 @@ use insitu_cluster::ClientError;
 use serde_json::json;
 
 pub(crate) struct ApiError {
-    status: StatusCode,
-    message: String,
+    pub status: StatusCode,
+    pub message: String,
 }
 
 impl ApiError {

@@ -2,6 +2,7 @@
 
 mod convert;
 mod search;
+mod v3;
 
 use crate::error::ApiError;
 use axum::extract::rejection::QueryRejection;
@@ -32,6 +33,7 @@ pub(crate) fn create_router() -> Router<Client> {
         )
         .route("/api/traces", get(search_traces))
         .route("/api/traces/{trace_id}", get(get_trace))
+        .merge(v3::create_router())
 }
 
 /// Lists the services of the whole retention, since the request has no window. A node that does not answer
@@ -86,11 +88,16 @@ async fn search_traces(
     State(client): State<Client>,
     parameters: Result<Query<Vec<(String, String)>>, QueryRejection>,
 ) -> Result<Json<Value>, ApiError> {
+    let search = Search::parse(&parameters?, get_current_time())?;
+    Ok(Json(json!({ "data": find_traces(&client, search).await? })))
+}
+
+async fn find_traces(client: &Client, search: Search) -> Result<Vec<Value>, ApiError> {
     let mut traces = Vec::new();
-    match Search::parse(&parameters?, get_current_time())? {
+    match search {
         Search::ByIds(trace_ids) => {
             for trace_id in trace_ids {
-                traces.extend(look_up_trace(&client, trace_id).await?);
+                traces.extend(look_up_trace(client, trace_id).await?);
             }
         }
         Search::ByPattern {
@@ -98,9 +105,9 @@ async fn search_traces(
             step_count,
             window,
             limit,
-        } => traces = find_matches(&client, &pattern, step_count, window, limit).await?,
+        } => traces = find_matches(client, &pattern, step_count, window, limit).await?,
     }
-    Ok(Json(json!({ "data": traces })))
+    Ok(traces)
 }
 
 async fn look_up_trace(client: &Client, trace_id: String) -> Result<Vec<Value>, ApiError> {

@@ -25,7 +25,7 @@ before(async () => {
       { ...createEvent(25, "info", "released", child, root), hold: "h7" },
       { ...createEvent(40, "info", "audited", "c".repeat(16), root), auditor: "a1" },
     ],
-    idle: [{ time: new Date(START).toISOString(), msg: "started" }],
+    idle: [{ time: new Date(START).toISOString(), msg: "started", request_id: "Zk3mQ9xT7vLp2RwY" }],
   });
 });
 
@@ -141,6 +141,33 @@ test("Jaeger's tags match on any lines of one span", async () => {
     JSON.parse((await call(`/api/traces?service=payment&start=0&${tags}`)).body).data.length;
   assert.equal(await countTraces("tag=bank:north&tag=hold:h7&tag=error:true"), 1);
   assert.equal(await countTraces("tag=bank:north&tag=auditor:a1"), 0);
+});
+
+test("version 3 of Jaeger's API has the same traces as OTLP, and an alias for another kind of ID", async () => {
+  const callJson = async (path) => JSON.parse((await call(`/api/v3/${path}`)).body);
+  assert.deepEqual((await callJson("services")).services, ["gateway", "idle", "payment"]);
+  const search = async (service) =>
+    (await callJson(`trace-summaries?query.serviceName=${service}&query.startTimeMin=2026-01-01T00:00:00Z`))
+      .summaries;
+  const [summary] = await search("payment");
+  assert.deepEqual(
+    [
+      summary.traceId,
+      summary.rootServiceName,
+      summary.spanCount,
+      summary.errorSpanCount,
+      summary.maxEndTimeUnixNano,
+    ],
+    [TRACE_ID, "gateway", 3, 1, `${START + 90}000000`],
+  );
+  const listSpans = async (id) =>
+    (await callJson(`traces/${id}`)).result.resourceSpans.map(({ scopeSpans }) => scopeSpans[0].spans[0]);
+  const [root, child] = await listSpans(TRACE_ID);
+  assert.deepEqual([child.parentSpanId, child.status.code, child.events.length], [root.spanId, 2, 2]);
+  const [{ traceId: alias }] = await search("idle");
+  assert.match(alias, /^[0-9a-f]{32}$/);
+  assert.equal((await listSpans(alias))[0].name, "started");
+  assert.equal((await callJson(`traces/${"1".repeat(32)}`)).error.httpCode, 404);
 });
 
 test("Jaeger's API never hides a missing node", async () => {

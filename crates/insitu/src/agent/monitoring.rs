@@ -3,13 +3,14 @@
 use super::logging::LogCounters;
 use axum::Router;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use insitu_model::store::{LogStore, StoreStatus};
 use insitu_query::time::SECOND;
 use insitu_transport::TrafficCounters;
 use insitu_trust::{TrustStore, Verifier, get_current_time};
+use prometheus_client::encoding::{prometheus_text, text};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
@@ -207,12 +208,26 @@ impl Monitor {
     }
 }
 
-async fn get_metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
+async fn get_metrics(State(monitor): State<Arc<Monitor>>, headers: HeaderMap) -> impl IntoResponse {
     let registry = monitor.build_registry(monitor.get_store_status().await.as_ref());
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry)
-        .expect("writing to a String cannot fail");
-    ([(header::CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)], text)
+    let accepted_types = headers
+        .get(header::ACCEPT)
+        .and_then(|value| value.to_str().ok());
+    let mut body = String::new();
+    let (content_type, result) =
+        if accepted_types.is_some_and(|types| types.contains("application/openmetrics-text")) {
+            (
+                OPEN_METRICS_CONTENT_TYPE,
+                text::encode(&mut body, &registry),
+            )
+        } else {
+            (
+                prometheus_text::CONTENT_TYPE,
+                prometheus_text::encode(&mut body, &registry),
+            )
+        };
+    result.expect("writing to a String cannot fail");
+    ([(header::CONTENT_TYPE, content_type)], body)
 }
 
 async fn get_health(State(monitor): State<Arc<Monitor>>) -> (StatusCode, String) {

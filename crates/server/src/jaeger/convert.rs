@@ -23,13 +23,14 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
     let mut ancestor_ids: Vec<String> = Vec::new();
     let mut spans = Vec::new();
     for (index, (span, events)) in trace.spans.iter().zip(events_by_span).enumerate() {
-        // Jaeger needs distinct IDs, but a callee can log its caller's.
-        let logged_id = span.span_id.as_ref().filter(|id| used_ids.insert(*id));
+        // Jaeger needs distinct IDs of 64 bits, but a callee can log its caller's.
+        let logged_id = span
+            .span_id
+            .as_ref()
+            .and_then(|id| u64::from_str_radix(id, 16).ok());
+        let logged_id = logged_id.filter(|id| *id != 0 && used_ids.insert(*id));
         // A generated ID counts down, because loggers that number their spans count up.
-        let span_id = logged_id.map_or_else(
-            || format!("{:016x}", u64::MAX - index as u64),
-            ToString::to_string,
-        );
+        let span_id = format!("{:016x}", logged_id.unwrap_or(u64::MAX - index as u64));
         let process_id = format!("{}@{}", span.service, span.node);
         processes.insert(
             process_id.clone(),

@@ -262,6 +262,8 @@ fn agent_reports_health_and_metrics_and_lowers_all_but_its_network_threads() {
     );
     assert!(installation.read_metric("a", "insitu_queries_total") > 0);
     assert!(installation.read_metric("a", "insitu_network_sent_bytes_total") > 0);
+    let metrics = installation.fetch_monitoring("a", "/metrics");
+    assert!(metrics.contains("text/plain; version=0.0.4") && !metrics.contains("# EOF"));
 
     let base_nice = rustix::process::getpriority_process(None).unwrap();
     for task in fs::read_dir(format!("/proc/{}/task", installation.get_agent_pid("a"))).unwrap() {
