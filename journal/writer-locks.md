@@ -21,7 +21,9 @@ until the size or the time changes, or until the change is 250 ms old. A wrong v
 
 NFS and Ceph lock like XFS, going by their sources; that was not measured. `O_DIRECT` and `splice` take the same lock. Touching a mapping
 raises `SIGBUS` after a truncation, so the kernel copies from it with `process_vm_readv`, which returns `EFAULT`. A mapping per read costs
-more than `pread`, so only files that changed within an hour get one.
+more than `pread`, so only files that changed within an hour get one. On NFS, `mmap` asks the server for expired attributes while it holds the
+address space's lock, which would freeze the whole agent on a hung mount. A `statx` just before it refreshes them outside that lock. With `noac`
+they expire at once, so there a server that hangs between the two calls stalls the node.
 
 ## The page cache
 

@@ -33,10 +33,10 @@ pub(super) fn read_at(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result
     Ok(clip_buffer(&mut buffer[..count], offset, get_size(file)?).len())
 }
 
-/// Unlike `fstat`, does not make NFS write back the file's dirty pages.
+/// Unlike `fstat`, does not make NFS write back the file's dirty pages. It does refresh expired attributes, which
+/// `mmap` would otherwise do while it holds the lock on the process's address space, even if the server hangs.
 fn get_size(file: &File) -> io::Result<u64> {
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    Ok(rustix::fs::statx(file, "", flags, StatxFlags::SIZE)?.stx_size)
+    Ok(rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::SIZE)?.stx_size)
 }
 
 #[cfg(test)]
