@@ -75,9 +75,12 @@ impl Cache {
     }
 
     /// The bytes for [`Cache::write_state`], if anything was learned since the last call.
-    pub fn encode_dirty_state(&self, state: &impl Serialize) -> Option<Vec<u8>> {
+    pub fn encode_dirty_state<T: Serialize>(
+        &self,
+        get_state: impl FnOnce() -> T,
+    ) -> Option<Vec<u8>> {
         (self.is_enabled() && self.is_dirty.swap(false, SeqCst))
-            .then(|| postcard::to_vec(state).ok())?
+            .then(|| postcard::to_vec(&get_state()).ok())?
     }
 
     pub fn write_state(&self, body: &[u8]) {

@@ -1,25 +1,23 @@
-//! Lists all streams consistently while their files are renamed, copied and truncated.
+//! Keeps the state between listings, and lets one thread list at a time.
 
 use crate::cache::Cache;
-use crate::copies::remove_copies_between_streams;
-use crate::discovery::{Discovery, StreamFiles};
-use crate::error::{GlobError, Problem, ReadError};
+use crate::error::{GlobError, Problem, SkippedFile};
 use crate::generation::Generation;
-use crate::identity::{RetiredIds, update_identities};
+use crate::mounts::{MountGuard, Mounts};
+use crate::observe::FileObserver;
 use crate::pattern::{Pattern, SourcePaths};
-use crate::stream::{Observation, Stream, StreamState};
-use foldhash::{HashMap, HashSet};
-use parking_lot::Mutex;
-use std::ffi::OsString;
-use std::path::PathBuf;
+use crate::reconcile::{CatalogState, ReaderContext, reconcile_observation};
+use crate::stream::Stream;
+use crate::volumes::Volumes;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// How long a listing waits for a pause in the renaming of a stream's files.
-const CONSISTENCY_TIMEOUT: Duration = Duration::from_secs(2);
-/// Attempts before the first sleep. A stream that appears after them holds no line from before the listing.
-const IMMEDIATE_ATTEMPT_COUNT: usize = 3;
-const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+/// How often a thread that waits for another's listing checks whether a hung mount blocks it.
+const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Long-lived: caches what it has learned about unchanged files, so that a listing costs only system calls.
 pub struct Catalog(Arc<SharedCatalog>);
@@ -30,23 +28,72 @@ pub struct Listing {
     pub streams: Vec<Stream>,
     /// Files and directories that could not be listed or identified.
     pub problems: Vec<Problem>,
+    pub skipped: Vec<SkippedFile>,
+}
+
+impl Listing {
+    /// One sentence for each cause in `skipped`, which names the first file.
+    pub fn describe_skipped_files(&self) -> Vec<String> {
+        let mut paths_by_cause: BTreeMap<&str, BTreeSet<&Path>> = BTreeMap::new();
+        for file in &self.skipped {
+            paths_by_cause
+                .entry(file.cause)
+                .or_default()
+                .insert(&file.path);
+        }
+        let describe = |(cause, paths): (&str, BTreeSet<&Path>)| {
+            let others = match paths.len() - 1 {
+                0 => String::new(),
+                count => format!(" (and {count} more)"),
+            };
+            let path = paths.first()?.display();
+            Some(format!("{path}{others} is not read, because {cause}"))
+        };
+        paths_by_cause.into_iter().filter_map(describe).collect()
+    }
 }
 
 pub(crate) struct SharedCatalog {
     patterns: Vec<Pattern>,
-    pub cache: Arc<Cache>,
-    state: Mutex<State>,
-    /// Orders the writes of the state file, which happen outside the lock on `state`.
+    cache: Arc<Cache>,
+    mounts: Arc<Mounts>,
+    /// Never held during a system call on a log or its directory.
+    latest: Mutex<Latest>,
+    listing_ended: Condvar,
+    /// Orders the writes of the state file.
     save_lock: Mutex<()>,
 }
 
-struct State {
-    discovery: Option<Arc<Discovery>>,
-    /// By the stream's real path.
-    streams: HashMap<OsString, StreamState>,
-    retired_ids: RetiredIds,
-    listing: Listing,
+#[derive(Default)]
+struct Latest {
+    state: Arc<CatalogState>,
+    listing: Arc<Listing>,
     listing_start: Option<Instant>,
+    /// The guard of the listing that may replace `state`.
+    running: Option<Arc<MountGuard>>,
+}
+
+/// Ends a listing's turn, also if it panics.
+struct Turn<'a> {
+    catalog: &'a SharedCatalog,
+    guard: Arc<MountGuard>,
+}
+
+impl Latest {
+    fn is_running(&self, guard: &Arc<MountGuard>) -> bool {
+        let running = self.running.as_ref();
+        running.is_some_and(|running| Arc::ptr_eq(running, guard))
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let mut latest = self.catalog.latest.lock();
+        if latest.is_running(&self.guard) {
+            latest.running = None;
+        }
+        self.catalog.listing_ended.notify_all();
+    }
 }
 
 impl Catalog {
@@ -55,30 +102,30 @@ impl Catalog {
         sources: Vec<SourcePaths>,
         cache_directory: Option<PathBuf>,
     ) -> Result<Catalog, GlobError> {
+        let mut hasher = DefaultHasher::new();
+        sources.hash(&mut hasher);
         let patterns = Pattern::parse_sources(sources)?;
         let cache = Arc::new(Cache::open(cache_directory));
-        let streams = cache.load_state().unwrap_or_default();
-        let state = Mutex::new(State {
-            discovery: None,
-            streams,
-            retired_ids: RetiredIds::new(),
-            listing: Listing::default(),
-            listing_start: None,
-        });
+        let mut state: CatalogState = cache.load_state().unwrap_or_default();
+        if std::mem::replace(&mut state.sources_hash, hasher.finish()) != hasher.finish() {
+            state.volumes = Volumes::default();
+        }
         Ok(Catalog(Arc::new(SharedCatalog {
             patterns,
             cache,
-            state,
+            mounts: Arc::new(Mounts::open()),
+            latest: Mutex::new(Latest {
+                state: Arc::new(state),
+                ..Latest::default()
+            }),
+            listing_ended: Condvar::new(),
             save_lock: Mutex::new(()),
         })))
     }
 
     /// A consistent view of all streams, with each piece of content once and each length fixed.
     pub fn list(&self) -> Listing {
-        let call_start = Instant::now();
-        let mut state = self.0.state.lock();
-        self.0.refresh_listing(&mut state, call_start);
-        state.listing.clone()
+        Listing::clone(&self.0.list_after(Instant::now()))
     }
 
     /// Lets the cache directory grow by at most `bytes` from now on. A gzip file whose checkpoints do not fit
@@ -96,7 +143,7 @@ impl Catalog {
     /// of generations that neither `listing` nor the latest listing has, and returns the size of the others.
     pub fn prune_cache(&self, listing: &Listing) -> u64 {
         self.0.save_state();
-        let state = self.0.state.lock();
+        let state = self.0.latest.lock().state.clone();
         let listed = listing
             .streams
             .iter()
@@ -105,12 +152,11 @@ impl Catalog {
         let fingerprints = state
             .streams
             .values()
-            .flat_map(StreamState::list_fingerprints)
+            .flat_map(|stream| stream.fingerprints.values().map(Arc::as_ref))
             .chain(listed);
         let kept_paths = fingerprints
             .filter_map(|file| Some(self.0.cache.get_checkpoint_file(file)?.path))
             .collect();
-        drop(state);
         self.0.cache.retain_checkpoints(&kept_paths)
     }
 }
@@ -129,164 +175,69 @@ impl SharedCatalog {
         tried: &Arc<Generation>,
     ) -> Option<Arc<Generation>> {
         let call_start = Instant::now();
-        let mut state = self.state.lock();
+        let listing = self.latest.lock().listing.clone();
         // Another reader has usually listed since the rotation.
-        if let Some(found) =
-            find_successor(&state.listing, lost).filter(|found| !Arc::ptr_eq(found, tried))
-        {
-            return Some(found);
-        }
-        self.refresh_listing(&mut state, call_start);
-        find_successor(&state.listing, lost)
+        find_successor(&listing, lost)
+            .filter(|found| !Arc::ptr_eq(found, tried))
+            .or_else(|| find_successor(&self.list_after(call_start), lost))
     }
 
     fn save_state(&self) {
         let _guard = self.save_lock.lock();
-        let body = self.cache.encode_dirty_state(&self.state.lock().streams);
+        let get_state = || self.latest.lock().state.clone();
+        let body = self.cache.encode_dirty_state(get_state);
         body.inspect(|body| self.cache.write_state(body));
     }
 
-    /// Lists, unless another thread has made a listing that started after `call_start`.
-    fn refresh_listing(self: &Arc<Self>, state: &mut State, call_start: Instant) {
-        if state.listing_start.is_some_and(|start| start > call_start) {
-            return;
-        }
-        state.listing_start = Some(Instant::now());
-        let (discovery, mut observations, mut problems) = self.observe_streams(state);
-        problems.extend(discovery.problems.iter().cloned());
-        update_identities(
-            &mut state.streams,
-            &mut state.retired_ids,
-            &discovery,
-            &observations,
-            &self.cache,
-        );
-        let mut listed_inodes = HashSet::default();
-        let (mut streams, mut copy_holders) =
-            (Vec::with_capacity(discovery.streams.len()), Vec::new());
-        for files in &discovery.streams {
-            let key = files.real_path.as_os_str();
-            let (Some(observation), Some(stream_state)) =
-                (observations.remove(key), state.streams.get_mut(key))
-            else {
+    /// A listing that has started after `call_start`, on this thread or on another.
+    fn list_after(self: &Arc<Self>, call_start: Instant) -> Arc<Listing> {
+        let mut latest = self.latest.lock();
+        while latest.listing_start.is_none_or(|start| start <= call_start) {
+            let Some(running) = latest.running.clone() else {
+                self.run_listing(&mut latest);
                 continue;
             };
-            let mut stream = stream_state.commit(&observation, self);
-            problems.extend(observation.problems);
-            // A hard link, or a file that moved between two streams, is listed under its first name.
-            stream.generations.retain(|file| {
-                listed_inodes.insert((file.fingerprint.stamp.device, file.fingerprint.stamp.inode))
-            });
-            copy_holders.extend(files.may_hold_copies.then_some(streams.len()));
-            streams.push(stream);
-        }
-        remove_copies_between_streams(&mut streams, &copy_holders);
-        streams.retain(|stream| !stream.generations.is_empty());
-        state.listing = Listing { streams, problems };
-    }
-
-    /// Examines each stream between two discoveries that agree on its files.
-    fn observe_streams(
-        &self,
-        state: &mut State,
-    ) -> (Arc<Discovery>, HashMap<OsString, Observation>, Vec<Problem>) {
-        let deadline = Instant::now() + CONSISTENCY_TIMEOUT;
-        let mut observations = HashMap::default();
-        let mut discovery = self.discover_files(state);
-        let mut pending = discovery.streams.clone();
-        for attempt in 1.. {
-            // A source that is found truncated then implies a copy that is found complete.
-            pending.sort_by_key(|files| files.may_hold_copies);
-            let observe = |files: &Arc<StreamFiles>| {
-                state
-                    .streams
-                    .entry(files.real_path.clone().into())
-                    .or_default()
-                    .observe_files(files, &self.cache)
-            };
-            let observed: Vec<_> = pending.iter().filter_map(observe).collect();
-            let later = self.discover_files(state);
-            let later_streams = (!Arc::ptr_eq(&later, &discovery)).then(|| later.index_streams());
-            for observation in observed {
-                let key = observation.files.real_path.as_os_str();
-                if later_streams
-                    .as_ref()
-                    .is_none_or(|streams| streams.get(key) == Some(&&observation.files))
-                {
-                    observations.insert(key.to_owned(), observation);
-                }
-            }
-            pending = list_pending(&later, &pending, attempt, &mut observations);
-            discovery = later;
-            if pending.is_empty()
-                || (attempt > IMMEDIATE_ATTEMPT_COUNT && Instant::now() > deadline)
+            let wait = self
+                .listing_ended
+                .wait_for(&mut latest, BLOCKED_CHECK_INTERVAL);
+            // The blocked thread keeps only a copy of the state, and discards its listing when the mount responds.
+            if wait.timed_out()
+                && MutexGuard::unlocked(&mut latest, || running.is_blocked())
+                && latest.is_running(&running)
             {
-                break;
-            }
-            if attempt >= IMMEDIATE_ATTEMPT_COUNT && attempt % 2 == 1 {
-                std::thread::sleep(RETRY_INTERVAL);
+                latest.running = None;
             }
         }
-        let cause = format!(
-            "its files were renamed or truncated without a pause for {CONSISTENCY_TIMEOUT:?}"
-        );
-        let describe = |files: &Arc<StreamFiles>| Problem {
-            path: files.path.clone(),
-            modified: None,
-            error: ReadError::Unreadable(cause.clone()),
-        };
-        (
-            discovery,
-            observations,
-            pending.iter().map(describe).collect(),
-        )
+        latest.listing.clone()
     }
 
-    fn discover_files(&self, state: &mut State) -> Arc<Discovery> {
-        let current = state
-            .discovery
-            .take()
-            .filter(|discovery| discovery.is_current());
-        state
-            .discovery
-            .insert(current.unwrap_or_else(|| Arc::new(Discovery::new(&self.patterns))))
-            .clone()
+    /// Unlocks `latest` while it lists, and updates it unless another thread has taken over meanwhile.
+    fn run_listing(self: &Arc<Self>, latest: &mut MutexGuard<'_, Latest>) {
+        let guard = Arc::new(MountGuard::new(&self.mounts));
+        latest.running = Some(guard.clone());
+        let previous = latest.state.clone();
+        MutexGuard::unlocked(latest, || {
+            let turn = Turn {
+                catalog: self,
+                guard,
+            };
+            let start = Instant::now();
+            let observer = FileObserver::new(&self.patterns, &previous, &turn.guard, &self.cache);
+            let observation = observer.observe_sources(&self.mounts);
+            let context = ReaderContext {
+                cache: self.cache.clone(),
+                catalog: Arc::downgrade(self),
+            };
+            let (state, listing) =
+                reconcile_observation(&previous, observation, &self.cache, &context);
+            let mut latest = self.latest.lock();
+            if latest.is_running(&turn.guard) {
+                latest.state = Arc::new(state);
+                latest.listing = Arc::new(listing);
+                latest.listing_start = Some(start);
+            }
+        });
     }
-}
-
-/// The streams of `discovery` to examine after `attempt`, which has examined `examined`. Discards the observations
-/// of possible copies while a stream that could be their source is pending.
-fn list_pending(
-    discovery: &Discovery,
-    examined: &[Arc<StreamFiles>],
-    attempt: usize,
-    observations: &mut HashMap<OsString, Observation>,
-) -> Vec<Arc<StreamFiles>> {
-    let examined_paths: HashSet<_> = examined
-        .iter()
-        .map(|files| files.real_path.as_os_str())
-        .collect();
-    let is_pending = |files: &StreamFiles, observations: &HashMap<OsString, Observation>| {
-        let key = files.real_path.as_os_str();
-        !observations.contains_key(key)
-            && (attempt < IMMEDIATE_ATTEMPT_COUNT
-                || files.may_hold_copies
-                || examined_paths.contains(key))
-    };
-    let list = |observations: &HashMap<_, _>| -> Vec<_> {
-        discovery
-            .streams
-            .iter()
-            .filter(|files| is_pending(files, observations))
-            .cloned()
-            .collect()
-    };
-    let pending = list(observations);
-    if pending.iter().all(|files| files.may_hold_copies) {
-        return pending;
-    }
-    observations.retain(|_, observation| !observation.files.may_hold_copies);
-    list(observations)
 }
 
 /// The generation with the ID of `lost`, or else one of another stream that starts with the same events.
@@ -297,7 +248,8 @@ fn find_successor(listing: &Listing, lost: &Generation) -> Option<Arc<Generation
         .flat_map(|stream| &stream.generations);
     let similar = generations.filter(|found| found.fingerprint.starts_like(&lost.fingerprint));
     let rank_match = |found: &Generation| {
-        let has_same_inode = found.fingerprint.stamp.inode == lost.fingerprint.stamp.inode;
+        let has_same_inode =
+            found.fingerprint.stamp.get_file_id() == lost.fingerprint.stamp.get_file_id();
         let has_same_events = found.fingerprint.is_short_copy_of(&lost.fingerprint)
             && lost.fingerprint.get_end_mark().is_some();
         [found.id == lost.id, has_same_inode, has_same_events]

@@ -9,12 +9,16 @@ use crate::fingerprint::{Fingerprint, find_timed_line_end};
 use crate::generation::Generation;
 use crate::mark::{ContentMark, MARK_LENGTH};
 use crate::names::{NameRank, strip_compression};
+use crate::observe::StreamObservation;
 use crate::stamp::Stamp;
 use crate::stream::Stream;
 use foldhash::HashMap;
+use regex::bytes::Regex;
 use std::cmp::Reverse;
 use std::fs;
-use std::sync::Arc;
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, UNIX_EPOCH};
 
 /// Up to this size, a compressed file is decoded at each listing while it is written.
 const SMALL_ARCHIVE_SIZE: u64 = 64 << 10;
@@ -64,34 +68,62 @@ pub(crate) fn remove_copies(
     Ok(())
 }
 
-/// Keeps the longer of a live file and its copy in another directory, which is in one of the streams at
-/// `holder_indexes`.
-pub(crate) fn remove_copies_between_streams(streams: &mut [Stream], holder_indexes: &[usize]) {
-    if holder_indexes.is_empty() {
+/// Answers the one question about content that fingerprints leave open.
+pub(crate) trait ContentComparer {
+    /// False only if the file at `path`, which has `fingerprint` and starts like `original`, is known to differ from it.
+    fn may_continue(
+        &self,
+        path: &Path,
+        fingerprint: &Arc<Fingerprint>,
+        original: &Fingerprint,
+    ) -> bool;
+}
+
+/// Reads the file.
+impl ContentComparer for Arc<Cache> {
+    fn may_continue(
+        &self,
+        path: &Path,
+        fingerprint: &Arc<Fingerprint>,
+        original: &Fingerprint,
+    ) -> bool {
+        let cursor = FileCursor::open(path, fingerprint, self);
+        cursor.and_then(|mut cursor| cursor.is_continuation_of(original)) != Ok(false)
+    }
+}
+
+/// Keeps the longer of a live file and its copy in a stream of the same name that has no live file, as with
+/// logrotate's `olddir`. `streams` were created from `observations`.
+pub(crate) fn remove_copies_between_streams(
+    streams: &mut [Stream],
+    observations: &[StreamObservation],
+    comparer: &impl ContentComparer,
+) {
+    let pairs = || streams.iter().zip(observations);
+    let mut holders: HashMap<_, Vec<_>> = HashMap::default();
+    for (stream, observed) in pairs().filter(|(_, observed)| !observed.files.has_live_file()) {
+        holders
+            .entry(observed.files.get_name())
+            .or_default()
+            .push(stream);
+    }
+    if holders.is_empty() {
         return;
     }
-    let mut live_files: HashMap<_, Vec<_>> = HashMap::default();
-    for stream in streams.iter() {
+    let mut removed_ids = Vec::new();
+    for (stream, observed) in pairs() {
         let live_file = stream
             .generations
             .last()
             .filter(|file| file.path == stream.path);
-        live_files
-            .entry(stream.path.file_name())
-            .or_default()
-            .extend(live_file);
-    }
-    let mut removed_ids = Vec::new();
-    for holder in holder_indexes.iter().map(|&index| &streams[index]) {
-        for source in &live_files[&holder.path.file_name()] {
-            for copy in holder
-                .generations
-                .iter()
-                .filter(|file| is_copy_of(file, source))
-            {
-                let is_longer = copy.fingerprint.get_length() > source.length;
-                removed_ids.push(if is_longer { source.id } else { copy.id });
-            }
+        let Some((source, holders)) = live_file.zip(holders.get(observed.files.get_name())) else {
+            continue;
+        };
+        let files = holders.iter().flat_map(|holder| &holder.generations);
+        for copy in files.filter(|file| file.id != source.id && is_copy_of(file, source, comparer))
+        {
+            let is_longer = copy.fingerprint.get_length() > source.length;
+            removed_ids.push(if is_longer { source.id } else { copy.id });
         }
     }
     streams.iter_mut().for_each(|stream| {
@@ -102,10 +134,9 @@ pub(crate) fn remove_copies_between_streams(streams: &mut [Stream], holder_index
 }
 
 /// Whether one file is a prefix of the other. If one has just been truncated or compressed, their starts decide.
-fn is_copy_of(copy: &Generation, source: &Generation) -> bool {
+fn is_copy_of(copy: &Generation, source: &Generation, comparer: &impl ContentComparer) -> bool {
     let differs = |file: &Generation, other: &Generation| {
-        let cursor = FileCursor::open(&file.real_path, &file.fingerprint, &file.cache);
-        cursor.and_then(|mut cursor| cursor.is_continuation_of(&other.fingerprint)) == Ok(false)
+        !comparer.may_continue(&file.real_path, &file.fingerprint, &other.fingerprint)
     };
     // Even the first bytes of a copy are one, if they end within a line.
     let is_fragment =
@@ -155,12 +186,13 @@ fn find_copy<'a, 'b>(
             Err(ReadError::Gone)
         };
     }
-    Ok((!shorter.is_only_banner() || shorter.may_be_copied_from(longer)).then_some(shorter))
+    Ok((!shorter.may_recur() || shorter.may_be_copied_from(longer)).then_some(shorter))
 }
 
 /// Whether the names differ only by what a compressor adds.
 pub(crate) fn have_same_base_name(first: &Member, second: &Member) -> bool {
     strip_compression(first.get_name()) == strip_compression(second.get_name())
+        && first.real_path.parent() == second.real_path.parent()
 }
 
 impl Candidate<'_> {
@@ -183,19 +215,36 @@ impl Candidate<'_> {
         )
     }
 
-    /// Whether the content is a few whole lines without a time, which a program may write into each new file.
-    fn is_only_banner(&self) -> bool {
+    /// Whether a program may write the same content again: whole lines without a date, such as a banner, or the
+    /// output of a daily job that has only times of day.
+    fn may_recur(&self) -> bool {
+        static DATE: LazyLock<Regex> = LazyLock::new(|| {
+            let month = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*";
+            let pattern = format!(
+                r"(?-u)\d{{4}}[-/.]\d\d?[-/.]\d|\d[-/]\d\d?[-/]\d\d|\d\.\d\d\.\d{{4}}|\d{{8}}|\d{{4,6}} \d\d:\d\d|\b{month}[ /-]+\d"
+            );
+            Regex::new(&pattern).expect("the pattern is valid")
+        });
         let head = &self.fingerprint.head;
-        head.len() < MARK_LENGTH && head.ends_with(b"\n") && find_timed_line_end(head).is_none()
+        let has_whole_lines = match head.len() {
+            MARK_LENGTH => self.fingerprint.prefix_hash.is_none(),
+            _ => head.ends_with(b"\n"),
+        };
+        let timed_lines = find_timed_line_end(head).map(|end| &head[..end]);
+        has_whole_lines && timed_lines.is_none_or(|lines| !DATE.is_match(lines))
     }
 
-    /// A copy is created after the live file. A renamed predecessor was created before it.
+    /// A copy is created and written after the creation of its source: the live file or, with logrotate's `renamecopy`, its `.tmp`.
+    /// A renamed predecessor was created before it.
     fn may_be_copied_from(&self, source: &Candidate<'_>) -> bool {
         let get_birth =
             |file: &Candidate<'_>| fs::metadata(&file.member.real_path).ok()?.created().ok();
-        source.member.rank == NameRank::Live
+        let source_birth = get_birth(source);
+        source.member.rank >= NameRank::Renamed
             && self.fingerprint.compression.is_none()
-            && get_birth(self) >= get_birth(source)
+            && get_birth(self) >= source_birth
+            && Some(UNIX_EPOCH + Duration::from_nanos(self.fingerprint.stamp.modified as u64))
+                >= source_birth
     }
 
     fn read_end_mark(&self, cache: &Arc<Cache>) -> Result<ContentMark, ReadError> {

@@ -19,6 +19,14 @@ pub struct Problem {
     pub error: ReadError,
 }
 
+/// A file that may hold logs and is not read. Unlike a [`Problem`], it is not known to be one of a source's logs.
+#[derive(Clone, Debug)]
+pub struct SkippedFile {
+    pub path: PathBuf,
+    /// Completes the sentence "the file is not read, because".
+    pub cause: &'static str,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     #[error("unreadable: {0}")]

@@ -4,6 +4,7 @@ use crate::decode::{Archive, Checkpoints, Compression, DecodedEnd, Decompressor,
 use crate::error::ReadError;
 use crate::file::{LogFile, clip_buffer};
 use crate::mark::{ContentMark, MARK_LENGTH};
+use crate::screening::is_binary;
 use crate::stamp::Stamp;
 use foldhash::HashSet;
 use parking_lot::Mutex;
@@ -337,18 +338,6 @@ fn read_prefix(
             start = file.skip_hole(start, file_size)?;
         }
     }
-}
-
-/// Text has NUL bytes only where a crash left one run of them, or where a logger ends its lines with one.
-fn is_binary(prefix: &[u8]) -> bool {
-    const SAMPLE_LENGTH: usize = 4096;
-    const MAX_NUL_RUN_COUNT: usize = 2;
-    let sample = &prefix[..prefix.len().min(SAMPLE_LENGTH)];
-    let run_count = sample
-        .windows(2)
-        .filter(|pair| pair[1] == 0 && !matches!(pair[0], 0 | b'\n'))
-        .count();
-    run_count > MAX_NUL_RUN_COUNT
 }
 
 /// The offset of the first LF in `prefix`, which is at `start`, or `u64::MAX` without one. It is 0 unless CRs divide

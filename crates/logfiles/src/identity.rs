@@ -1,18 +1,19 @@
 //! Gives each generation an ID: the one that its content had in the last listing, or one derived from its start.
 
 use crate::cache::Cache;
-use crate::cursor::FileCursor;
+use crate::copies::ContentComparer;
 use crate::decode::SPACING;
-use crate::discovery::Discovery;
 use crate::fingerprint::{Fingerprint, find_timed_line_end};
 use crate::generation::Generation;
-use crate::stream::{Observation, StreamState};
+use crate::observe::StreamObservation;
+use crate::reconcile::CatalogState;
+use crate::stamp::FileId;
 use foldhash::{HashMap, HashSet};
 use insitu_streams::write_history::WriteHistory;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::VecDeque;
-use std::ffi::OsString;
+use std::ffi::OsStr;
 use std::path::Path;
 use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -27,12 +28,15 @@ const HISTORY_SAVE_INTERVAL: i64 = 60_000_000;
 /// The IDs whose content has most recently left its stream, oldest first.
 pub(crate) type RetiredIds = VecDeque<u64>;
 
+/// Of the generations of one stream.
+pub(crate) type Identities = HashMap<FileId, Identity>;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub id: u64,
     pub revision: u64,
     /// Where the content was in the last listing.
-    pub real_path: OsString,
+    pub real_path: Arc<OsStr>,
     pub fingerprint: Arc<Fingerprint>,
     pub write_history: Arc<WriteHistory>,
     /// Reused while the file is unchanged.
@@ -62,27 +66,28 @@ impl Identity {
     }
 }
 
-/// Updates the identities of the observed streams, and removes the streams that no longer exist.
+/// Gives each of `observations` a state with an identity for each log, and returns whether any identity has changed.
+/// With `removes_streams`, removes the states of all other streams.
 pub(crate) fn update_identities(
-    streams: &mut HashMap<OsString, StreamState>,
-    retired_ids: &mut RetiredIds,
-    discovery: &Discovery,
-    observations: &HashMap<OsString, Observation>,
-    cache: &Arc<Cache>,
-) {
+    state: &mut CatalogState,
+    observations: &[StreamObservation],
+    removes_streams: bool,
+    comparer: &impl ContentComparer,
+) -> bool {
+    let CatalogState {
+        streams,
+        retired_ids,
+        ..
+    } = state;
     let mut used_ids: Option<HashSet<u64>> = None;
-    let mut orphans = Vec::new();
-    for files in &discovery.streams {
-        let key = files.real_path.as_os_str();
-        let Some((observation, stream)) = observations.get(key).zip(streams.get(key)) else {
-            continue;
-        };
-        let Observation { contents, .. } = observation;
-        if stream.identities.len() == contents.len()
-            && contents
-                .iter()
-                .all(|(_, file)| is_known(&stream.identities, file))
-        {
+    let mut orphans: Vec<(Arc<OsStr>, Vec<Identity>)> = Vec::new();
+    for observation in observations {
+        let key = observation.files.get_key();
+        let contents = &observation.contents;
+        if streams.get(key).is_some_and(|stream| {
+            let is_known = |(_, file): &(_, Arc<_>)| is_known(&stream.identities, file);
+            stream.identities.len() == contents.len() && contents.iter().all(is_known)
+        }) {
             continue;
         }
         let used_ids = used_ids.get_or_insert_with(|| {
@@ -92,58 +97,65 @@ pub(crate) fn update_identities(
                 .map(|identity| identity.id)
                 .collect()
         });
-        let identities = &mut streams.entry(key.to_owned()).or_default().identities;
-        let stream_orphans = assign_ids(identities, observation, used_ids, retired_ids, cache);
-        orphans.push((files.real_path.clone(), stream_orphans));
+        let identities = &mut Arc::make_mut(streams.entry(key.into()).or_default()).identities;
+        let stream_orphans = assign_ids(identities, observation, used_ids, retired_ids, comparer);
+        orphans.push((key.into(), stream_orphans));
     }
-    // A directory that cannot be read now may be readable again soon, with the same files.
-    if streams.len() > discovery.streams.len() && discovery.problems.is_empty() {
-        let current = discovery.index_streams();
-        let removed = streams.extract_if(|key, _| !current.contains_key(key.as_os_str()));
+    if removes_streams && streams.len() > observations.len() {
+        let observed_keys: HashSet<_> = observations
+            .iter()
+            .map(|stream| stream.files.get_key())
+            .collect();
+        let removed = streams.extract_if(|key, _| !observed_keys.contains(&**key));
         orphans.extend(
-            removed.map(|(key, stream)| (key.into(), stream.identities.into_values().collect())),
+            removed.map(|(key, stream)| (key, stream.identities.values().cloned().collect())),
         );
     }
-    for (path, mut orphans) in orphans {
-        cache.mark_dirty();
+    let has_changed = !orphans.is_empty();
+    for (key, mut orphans) in orphans {
         retired_ids.extend(orphans.iter().map(|orphan| orphan.id));
         retired_ids.drain(..retired_ids.len().saturating_sub(MAX_RETIRED_IDS));
         // Files of unrelated programs can have the same banner.
         orphans.retain(|Identity { fingerprint, .. }| {
             fingerprint.prefix_hash.is_some() || find_timed_line_end(&fingerprint.head).is_some()
         });
-        for files in &discovery.streams {
+        for StreamObservation { files, .. } in observations {
             if orphans.is_empty() {
                 break;
             }
-            let may_be_olddir = files.real_path.file_name() == path.file_name()
-                && files.real_path != path
+            let may_be_olddir = Some(files.get_name()) == Path::new(&*key).file_name()
+                && files.get_key() != &*key
                 && !files.has_live_file();
-            if may_be_olddir && let Some(stream) = streams.get_mut(files.real_path.as_os_str()) {
-                adopt_orphans(&mut stream.identities, &mut orphans, cache);
+            if may_be_olddir && let Some(stream) = streams.get_mut(files.get_key()) {
+                adopt_orphans(
+                    &mut Arc::make_mut(stream).identities,
+                    &mut orphans,
+                    comparer,
+                );
             }
         }
     }
+    has_changed
 }
 
-fn is_known(identities: &HashMap<u64, Identity>, file: &Fingerprint) -> bool {
+fn is_known(identities: &Identities, file: &Fingerprint) -> bool {
     identities
-        .get(&file.stamp.inode)
+        .get(&file.stamp.get_file_id())
         .is_some_and(|identity| identity.fingerprint.has_same_lineage(file))
 }
 
 /// Gives the IDs of `orphans`, which have left another stream, to the files that hold their content now.
 fn adopt_orphans(
-    identities: &mut HashMap<u64, Identity>,
+    identities: &mut Identities,
     orphans: &mut Vec<Identity>,
-    cache: &Arc<Cache>,
+    comparer: &impl ContentComparer,
 ) {
     for identity in identities.values_mut() {
         if let Some(orphan) = take_orphan(
             orphans,
-            identity.real_path.as_ref(),
+            Path::new(&*identity.real_path),
             &identity.fingerprint,
-            cache,
+            comparer,
         ) {
             (identity.id, identity.revision, identity.generation) =
                 (orphan.id, orphan.revision, None);
@@ -152,24 +164,27 @@ fn adopt_orphans(
     }
 }
 
-/// Updates `identities`, which are by inode, to the observed files. Returns those whose content has left the stream.
+/// Updates `identities` to the observed files. Returns those whose content has left the stream.
 fn assign_ids(
-    identities: &mut HashMap<u64, Identity>,
-    observation: &Observation,
+    identities: &mut Identities,
+    observation: &StreamObservation,
     used_ids: &mut HashSet<u64>,
     retired_ids: &RetiredIds,
-    cache: &Arc<Cache>,
+    comparer: &impl ContentComparer,
 ) -> Vec<Identity> {
-    let Observation {
+    let StreamObservation {
         files, contents, ..
     } = observation;
     let (known, unknown): (Vec<_>, Vec<_>) = contents
         .iter()
         .partition(|(_, file)| is_known(identities, file));
-    let known_inodes: HashSet<u64> = known.iter().map(|(_, file)| file.stamp.inode).collect();
+    let known_files: HashSet<FileId> = known
+        .iter()
+        .map(|(_, file)| file.stamp.get_file_id())
+        .collect();
     // An orphan's file was deleted or truncated. Its content may live on in a copy or an archive.
     let mut orphans: Vec<_> = identities
-        .extract_if(|inode, _| !known_inodes.contains(inode))
+        .extract_if(|file_id, _| !known_files.contains(file_id))
         .map(|entry| entry.1)
         .collect();
     // The longest orphan matches first, since one that is only a banner starts every other file too.
@@ -182,7 +197,7 @@ fn assign_ids(
     let stream_hash = xxh3_64(files.real_path.as_os_str().as_encoded_bytes());
     for (member_index, fingerprint) in unknown {
         let path = &files.members[*member_index].real_path;
-        let orphan = take_orphan(&mut orphans, path, fingerprint, cache);
+        let orphan = take_orphan(&mut orphans, path, fingerprint, comparer);
         let write_history = orphan.as_ref().map_or_else(
             || {
                 let length = fingerprint
@@ -197,7 +212,8 @@ fn assign_ids(
         );
         let (id, revision) = match orphan {
             Some(orphan)
-                if orphan.real_path == *path && fingerprint.may_be_edit_of(&orphan.fingerprint) =>
+                if *orphan.real_path == **path
+                    && fingerprint.may_be_edit_of(&orphan.fingerprint) =>
             {
                 (orphan.id, fingerprint.stamp.changed as u64)
             }
@@ -210,12 +226,12 @@ fn assign_ids(
         let identity = Identity {
             id,
             revision,
-            real_path: path.into(),
+            real_path: path.as_os_str().into(),
             fingerprint: fingerprint.clone(),
             write_history,
             generation: None,
         };
-        identities.insert(fingerprint.stamp.inode, identity);
+        identities.insert(fingerprint.stamp.get_file_id(), identity);
     }
     orphans
 }
@@ -225,10 +241,10 @@ fn take_orphan(
     orphans: &mut Vec<Identity>,
     path: &Path,
     fingerprint: &Arc<Fingerprint>,
-    cache: &Arc<Cache>,
+    comparer: &impl ContentComparer,
 ) -> Option<Identity> {
     let is_source =
-        |index: &usize| has_taken_over(path, fingerprint, &orphans[*index].fingerprint, cache);
+        |index: &usize| has_taken_over(path, fingerprint, &orphans[*index].fingerprint, comparer);
     let sources: Vec<usize> = (0..orphans.len()).filter(is_source).collect();
     // Verifying has left the mark of each orphan that the file holds in full, which beats a short copy.
     let is_held_in_full =
@@ -244,14 +260,14 @@ fn has_taken_over(
     path: &Path,
     fingerprint: &Arc<Fingerprint>,
     orphan: &Fingerprint,
-    cache: &Arc<Cache>,
+    comparer: &impl ContentComparer,
 ) -> bool {
     let is_cheap = fingerprint.compression.is_none()
         || orphan
             .get_end_mark()
             .is_some_and(|end| end.offset <= SPACING);
-    let verify = || FileCursor::open(path, fingerprint, cache)?.is_continuation_of(orphan);
-    orphan.starts_like(fingerprint) && (!is_cheap || verify() != Ok(false))
+    orphan.starts_like(fingerprint)
+        && (!is_cheap || comparer.may_continue(path, fingerprint, orphan))
 }
 
 /// Hashes as little of `head` as tells generations apart, so that the result does not change as a file grows.

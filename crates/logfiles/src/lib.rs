@@ -5,11 +5,13 @@
 //!
 //! [`Catalog::list`] takes these steps:
 //!
-//! 1. `discovery` expands each source's `pattern`, and groups the files into streams by their `names`.
-//! 2. `fingerprint` identifies the content of each file whose `stamp` has changed.
-//! 3. `copies` drops the files whose content another file of the stream holds too.
-//! 4. `catalog` repeats this for each stream in which a file was renamed meanwhile.
-//! 5. `identity` gives each remaining file the ID that its content had before, or a new one.
+//! 1. `discovery` expands each source's `pattern`, and groups the files into streams by their `names`. It stays out
+//!    of the `mounts` that do not respond.
+//! 2. `observe` takes a `fingerprint` of each file whose `stamp` has changed. `screening` drops the files that are no
+//!    logs, and `copies` those whose content another file of the stream holds too.
+//! 3. `consistency` repeats both for each stream in which a file was renamed meanwhile.
+//! 4. `reconcile` computes the listing from that observation and the previous state, without a system call of its
+//!    own. `identity` gives each file the ID that its content had before, and `volumes` finds unmounted volumes.
 //!
 //! A `cursor` reads one file, through `decode` if it is compressed, and checks after each read that the file
 //! still has its fingerprint. If not, the [`ContentReader`] lists again and continues where the content went.
@@ -17,6 +19,7 @@
 
 mod cache;
 mod catalog;
+mod consistency;
 mod copies;
 mod cursor;
 mod decode;
@@ -28,16 +31,21 @@ mod generation;
 mod identity;
 mod links;
 mod mark;
+mod mounts;
 mod names;
+mod observe;
 mod pattern;
 mod reader;
+mod reconcile;
+mod screening;
 mod service;
 mod stamp;
 mod stream;
+mod volumes;
 
 pub use catalog::{Catalog, Listing};
 pub use discovery::MAX_FILE_COUNT;
-pub use error::{GlobError, Problem, ReadError};
+pub use error::{GlobError, Problem, ReadError, SkippedFile};
 pub use generation::Generation;
 pub use mark::ContentMark;
 pub use pattern::SourcePaths;

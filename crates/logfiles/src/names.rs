@@ -7,9 +7,15 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
-/// `20270107`, `2027-01-07-10`, `2027-01-07T10-00-00.000Z`, `2027-01`, `07-01-2027`, or an epoch time, each
-/// with an optional sequence number.
-const DATE: &str = r"(?:(?:19|20)\d\d[-_.]?[01]\d[-_.]?[0-3]\d\d{0,9}|(?:19|20)\d\d-[01]\d|\d\d-\d\d-20\d\d|1\d{9}(?:\d{3}){0,3})(?:[-_.T: +]\d+)*Z?";
+/// `20270107`, `2027-01-07-10`, `2027-01-07T10-00-00.000Z`, `2027-01`, `2027-w01`, `07-01-2027`, `2027-Jan-07` or an
+/// epoch time, each with an optional sequence number, and the reason for the rotation that timberjack adds.
+const DATE: &str = concat!(
+    r"(?:(?:19|20)\d\d[-_.]?[01]\d[-_.]?[0-3]\d\d{0,9}|(?:19|20)\d\d-[01]\d|20\d\d[-_.]?[wW][0-5]\d|\d\d[-_.]\d\d[-_.]20\d\d",
+    r"|(?:20)?\d\d[-_.]?(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[-_.]?\d\d(?:\d\d)?|1\d{9}(?:\d{3}){0,3})",
+    r"(?:[-_.T: +]\d+)*Z?(?:-(?:[AP]M|size|time))?",
+);
+/// A date that is unambiguous without a separator before it, as in Serilog's `shop20270107_001.txt`.
+const CALENDAR_DATE: &str = r"20\d\d-?(?:0[1-9]|1[0-2])-?[0-3]\d(?:\d\d){0,3}(?:[-_.]\d+)*";
 const LOG_EXTENSION: &str = r"\.(?i:log|json|jsonl|ndjson|txt|out|err)";
 /// logrotate's `extension` keeps any extension after the number or date.
 const KEPT_EXTENSION: &str = r"\.[A-Za-z][A-Za-z0-9]*";
@@ -19,12 +25,17 @@ fn compile_regex(pattern: &str) -> Regex {
     Regex::new(&format!("(?s-u){pattern}")).expect("the pattern is a valid constant")
 }
 
-/// Each rule captures a stem and, if its suffix stands before the extension, that extension.
-static SUFFIX_RULES: LazyLock<[Regex; 5]> = LazyLock::new(|| {
+/// Each rule captures a stem and, if its number or date stands before the extension, that extension.
+static SUFFIX_RULES: LazyLock<[Regex; 10]> = LazyLock::new(|| {
     [
         format!(r"^(.+?)(?:{COMPRESSION_EXTENSION}|\.(?:tmp|old|bak|backup|orig))()$"),
         format!(r"^(.+?)[-_.]{DATE}({KEPT_EXTENSION}|)$"),
-        format!(r"^(.+{LOG_EXTENSION})[-_]?\d+()$"),
+        format!(r"^(.*[A-Za-z]){CALENDAR_DATE}({LOG_EXTENSION})$"),
+        format!(r"^{DATE}[-_]([A-Za-z].*)()$"),
+        format!(r"^{DATE}\.([A-Za-z].*{LOG_EXTENSION})()$"),
+        format!(r"^(.+{LOG_EXTENSION})(?:[-_]?\d+|[-_.](?:Mon|Tue|Wed|Thu|Fri|Sat|Sun))()$"),
+        format!(r"^(.+{LOG_EXTENSION}(?:[-_.]\d[^/]*)?)\.(?:tar|tgz)()$"),
+        format!(r"^(.+{LOG_EXTENSION})[-_.]\d+(?:[-_T]\d+)+()$"),
         r"^(.+)\.\d+()$".to_owned(),
         // A digit before the number makes it part of a version or an address, as in `10.0.0.1.log`.
         // A longer number is a port or a process ID.
@@ -84,6 +95,42 @@ pub(crate) fn is_archive_directory(name: &OsStr) -> bool {
     ARCHIVE.is_match(name.as_bytes())
 }
 
+/// Whether a directory is named after a year, month or day. If it `is_nested` in an archive, `03` is a month.
+pub(crate) fn is_date_directory(name: &OsStr, is_nested: bool) -> bool {
+    static DATE_NAME: LazyLock<Regex> =
+        LazyLock::new(|| compile_regex(r"^20\d\d(?:[-_.]?\d\d){0,3}$"));
+    let is_part = matches!(name.as_bytes(), [b'0'..=b'3', b'0'..=b'9'] | [b'1'..=b'9']);
+    (is_nested && is_part) || DATE_NAME.is_match(name.as_bytes())
+}
+
+/// The number at the end of a name's stem, as in `app1.log`.
+pub(crate) struct StemNumber {
+    pub value: u32,
+    /// It is written as in `app-1.log`, which more often names an instance than a rotation.
+    pub is_instance_style: bool,
+}
+
+impl StemNumber {
+    /// `name` without the number, and the number.
+    pub fn parse(name: &OsStr) -> Option<(OsString, StemNumber)> {
+        static NUMBERED: LazyLock<Regex> = LazyLock::new(|| {
+            compile_regex(&format!(
+                r"^(.*[^-_.\d])([-_]?)(\d{{1,3}})({KEPT_EXTENSION})$"
+            ))
+        });
+        let (_, [stem, separator, digits, extension]) =
+            NUMBERED.captures(name.as_bytes())?.extract();
+        let number = StemNumber {
+            value: str::from_utf8(digits).ok()?.parse().ok()?,
+            is_instance_style: !separator.is_empty() && !matches!(digits, [b'0', _, _]),
+        };
+        Some((
+            OsStr::from_bytes(&[stem, extension].concat()).to_owned(),
+            number,
+        ))
+    }
+}
+
 pub(crate) fn is_editor_file(name: &OsStr) -> bool {
     matches!(
         name.as_bytes(),
@@ -97,11 +144,33 @@ pub(crate) fn is_excluded_name(stream_name: &OsStr) -> bool {
         compile_regex(concat!(
             r"^(?:LICEN[CS]E|README|NOTICE|COPYING|CHANGELOG|AUTHORS)(?:[-_][A-Z0-9.-]+)?(?:\.txt)?$",
             r"|^(?:[wbu]tmpx?|lastlog|faillog|tallylog|Makefile|Dockerfile)$",
-            r"|\.(?i:toml|ya?ml|conf|cfg|ini|properties|env|pem|key|crt|md|rst|html?|css|csv|tsv|sh|py|rs",
-            r"|pid|lock|lck|pos|journal|db|sqlite3?|tar|tgz|jar|png|jpe?g|svg|pdf)$",
+            r"|\.(?i:toml|ya?ml|conf|cfg|ini|properties|env|pem|key|crt|rst|html?|css",
+            r"|pid|lock|lck|pos|journal|evtx|db|sqlite3?|tar|tgz|jar|png|jpe?g|svg|pdf)$",
         ))
     });
     is_editor_file(stream_name) || EXCLUDED.is_match(stream_name.as_bytes())
+}
+
+/// Whether the extension is that of a table, a script or a document, and also occurs on logs: PostgreSQL's
+/// `csvlog`, the output of `sync.py`, or the access log of `shop.example.rs`.
+pub(crate) fn has_ambiguous_extension(stream_name: &OsStr) -> bool {
+    static EXTENSION: LazyLock<Regex> =
+        LazyLock::new(|| compile_regex(r"\.(?i:csv|tsv|md|py|rs|sh)$"));
+    EXTENSION.is_match(stream_name.as_bytes())
+}
+
+/// Why a file that `*` does not select cannot be read, if its name says that it holds logs.
+pub(crate) fn describe_unreadable_log(name: &OsStr) -> Option<&'static str> {
+    static BINARY_LOG: LazyLock<Regex> = LazyLock::new(|| compile_regex(r"\.(?i:journal~?|evtx)$"));
+    static ARCHIVE: LazyLock<Regex> =
+        LazyLock::new(|| compile_regex(&format!(r"\.(?i:tgz|tar(?:{COMPRESSION_EXTENSION})?)$")));
+    match name.as_bytes() {
+        name if BINARY_LOG.is_match(name) => {
+            Some("it is a binary journal; export it as text or JSON")
+        }
+        name if ARCHIVE.is_match(name) => Some("it is a tar archive; extract it"),
+        _ => None,
+    }
 }
 
 /// Sorts the files of a stream oldest first, by the usual conventions.
@@ -126,9 +195,11 @@ impl NameRank {
             .file_stem()
             .filter(|_| !has_final_suffix)
             .unwrap_or(stream_name);
-        let suffixes = strip_compression(name)
-            .get(stem.len()..)
-            .unwrap_or_default();
+        let uncompressed_name = strip_compression(name);
+        // A name that does not start with the stem has its date first.
+        let suffixes = uncompressed_name
+            .strip_prefix(stem.as_bytes())
+            .unwrap_or(uncompressed_name);
         let numbers: Vec<u64> = suffixes
             .split(|byte| !byte.is_ascii_digit())
             .filter_map(|digits| str::from_utf8(digits).ok()?.parse().ok())
@@ -167,7 +238,10 @@ mod tests {
         let names = "a.log a.log.1 a.log.2.gz a.log-20270107 a.log-2027010710.zst a.log-1799385600 a.log.old
             a.log.2027-01-07-10 a.3.log.gz a-2027-01-07.log a-2027-01-07T10-00-00.000.log.gz a.2027-01-07.3.log
             a-2027-01-07-1.log.gz a.log.20270107-101010.gz a.log.tmp a.log.1.gz-2027010710.backup a.log-3
-            a.log8812345.tmp a.log.2027-01-07_10-00-00 a_20270107.log a-01-07-2027-1.log.gz a.log.1.bz2";
+            a.log8812345.tmp a.log.2027-01-07_10-00-00 a_20270107.log a-01-07-2027-1.log.gz a.log.1.bz2
+            a.log-2027-w01 a-2027-01-07T10-00-00.000-size.log a20270107.log a20270107_002.log a2027-01-07.log
+            20270107-1015-02-a.log.gz 2027-01-07.a.log a.log.Mon a.log.2027-Jan-07 a.log.01-07 a.log.2.tar.gz
+            a.log.2027-01-07-PM";
         for name in names.split_whitespace() {
             assert_eq!(get_stream_name(name), "a.log", "{name}");
         }
@@ -199,6 +273,10 @@ mod tests {
         for (stream_name, names) in [
             ("a.log", "a.log.10.bz2 a.log.9.gz a.log.1 a.log.tmp a.log"),
             ("a.log", "a.log-20150816.gz a.log-20150817 a.log"),
+            (
+                "a.log",
+                "20270107-1015-01-a.log.gz 20270107-1015-02-a.log a.log",
+            ),
             ("db.audit", "db.10.audit.gz db.9.audit db.audit"),
             (
                 "a2.log",

@@ -6,9 +6,10 @@ use globset::{GlobBuilder, GlobMatcher};
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub enum SourcePaths {
-    /// Absolute globs. Rotated and compressed siblings are found without being listed.
+    /// Absolute globs. Rotated and compressed siblings are found without being listed, and a directory
+    /// stands for every log file below it.
     Globs(Vec<String>),
     /// Every log file below this directory.
     Directory(PathBuf),
@@ -109,8 +110,7 @@ impl Pattern {
         let mut directories: Vec<_> = components
             .collect::<Result<_, _>>()
             .map_err(|error| error.kind().to_string())?;
-        let file = directories
-            .pop_if(|last| !matches!(last, Component::Recursive) && !glob.ends_with('/'));
+        let file = directories.pop_if(|last| !matches!(last, Component::Recursive));
         Ok(Pattern {
             source_index,
             root: "/".into(),

@@ -11,6 +11,9 @@ const SECOND_NANOS: i64 = 1_000_000_000;
 /// Twice the longest kernel tick, which is the step of file timestamps before Linux 6.13.
 const TICK_MARGIN_NANOS: i64 = 20_000_000;
 
+/// A device and an inode number. Two files that exist at the same time have different ones.
+pub(crate) type FileId = (u64, u64);
+
 /// Times are nanoseconds since the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
@@ -86,6 +89,10 @@ impl Stamp {
     /// The time between the last change and now, which a file server's clock can put in either order.
     pub fn get_age(&self) -> Duration {
         Duration::from_nanos(self.get_age_nanos().unsigned_abs())
+    }
+
+    pub fn get_file_id(&self) -> FileId {
+        (self.device, self.inode)
     }
 
     pub fn get_modified_micros(&self) -> i64 {

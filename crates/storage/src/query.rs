@@ -65,7 +65,7 @@ pub struct NodeSnapshot {
 
 impl NodeSnapshot {
     pub fn new(shared: Arc<Shared>, work: Arc<Work>, layout: Layout) -> NodeSnapshot {
-        let findings = Mutex::new(Findings::new(&layout.listing.problems));
+        let findings = Mutex::new(Findings::new(&layout.listing));
         let segments = layout.group_by_segment();
         NodeSnapshot {
             shared,

@@ -119,6 +119,7 @@ impl LogStore for Store {
                 .max(),
             notices: problems
                 .map(|problem| format!("{}: {}", problem.path.display(), problem.error))
+                .chain(layout.listing.describe_skipped_files())
                 .collect(),
             ..StoreStatus::default()
         };

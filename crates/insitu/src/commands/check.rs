@@ -97,13 +97,18 @@ fn examine_source(config: SourceConfig, example_count: usize) -> anyhow::Result<
     };
     let source = Source::new(&store, &config)?;
     let catalog = Catalog::new(vec![config.paths.clone()], None)?;
-    let Listing { streams, problems } = catalog.list();
+    let Listing {
+        streams,
+        problems,
+        skipped,
+    } = catalog.list();
     let samples = streams
         .into_iter()
         .map(|stream| StreamSample::read(stream, &source.format, example_count));
     Ok(SourceReport {
         samples: samples.collect(),
         problems,
+        skipped,
         config,
         source,
     })

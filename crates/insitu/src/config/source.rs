@@ -54,6 +54,11 @@ impl TryFrom<SourceKeys> for SourceTable {
         }
         for glob in paths.iter().flatten() {
             globset::Glob::new(glob).map_err(|error| format!("invalid paths: {error}"))?;
+            if needs_shell_expansion(glob) {
+                return Err(format!(
+                    "invalid paths: `~` and variables are not expanded, so write {glob:?} as an absolute path"
+                ));
+            }
         }
         if let Some(path_pattern) = &path_pattern {
             regex::Regex::new(path_pattern)
@@ -74,6 +79,18 @@ impl TryFrom<SourceKeys> for SourceTable {
             format,
         })
     }
+}
+
+/// Whether `glob` starts with `~`, or has a component that starts with a variable. The agent's home directory and
+/// environment are seldom those that the author meant.
+fn needs_shell_expansion(glob: &str) -> bool {
+    let is_variable = |component: &str| {
+        matches!(
+            component.as_bytes(),
+            [b'$', b'_' | b'A'..=b'Z' | b'a'..=b'z', ..]
+        )
+    };
+    glob.starts_with('~') || glob.split('/').any(is_variable) || glob.contains("${")
 }
 
 impl SourceTable {

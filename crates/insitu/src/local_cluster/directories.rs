@@ -19,7 +19,14 @@ pub fn list_log_directories(logs_directory: &Path) -> anyhow::Result<BTreeMap<St
                 "warning: {} is a broken symlink, so it is not a node",
                 path.display()
             );
-        } else if path.is_dir() && !name.as_encoded_bytes().starts_with(b".") {
+        } else if name.as_encoded_bytes().starts_with(b".") {
+            continue;
+        } else if !path.is_dir() {
+            eprintln!(
+                "warning: {} is not read, because it is not in a node's directory",
+                path.display()
+            );
+        } else {
             directories.insert(
                 name.to_str()
                     .with_context(|| format!("{path:?} is not UTF-8"))?

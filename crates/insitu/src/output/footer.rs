@@ -267,21 +267,23 @@ fn describe_coverage(coverage: &Coverage) -> String {
     text
 }
 
-/// Says so if logs do not reach back to `--since`. A delay of under 1% of the window, up to a minute, is only the
+/// Names the streams that do not reach back to `--since`. Their nodes may have others that do.
+/// A delay of under 1% of the window, up to a minute, is only the
 /// wait for a stream's first event.
 fn describe_retention(terminal: &Terminal, coverage: &Coverage) -> Option<String> {
     let (since, end) = (coverage.window.since, coverage.get_end()?);
     let threshold = since + (end.saturating_sub(since) / 100).clamp(0, MINUTE);
     let mut starts = Vec::new();
     for node in &coverage.nodes {
-        let gaps = node
-            .gaps
-            .iter()
-            .filter(|gap| gap.reason == GapReason::BeforeOldestLog && gap.path.is_some());
-        starts.extend(
-            gaps.map(|gap| (gap.window.until.min(end), &node.node))
-                .filter(|(start, _)| *start > threshold),
-        );
+        for gap in &node.gaps {
+            let start = gap.window.until.min(end);
+            if let Some(path) = &gap.path
+                && gap.reason == GapReason::BeforeOldestLog
+                && start > threshold
+            {
+                starts.push((start, &node.node, path));
+            }
+        }
     }
     let (earliest, latest) = (starts.iter().min()?.0, starts.iter().max()?.0);
     let (first, last) = (
@@ -296,15 +298,18 @@ fn describe_retention(terminal: &Terminal, coverage: &Coverage) -> Option<String
         ..MINUTE => format!("at {first}"),
         _ => format!("between {first} and {}", shorten_end(&first, &last)),
     };
-    starts.sort_by_key(|&(start, node)| (node, Reverse(start)));
-    starts.dedup_by_key(|(_, node)| *node);
-    starts.sort_by_key(|&(start, _)| Reverse(start));
-    let names = starts
-        .iter()
-        .map(|(_, node)| escape_text(node).into_owned());
+    starts.sort_by_key(|&(start, ..)| Reverse(start));
+    let names = starts.iter().map(|(_, node, path)| {
+        let file_name = path.rsplit('/').next().unwrap_or(path);
+        escape_text(&format!("{file_name} on {node}")).into_owned()
+    });
+    let predicate = match starts.len() {
+        1 => "does not reach back to --since: it starts",
+        _ => "do not reach back to --since: they start",
+    };
     Some(format!(
-        "; logs on {} do not reach back to --since: they start {range} ({})",
-        format_quantity(starts.len(), "node"),
+        "; {} {predicate} {range} ({})",
+        format_quantity(starts.len(), "log"),
         list_names(names, starts.len())
     ))
 }

@@ -192,3 +192,48 @@ fn rotation_into_another_directory_loses_and_repeats_nothing() {
         ],
     );
 }
+
+/// Renames the logs of all streams and then compresses each, as logrotate's `sharedscripts` does, so that an archive
+/// reuses the inode of another stream's file. The rotated files are in `directory`.
+fn run_shared_rotations(directory: &str) {
+    const STREAM_COUNT: u64 = 6;
+    let logs = LogDirectory::new();
+    let get_line = |stream: u64, rotation: u64| {
+        let number = rotation * STREAM_COUNT + stream;
+        generate_lines(number..number + 1)
+    };
+    let get_live_name = |stream: u64| format!("service-{stream}.log");
+    (0..STREAM_COUNT).for_each(|stream| logs.write(&get_live_name(stream), get_line(stream, 0)));
+    std::fs::create_dir_all(logs.get_path(directory)).unwrap();
+    let catalog = logs.open_catalog();
+    let finished_count = AtomicU64::new(0);
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for rotation in 1..ROTATION_COUNT as u64 {
+                let get_name = |stream| format!("{directory}{}.{rotation}", get_live_name(stream));
+                for stream in 0..STREAM_COUNT {
+                    logs.rename(&get_live_name(stream), &get_name(stream));
+                    logs.write(&get_live_name(stream), get_line(stream, rotation));
+                }
+                for stream in 0..STREAM_COUNT {
+                    logs.compress(&get_name(stream), &(get_name(stream) + ".gz"));
+                }
+                finished_count.store(rotation, SeqCst);
+                thread::sleep(Duration::from_millis(10));
+            }
+        });
+        while !writer.is_finished() {
+            let line_count = (finished_count.load(SeqCst) + 1) * STREAM_COUNT;
+            let mut lines = Vec::from_iter(list_generations(&catalog).iter().map(read_generation));
+            lines.sort();
+            assert!(lines.is_sorted_by(|first, second| first < second));
+            assert!(lines.concat().starts_with(&generate_lines(0..line_count)));
+        }
+    });
+}
+
+#[test]
+fn several_streams_rotate_at_once_without_loss() {
+    run_shared_rotations("");
+    run_shared_rotations("previous/");
+}

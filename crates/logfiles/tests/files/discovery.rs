@@ -36,7 +36,7 @@ fn run_without_privileges(action: impl FnOnce() + Send) {
 fn directory_source_takes_logs_and_nothing_else() {
     let logs = LogDirectory::new();
     let expected = "app-1.log app-2.log logfile_a.0 logfile_b.0 pg-syslog.2.gz readme-service.log sub/x.jsonl syslog.1 syslog";
-    let others = "insitu.toml LICENSE LICENSE-MIT README README.md spans.csv app.pid .syslog.swp syslog~ #syslog# .git/HEAD wtmp.1";
+    let others = "insitu.toml LICENSE LICENSE-MIT README app.pid .syslog.swp syslog~ #syslog# .git/HEAD wtmp.1";
     for (index, name) in expected.split(' ').chain(others.split(' ')).enumerate() {
         logs.write(name, generate_lines(index as u64 * 9..index as u64 * 9 + 9));
     }
@@ -44,6 +44,8 @@ fn directory_source_takes_logs_and_nothing_else() {
         "accounting",
         [7, 0, 0, 0, 0x21, 4, 0, 0, b'p', b't', b's', 0, 0].repeat(100),
     );
+    logs.write("README.md", "# Logs\nRotated at 03:00:00.\n");
+    logs.write("spans.csv", "trace,start\n4f2a,1799385600123\n");
     logs.write("empty.log", "");
     rustix::fs::mknodat(
         CWD,

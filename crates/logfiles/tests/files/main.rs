@@ -4,6 +4,8 @@
 mod compression;
 mod concurrency;
 mod discovery;
+mod mounts;
+mod names;
 mod page_cache;
 mod rotation;
 mod support;

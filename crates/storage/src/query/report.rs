@@ -5,7 +5,7 @@ use crate::content::LocatedEvent;
 use crate::layout::LogFile;
 use insitu_formats::TimeSource;
 use insitu_formats::limits::MIN_CUT_BYTES;
-use insitu_logfiles::{Problem, ReadError};
+use insitu_logfiles::{Listing, ReadError};
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::store::SnapshotReport;
 use insitu_query::Micros;
@@ -24,9 +24,10 @@ pub struct Findings {
 }
 
 impl Findings {
-    pub fn new(problems: &[Problem]) -> Findings {
+    pub fn new(listing: &Listing) -> Findings {
         let mut findings = Findings::default();
-        for problem in problems {
+        findings.notices.extend(listing.describe_skipped_files());
+        for problem in &listing.problems {
             let until = problem
                 .modified
                 .map_or(Micros::MAX, |time| time.saturating_add(MAX_TIMESTAMP_LEAD));

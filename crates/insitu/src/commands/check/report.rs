@@ -3,7 +3,7 @@
 use super::sample::StreamSample;
 use crate::output::style::{escape_text, format_bytes, format_quantity, format_variant};
 use insitu_formats::LineFormat;
-use insitu_logfiles::{Problem, SourcePaths};
+use insitu_logfiles::{Problem, SkippedFile, SourcePaths};
 use insitu_storage::{Source, SourceConfig};
 use std::fmt::{self, Display, Formatter};
 use std::os::unix::ffi::OsStrExt;
@@ -17,6 +17,7 @@ pub struct SourceReport {
     pub samples: Vec<StreamSample>,
     /// Files and directories that could not be listed.
     pub problems: Vec<Problem>,
+    pub skipped: Vec<SkippedFile>,
 }
 
 impl SourceReport {
@@ -46,7 +47,7 @@ impl SourceReport {
         {
             "the pattern matches no line"
         } else if self.sum_counts(|sample| sample.timestamp_count) == 0 {
-            "no event has a timestamp, so time windows use the files' modification times; set `fields` or `pattern`"
+            "no event has a timestamp, so time windows use the times of writing; set `fields` or `pattern`"
         } else {
             return errors;
         };
@@ -148,6 +149,10 @@ impl Display for SourceReport {
                 output,
                 "  warning: the order of day and month is inferred in dates like 03/04/2024; set `date_order`"
             )?;
+        }
+        for SkippedFile { path, cause } in &self.skipped {
+            let path = escape_path(path);
+            writeln!(output, "  warning: {path} is not read, because {cause}")?;
         }
         let errors = self.find_errors();
         if errors.is_empty() && self.sum_counts(|sample| sample.trace_id_count) == 0 {

@@ -1,0 +1,122 @@
+//! The entries of one directory, each with the stream that its name suggests.
+
+use super::MAX_FILE_COUNT;
+use crate::names;
+use foldhash::{HashMap, HashSet};
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, FileType};
+use std::io;
+use std::os::unix::fs::DirEntryExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// The most entries in one directory, whether or not they match.
+const MAX_ENTRY_COUNT: usize = 200_000;
+
+/// The results of [`names::list_base_names`], whose regular expressions would dominate the time of a walk.
+pub(super) type ParsedNames = HashMap<OsString, Arc<[OsString]>>;
+
+/// Parses only the names that the previous walk has not seen.
+pub(super) struct NameParser<'a> {
+    pub previous: &'a ParsedNames,
+    pub current: ParsedNames,
+}
+
+impl NameParser<'_> {
+    fn list_base_names(&mut self, name: OsString) -> Arc<[OsString]> {
+        let known = self.previous.get(&name).or_else(|| self.current.get(&name));
+        let base_names = known.map_or_else(|| names::list_base_names(&name).into(), Arc::clone);
+        if self.current.len() < MAX_FILE_COUNT {
+            self.current.insert(name, base_names.clone());
+        }
+        base_names
+    }
+}
+
+pub(super) struct Directory {
+    pub real_path: PathBuf,
+    /// By name. Symlinks come last, so that a file is listed under its own name.
+    pub entries: Vec<Entry>,
+    /// The names of the entries that are no directories.
+    file_names: HashSet<OsString>,
+}
+
+pub(super) struct Entry {
+    /// The entry's name first, and its stream's last.
+    pub base_names: Arc<[OsString]>,
+    /// The name that the file had if logrotate's `addextension` gave it its extension, as `syslog` for
+    /// `syslog.1.log`. `None` if a live file has that extension.
+    pub name_without_extension: Option<OsString>,
+    pub inode: u64,
+    pub file_type: FileType,
+}
+
+impl Entry {
+    pub fn get_name(&self) -> &OsStr {
+        &self.base_names[0]
+    }
+
+    pub fn get_stream_name(&self) -> &OsStr {
+        &self.base_names[self.base_names.len() - 1]
+    }
+}
+
+impl Directory {
+    pub fn has_file(&self, name: &OsStr) -> bool {
+        self.file_names.contains(name)
+    }
+
+    pub fn read(path: &Path, parser: &mut NameParser<'_>) -> io::Result<Directory> {
+        let mut entries = Vec::new();
+        for entry in fs::read_dir(path)? {
+            let entry = entry?;
+            if entries.len() == MAX_ENTRY_COUNT {
+                return Err(io::Error::other(format!(
+                    "the directory has more than {MAX_ENTRY_COUNT} entries"
+                )));
+            }
+            let file_type = match entry.file_type() {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                result => result?,
+            };
+            if file_type.is_file() || file_type.is_dir() || file_type.is_symlink() {
+                let base_names = parser.list_base_names(entry.file_name());
+                entries.push(Entry {
+                    base_names,
+                    name_without_extension: None,
+                    inode: entry.ino(),
+                    file_type,
+                });
+            }
+        }
+        entries.sort_by(|a, b| {
+            (a.file_type.is_symlink(), a.get_name()).cmp(&(b.file_type.is_symlink(), b.get_name()))
+        });
+        let file_names = entries
+            .iter()
+            .filter(|entry| !entry.file_type.is_dir())
+            .map(|entry| entry.get_name().to_owned())
+            .collect();
+        remove_added_extensions(&mut entries, &file_names);
+        Ok(Directory {
+            real_path: fs::canonicalize(path)?,
+            entries,
+            file_names,
+        })
+    }
+}
+
+/// Gives `syslog.1.log` to the stream `syslog` if that file exists and `syslog.log` does not.
+fn remove_added_extensions(entries: &mut [Entry], file_names: &HashSet<OsString>) {
+    for entry in entries
+        .iter_mut()
+        .filter(|entry| !file_names.contains(entry.get_stream_name()))
+    {
+        let name = names::strip_added_extension(entry.get_name(), entry.get_stream_name())
+            .map(OsStr::to_owned);
+        if let Some(name) = name.as_ref().filter(|name| file_names.contains(*name)) {
+            entry.base_names = entry.base_names.iter().chain([name]).cloned().collect();
+        }
+        entry.name_without_extension = name;
+    }
+}

@@ -1,0 +1,150 @@
+//! Finds the rotations of selected logs that no pattern matches: those in subdirectories, and those with a number
+//! in their stem. It runs after all patterns, so a source that names such a file keeps it.
+
+use super::directory::Entry;
+use super::walk::{Selector, VisitedDirectory, Walk};
+use crate::error::SkippedFile;
+use crate::names::{self, NameRank, StemNumber};
+use crate::pattern::Component;
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::slice;
+
+/// A directory with more subdirectories is searched only in those whose names suggest an archive.
+const MAX_SEARCHED_SUBDIRECTORY_COUNT: usize = 64;
+/// Enough for `archive/2027/01/08`.
+const MAX_ARCHIVE_DEPTH: usize = 4;
+
+impl<'a> Walk<'a> {
+    pub fn add_unmatched_rotations(&mut self) {
+        for (selector, parent) in std::mem::take(&mut self.selections) {
+            self.add_numbered_stems(selector, &parent);
+            self.search_subdirectories(selector, &parent, &parent, 1);
+        }
+    }
+
+    /// Searches the subdirectories of `current`, which are `depth` levels below `parent`.
+    fn search_subdirectories(
+        &mut self,
+        selector: Selector<'a>,
+        parent: &VisitedDirectory,
+        current: &VisitedDirectory,
+        depth: usize,
+    ) {
+        let entries = &current.directory.entries;
+        let subdirectory_count = entries
+            .iter()
+            .filter(|entry| entry.file_type.is_dir())
+            .count();
+        for entry in entries.iter().filter(|entry| !entry.file_type.is_file()) {
+            let name = entry.get_name();
+            let is_archive =
+                names::is_archive_directory(name) || names::is_date_directory(name, depth > 1);
+            // logrotate's `olddir` can have any name.
+            let may_be_olddir = depth == 1
+                && entry.file_type.is_dir()
+                && subdirectory_count <= MAX_SEARCHED_SUBDIRECTORY_COUNT
+                && !name.as_encoded_bytes().starts_with(b".")
+                && !self
+                    .mounts
+                    .table
+                    .is_remote(&current.directory.real_path.join(name));
+            let path = current.path.join(name);
+            if !(is_archive || may_be_olddir) || !self.may_enter(&path) {
+                continue;
+            }
+            let Some(child) = self.read_directory(&path, is_archive) else {
+                continue;
+            };
+            self.add_archived_files(selector, parent, &child, is_archive);
+            if is_archive && depth < MAX_ARCHIVE_DEPTH {
+                self.search_subdirectories(selector, parent, &child, depth + 1);
+            }
+        }
+    }
+
+    /// Unless `child` has the name of an archive, it may be another program's directory. Then its files count only
+    /// if their live file is in `parent` and not in `child`.
+    fn add_archived_files(
+        &mut self,
+        selector: Selector<'a>,
+        parent: &VisitedDirectory,
+        child: &VisitedDirectory,
+        is_archive: bool,
+    ) {
+        for entry in &child.directory.entries {
+            let Some(stream_name) = selector
+                .file
+                .select_stream(&entry.base_names)
+                .filter(|_| entry.file_type.is_file())
+            else {
+                continue;
+            };
+            let is_live_in_parent =
+                parent.directory.has_file(stream_name) || selector.file.is_literal(stream_name);
+            let is_rotation = match is_archive {
+                true => is_live_in_parent || entry.get_name() != stream_name,
+                false => is_live_in_parent && !child.directory.has_file(stream_name),
+            };
+            if is_rotation {
+                let mut member = child.create_member(entry, stream_name);
+                member.rank = member.rank.min(NameRank::Renamed);
+                member.is_archived = true;
+                member.is_tentative = matches!(selector.file, Component::Any)
+                    && names::has_ambiguous_extension(stream_name);
+                self.add_member(parent.locate_stream(selector, stream_name), member);
+            }
+        }
+    }
+
+    /// Adds winston's `app1.log`, Serilog's `app_001.log` and log4j2's `app-1.log.gz` to `app.log`. Such names can
+    /// also be those of other instances, so a file that may be either is reported as skipped.
+    fn add_numbered_stems(&mut self, selector: Selector<'a>, visited: &VisitedDirectory) {
+        let directory = &visited.directory;
+        let mut groups: BTreeMap<OsString, Vec<(StemNumber, &Entry)>> = BTreeMap::new();
+        for entry in &directory.entries {
+            if entry.file_type.is_file()
+                && !self
+                    .claimed_files
+                    .contains(&directory.real_path.join(entry.get_name()))
+                && let Some((stream_name, number)) = StemNumber::parse(entry.get_stream_name())
+                && selector
+                    .file
+                    .select_stream(slice::from_ref(&stream_name))
+                    .is_some()
+            {
+                groups.entry(stream_name).or_default().push((number, entry));
+            }
+        }
+        for (stream_name, mut files) in groups {
+            // A file with rotations of its own is another log.
+            let is_rotated = |entry: &Entry| {
+                names::strip_compression(entry.get_name())
+                    != entry.get_stream_name().as_encoded_bytes()
+            };
+            let other_logs: foldhash::HashSet<&OsStr> = files
+                .iter()
+                .filter(|(_, entry)| is_rotated(entry))
+                .map(|(_, entry)| entry.get_stream_name())
+                .collect();
+            files.retain(|(_, entry)| !other_logs.contains(entry.get_stream_name()));
+            // Loggers count from 1, and delete the file without a number first.
+            let is_sequence = !directory.has_file(&stream_name)
+                || files
+                    .iter()
+                    .any(|(number, _)| number.value <= 1 && !number.is_instance_style);
+            for (number, entry) in files {
+                let member = visited.create_member(entry, &stream_name);
+                let is_archive = !directory.has_file(entry.get_stream_name());
+                if is_archive || (is_sequence && !number.is_instance_style) {
+                    self.add_member(visited.locate_stream(selector, &stream_name), member);
+                } else {
+                    self.skipped.push(SkippedFile {
+                        path: member.path,
+                        cause: "its name is that of a rotation or of another instance; add it to `paths` to read it",
+                    });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,412 @@
+//! Visits the directories that the patterns name, and adds the files that they match.
+
+use super::directory::{Directory, Entry, NameParser, ParsedNames};
+use super::{MAX_FILE_COUNT, Member, StreamFiles, read_dependency};
+use crate::error::{Problem, ReadError, SkippedFile};
+use crate::links::LinkChain;
+use crate::mounts::MountGuard;
+use crate::names::{self, NameRank};
+use crate::pattern::{Component, Pattern};
+use crate::stamp::Stamp;
+use foldhash::{HashMap, HashSet};
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::{fs, io};
+
+/// What is left of a pattern.
+#[derive(Clone, Copy)]
+pub(super) struct Selector<'a> {
+    pub source_index: usize,
+    directories: &'a [Component],
+    pub file: &'a Component,
+}
+
+/// A directory, with the path that a source gives it.
+#[derive(Clone)]
+pub(super) struct VisitedDirectory {
+    pub path: PathBuf,
+    pub directory: Rc<Directory>,
+}
+
+/// The stream that a file is added to.
+pub(super) struct StreamLocation {
+    source_index: usize,
+    real_path: PathBuf,
+    path: PathBuf,
+}
+
+impl VisitedDirectory {
+    pub fn locate_stream(&self, selector: Selector<'_>, name: &OsStr) -> StreamLocation {
+        StreamLocation {
+            source_index: selector.source_index,
+            real_path: self.directory.real_path.join(name),
+            path: self.path.join(name),
+        }
+    }
+
+    pub fn create_member(&self, entry: &Entry, stream_name: &OsStr) -> Member {
+        Member {
+            real_path: self.directory.real_path.join(entry.get_name()),
+            path: self.path.join(entry.get_name()),
+            rank: NameRank::new(entry.get_name(), stream_name),
+            is_archived: false,
+            is_tentative: false,
+            inode: entry.inode,
+        }
+    }
+}
+
+pub(super) struct Walk<'a> {
+    pub mounts: &'a MountGuard,
+    pub name_parser: NameParser<'a>,
+    pub streams: BTreeMap<PathBuf, StreamFiles>,
+    pub problems: Vec<Problem>,
+    pub skipped: Vec<SkippedFile>,
+    pub dependencies: HashMap<PathBuf, Option<Stamp>>,
+    pub is_reusable: bool,
+    /// Each directory in which a pattern has selected files.
+    pub selections: Vec<(Selector<'a>, VisitedDirectory)>,
+    /// The real paths of the members.
+    pub claimed_files: HashSet<PathBuf>,
+    directories: HashMap<PathBuf, Option<Rc<Directory>>>,
+    /// Real directories with the number of components left and whether the file component is `*`, which ends
+    /// symlink loops.
+    visited: HashSet<(PathBuf, usize, bool)>,
+    is_over_limit: bool,
+}
+
+impl<'a> Walk<'a> {
+    pub fn new(mounts: &'a MountGuard, previous_names: &'a ParsedNames) -> Walk<'a> {
+        Walk {
+            mounts,
+            name_parser: NameParser {
+                previous: previous_names,
+                current: ParsedNames::default(),
+            },
+            streams: BTreeMap::new(),
+            problems: Vec::new(),
+            skipped: Vec::new(),
+            dependencies: HashMap::default(),
+            is_reusable: true,
+            selections: Vec::new(),
+            claimed_files: HashSet::default(),
+            directories: HashMap::default(),
+            visited: HashSet::default(),
+            is_over_limit: false,
+        }
+    }
+
+    pub fn visit_pattern(&mut self, pattern: &'a Pattern) {
+        self.visited.clear();
+        let selector = Selector {
+            source_index: pattern.source_index,
+            directories: &pattern.directories,
+            file: &pattern.file,
+        };
+        if self.is_reachable(&pattern.root) {
+            self.visit_directory(selector, &pattern.root);
+        }
+    }
+
+    fn visit_directory(&mut self, selector: Selector<'a>, path: &Path) {
+        let with_directories = |directories| Selector {
+            directories,
+            ..selector
+        };
+        if let [Component::Literal(name), rest @ ..] = selector.directories {
+            return self.visit_child(with_directories(rest), &path.join(name));
+        }
+        let Some(visited) = self.read_directory(path, true) else {
+            return;
+        };
+        let directory = &visited.directory;
+        let is_any = matches!(selector.file, Component::Any);
+        let key = (
+            directory.real_path.clone(),
+            selector.directories.len(),
+            is_any,
+        );
+        if !self.visited.insert(key) {
+            return;
+        }
+        let [component, rest @ ..] = selector.directories else {
+            return self.select_files(selector, visited);
+        };
+        let is_recursive = matches!(component, Component::Recursive);
+        if is_recursive {
+            self.visit_directory(with_directories(rest), path);
+        }
+        for entry in &directory.entries {
+            if entry.file_type.is_file() || !component.matches(entry.get_name()) {
+                continue;
+            }
+            let child_path = path.join(entry.get_name());
+            if !is_recursive {
+                self.visit_child(with_directories(rest), &child_path);
+            } else if !self.is_outside_walk(directory, entry) {
+                self.visit_child(selector, &child_path);
+            }
+        }
+    }
+
+    /// Whether `**` must not enter `entry`: the file system's own directory, or a symlink to an ancestor.
+    fn is_outside_walk(&mut self, directory: &Directory, entry: &Entry) -> bool {
+        let path = directory.real_path.join(entry.get_name());
+        let is_ancestor = |target: PathBuf| directory.real_path.starts_with(target);
+        entry.get_name() == "lost+found"
+            || (entry.file_type.is_symlink()
+                && self.is_reachable(&path)
+                && fs::canonicalize(path).is_ok_and(is_ancestor))
+    }
+
+    fn visit_child(&mut self, selector: Selector<'a>, path: &Path) {
+        if self.may_enter(path) {
+            self.visit_directory(selector, path);
+        }
+    }
+
+    /// Checks a directory below a pattern's root, where the writers of logs may create symlinks.
+    pub fn may_enter(&mut self, path: &Path) -> bool {
+        if !self.is_reachable(path) {
+            return false;
+        }
+        let Some(Err(error)) = LinkChain::resolve(path).map(|chain| chain.check_access(path))
+        else {
+            return true;
+        };
+        self.is_reusable = false;
+        if path.is_dir() {
+            self.report_error(path, error);
+        }
+        false
+    }
+
+    /// False if `path` leads through a mount that does not respond, which the guard then reports.
+    fn is_reachable(&mut self, path: &Path) -> bool {
+        let is_reachable = self.mounts.is_reachable(path);
+        self.is_reusable &= is_reachable;
+        is_reachable
+    }
+
+    fn select_files(&mut self, selector: Selector<'a>, visited: VisitedDirectory) {
+        let is_any = matches!(selector.file, Component::Any);
+        for entry in &visited.directory.entries {
+            let name = entry.get_name();
+            let named_stream = entry
+                .name_without_extension
+                .as_deref()
+                .filter(|name| selector.file.is_literal(name));
+            let stream_name =
+                named_stream.or_else(|| selector.file.select_stream(&entry.base_names));
+            let path = || visited.path.join(name);
+            let is_matched = || !is_any && selector.file.matches(name);
+            match stream_name {
+                _ if entry.file_type.is_dir() => {
+                    if is_matched() {
+                        self.visit_child(selector.select_every_log(), &path());
+                    }
+                }
+                Some(stream_name) if entry.file_type.is_file() => {
+                    self.add_matched_file(selector, &visited, entry, stream_name, None)
+                }
+                Some(_) if !self.is_reachable(&path()) => {}
+                Some(_) if is_matched() && path().is_dir() => {
+                    self.visit_child(selector.select_every_log(), &path())
+                }
+                Some(stream_name) => {
+                    self.follow_link(selector, &path(), &visited.path.join(stream_name));
+                }
+                None => {
+                    if let Some(cause) = names::describe_unreadable_log(name).filter(|_| is_any) {
+                        self.skipped.push(SkippedFile {
+                            path: path(),
+                            cause,
+                        });
+                    }
+                }
+            }
+        }
+        self.selections.push((selector, visited));
+    }
+
+    /// Adds the link's target, and the rotated files beside the target, which have no link.
+    fn follow_link(
+        &mut self,
+        selector: Selector<'a>,
+        link_path: &Path,
+        stream_path: &Path,
+    ) -> Option<()> {
+        self.add_dependency(link_path);
+        let chain = LinkChain::resolve(link_path)?;
+        let target = &chain.target;
+        let directory = self.read_directory(target.parent()?, true)?.directory;
+        let visited = VisitedDirectory {
+            path: directory.real_path.clone(),
+            directory,
+        };
+        let target_name = target.file_name()?;
+        let stream_name = names::list_base_names(target_name).pop()?;
+        for entry in &visited.directory.entries {
+            if !entry.file_type.is_file() || entry.get_stream_name() != stream_name {
+                continue;
+            }
+            let real_path = visited.path.join(entry.get_name());
+            if self.claimed_files.contains(&real_path) {
+                continue;
+            }
+            if let Err(error) = chain.check_access(&real_path) {
+                self.report_error(link_path, error);
+                continue;
+            }
+            let is_target = entry.get_name() == target_name;
+            let paths = [if is_target { link_path } else { &real_path }, stream_path];
+            self.add_matched_file(selector, &visited, entry, &stream_name, Some(paths));
+        }
+        Some(())
+    }
+
+    /// `link_paths` replaces the paths of the file and of its stream, if a symlink has led to it.
+    fn add_matched_file(
+        &mut self,
+        selector: Selector<'a>,
+        visited: &VisitedDirectory,
+        entry: &Entry,
+        stream_name: &OsStr,
+        link_paths: Option<[&Path; 2]>,
+    ) {
+        let mut member = visited.create_member(entry, stream_name);
+        let mut stream = visited.locate_stream(selector, stream_name);
+        if let Some([file_path, stream_path]) = link_paths {
+            member.path = file_path.to_owned();
+            stream.path = stream_path.to_owned();
+        }
+        member.is_tentative = matches!(selector.file, Component::Any)
+            && !matches!(member.rank, NameRank::Numbered(_))
+            && names::has_ambiguous_extension(stream_name);
+        let directory_name = visited.directory.real_path.file_name();
+        member.is_archived = member.rank != NameRank::Live
+            && directory_name.is_some_and(names::is_archive_directory);
+        if member.is_archived {
+            move_to_parent(&mut stream.real_path);
+            move_to_parent(&mut stream.path);
+        }
+        self.add_member(stream, member);
+    }
+
+    /// Does nothing if another stream has the file.
+    pub fn add_member(&mut self, location: StreamLocation, member: Member) {
+        if self.claimed_files.contains(&member.real_path) {
+            return self.confirm_member(location, member);
+        }
+        if !self.check_limit(self.claimed_files.len(), &member.path) {
+            return;
+        }
+        self.claimed_files.insert(member.real_path.clone());
+        let stream = self
+            .streams
+            .entry(location.real_path)
+            .or_insert_with_key(|real_path| StreamFiles {
+                source_index: location.source_index,
+                real_path: real_path.clone(),
+                path: location.path,
+                members: Vec::new(),
+            });
+        stream.members.push(member);
+    }
+
+    /// Gives a stream that only `*` has selected so far to the source that names `member`.
+    fn confirm_member(&mut self, location: StreamLocation, member: Member) {
+        if !member.is_tentative
+            && !matches!(member.rank, NameRank::Numbered(_))
+            && names::has_ambiguous_extension(location.real_path.as_os_str())
+            && let Some(stream) = self.streams.get_mut(&location.real_path)
+            && stream.members.iter().any(|member| member.is_tentative)
+        {
+            stream.source_index = location.source_index;
+            for member in &mut stream.members {
+                member.is_tentative = false;
+            }
+        }
+    }
+
+    /// A directory that cannot be read is a problem only if it `is_required`.
+    pub fn read_directory(&mut self, path: &Path, is_required: bool) -> Option<VisitedDirectory> {
+        if !self.directories.contains_key(path) {
+            if !self.check_limit(self.directories.len(), path) {
+                return None;
+            }
+            self.add_dependency(path);
+            let directory = match Directory::read(path, &mut self.name_parser) {
+                Ok(directory) => Some(Rc::new(directory)),
+                Err(_) if !is_required => None,
+                Err(error) => {
+                    self.report_error(path, error);
+                    None
+                }
+            };
+            self.directories.insert(path.to_owned(), directory);
+        }
+        Some(VisitedDirectory {
+            path: path.to_owned(),
+            directory: self.directories[path].clone()?,
+        })
+    }
+
+    fn add_dependency(&mut self, path: &Path) {
+        let stamp = read_dependency(path).ok();
+        self.is_reusable &= stamp.is_none_or(|stamp| stamp.is_settled());
+        self.dependencies.entry(path.to_owned()).or_insert(stamp);
+    }
+
+    fn report_error(&mut self, path: &Path, error: io::Error) {
+        let is_absent = matches!(
+            error.kind(),
+            io::ErrorKind::NotFound | io::ErrorKind::NotADirectory
+        ) || error.raw_os_error() == Some(rustix::io::Errno::LOOP.raw_os_error());
+        if !is_absent {
+            self.is_reusable = false;
+            self.problems.push(Problem {
+                path: path.to_owned(),
+                modified: None,
+                error: error.into(),
+            });
+        }
+    }
+
+    /// Whether `count` leaves room for `path`. The first path that is left out becomes a problem.
+    fn check_limit(&mut self, count: usize, path: &Path) -> bool {
+        if count >= MAX_FILE_COUNT && !std::mem::replace(&mut self.is_over_limit, true) {
+            let cause =
+                format!("the sources match more than {MAX_FILE_COUNT} files or directories");
+            self.problems.push(Problem {
+                path: path.into(),
+                modified: None,
+                error: ReadError::Unreadable(cause),
+            });
+        }
+        count < MAX_FILE_COUNT
+    }
+}
+
+impl Selector<'_> {
+    /// The selector for a directory that the file component has matched.
+    fn select_every_log(self) -> Selector<'static> {
+        static RECURSIVE: [Component; 1] = [Component::Recursive];
+        static ANY: Component = Component::Any;
+        Selector {
+            source_index: self.source_index,
+            directories: &RECURSIVE,
+            file: &ANY,
+        }
+    }
+}
+
+/// Turns `a/b/name` into `a/name`.
+fn move_to_parent(path: &mut PathBuf) {
+    let grandparent = path.parent().and_then(Path::parent);
+    if let Some((directory, name)) = grandparent.zip(path.file_name()) {
+        *path = directory.join(name);
+    }
+}

@@ -1,0 +1,264 @@
+//! The system calls of a listing: examines the files of each stream, and changes no state of the catalog.
+
+use crate::cache::Cache;
+use crate::consistency::{IMMEDIATE_ATTEMPT_COUNT, Observer, observe_streams};
+use crate::copies::{Candidate, have_same_base_name, remove_copies};
+use crate::discovery::{Discovery, Member, StreamFiles};
+use crate::error::{Problem, ReadError, SkippedFile};
+use crate::file::LogFile;
+use crate::fingerprint::Fingerprint;
+use crate::mounts::{MountGuard, MountTable, Mounts};
+use crate::names::strip_compression;
+use crate::pattern::Pattern;
+use crate::reconcile::{CatalogState, StreamState};
+use crate::screening::{FileKind, screen_file};
+use crate::stamp::{FileId, Stamp};
+use foldhash::HashMap;
+use rustix::fs::{Mode, OFlags};
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// How long a listing waits for a pause in the renaming of a stream's files.
+const CONSISTENCY_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+/// From this number of files, opening their directory costs less than walking its path for each.
+const MIN_FILES_PER_OPEN_DIRECTORY: usize = 4;
+
+/// Everything that a listing has read.
+pub(crate) struct Observation {
+    /// By source, and then by path.
+    pub streams: Vec<StreamObservation>,
+    pub discovery: Arc<Discovery>,
+    /// Directories, mounts and whole streams that could not be observed.
+    pub problems: Vec<Problem>,
+    /// Before and after the streams were observed.
+    pub mount_tables: [Arc<MountTable>; 2],
+    /// The mount points of the previous state whose directories have been removed.
+    pub removed_mount_points: Vec<PathBuf>,
+    /// Microseconds since the Unix epoch.
+    pub time: i64,
+}
+
+/// The files of one stream.
+pub(crate) struct StreamObservation {
+    pub files: Arc<StreamFiles>,
+    /// The logs with distinct content, each with its index in `files.members`.
+    pub contents: Vec<(usize, Arc<Fingerprint>)>,
+    /// Of all members that have one: also of copies, and of files that are no logs.
+    pub fingerprints: Vec<Arc<Fingerprint>>,
+    pub problems: Vec<Problem>,
+    pub skipped: Vec<SkippedFile>,
+}
+
+/// Makes one [`Observation`].
+pub(crate) struct FileObserver<'a> {
+    patterns: &'a [Pattern],
+    previous: &'a CatalogState,
+    guard: &'a MountGuard,
+    cache: &'a Arc<Cache>,
+    discovery: Arc<Discovery>,
+    /// What this listing has read, which a retry need not read again, by the hash of the stream's key.
+    new_fingerprints: HashMap<(u64, FileId), Arc<Fingerprint>>,
+    deadline: Instant,
+}
+
+impl<'a> FileObserver<'a> {
+    /// Reads only what has changed since `previous`.
+    pub fn new(
+        patterns: &'a [Pattern],
+        previous: &'a CatalogState,
+        guard: &'a MountGuard,
+        cache: &'a Arc<Cache>,
+    ) -> FileObserver<'a> {
+        FileObserver {
+            patterns,
+            previous,
+            guard,
+            cache,
+            discovery: previous.discovery.clone(),
+            new_fingerprints: HashMap::default(),
+            deadline: Instant::now() + CONSISTENCY_TIMEOUT,
+        }
+    }
+
+    pub fn observe_sources(mut self, mounts: &Mounts) -> Observation {
+        let outcome = observe_streams(&mut self);
+        let cause = format!(
+            "its files were renamed or truncated without a pause for {CONSISTENCY_TIMEOUT:?}"
+        );
+        let mut problems = outcome.last_discovery.problems.clone();
+        problems.extend(self.guard.list_problems());
+        problems.extend(outcome.unstable_streams.iter().map(|files| Problem {
+            path: files.path.clone(),
+            modified: None,
+            error: ReadError::Unreadable(cause.clone()),
+        }));
+        let table = mounts.get_table();
+        let removed_mount_points = (self.previous.volumes.list_mount_points())
+            .filter(|path| !table.is_mount_point(path) && self.guard.is_reachable(path))
+            .filter(|path| path.try_exists().is_ok_and(|exists| !exists));
+        Observation {
+            streams: outcome.observations,
+            discovery: outcome.last_discovery,
+            problems,
+            removed_mount_points: removed_mount_points.map(PathBuf::from).collect(),
+            mount_tables: [self.guard.table.clone(), table],
+            time: SystemTime::UNIX_EPOCH
+                .elapsed()
+                .unwrap_or_default()
+                .as_micros() as i64,
+        }
+    }
+
+    /// The fingerprint of `member`, or `None` if it is empty.
+    fn read_fingerprint(
+        &mut self,
+        member: &Member,
+        stream_hash: u64,
+        directory: Option<&OwnedFd>,
+        previous: Option<&StreamState>,
+    ) -> Result<Option<Arc<Fingerprint>>, ReadError> {
+        let stamp = match directory.filter(|_| !member.is_archived) {
+            Some(directory) => Stamp::read_at(directory, member.get_name().as_ref())?,
+            None => Stamp::read(&member.real_path)?,
+        };
+        if stamp.size == 0 {
+            return Ok(None);
+        }
+        let file_id = stamp.get_file_id();
+        let known = (self.new_fingerprints.get(&(stream_hash, file_id)))
+            .or_else(|| previous?.fingerprints.get(&file_id));
+        if let Some(known) = known.filter(|known| known.is_settled && known.stamp == stamp) {
+            return Ok(Some(known.clone()));
+        }
+        let file = LogFile::open(&member.real_path)?;
+        let fingerprint = Arc::new(Fingerprint::read(&file, known.map(|known| &**known))?);
+        if fingerprint.compression.is_some() || known.is_none() {
+            self.cache.mark_dirty();
+        }
+        self.new_fingerprints.insert(
+            (stream_hash, fingerprint.stamp.get_file_id()),
+            fingerprint.clone(),
+        );
+        Ok(Some(fingerprint))
+    }
+}
+
+impl Observer for FileObserver<'_> {
+    type Observation = StreamObservation;
+
+    fn discover_files(&mut self) -> Arc<Discovery> {
+        if !self.discovery.is_current(self.guard) {
+            self.discovery = Arc::new(Discovery::new(self.patterns, self.guard, &self.discovery));
+        }
+        self.discovery.clone()
+    }
+
+    fn observe_stream(&mut self, files: &Arc<StreamFiles>) -> Option<StreamObservation> {
+        let previous = self.previous.streams.get(files.get_key());
+        let stream_hash = xxh3_64(files.get_key().as_encoded_bytes());
+        let directory = open_directory(files);
+        let mut observation = StreamObservation {
+            files: files.clone(),
+            contents: Vec::new(),
+            fingerprints: Vec::with_capacity(files.members.len()),
+            problems: Vec::new(),
+            skipped: Vec::new(),
+        };
+        let mut candidates = Vec::with_capacity(files.members.len());
+        let mut failures = Vec::new();
+        // A source has a shorter name than its copy. Examining it first means that if it was already
+        // truncated, the copy is complete by the time that it is examined.
+        let mut members: Vec<_> = files.members.iter().enumerate().collect();
+        members.sort_by_key(|(_, member)| member.real_path.as_os_str().len());
+        for (member_index, member) in members {
+            let result = self.read_fingerprint(
+                member,
+                stream_hash,
+                directory.as_ref(),
+                previous.map(Arc::as_ref),
+            );
+            let fingerprint = match result {
+                Ok(Some(fingerprint)) => fingerprint,
+                Ok(None) => continue,
+                Err(ReadError::Gone) => return None,
+                Err(error) => {
+                    failures.push((member, error));
+                    continue;
+                }
+            };
+            observation.fingerprints.push(fingerprint.clone());
+            match screen_file(member, files.get_name(), &fingerprint) {
+                Ok(FileKind::Log) => candidates.push(Candidate {
+                    member_index,
+                    member,
+                    fingerprint,
+                }),
+                Ok(FileKind::Skipped(cause)) => observation.add_skipped_file(member, cause),
+                Ok(FileKind::Other) => {}
+                Err(error) => failures.push((member, error)),
+            }
+        }
+        for (member, error) in failures {
+            observation.add_failure(member, error, &candidates);
+        }
+        match remove_copies(&mut candidates, self.cache) {
+            Ok(()) => {}
+            Err(ReadError::Gone) => return None,
+            Err(error) => candidates
+                .drain(..)
+                .for_each(|file| observation.add_failure(file.member, error.clone(), &[])),
+        }
+        candidates.sort_unstable_by_key(|candidate| candidate.member_index);
+        observation.contents = candidates
+            .into_iter()
+            .map(|file| (file.member_index, file.fingerprint))
+            .collect();
+        Some(observation)
+    }
+
+    fn prepare_retry(&mut self, attempt: usize) -> bool {
+        if attempt >= IMMEDIATE_ATTEMPT_COUNT && attempt % 2 == 1 {
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+        attempt <= IMMEDIATE_ATTEMPT_COUNT || Instant::now() <= self.deadline
+    }
+}
+
+impl StreamObservation {
+    fn add_skipped_file(&mut self, member: &Member, cause: &'static str) {
+        let path = member.path.clone();
+        self.skipped.push(SkippedFile { path, cause });
+    }
+
+    /// A compressor's output is unreadable at first, and adds nothing while its source is among `logs`.
+    fn add_failure(&mut self, member: &Member, error: ReadError, logs: &[Candidate<'_>]) {
+        let is_output = strip_compression(member.get_name()).len() < member.get_name().len();
+        let is_source = |log: &Candidate<'_>| have_same_base_name(log.member, member);
+        if member.is_tentative {
+            self.add_skipped_file(
+                member,
+                "it cannot be opened, and its extension is not a log's",
+            );
+        } else if !(is_output && logs.iter().any(is_source)) {
+            let stamp = Stamp::read(&member.real_path).ok();
+            self.problems.push(Problem {
+                path: member.path.clone(),
+                modified: stamp.map(|stamp| stamp.get_modified_micros()),
+                error,
+            });
+        }
+    }
+}
+
+fn open_directory(files: &StreamFiles) -> Option<OwnedFd> {
+    let path = files
+        .real_path
+        .parent()
+        .filter(|_| files.members.len() >= MIN_FILES_PER_OPEN_DIRECTORY)?;
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    rustix::fs::open(path, flags, Mode::empty()).ok()
+}

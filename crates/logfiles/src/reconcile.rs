@@ -1,0 +1,233 @@
+//! Computes a listing and the catalog's next state from the previous state and an observation.
+//!
+//! It makes no system call. Where samples do not tell whether one file continues another, it asks a
+//! [`ContentComparer`].
+
+use crate::cache::Cache;
+use crate::catalog::{Listing, SharedCatalog};
+use crate::copies::{ContentComparer, remove_copies_between_streams};
+use crate::discovery::{Discovery, Member};
+use crate::fingerprint::Fingerprint;
+use crate::generation::Generation;
+use crate::identity::{Identities, Identity, RetiredIds, update_identities};
+use crate::observe::{Observation, StreamObservation};
+use crate::stamp::FileId;
+use crate::stream::Stream;
+use crate::volumes::Volumes;
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::hash_map::Entry;
+use std::ffi::OsStr;
+use std::sync::{Arc, Weak};
+
+/// What a catalog keeps between listings and across restarts. A clone shares the states of the streams.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct CatalogState {
+    /// By the stream's key.
+    pub streams: StreamStates,
+    pub retired_ids: RetiredIds,
+    pub volumes: Volumes,
+    /// A hash of the sources whose logs were on `volumes`.
+    pub sources_hash: u64,
+    #[serde(skip)]
+    pub discovery: Arc<Discovery>,
+}
+
+pub(crate) type StreamStates = HashMap<Arc<OsStr>, Arc<StreamState>>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "StoredStream", into = "StoredStream")]
+pub(crate) struct StreamState {
+    /// Of copies too.
+    pub fingerprints: HashMap<FileId, Arc<Fingerprint>>,
+    /// Of the generations in the last listing.
+    pub identities: Identities,
+}
+
+/// The identities, and the fingerprints that none of them holds.
+type StoredStream = (Identities, HashMap<FileId, Arc<Fingerprint>>);
+
+impl From<StreamState> for StoredStream {
+    fn from(mut state: StreamState) -> StoredStream {
+        let identities = state.identities;
+        state
+            .fingerprints
+            .retain(|file_id, _| !identities.contains_key(file_id));
+        (identities, state.fingerprints)
+    }
+}
+
+impl From<StoredStream> for StreamState {
+    fn from((identities, mut fingerprints): StoredStream) -> StreamState {
+        for (file_id, identity) in &identities {
+            fingerprints.insert(*file_id, identity.fingerprint.clone());
+        }
+        StreamState {
+            fingerprints,
+            identities,
+        }
+    }
+}
+
+/// What a generation needs to be read later.
+pub(crate) struct ReaderContext {
+    pub cache: Arc<Cache>,
+    pub catalog: Weak<SharedCatalog>,
+}
+
+/// Returns the next state and the listing. Marks the cache of `context` dirty if that state is worth saving.
+pub(crate) fn reconcile_observation(
+    previous: &CatalogState,
+    observation: Observation,
+    comparer: &impl ContentComparer,
+    context: &ReaderContext,
+) -> (CatalogState, Listing) {
+    let mut state = previous.clone();
+    let mut listing = Listing {
+        problems: observation.problems.clone(),
+        skipped: observation.discovery.skipped.clone(),
+        ..Listing::default()
+    };
+    update_volumes(&mut state.volumes, &observation, &mut listing);
+    // A directory that cannot be read now may be readable again soon, with the same files.
+    let removes_streams = observation.problems.is_empty();
+    if update_identities(&mut state, &observation.streams, removes_streams, comparer) {
+        context.cache.mark_dirty();
+    }
+    for observed in &observation.streams {
+        let Some(stream_state) = state.streams.get_mut(observed.files.get_key()) else {
+            unreachable!("`update_identities` adds a state for each observed stream");
+        };
+        listing
+            .streams
+            .push(create_stream(stream_state, observed, context));
+        listing.problems.extend(observed.problems.iter().cloned());
+        listing.skipped.extend(observed.skipped.iter().cloned());
+    }
+    remove_hard_links(&mut listing.streams);
+    remove_copies_between_streams(&mut listing.streams, &observation.streams, comparer);
+    listing
+        .streams
+        .retain(|stream| !stream.generations.is_empty());
+    state.discovery = observation.discovery;
+    (state, listing)
+}
+
+fn update_volumes(volumes: &mut Volumes, observation: &Observation, listing: &mut Listing) {
+    let [table_before, table_after] = &observation.mount_tables;
+    // A mounted volume is recorded again below, unless its logs have been deleted.
+    volumes.remove_volumes(|path| {
+        let is_observed = observation.problems.is_empty()
+            && table_before.is_mount_point(path)
+            && table_after.is_mount_point(path);
+        is_observed
+            || observation
+                .removed_mount_points
+                .iter()
+                .any(|other| other == path)
+    });
+    volumes.add_streams(&observation.streams, table_before);
+    listing
+        .problems
+        .extend(volumes.find_missing(table_after, observation.time));
+}
+
+/// Brings `state`, whose identities are up to date, to `observed`. Copies it only if a file has changed.
+fn create_stream(
+    state: &mut Arc<StreamState>,
+    observed: &StreamObservation,
+    context: &ReaderContext,
+) -> Stream {
+    let is_stored = |file: &Arc<Fingerprint>| {
+        let stored = state.fingerprints.get(&file.stamp.get_file_id());
+        stored.is_some_and(|stored| Arc::ptr_eq(stored, file))
+    };
+    if state.fingerprints.len() != observed.fingerprints.len()
+        || !observed.fingerprints.iter().all(is_stored)
+    {
+        let files = observed.fingerprints.iter();
+        Arc::make_mut(state).fingerprints = files
+            .map(|file| (file.stamp.get_file_id(), file.clone()))
+            .collect();
+    }
+    let files = &observed.files;
+    let get_generation = |(member_index, fingerprint): &(usize, Arc<Fingerprint>)| {
+        let member = &files.members[*member_index];
+        let file_id = fingerprint.stamp.get_file_id();
+        let known = state.identities.get(&file_id)?.generation.as_ref();
+        if let Some(known) = known.filter(|known| is_unchanged(known, member, fingerprint)) {
+            return Some(known.clone());
+        }
+        let identity = Arc::make_mut(state).identities.get_mut(&file_id)?;
+        identity.fingerprint = fingerprint.clone();
+        identity.real_path = member.real_path.as_os_str().into();
+        identity.record_growth(&context.cache);
+        identity.generation = Some(create_generation(identity, member, context));
+        identity.generation.clone()
+    };
+    Stream {
+        source_index: files.source_index,
+        path: files.path.clone(),
+        generations: observed
+            .contents
+            .iter()
+            .filter_map(get_generation)
+            .collect(),
+        naming: files.get_naming(),
+    }
+}
+
+/// Lists a hard link, or a file that moved between two streams, under its first name. Streams are observed at
+/// different moments, so an equal inode with other content is a new file that reuses a deleted one's inode.
+fn remove_hard_links(streams: &mut [Stream]) {
+    let mut listed: HashMap<FileId, Arc<Fingerprint>> = HashMap::default();
+    for stream in streams {
+        stream.generations.retain(|generation| {
+            let file = &generation.fingerprint;
+            match listed.entry(file.stamp.get_file_id()) {
+                Entry::Occupied(first) => {
+                    first.get().compression != file.compression || !first.get().starts_like(file)
+                }
+                Entry::Vacant(entry) => {
+                    entry.insert(file.clone());
+                    true
+                }
+            }
+        });
+    }
+}
+
+fn is_unchanged(generation: &Generation, member: &Member, fingerprint: &Arc<Fingerprint>) -> bool {
+    Arc::ptr_eq(&generation.fingerprint, fingerprint)
+        && generation.path.as_os_str() == member.path.as_os_str()
+        && generation.real_path.as_os_str() == member.real_path.as_os_str()
+        && generation.length == fingerprint.get_length()
+}
+
+fn create_generation(
+    identity: &Identity,
+    member: &Member,
+    context: &ReaderContext,
+) -> Arc<Generation> {
+    let Identity {
+        id,
+        revision,
+        fingerprint,
+        ..
+    } = identity;
+    Arc::new(Generation {
+        id: *id,
+        revision: *revision,
+        path: member.path.clone(),
+        modified: fingerprint.stamp.get_modified_micros(),
+        length: fingerprint.get_length(),
+        file_size: fingerprint.stamp.size,
+        is_compressed: fingerprint.compression.is_some(),
+        start: fingerprint.start,
+        write_history: identity.write_history.clone(),
+        real_path: member.real_path.clone(),
+        fingerprint: fingerprint.clone(),
+        cache: context.cache.clone(),
+        catalog: context.catalog.clone(),
+    })
+}

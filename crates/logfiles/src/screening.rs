@@ -1,0 +1,118 @@
+//! Decides from a file's name and first bytes whether it is a log that can be read.
+
+use crate::decode::{Compression, MAGIC_LENGTH};
+use crate::discovery::Member;
+use crate::error::ReadError;
+use crate::fingerprint::Fingerprint;
+use crate::names::{has_compression_extension, strip_log_extension};
+use regex::bytes::Regex;
+use std::ffi::OsStr;
+use std::sync::LazyLock;
+
+const TAR_MAGIC_OFFSET: usize = 257;
+
+/// What a file with content is.
+pub(crate) enum FileKind {
+    Log,
+    /// It may hold logs, but is not read, for this reason.
+    Skipped(&'static str),
+    Other,
+}
+
+/// An error means that `member`, of the stream `stream_name`, holds logs that cannot be read.
+pub(crate) fn screen_file(
+    member: &Member,
+    stream_name: &OsStr,
+    fingerprint: &Fingerprint,
+) -> Result<FileKind, ReadError> {
+    let head = &*fingerprint.head;
+    if head.is_empty() {
+        let damage = fingerprint.get_damage().map(ReadError::Damaged);
+        return damage.map_or(Ok(FileKind::Other), Err);
+    }
+    if member.is_tentative {
+        return Ok(screen_first_lines(head));
+    }
+    if let Some(format) = detect_unsupported_format(fingerprint) {
+        return Err(ReadError::Unreadable(format!("{format} is not supported")));
+    }
+    let is_text = !fingerprint.is_binary && fingerprint.stamp.size >= MAGIC_LENGTH as u64;
+    if !is_text && fingerprint.compression.is_none() && has_compression_extension(member.get_name())
+    {
+        return Err(ReadError::Damaged(
+            "the file lacks the header that its extension implies".to_owned(),
+        ));
+    }
+    Ok(
+        if !fingerprint.is_binary || strip_log_extension(stream_name).is_some() {
+            FileKind::Log
+        } else if has_time_of_day(head) {
+            FileKind::Skipped("it is binary and has no log's extension")
+        } else {
+            FileKind::Other
+        },
+    )
+}
+
+/// A script, a document or a table does not have a time of day in its first line, except in a comment.
+fn screen_first_lines(head: &[u8]) -> FileKind {
+    if let [b'#' | b'/', ..] = head {
+        return FileKind::Other;
+    }
+    let lines = head.split(|&byte| byte == b'\n');
+    match lines.take(2).position(has_time_of_day) {
+        Some(0) => FileKind::Log,
+        Some(_) => FileKind::Skipped("its extension is not a log's; name it in `paths` to read it"),
+        None => FileKind::Other,
+    }
+}
+
+fn has_time_of_day(text: &[u8]) -> bool {
+    static TIME: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(?-u)\d\d:\d\d:\d\d").expect("the pattern is valid"));
+    TIME.is_match(text)
+}
+
+fn detect_unsupported_format(fingerprint: &Fingerprint) -> Option<&'static str> {
+    let head = &*fingerprint.head;
+    let is_compressed = |bytes: &[u8]| Compression::detect(bytes) != Ok(None);
+    // A frame's length has 4 bytes, whose leading zeros pass for a hole.
+    let first_frame = 4u64
+        .checked_sub(fingerprint.start)
+        .and_then(|offset| head.get(offset as usize..));
+    let tar_magic = head.get(TAR_MAGIC_OFFSET..).unwrap_or_default();
+    match head {
+        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => Some("the UTF-16 encoding"),
+        _ if head.starts_with(b"LPKSHHRH") => Some("the binary format of systemd's journal"),
+        _ if head.starts_with(b"ElfFile\0") => Some("the Windows event log format"),
+        _ if tar_magic.starts_with(b"ustar\0") || tar_magic.starts_with(b"ustar  \0") => {
+            Some("the tar format")
+        }
+        _ if is_compressed(head) => Some("compressing a file twice"),
+        _ if fingerprint.start > 0 && first_frame.is_some_and(is_compressed) => {
+            Some("compression in length-prefixed frames")
+        }
+        _ => None,
+    }
+}
+
+/// Text has NUL bytes only where a crash left runs of them, where a logger ends its lines with one, or where a
+/// message quotes a few. Binary data has other control characters too.
+pub(crate) fn is_binary(prefix: &[u8]) -> bool {
+    const SAMPLE_LENGTH: usize = 4096;
+    const MAX_CRASH_RUN_COUNT: usize = 2;
+    const MIN_BYTES_PER_NUL_RUN: usize = 8;
+    const MIN_BYTES_PER_CONTROL: usize = 100;
+    let sample = &prefix[..prefix.len().min(SAMPLE_LENGTH)];
+    let run_count = sample
+        .windows(2)
+        .filter(|pair| pair[1] == 0 && !matches!(pair[0], 0 | b'\n'))
+        .count();
+    let count_bytes = |is_counted: fn(&&u8) -> bool| sample.iter().filter(is_counted).count();
+    let data_length = count_bytes(|byte| **byte != 0);
+    let control_count = count_bytes(|byte| matches!(byte, 1..=7 | 0x0e..=0x1a | 0x1c..=0x1f));
+    run_count > MAX_CRASH_RUN_COUNT
+        && (!sample.contains(&b'\n')
+            || run_count * MIN_BYTES_PER_NUL_RUN > data_length
+            || control_count * MIN_BYTES_PER_CONTROL > data_length)
+}

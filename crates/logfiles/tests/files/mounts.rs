@@ -1,0 +1,190 @@
+//! Logs on several file systems, of which one is unmounted or hangs. Each test runs in a mount namespace of its own.
+
+use crate::support::*;
+use insitu_logfiles::Catalog;
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+use std::ffi::CString;
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::thread;
+
+/// Runs the current test again in a new mount namespace. Returns true in that process.
+fn enter_mount_namespace() -> bool {
+    const MARKER: &str = "INSITU_TEST_MOUNT_NAMESPACE";
+    if std::env::var_os(MARKER).is_some() {
+        return true;
+    }
+    let trial = Command::new("unshare").args(["--mount", "true"]).output();
+    if !trial.is_ok_and(|output| output.status.success()) {
+        eprintln!("skipped: this user cannot create a mount namespace");
+        return false;
+    }
+    let output = Command::new("unshare")
+        .arg("--mount")
+        .arg(std::env::current_exe().unwrap())
+        .args(["--exact", thread::current().name().unwrap()])
+        .env(MARKER, "1")
+        .output()
+        .unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(report.contains("ok. 1 passed"), "{report}");
+    false
+}
+
+/// Unmounts when it is dropped.
+struct Mount(PathBuf);
+
+impl Mount {
+    fn new(path: PathBuf, file_system_type: &str, options: &str) -> Mount {
+        fs::create_dir_all(&path).unwrap();
+        let options = CString::new(options).unwrap();
+        mount(
+            "test",
+            &path,
+            file_system_type,
+            MountFlags::empty(),
+            &*options,
+        )
+        .unwrap();
+        Mount(path)
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        unmount(&self.0, UnmountFlags::DETACH).unwrap();
+    }
+}
+
+fn list_problem_paths(catalog: &Catalog) -> Vec<PathBuf> {
+    let problems = catalog.list().problems.into_iter();
+    problems.map(|problem| problem.path).collect()
+}
+
+#[test]
+fn equal_inode_numbers_on_two_file_systems_are_two_files() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let logs = LogDirectory::new();
+    let _live_volume = Mount::new(logs.get_path("app"), "tmpfs", "");
+    logs.write("app/a.log", generate_lines(5..9));
+    let _archive_volume = Mount::new(logs.get_path("app/old"), "tmpfs", "");
+    logs.write("app/old/a.log.1", generate_lines(0..5));
+    let [live_inode, archive_inode] =
+        ["app/a.log", "app/old/a.log.1"].map(|name| logs.get_path(name).metadata().unwrap().ino());
+    if live_inode != archive_inode {
+        return eprintln!("skipped: tmpfs numbers inodes per mount only since Linux 5.9");
+    }
+    assert_content(&logs.open_catalog(), &generate_lines(0..9));
+}
+
+#[test]
+fn unmounted_volume_is_a_problem_until_its_directory_is_removed() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let logs = LogDirectory::new();
+    let volume = Mount::new(logs.get_path("data"), "tmpfs", "");
+    logs.write("data/a.log", generate_lines(0..5));
+    let catalog = logs.open_catalog();
+    assert_content(&catalog, &generate_lines(0..5));
+    drop(volume);
+    assert_eq!(list_problem_paths(&catalog), [logs.get_path("data")]);
+
+    drop(catalog);
+    logs.write("data/a.log", generate_lines(5..9));
+    let catalog = logs.open_catalog();
+    assert_eq!(list_problem_paths(&catalog), [logs.get_path("data")]);
+    fs::remove_dir_all(logs.get_path("data")).unwrap();
+    assert_content(&catalog, "");
+}
+
+/// A FUSE mount whose daemon answers only when the test says so. Closing `device` fails all waiting calls.
+struct FuseMount {
+    device: File,
+    _mount: Mount,
+}
+
+impl FuseMount {
+    /// `None` without FUSE.
+    fn new(path: PathBuf) -> Option<FuseMount> {
+        let device = File::options().read(true).write(true).open("/dev/fuse");
+        let device = device
+            .inspect_err(|error| eprintln!("skipped: /dev/fuse: {error}"))
+            .ok()?;
+        let descriptor = device.as_raw_fd();
+        let options = format!("fd={descriptor},rootmode=40000,user_id=0,group_id=0");
+        let _mount = Mount::new(path, "fuse", &options);
+        let mut fuse = FuseMount { device, _mount };
+        // `fuse_init_out` of protocol 7.22.
+        let init_reply = [7u32, 22, 0, 0, 0, 4096].map(u32::to_ne_bytes).concat();
+        let request_id = fuse.receive_request();
+        fuse.send_reply(request_id, &init_reply);
+        Some(fuse)
+    }
+
+    fn receive_request(&mut self) -> [u8; 8] {
+        let mut request = vec![0; 1 << 16];
+        assert!(self.device.read(&mut request).unwrap() >= 16);
+        request[8..16].try_into().unwrap()
+    }
+
+    fn send_reply(&mut self, request_id: [u8; 8], body: &[u8]) {
+        let length = (16 + body.len() as u32).to_ne_bytes();
+        let reply = [&length[..], &[0; 4], &request_id, body].concat();
+        self.device.write_all(&reply).unwrap();
+    }
+}
+
+#[test]
+fn hung_mount_costs_only_its_own_files() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let logs = LogDirectory::new();
+    logs.write("a.log", generate_lines(0..5));
+    logs.create_symlink("link.log", "../remote/b.log");
+    let remote_path = logs.get_path("").with_file_name("remote");
+    let Some(_fuse) = FuseMount::new(remote_path.clone()) else {
+        return;
+    };
+    for globs in [&["../remote/*.log", "a.log"][..], &["*.log"], &["**"]] {
+        let catalog = logs.open_glob_catalog(globs);
+        assert_eq!(list_problem_paths(&catalog), [&*remote_path]);
+        let generation = &catalog.list().streams[0].generations[0];
+        assert_eq!(read_generation(generation), generate_lines(0..5));
+    }
+    assert_content(&logs.open_glob_catalog(&["a.log"]), &generate_lines(0..5));
+}
+
+#[test]
+fn mount_that_hangs_during_a_listing_blocks_no_other_listing() {
+    const STATFS_REPLY_LENGTH: usize = 80;
+    if !enter_mount_namespace() {
+        return;
+    }
+    let logs = LogDirectory::new();
+    logs.write("a.log", generate_lines(0..5));
+    let catalog = logs.open_catalog();
+    thread::scope(|scope| {
+        let Some(mut fuse) = FuseMount::new(logs.get_path("remote")) else {
+            return;
+        };
+        let blocked_listing = scope.spawn(|| catalog.list());
+        let probe_id = fuse.receive_request();
+        fuse.send_reply(probe_id, &[0; STATFS_REPLY_LENGTH]);
+        fuse.receive_request();
+
+        let listing = catalog.list();
+        assert_eq!(listing.problems[0].path, logs.get_path("remote"));
+        assert_eq!(listing.streams.len(), 1);
+        assert!(!blocked_listing.is_finished());
+        drop(fuse);
+        assert_eq!(blocked_listing.join().unwrap().streams.len(), 1);
+    });
+}

@@ -1,0 +1,145 @@
+//! The rotations of common loggers, and the files that are named because they are not read.
+
+use crate::support::*;
+use insitu_logfiles::Catalog;
+use std::fs::File;
+use std::time::{Duration, SystemTime};
+
+/// A directory in which each of the space-separated `names` has a line of its own.
+fn write_logs(names: &str) -> LogDirectory {
+    let logs = LogDirectory::new();
+    for (number, name) in (0..).zip(names.split_whitespace()) {
+        let line = generate_lines(number..number + 1);
+        match name.ends_with(".gz") {
+            true => logs.write(name, compress_gzip(line)),
+            false => logs.write(name, line),
+        }
+    }
+    logs
+}
+
+fn list_skipped_names(catalog: &Catalog) -> Vec<String> {
+    let skipped = catalog.list().skipped.into_iter();
+    let mut names: Vec<_> = skipped
+        .map(|file| file.path.file_name().unwrap().display().to_string())
+        .collect();
+    names.sort();
+    names
+}
+
+#[test]
+fn live_file_brings_the_rotations_of_common_loggers() {
+    for rotations in [
+        "api1.log api2.log.gz api3.log",
+        "api_001.log api_002.log",
+        "api-1.log.gz api-2.log.gz",
+        "api20270106.log api20270107_001.log",
+        "2027-01/api-01-06-2027-1.log.gz 2027-02/api-02-01-2027-1.log.gz",
+        "2027/01/06/api.log 2027/01/07/api.log.gz",
+        "archived/api-2027-01-06.0.log attic/api.log.1 attic/api.log.2.gz",
+        "api-2027-01-06T09-30-00.000-time.log 20270106-0930-01-api.log.gz api.log-2027-w01",
+    ] {
+        let others = "web.log web.log.1 attic/web.log.1 tenant/api.log tenant/api.log.1";
+        let logs = write_logs(&format!("api.log {rotations} {others}"));
+        let catalog = logs.open_glob_catalog(&["api.log"]);
+        let streams = catalog.list().streams;
+        assert_eq!(streams.len(), 1, "{rotations}");
+        assert_eq!(streams[0].get_default_service(), "api");
+        let mut lines = Vec::from_iter(list_generations(&catalog).iter().map(read_generation));
+        lines.sort();
+        let file_count = 1 + rotations.split(' ').count() as u64;
+        assert_eq!(lines.concat(), generate_lines(0..file_count), "{rotations}");
+    }
+}
+
+#[test]
+fn numbered_file_of_another_source_or_instance_is_no_rotation() {
+    let logs = write_logs("api.log api1.log api-1.log api-2.log api-2.log.1 api7.log");
+    let catalog = logs.open_glob_catalog(&["api.log", "api1.log"]);
+    assert_eq!(list_names(&catalog), ["api.log", "api1.log"]);
+    assert_eq!(list_skipped_names(&catalog), ["api-1.log", "api7.log"]);
+}
+
+#[test]
+fn directory_in_a_glob_stands_for_its_logs() {
+    let logs = write_logs("shop/a.log shop/jobs/output shop/app.conf other/b.log");
+    logs.create_symlink("link", "shop");
+    for glob in ["shop", "shop/", "sh?p", "link"] {
+        let catalog = logs.open_glob_catalog(&[glob]);
+        assert_eq!(list_names(&catalog), ["a.log", "output"], "{glob}");
+    }
+}
+
+#[test]
+fn first_line_decides_about_an_ambiguous_extension() {
+    let logs = write_logs("pg-2027-01-07.csv report.sh.2.gz www.example.rs");
+    logs.write("deploy.sh", "#!/bin/sh\nat 03:00:00\n");
+    logs.write("prices.csv", "item,price\nbolt,3\n");
+    logs.write("audit.csv", "time,user\n2027-01-07 10:00:00,ada\n");
+    logs.write("journal/user-1000.journal", "LPKSHHRH\0\0\0\0");
+    logs.write("logs-2026.tar.gz", compress_gzip("archive"));
+    let catalog = logs.open_catalog();
+    assert_content(&catalog, &generate_lines(0..3));
+    assert_eq!(
+        list_skipped_names(&catalog),
+        ["audit.csv", "logs-2026.tar.gz", "user-1000.journal"]
+    );
+    let catalog = logs.open_glob_catalog(&["*", "audit.csv"]);
+    assert_eq!(list_names(&catalog)[0], "audit.csv");
+}
+
+#[test]
+fn text_with_a_nul_byte_in_each_line_is_a_log() {
+    let logs = LogDirectory::new();
+    let content = generate_lines(0..60).replace("route=", "route=\0");
+    logs.write("syslog", &content);
+    assert_content(&logs.open_catalog(), &content);
+}
+
+#[test]
+fn wrapped_archives_and_binary_logs_are_problems() {
+    let lines = generate_lines(0..3);
+    let mut tar = vec![0; 512];
+    tar[..7].copy_from_slice(b"a.log.1");
+    tar[257..263].copy_from_slice(b"ustar\0");
+    let frame = zstd::encode_all(lines.as_bytes(), 1).unwrap();
+    let framed = [&(frame.len() as u32).to_be_bytes()[..], &frame].concat();
+    for (name, content, cause) in [
+        (
+            "a.log.1.gz.gz",
+            compress_gzip(compress_gzip(&lines)),
+            "twice",
+        ),
+        ("a.log.1.tgz", compress_gzip(tar), "tar"),
+        ("a.json", framed, "length-prefixed"),
+        ("a.journal", b"LPKSHHRH\0\0\0\0".to_vec(), "journal"),
+    ] {
+        let logs = LogDirectory::new();
+        logs.write(name, content);
+        let listing = logs.open_glob_catalog(&["a.*"]).list();
+        assert!(listing.streams.is_empty(), "{name}");
+        assert_eq!(listing.problems[0].path, logs.get_path(name));
+        assert!(listing.problems[0].error.to_string().contains(cause));
+    }
+}
+
+#[test]
+fn equal_files_are_copies_only_if_their_lines_have_dates() {
+    let daily_output = "04:00:00 WARN quota exceeded\n";
+    for (content, expected_count) in [
+        (daily_output.to_owned(), 3),
+        (daily_output.repeat(200), 3),
+        ("quota exceeded\n".repeat(200), 3),
+        (format!("Jan  7 {daily_output}"), 1),
+        (generate_lines(0..1), 1),
+    ] {
+        let logs = LogDirectory::new();
+        for (age_days, name) in (0..).zip(["job.log", "job.log-20270107", "job.log-20270106"]) {
+            logs.write(name, &content);
+            let modified = SystemTime::now() - Duration::from_secs(age_days * 86_400);
+            let file = File::open(logs.get_path(name)).unwrap();
+            file.set_modified(modified).unwrap();
+        }
+        assert_content(&logs.open_catalog(), &content.repeat(expected_count));
+    }
+}
