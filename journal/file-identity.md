@@ -99,6 +99,34 @@ directory. inotify was not tried: it misses writes through NFS and memory maps, 
 `app > app.log` writes the same banner on each start. If the file is listed before its first line with a time, the ID comes from
 the banner alone. The second start avoided the first one's ID, which was still in use, but the third took it again. `--follow`
 stores one offset per generation, so in a run with three starts it printed none of the third one's lines. The catalog now keeps
-the last 1,024 retired IDs in memory, and a file without a time in its head avoids them. Avoiding them for every file was
-rejected: a file that is moved away and back would be indexed again, and followed twice. Still open: a banner with a constant time,
-and an agent that restarts between the two starts.
+the last 1,024 retired IDs, and a file without a time in its head avoids them. Avoiding them for every file was
+rejected: a file that is moved away and back would be indexed again, and followed twice. The retired IDs are saved with the other state.
+Still open: a banner with a constant time.
+
+## Listings of several streams
+
+A listing retried only the streams that had changed, so it mixed moments. An archive that reused the inode of another stream's deleted file
+was dropped as a hard link, and a file that moved to an `olddir` between two observations was in neither.
+
+| Option | Verdict |
+| --- | --- |
+| Retry until two whole discoveries agree | Not built: one directory that changes all the time would make every stream a gap |
+| **A hard link must start alike too; a stream without a live file is observed again with each of its name** | Chosen |
+
+With 10 streams that rotate and are compressed every 4 ms, 74 of 1,211 listings lacked a file before, and 0 of 1,084 after. With 2 streams
+and an `olddir`, 0 of 30,010 do. The retry rules do no I/O themselves, so a seeded test runs writers between any two of their steps.
+
+The first version completed 12 listings in 3 s under that load instead of 400. The wrong guess was the new name patterns, and caching
+parsed names changed nothing. It stayed, as it spares a new walk its regular expressions. The cause was a cache of fingerprints by inode
+across streams: a reused inode of equal size looked like an append in progress, which is awaited for 250 ms.
+
+## Hung mounts
+
+| Option | Verdict |
+| --- | --- |
+| A catalog and a thread for each source | Not built: one source can span mounts, and "the first source wins" and symlinks cross sources |
+| Abandon a listing that makes no progress | Not built: a saturated host or a slow disk looks the same, and must not lose files |
+| **Probe each remote mount with `statfs` on a thread before entering it** | Chosen. Local files cost one `poll` of the mount table before and after |
+
+A mount can still hang between the probe and the listing. The listing works on a copy of the state, so a thread that waits for it probes
+again and takes over. Listing 1, 200 and 5,000 files went from 7 µs, 435 µs and 44 ms to 12 µs, 438 µs and 34 ms, in one run each on a busy machine.

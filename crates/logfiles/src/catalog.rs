@@ -136,7 +136,9 @@ impl Catalog {
 
     /// Deletes all gzip checkpoints. A later pass over a file stores them again, if the quota allows it.
     pub fn delete_checkpoints(&self) {
-        self.0.cache.retain_checkpoints(&HashSet::default());
+        self.0
+            .cache
+            .retain_checkpoints(&foldhash::HashSet::default());
     }
 
     /// Stores what was learned since the last call, which dropping the catalog does too. Deletes cache files

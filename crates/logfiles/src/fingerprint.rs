@@ -55,7 +55,9 @@ impl Fingerprint {
     ) -> Result<Fingerprint, ReadError> {
         let mut stamp = file.get_stamp()?;
         if previous.is_some_and(|known| {
-            known.get_used_size() == stamp.size && known.stamp.modified != stamp.modified
+            known.get_used_size() == stamp.size
+                && known.stamp.modified != stamp.modified
+                && known.has_anchors(file).unwrap_or(false)
         }) {
             // An append sets the modification time before the size, and must not pass for an overwrite.
             stamp = file.wait_for_append(stamp)?;

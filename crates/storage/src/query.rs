@@ -3,6 +3,7 @@
 mod blocks;
 mod columns;
 mod decide;
+mod duplicates;
 mod groups;
 mod line_page;
 mod lines;
@@ -28,6 +29,7 @@ mod verify;
 
 use crate::layout::{Layout, LogFile, SegmentUse};
 use crate::store::Shared;
+use duplicates::DuplicateFinder;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
 use insitu_model::record::{Line, LineKey};
@@ -99,7 +101,15 @@ impl Snapshot for NodeSnapshot {
     fn count_steps(&self, steps: &[StepScan], max_tuple_count: u64) -> StepCounts {
         let sink = CountSink::new(steps.len(), max_tuple_count);
         self.select_tuples(steps, Projection::default(), &sink);
-        sink.into_counts()
+        let counts = sink.into_counts();
+        let finder = DuplicateFinder::new(self);
+        counts
+            .runs
+            .iter()
+            .flatten()
+            .for_each(|run| finder.add_run(run));
+        finder.report_duplicates(steps);
+        counts
     }
 
     fn read_tuples(
@@ -114,7 +124,13 @@ impl Snapshot for NodeSnapshot {
             targets,
             ..Projection::default()
         };
+        let finder = DuplicateFinder::new(self);
+        let emit = &|run: &TupleRun| {
+            finder.add_run(run);
+            emit(run)
+        };
         self.select_tuples(steps, projection, &TupleSink { emit });
+        finder.report_duplicates(steps);
     }
 
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {

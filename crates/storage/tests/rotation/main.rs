@@ -1,6 +1,7 @@
 //! A store's answers while its log files grow, rotate and are compressed, with and without an index.
 
 mod damage;
+mod duplicates;
 mod framing;
 mod model;
 mod model_log;
