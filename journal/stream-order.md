@@ -26,7 +26,7 @@ The end of an unindexed archive costs a pass. Runs are therefore named after the
 on the last hour never examines an older archive.
 
 A wrong guess: that timelines could use the same IDs. Two runs of one log then counted as unrelated, and the rule "parents first" reversed
-events that were 60 s apart. Lines now carry their log too, and a timeline merges its runs by time first.
+events that were 60 s apart. The low bits of a run's ID now name its log, and a timeline merges a log's runs by time first.
 
 ## Undated lines
 

@@ -115,7 +115,8 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    const FILE_NAME: &str = "fleet.json";
+    /// Of the file in the log directory.
+    pub const FILE_NAME: &str = "fleet.json";
 
     pub fn load(log_directory: &Path) -> Result<Manifest, GeneratorError> {
         let path = log_directory.join(Manifest::FILE_NAME);

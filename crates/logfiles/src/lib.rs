@@ -48,6 +48,7 @@ pub use discovery::MAX_FILE_COUNT;
 pub use error::{GlobError, Problem, ReadError, SkippedFile};
 pub use generation::Generation;
 pub use mark::ContentMark;
+pub use names::may_be_log;
 pub use pattern::SourcePaths;
 pub use reader::ContentReader;
 pub use stamp::Stamp;

@@ -138,6 +138,12 @@ pub(crate) fn is_editor_file(name: &OsStr) -> bool {
     )
 }
 
+/// Whether a directory source would examine a file with this name.
+pub fn may_be_log(file_name: &OsStr) -> bool {
+    let stream_name = list_base_names(file_name).pop().unwrap_or_default();
+    !is_excluded_name(&stream_name)
+}
+
 /// Whether a stream with this name is known to be something else than a log.
 pub(crate) fn is_excluded_name(stream_name: &OsStr) -> bool {
     static EXCLUDED: LazyLock<Regex> = LazyLock::new(|| {

@@ -112,6 +112,14 @@ pub struct Tuple {
     pub origin: TupleOrigin,
 }
 
+/// Rotations whose times overlap are several streams of one *log*. Their IDs are equal in this many low bits.
+pub const LOG_ID_BITS: u32 = 16;
+
+/// The part of a [`TupleRun::stream`] or [`Line::stream`] that identifies its log.
+pub fn get_log_id(stream: u32) -> u32 {
+    stream % (1 << LOG_ID_BITS)
+}
+
 /// Tuples of one stream in file order, at most [`MAX_RUN_TUPLES`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TupleRun {

@@ -16,6 +16,7 @@ pub use first_error::{ErrorEvent, find_first_error};
 pub use logged_duration::{LoggedDuration, find_logged_duration};
 
 use crate::record::{Line, Placement, Span};
+use crate::store::get_log_id;
 use clocks::Schedule;
 use insitu_query::{Level, Micros};
 use spans::SpanTree;
@@ -28,6 +29,8 @@ pub fn stitch_timeline(
     get_clock: &dyn Fn(&str, Micros) -> NodeClock,
 ) -> (Vec<Line>, Vec<Span>) {
     lines.sort_unstable_by(|left, right| get_file_position(left).cmp(&get_file_position(right)));
+    let order = merge::interleave_overlapping_streams(&lines);
+    permute_lines(&mut lines, order);
     let mut tree = SpanTree::build(&lines);
     let mut schedule = Schedule::new(&lines, &tree, get_clock);
     if nesting::infer_parents(&mut tree, &schedule) {
@@ -135,5 +138,11 @@ fn permute_lines(lines: &mut [Line], mut order: Vec<usize>) {
 }
 
 fn get_file_position(line: &Line) -> impl Ord + '_ {
-    (&line.key.node, line.stream, line.position, line.key.id)
+    (
+        &line.key.node,
+        get_log_id(line.stream),
+        line.stream,
+        line.position,
+        line.key.id,
+    )
 }

@@ -22,10 +22,12 @@ pub fn list_log_directories(logs_directory: &Path) -> anyhow::Result<BTreeMap<St
         } else if name.as_encoded_bytes().starts_with(b".") {
             continue;
         } else if !path.is_dir() {
-            eprintln!(
-                "warning: {} is not read, because it is not in a node's directory",
-                path.display()
-            );
+            if insitu_logfiles::may_be_log(&name) && name != insitu_generator::Manifest::FILE_NAME {
+                eprintln!(
+                    "warning: {} is not read, because it is not in a node's directory",
+                    path.display()
+                );
+            }
         } else {
             directories.insert(
                 name.to_str()

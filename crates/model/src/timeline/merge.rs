@@ -2,6 +2,7 @@
 
 use super::spans::LoggedTree;
 use crate::record::{Line, LineKey};
+use crate::store::get_log_id;
 use insitu_query::Micros;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -31,7 +32,7 @@ struct Merger<'a> {
     blocked: BTreeSet<usize>,
 }
 
-/// The timeline as indexes into `lines`, which are sorted by stream and file position.
+/// The timeline as indexes into `lines`, in which the lines of each log are adjacent and in order.
 pub(super) fn merge_streams(lines: &[Line], ranks: &[Rank], tree: &LoggedTree) -> Vec<usize> {
     let mut merger = Merger::new(lines, ranks, tree);
     let mut order = Vec::with_capacity(lines.len());
@@ -46,13 +47,37 @@ pub(super) fn merge_streams(lines: &[Line], ranks: &[Rank], tree: &LoggedTree) -
     order
 }
 
+fn is_same_log(left: &Line, right: &Line) -> bool {
+    get_log_id(left.stream) == get_log_id(right.stream) && left.key.node == right.key.node
+}
+
+/// The order in which the overlapping rotations of each log would be in one file, as indexes into `lines`, which are
+/// sorted by log, stream and position. Each stream keeps its order, and the earlier head comes first.
+pub(super) fn interleave_overlapping_streams(lines: &[Line]) -> Vec<usize> {
+    let mut order = Vec::from_iter(0..lines.len());
+    let mut start = 0;
+    for log in lines.chunk_by(is_same_log) {
+        if log[0].stream != log[log.len() - 1].stream {
+            // Sorting by the latest time so far in a line's stream equals merging by heads.
+            let mut keys = Vec::with_capacity(log.len());
+            for stream in log.chunk_by(|left, right| left.stream == right.stream) {
+                keys.extend(stream.iter().scan(Micros::MIN, |max_time, line| {
+                    *max_time = line.key.time.max(*max_time);
+                    Some((*max_time, line.position))
+                }));
+            }
+            order[start..start + log.len()].sort_by_key(|index| keys[index - start]);
+        }
+        start += log.len();
+    }
+    order
+}
+
 impl<'a> Merger<'a> {
     fn new(lines: &'a [Line], ranks: &'a [Rank], tree: &'a LoggedTree) -> Merger<'a> {
         let mut streams: Vec<Range<usize>> = Vec::new();
         let mut spans = vec![SpanState::default(); tree.parents.len()];
-        for chunk in lines
-            .chunk_by(|left, right| left.stream == right.stream && left.key.node == right.key.node)
-        {
+        for chunk in lines.chunk_by(is_same_log) {
             let start = streams.last().map_or(0, |previous| previous.end);
             for span in &tree.line_spans[start..start + chunk.len()] {
                 if spans[*span].streams.last() != Some(&streams.len()) {

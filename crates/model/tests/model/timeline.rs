@@ -1,5 +1,6 @@
 use crate::build_line;
 use insitu_model::record::{ContentFields, Line, LineContent, Span};
+use insitu_model::store::LOG_ID_BITS;
 use insitu_model::timeline::{NodeClock, stitch_timeline};
 use rand::prelude::*;
 use std::collections::HashMap;
@@ -75,6 +76,23 @@ fn file_order_wins_over_timestamps_and_parents() {
         &[0, 1, 2],
         "a0 b1 c1",
     );
+}
+
+#[test]
+fn overlapping_rotations_of_one_log_keep_their_time_order() {
+    let mut lines = build_lines(&[
+        ("x", 10, "b", "a"),
+        ("x", 30, "b", "a"),
+        ("x", 25, "b", "a"),
+        ("x", 20, "c", "a"),
+        ("x", 60, "a", ""),
+    ]);
+    for line in &mut lines {
+        line.stream = u32::from(line.position < 3) << LOG_ID_BITS;
+    }
+    let (lines, _) = stitch_timeline(lines, &|_, _| NodeClock::default());
+    let positions = Vec::from_iter(lines.iter().map(|line| line.position));
+    assert_eq!(positions, [0, 3, 1, 2, 4]);
 }
 
 #[test]

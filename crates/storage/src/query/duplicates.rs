@@ -3,7 +3,7 @@
 
 use super::NodeSnapshot;
 use foldhash::HashMap;
-use insitu_model::store::{StepScan, TupleRun};
+use insitu_model::store::{StepScan, TupleRun, get_log_id};
 use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -47,8 +47,7 @@ impl<'a> DuplicateFinder<'a> {
         if bound == 0 {
             return;
         }
-        // The ID of a run of files is the index of one of them.
-        let stream_index = self.snapshot.files[run.stream as usize].stream_index;
+        let stream_index = self.snapshot.files[get_log_id(run.stream) as usize].stream_index;
         for tuple in &run.tuples {
             if tuple.fingerprint >= bound {
                 continue;

@@ -4,8 +4,8 @@ use super::tail::Tail;
 use crate::content::Content;
 use crate::layout::{LogFile, Part};
 use crate::scan_cache::{EndTime, ScanCache};
-use insitu_logfiles::Stream;
-use insitu_model::store::Work;
+use insitu_logfiles::{MAX_FILE_COUNT, Stream};
+use insitu_model::store::{LOG_ID_BITS, Work};
 use insitu_streams::order::{AgeKey, FileNaming, Order, Runs, StartTimes};
 use std::sync::Arc;
 
@@ -134,13 +134,21 @@ impl StreamOrder {
 }
 
 impl StreamPosition {
-    /// Equal for the files of one run, and distinct otherwise. The first call may read the tails of newer files.
+    /// Equal for the files of one run, and distinct otherwise. Its log ID is the index in the layout of a file of the
+    /// stream. The first call may read the tails of newer files.
     pub fn get_run_id(&self) -> u32 {
-        let run_end = self.order.as_ref().map_or(0, |order| {
-            let find_order = |rank| order.find_order(rank);
-            order.runs.get_run_end(self.rank, find_order)
-        });
-        (self.first_index + run_end) as u32
+        const { assert!(MAX_FILE_COUNT < 1 << LOG_ID_BITS) };
+        let Some(order) = &self.order else {
+            return self.first_index as u32;
+        };
+        let run_end = order
+            .runs
+            .get_run_end(self.rank, |rank| order.find_order(rank));
+        let newer_count = order.boundaries.len() - run_end;
+        match order.naming {
+            FileNaming::Rotations => (newer_count << LOG_ID_BITS | self.first_index) as u32,
+            _ => (self.first_index + run_end) as u32,
+        }
     }
 
     /// The position of the file's `offset` in the whole stream.
