@@ -43,3 +43,20 @@ fn a_cut_line_and_an_ambiguous_date_have_a_notice() {
         );
     }
 }
+
+#[test]
+fn footer_names_only_the_file_that_starts_after_since() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    std::fs::create_dir(logs.path().join("node")).unwrap();
+    for (name, hour) in [("busy.log", "08"), ("quiet.log", "11")] {
+        let line = format!("2024-03-05T{hour}:00:00Z INFO served\n");
+        std::fs::write(logs.path().join("node").join(name), line).unwrap();
+    }
+    let cluster = start_cluster(logs.path());
+    let arguments = ["stats", "--since=2024-03-05T09:00:00Z", "*"];
+    let output = cluster.client.run(&arguments).unwrap();
+    let footer = String::from_utf8_lossy(&output.stdout) + &*output.stderr;
+    assert!(footer.contains("1 log does not reach back"), "{footer}");
+    assert!(footer.contains("(quiet.log on node)"), "{footer}");
+}

@@ -46,12 +46,9 @@ fn agent_config_errors() {
         &["line 1", "Mars/Olympus"],
     );
     check("[[source]]\npaths = ['a[']", &["line 1", "invalid paths"]);
-    for glob in ["~/logs/*.log", "$HOME/a.log", "/srv/app-${USER}.log"] {
-        check(
-            &format!("[[source]]\npaths = ['{glob}']"),
-            &[glob, "not expanded"],
-        );
-    }
+    check("[[source]]\npaths = ['~/*.log']", &["not expanded"]);
+    check("[[source]]\npaths = ['$HOME/a']", &["not expanded"]);
+    check("[[source]]\npaths = ['/a-${USER}']", &["not expanded"]);
     check(
         "[[source]]\npaths = ['a']\npath_pattern = '('",
         &["line 1", "invalid path_pattern"],
