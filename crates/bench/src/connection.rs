@@ -64,6 +64,7 @@ impl Connection {
                         step,
                         value,
                         top,
+                        ..AggregateSpec::default()
                     },
                 }
             }

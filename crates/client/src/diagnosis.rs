@@ -1,4 +1,7 @@
-//! Explains a count of zero, so that a typo or a wrong window is not taken for an absence of errors.
+//! Explains a count of zero or a field that no event has, so that a typo or a wrong window is not taken for an
+//! absence of errors.
+
+mod hints;
 
 use crate::runner::Runner;
 use futures::future::join_all;
@@ -8,12 +11,15 @@ use insitu_model::request::{Operation, Options, Request};
 use insitu_model::store::StoreStatus;
 use insitu_query::Micros;
 use insitu_query::filter::{CANONICAL_FIELDS, Filter, Predicate, Target, Test};
+use insitu_query::names::{is_same_name, is_within_name};
 use insitu_query::syntax::{parse_filter, parse_pattern, quote_value};
-use insitu_query::time::{SECOND, to_timestamp};
+use insitu_query::time::{SECOND, get_current_time, to_timestamp};
 use std::collections::BTreeSet;
 
 /// The timeout of each extra request. One that does not finish adds no notice.
 const TIMEOUT: Micros = 2 * SECOND;
+/// The most unknown fields or values that get a notice each.
+const MAX_NOTICES: usize = 5;
 const SUGGESTION_COUNT: usize = 3;
 /// The least Jaro-Winkler similarity of a name that is suggested.
 const MIN_SIMILARITY: f64 = 0.75;
@@ -24,40 +30,129 @@ struct Diagnosis<'a> {
     summary: &'a Summary,
 }
 
-/// Adds notices to `summary` if the query, or a step of its pattern, has matched nothing.
-pub async fn explain_zeros(runner: &Runner<'_>, request: &Request, summary: &mut Summary) {
-    if summary.status > Status::Partial || runner.interrupt.is_cancelled() {
-        return;
+/// Which fields of an aggregate had a value in the rows of a result.
+#[derive(Default)]
+pub struct SeenFields {
+    has_rows: bool,
+    /// The indexes of the `--by` fields.
+    groups: BTreeSet<usize>,
+    has_value: bool,
+}
+
+impl SeenFields {
+    pub fn add_record(&mut self, record: &Record) {
+        if let Record::Row(row) = record {
+            self.has_rows |= row.count > 0;
+            self.has_value |= row.value.is_some();
+            self.groups
+                .extend((0..row.group.len()).filter(|&index| row.group[index].is_some()));
+        }
     }
-    let is_zero = summary.count.total == 0;
-    let (mut filters, mut empty_steps) = (Vec::new(), Vec::new());
-    match &request.operation {
-        Operation::Search { filter, .. } | Operation::Stats { filter, .. } if is_zero => {
-            filters.extend(parse_filter(filter));
+
+    /// The logged fields that `operation` aggregates, and that no row had.
+    fn list_absent_names(&self, operation: &Operation) -> Vec<String> {
+        let Some(spec) = operation.get_aggregate().filter(|_| self.has_rows) else {
+            return Vec::new();
+        };
+        let groups = if let GroupBy::Fields(names) = &spec.by {
+            names.as_slice()
+        } else {
+            &[]
+        };
+        let absent = groups
+            .iter()
+            .enumerate()
+            .filter(|(index, _)| !self.groups.contains(index));
+        let names = absent
+            .map(|(_, name)| name)
+            .chain(spec.value.iter().filter(|_| !self.has_value));
+        let get_logged_name = |name: &String| match Target::from_name(name) {
+            Target::Named(name) => Some(name),
+            _ => None,
+        };
+        names.filter_map(get_logged_name).collect()
+    }
+}
+
+/// The filter of `operation`, or each step's, with its text and whether it has matched nothing.
+fn list_filters(operation: &Operation, summary: &Summary) -> Vec<(Filter, String, bool)> {
+    match operation {
+        Operation::Search { filter: text, .. } | Operation::Stats { filter: text, .. } => {
+            Vec::from_iter(
+                parse_filter(text).map(|filter| (filter, text.clone(), summary.count.total == 0)),
+            )
         }
         Operation::Traces { pattern, .. } => {
             let steps = parse_pattern(pattern)
                 .into_iter()
                 .flat_map(|pattern| pattern.steps);
-            for (step, _) in steps
-                .zip(&summary.step_counts)
-                .filter(|(_, count)| **count == 0)
-            {
-                filters.push(step.filter);
-                empty_steps.push(step.text);
-            }
+            let counted = steps.zip(&summary.step_counts);
+            counted
+                .map(|(step, count)| (step.filter, step.text, *count == 0))
+                .collect()
         }
-        _ => {}
+        _ => Vec::new(),
     }
-    if filters.is_empty() {
+}
+
+/// The predicates whose field need not exist for `filter` to match: those under `not`, or under an `or` of
+/// several fields.
+fn list_optional_predicates(filter: &Filter) -> Vec<&Predicate> {
+    let predicates = filter.get_predicates();
+    match filter {
+        Filter::Predicate(_) => Vec::new(),
+        Filter::Not(_) => predicates,
+        Filter::Or(_)
+            if predicates
+                .windows(2)
+                .any(|pair| pair[0].target != pair[1].target) =>
+        {
+            predicates
+        }
+        Filter::And(operands) | Filter::Or(operands) => {
+            operands.iter().flat_map(list_optional_predicates).collect()
+        }
+    }
+}
+
+/// Adds notices to `summary` if the query, or a step of its pattern, has matched nothing, or if it names a field that
+/// no event has. `seen` is from the rows of the result.
+pub async fn explain_result(
+    runner: &Runner<'_>,
+    request: &Request,
+    seen: &SeenFields,
+    summary: &mut Summary,
+) {
+    if summary.status > Status::Partial || runner.interrupt.is_cancelled() {
         return;
     }
-    let predicates: Vec<&Predicate> = filters.iter().flat_map(Filter::get_predicates).collect();
+    let filters = list_filters(&request.operation, summary);
+    let unverified = filters
+        .iter()
+        .flat_map(|(filter, _, is_zero)| match is_zero {
+            true => filter.get_predicates(),
+            false => list_optional_predicates(filter),
+        });
+    let unverified: Vec<&Predicate> = unverified.collect();
+    let empty_filters: Vec<_> = filters.iter().filter(|(_, _, is_zero)| *is_zero).collect();
     let diagnosis = Diagnosis {
         runner,
         request,
         summary,
     };
+    let check_fields =
+        diagnosis.check_fields(&unverified, seen.list_absent_names(&request.operation));
+    if empty_filters.is_empty() {
+        let notices = check_fields.await;
+        summary.notices.splice(0..0, notices);
+        return;
+    }
+    let predicates: Vec<&Predicate> = empty_filters
+        .iter()
+        .flat_map(|(filter, ..)| filter.get_predicates())
+        .collect();
+    let is_pattern = matches!(request.operation, Operation::Traces { .. });
+    let empty_steps = empty_filters.iter().filter(|_| is_pattern);
     let check_logs = async {
         let stores = diagnosis.list_stores().await;
         (
@@ -65,24 +160,28 @@ pub async fn explain_zeros(runner: &Runner<'_>, request: &Request, summary: &mut
             report_nodes_without_logs(&stores),
         )
     };
-    let ((window, nodes_without_logs), fields, services, untraced) = tokio::join!(
+    let ((window, nodes_without_logs), fields, services, comparison, untraced) = tokio::join!(
         check_logs,
-        diagnosis.check_fields(&predicates),
+        check_fields,
         diagnosis.check_services(&predicates),
-        join_all(
-            empty_steps
-                .iter()
-                .map(|step| diagnosis.check_untraced(step))
-        ),
+        diagnosis.check_comparison(&predicates),
+        join_all(empty_steps.map(|(_, step, _)| diagnosis.check_untraced(step))),
     );
+    let comparison = comparison.filter(|_| fields.is_empty());
     let mut notices: Vec<String> = match window {
         Some(notice) => vec![notice],
         None => fields
             .into_iter()
             .chain(services)
+            .chain(comparison)
             .chain(untraced.into_iter().flatten())
             .collect(),
     };
+    notices.extend(
+        empty_filters
+            .iter()
+            .filter_map(|(filter, text, _)| hints::find_syntax_hint(filter, text)),
+    );
     notices.extend(diagnosis.check_source_names(&predicates));
     notices.extend(nodes_without_logs);
     notices.dedup();
@@ -100,6 +199,7 @@ impl Diagnosis<'_> {
             limit,
             timeout: TIMEOUT,
             explain: false,
+            revisions: false,
             ..self.request.options.clone()
         };
         let result = self
@@ -127,7 +227,7 @@ impl Diagnosis<'_> {
             filter: "*".to_owned(),
             aggregate,
         };
-        let (records, _) = self.run(operation, Options::default().limit).await?;
+        let (records, _) = self.run(operation, None).await?;
         let names = records.into_iter().filter_map(|record| match record {
             Record::Row(mut row) => row.group.pop().flatten(),
             _ => None,
@@ -160,7 +260,8 @@ impl Diagnosis<'_> {
         }
         let oldest = ranges.iter().map(|range| range.0).min()?;
         let newest = ranges.iter().map(|range| range.1).max()?;
-        if oldest < self.request.window.until && self.request.window.since <= newest {
+        let window = self.request.window.exclude_far_future(get_current_time());
+        if oldest < window.until && window.since <= newest {
             return None;
         }
         // The status can lag behind the files, so only a count is proof.
@@ -179,42 +280,73 @@ impl Diagnosis<'_> {
         })
     }
 
-    async fn check_fields(&self, predicates: &[&Predicate]) -> Vec<String> {
-        let names = predicates
-            .iter()
-            .filter_map(|predicate| match &predicate.target {
-                Target::Named(name) => Some(name.as_str()),
-                _ => None,
-            });
+    /// One notice for each field of `predicates` or `aggregated_names` that no event has. Takes one request at most.
+    async fn check_fields(
+        &self,
+        predicates: &[&Predicate],
+        aggregated_names: Vec<String>,
+    ) -> Vec<String> {
         let mut notices = Vec::new();
-        for (name, result) in
-            join_all(names.map(async |name| (name, self.count_field(name).await))).await
-        {
-            if result != Some(0) {
-                continue;
+        // Each name, and whether an object of that name is enough.
+        let mut names: BTreeSet<(&str, bool)> = aggregated_names
+            .iter()
+            .map(|name| (name.as_str(), false))
+            .collect();
+        for Predicate { target, test } in predicates {
+            match (target, test) {
+                (Target::Named(name), Test::Equals(equals)) if name == "level" && notices.is_empty() => notices.push(format!(
+                    "`{equals}` is compared with the level as logged: the levels are trace, debug, info, warn, error and fatal"
+                )),
+                (Target::Named(name), _) => _ = names.insert((name, matches!(test, Test::Present))),
+                _ => {}
             }
-            let mut known = self
-                .list_groups(GroupBy::FieldName)
-                .await
-                .unwrap_or_default();
-            known.extend(CANONICAL_FIELDS.map(|(name, _)| name.to_owned()));
-            notices.push(match name {
-                "level" => "the levels are trace, debug, info, warn, error and fatal".to_owned(),
-                _ => format!(
-                    "no searched event has the field `{name}`{}",
-                    suggest_names(name, &known)
-                ),
-            });
         }
+        if names.is_empty() {
+            return notices;
+        }
+        let Some(mut known) = self.list_groups(GroupBy::FieldName).await else {
+            return notices;
+        };
+        known.extend(CANONICAL_FIELDS.map(|(name, _)| name.to_owned()));
+        let is_unknown = |&(name, allows_object): &(&str, bool)| {
+            let is_match = if allows_object {
+                is_within_name
+            } else {
+                is_same_name
+            };
+            !known.iter().any(|logged| is_match(logged.as_bytes(), name))
+        };
+        let unknown = names.into_iter().filter(is_unknown).take(MAX_NOTICES);
+        notices.extend(unknown.map(|(name, _)| {
+            format!(
+                "no searched event has the field `{name}`{}",
+                suggest_names(name, &known)
+            )
+        }));
+        notices.dedup();
         notices
     }
 
-    async fn count_field(&self, name: &str) -> Option<u64> {
-        let filter = format!("{}:*", quote_value(&format!(".{name}")));
+    /// A notice if the first comparison of `predicates` is on a field without a value of its bound's type.
+    async fn check_comparison(&self, predicates: &[&Predicate]) -> Option<String> {
+        let (name, compare) = predicates.iter().find_map(|predicate| match predicate {
+            Predicate {
+                target: Target::Named(name),
+                test: Test::Compare(compare),
+            } => Some((name, compare)),
+            _ => None,
+        })?;
+        let (zero, expected) = match compare.numbers {
+            Some(_) => ("0", "a number: compare durations with a unit, as in >500ms"),
+            None => ("0s", "a duration with a unit: compare numbers without one"),
+        };
+        let field = quote_value(&format!(".{name}"));
+        let filter = format!("{field}>={zero} or {field}<{zero}");
         let (_, summary) = self
             .run(Operation::Search { filter, context: 0 }, Some(0))
             .await?;
-        Some(summary.count.total)
+        (summary.count.total == 0)
+            .then(|| format!("no value of `{name}` is {expected}, and see `insitu values {name}`"))
     }
 
     async fn check_services(&self, predicates: &[&Predicate]) -> Vec<String> {
@@ -299,17 +431,17 @@ fn report_unknown_values(
 ) -> Vec<String> {
     let tests = predicates
         .iter()
-        .filter(|predicate| predicate.target == *target)
-        .map(|predicate| &predicate.test);
-    let unknown = tests.filter(|test| !known.iter().any(|name| test.matches(name.as_bytes())));
-    let names = unknown.filter_map(|test| {
-        if let Test::Equals(equals) = test {
+        .filter(|predicate| predicate.target == *target);
+    let names = tests.filter_map(|predicate| match &predicate.test {
+        Test::Equals(equals)
+            if !equals.is_latin1() && !known.iter().any(|name| equals.matches(name.as_bytes())) =>
+        {
             Some(equals.to_string())
-        } else {
-            None
         }
+        _ => None,
     });
     names
+        .take(MAX_NOTICES)
         .map(|name| {
             format!(
                 "no searched event has the {field} `{name}`{}",

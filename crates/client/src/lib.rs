@@ -79,8 +79,13 @@ pub async fn run_query(
     request.options.revisions &= query.extension.is_none();
     let request = &request;
     let run = async {
+        let mut seen = diagnosis::SeenFields::default();
         let mut summary = match &query.extension {
-            None => runner.stream(request.clone()).await?,
+            None => {
+                let observe_record =
+                    |record| Some(record).inspect(|record| seen.add_record(record));
+                runner.run(request.clone(), observe_record).await?
+            }
             Some(Extension::Follow) => follow::follow_search(&runner, request).await?,
             Some(Extension::Nearby { filter }) => {
                 nearby::run_with_nearby(&runner, request, filter).await?
@@ -89,7 +94,7 @@ pub async fn run_query(
                 indexing::wait_until_indexed(&runner, request, *timeout).await?
             }
         };
-        diagnosis::explain_zeros(&runner, request, &mut summary).await;
+        diagnosis::explain_result(&runner, request, &seen, &mut summary).await;
         runner.send(vec![Record::Summary(Box::new(summary))]).await
     };
     tokio::select! {

@@ -7,6 +7,7 @@ use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_model::record::Count;
 use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
+use insitu_query::time::Window;
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -206,13 +207,10 @@ impl<'a> Collector<'a> {
     /// The matches from one batch are close in time, so consecutive ones usually share a bucket.
     fn add_time_counts(&mut self, spec: &AggregateSpec, mut times: &[Micros]) {
         while let Some((&first_time, later_times)) = times.split_first() {
-            let (bucket, width) = match spec.get_bucket(first_time).zip(spec.step) {
-                Some((bucket, step)) => (bucket, step.cast_unsigned()),
-                None => (Micros::MIN, u64::MAX),
-            };
-            let is_in_bucket = |time: &&Micros| time.wrapping_sub(bucket).cast_unsigned() < width;
+            let bucket = spec.get_bucket_window(first_time).unwrap_or(Window::ALL);
+            let is_in_bucket = |time: &&Micros| bucket.contains(**time);
             let count = 1 + later_times.iter().take_while(is_in_bucket).count();
-            *self.time_counts.entry(bucket).or_default() += count as u64;
+            *self.time_counts.entry(bucket.since).or_default() += count as u64;
             times = &times[count..];
         }
         if self.time_counts.len() >= MAX_TIME_COUNTS {

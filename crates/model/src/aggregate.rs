@@ -3,14 +3,20 @@
 //! Below the size limit, the result does not depend on the order of additions and merges. Past it, the
 //! smallest groups are evicted, so the large ones remain, with counts that are too low by a known bound.
 
+mod buckets;
+mod elements;
 mod rows;
 mod sketch;
 
+pub use buckets::UtcOffset;
+pub use elements::pack_elements;
 pub use rows::Row;
 pub use sketch::{PERCENTILE_ERROR, ValueSummary};
 
+use elements::{expand_elements, is_packed};
 use foldhash::fast::FixedState;
 use insitu_query::Micros;
+use insitu_query::number::{Number, parse_numbers};
 use serde::{Deserialize, Serialize};
 use sketch::Sketch;
 use std::hash::BuildHasher;
@@ -27,22 +33,14 @@ const ABSENT_LENGTH: u16 = u16::MAX;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AggregateSpec {
     pub by: GroupBy,
-    /// The width of a time bucket. Buckets start at multiples of it since the Unix epoch.
+    /// The width of a time bucket. Buckets start at multiples of it since the Unix epoch, in local time.
     pub step: Option<Micros>,
+    /// The local time of the buckets, in ascending order. Empty for UTC. See [`AggregateSpec::align_buckets`].
+    pub utc_offsets: Vec<UtcOffset>,
     /// The numeric field to sum and to take percentiles of.
     pub value: Option<String>,
     /// Returns only this many of the largest groups.
     pub top: Option<u32>,
-}
-
-impl AggregateSpec {
-    /// The start of the bucket that holds `time`, or `None` without a positive `step`.
-    #[inline]
-    pub fn get_bucket(&self, time: Micros) -> Option<Micros> {
-        self.step
-            .filter(|step| *step > 0)
-            .map(|step| time.saturating_sub(time.rem_euclid(step)))
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,6 +50,13 @@ pub enum GroupBy {
     Fields(Vec<String>),
     /// An event counts once for the name of each field that it has.
     FieldName,
+}
+
+/// What a match adds to the sum and the percentiles.
+enum Summand<'a> {
+    Number(Option<f64>),
+    /// A logged value that may have several numbers.
+    Text(&'a [u8]),
 }
 
 /// One group in one time bucket.
@@ -82,8 +87,8 @@ pub struct Aggregate {
 }
 
 impl Aggregate {
-    /// Adds `count` events or traces at `time`, each with `value`. `key` has one value per field of
-    /// `spec.by`, and `None` where the field is absent.
+    /// Adds `count` events or traces at `time`, each with `value`. `key` has one value per field of `spec.by`, and
+    /// `None` where the field is absent. They count once for each distinct element of a value from [`pack_elements`].
     pub fn add(
         &mut self,
         spec: &AggregateSpec,
@@ -92,11 +97,76 @@ impl Aggregate {
         count: u64,
         value: Option<f64>,
     ) {
+        self.add_matches(spec, time, key, count, Summand::Number(value));
+    }
+
+    /// Like [`Aggregate::add`], with each number of the logged `value`, which may also be from [`pack_elements`].
+    pub fn add_logged(
+        &mut self,
+        spec: &AggregateSpec,
+        time: Micros,
+        key: &[Option<&[u8]>],
+        count: u64,
+        value: Option<&[u8]>,
+    ) {
+        let summand = match value {
+            Some(text) => Number::parse(text).map_or(Summand::Text(text), |number| {
+                Summand::Number(Some(number.to_f64()))
+            }),
+            None => Summand::Number(None),
+        };
+        self.add_matches(spec, time, key, count, summand);
+    }
+
+    #[inline]
+    fn add_matches(
+        &mut self,
+        spec: &AggregateSpec,
+        time: Micros,
+        key: &[Option<&[u8]>],
+        count: u64,
+        summand: Summand<'_>,
+    ) {
         if count == 0 {
             return;
         }
+        let bucket = spec.get_bucket(time).unwrap_or(0);
+        let (number, text) = match summand {
+            Summand::Number(number) => (number, None),
+            Summand::Text(text) => (None, Some(text)),
+        };
+        if key
+            .iter()
+            .chain([&text])
+            .flatten()
+            .any(|value| is_packed(value))
+        {
+            let expansion = expand_elements(spec, key, text);
+            for (group, numbers) in expansion.groups {
+                self.add_to_cell(bucket, &group, count, numbers.into_iter().chain(number));
+            }
+            self.count_error += count * u64::from(expansion.is_truncated);
+        } else if let Some(text) = text {
+            self.add_to_cell(bucket, key, count, parse_numbers(text).map(Number::to_f64));
+        } else {
+            self.add_to_cell(bucket, key, count, number.into_iter());
+        }
+        // Every event has the field `node` once, so that name counts the events.
+        if !matches!(spec.by, GroupBy::FieldName) || key == [Some(&b"node"[..])] {
+            self.total += count;
+        }
+        self.first_time = Some(self.first_time.map_or(time, |first| first.min(time)));
+    }
+
+    fn add_to_cell(
+        &mut self,
+        bucket: Micros,
+        key: &[Option<&[u8]>],
+        count: u64,
+        numbers: impl Iterator<Item = f64>,
+    ) {
         let mut buffer = std::mem::take(&mut self.key_buffer);
-        buffer.extend(spec.get_bucket(time).unwrap_or(0).to_le_bytes());
+        buffer.extend(bucket.to_le_bytes());
         for field in key {
             let field = field.map(|field| &field[..field.len().min(MAX_GROUP_VALUE_BYTES)]);
             buffer.extend(
@@ -107,17 +177,12 @@ impl Aggregate {
             buffer.extend_from_slice(field.unwrap_or_default());
         }
         self.update_cell(&buffer, count, |sketch| {
-            if let Some(value) = value.filter(|value| value.is_finite()) {
-                sketch.get_or_insert_default().add(value, count);
+            for number in numbers.filter(|number| number.is_finite()) {
+                sketch.get_or_insert_default().add(number, count);
             }
         });
         buffer.clear();
         self.key_buffer = buffer;
-        // Every event has the field `node` once, so that name counts the events.
-        if !matches!(spec.by, GroupBy::FieldName) || key == [Some(&b"node"[..])] {
-            self.total += count;
-        }
-        self.first_time = Some(self.first_time.map_or(time, |first| first.min(time)));
         self.enforce_size_limit();
     }
 

@@ -57,6 +57,18 @@ impl Window {
         }
     }
 
+    /// Ends a window that has a start and no end a day after `now`, unless it starts later. No time zone is that far ahead, so a
+    /// later timestamp comes from a wrong clock, and would count as recent in every query.
+    pub fn exclude_far_future(self, now: Micros) -> Window {
+        let limit = now.saturating_add(DAY);
+        let is_recent =
+            self.until == Micros::MAX && self.since != Micros::MIN && self.since < limit;
+        Window {
+            since: self.since,
+            until: if is_recent { limit } else { self.until },
+        }
+    }
+
     /// Moves each bound outward. `Micros::MAX` as a distance removes the bound.
     pub fn widen(self, before: Micros, after: Micros) -> Window {
         Window {

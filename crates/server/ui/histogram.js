@@ -34,7 +34,9 @@ export function createHistogram({ row: rows = [] }, window, step, zoom) {
     if (index === 0) return window.since;
     return index === bucketCount ? window.until : new Date(start + index * step).toISOString();
   };
-  const rowsByIndex = new Map(rows.map((row) => [(Date.parse(row.time ?? "") - start) / step, row]));
+  // Daylight saving moves the start of a daily bucket by an hour.
+  const getIndex = (/** @type {string} */ time) => Math.round((Date.parse(time) - start) / step);
+  const rowsByIndex = new Map(rows.map((row) => [getIndex(row.time ?? ""), row]));
   const maxCount = Math.max(0, ...rows.map((row) => row.count));
   const buckets = Array.from({ length: bucketCount }, (_, index) => {
     const { count = 0, partial = false, covered } = rowsByIndex.get(index) ?? {};

@@ -123,8 +123,8 @@ impl BuildQuery for TracesArguments {
         let spec = AggregateSpec {
             by: build_group_by(self.by.as_slice())?,
             step: self.step,
-            value: None,
             top: self.top,
+            ..AggregateSpec::default()
         };
         let aggregate = Some(spec).filter(|spec| *spec != AggregateSpec::default());
         let mut request = self
@@ -204,6 +204,7 @@ impl BuildQuery for StatsArguments {
             step: self.step,
             value: self.value.clone(),
             top: self.top,
+            ..AggregateSpec::default()
         };
         build_stats_query(check_filter(&self.query)?, aggregate, &self.common, now)
     }

@@ -108,10 +108,18 @@ fn parse_bound(
 impl CommonArguments {
     pub(super) fn build_request(
         &self,
-        operation: Operation,
+        mut operation: Operation,
         now: &ZonedDateTime,
     ) -> Result<Request, ArgumentError> {
         let window = self.resolve_window(matches!(operation, Operation::Trace { .. }), now)?;
+        if let Operation::Stats { aggregate, .. }
+        | Operation::Traces {
+            aggregate: Some(aggregate),
+            ..
+        } = &mut operation
+        {
+            aggregate.align_buckets(now.time_zone(), window, now.timestamp().as_microsecond());
+        }
         let defaults = Options::default();
         let options = Options {
             limit: self.limit.map_or(defaults.limit, |limit| limit.0),

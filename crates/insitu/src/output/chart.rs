@@ -1,11 +1,11 @@
 //! Counts over time, one character per bucket.
 
 use super::style::{ACCENT, DIM, Terminal, format_count};
-use insitu_model::aggregate::Row;
+use insitu_model::aggregate::{AggregateSpec, Row};
 use insitu_model::record::Summary;
 use insitu_model::request::Request;
 use insitu_query::Micros;
-use insitu_query::time::{Window, choose_step, format_duration};
+use insitu_query::time::{DAY, HOUR, Window, choose_step, format_duration};
 
 const MAX_COLUMNS: i64 = 60;
 const HISTOGRAM_HEIGHT: usize = 3;
@@ -13,6 +13,9 @@ const BLOCKS: [char; 9] = [' ', '▁', '▂', '▃', '▄', '▅', '▆', '▇',
 const BAR_ENDS: [&str; 8] = ["", "▏", "▎", "▍", "▌", "▋", "▊", "▉"];
 const BAR_WIDTH: usize = 30;
 pub const PARTIAL_LEGEND: &str = "? a node is missing or partial, so the count may be too low";
+/// Marks a bucket that the window covers only in part.
+pub const CLIPPED_MARK: char = '~';
+pub const CLIPPED_LEGEND: &str = "~ the window covers only part of the bucket";
 
 /// Consecutive time buckets.
 #[derive(Clone, Copy)]
@@ -20,6 +23,10 @@ pub struct Axis {
     pub start: Micros,
     pub step: Micros,
     pub bucket_count: usize,
+    /// What the query has searched.
+    window: Window,
+    /// How far daylight saving can move the start of a row's bucket from its multiple of `step`.
+    tolerance: Micros,
 }
 
 impl Axis {
@@ -40,26 +47,72 @@ impl Axis {
         let until = summary.coverage.get_end().unwrap_or(last).max(last + 1);
         let is_sparse =
             (until - since) / step > max_bucket_count && (until - since) / 10 > last - first;
-        Some(Axis::from_window(
-            if is_sparse {
-                Window {
-                    since: first,
-                    until: last + 1,
-                }
-            } else {
-                Window { since, until }
-            },
-            step,
-        ))
-    }
-
-    fn from_window(window: Window, step: Micros) -> Axis {
-        let start = window.since - window.since.rem_euclid(step);
-        Axis {
+        let (since, until) = if is_sparse {
+            (first, last + 1)
+        } else {
+            (since, until)
+        };
+        // Buckets are aligned to the zone of the client that ran the query, which only the rows show.
+        let tolerance = if step % DAY == 0 { 2 * HOUR } else { 0 };
+        let count_buckets = |duration: Micros| (duration - tolerance).max(0) / step;
+        let start = first - count_buckets(first - since + step - 1) * step;
+        Some(Axis {
             start,
             step,
-            bucket_count: ((window.until - 1 - start) / step + 1) as usize,
+            bucket_count: ((last + tolerance - start) / step + count_buckets(until - 1 - last) + 1)
+                as usize,
+            window: Window {
+                since: summary.coverage.window.since,
+                until: summary.coverage.get_end().unwrap_or(Micros::MAX),
+            },
+            tolerance,
+        })
+    }
+
+    /// The index of the bucket that has the row at `time`.
+    pub fn get_index(self, time: Micros) -> usize {
+        ((time + self.tolerance - self.start) / self.step) as usize
+    }
+
+    /// A row without matches for `bucket`.
+    pub fn create_empty_row(self, bucket: usize, spec: &AggregateSpec) -> Row {
+        let since = self.get_time(bucket);
+        let local_range = spec
+            .get_bucket_window(since + self.tolerance)
+            .filter(|_| !spec.utc_offsets.is_empty());
+        let range = local_range.unwrap_or(Window {
+            since,
+            until: since + self.step,
+        });
+        Row {
+            time: Some(range.since),
+            group: Vec::new(),
+            count: 0,
+            value: None,
+            is_partial: false,
+            covered: Some(range.intersect(self.window)).filter(|covered| *covered != range),
         }
+    }
+
+    /// Whether the window covers only part of `bucket`.
+    fn is_clipped(self, bucket: usize) -> bool {
+        self.get_time(bucket) + self.tolerance < self.window.since
+            || self.get_time(bucket + 1) - self.tolerance > self.window.until
+    }
+
+    /// Whether the window covers only part of the first or the last bucket.
+    pub fn has_clipped_bucket(self) -> bool {
+        self.is_clipped(0) || self.is_clipped(self.bucket_count - 1)
+    }
+
+    /// A `?` under each partial bucket, a [`CLIPPED_MARK`] under each clipped one, and `fill` under the others.
+    pub fn draw_marks(self, buckets: &[(u64, bool)], fill: char) -> String {
+        let draw_mark = |(index, (_, is_partial)): (usize, &(u64, bool))| match is_partial {
+            true => '?',
+            false if self.is_clipped(index) => CLIPPED_MARK,
+            false => fill,
+        };
+        buckets.iter().enumerate().map(draw_mark).collect()
     }
 
     pub fn get_time(self, bucket: usize) -> Micros {
@@ -73,22 +126,20 @@ impl Axis {
         }
         let duration = self.step * (self.bucket_count as Micros - 1);
         let step = (choose_step(duration, MAX_COLUMNS) + self.step - 1) / self.step * self.step;
-        Axis::from_window(
-            Window {
-                since: self.start,
-                until: self.start + duration + 1,
-            },
+        let start = self.start - (self.start - self.start.rem_euclid(self.step)).rem_euclid(step);
+        Axis {
+            start,
             step,
-        )
+            bucket_count: ((self.start + duration - start) / step + 1) as usize,
+            ..self
+        }
     }
 
     /// The count of each bucket, and whether it is partial.
     pub fn sum_rows(self, rows: &[Row]) -> Vec<(u64, bool)> {
         let mut buckets = vec![(0, false); self.bucket_count];
         for row in rows {
-            let index = row
-                .time
-                .map(|time| ((time - self.start) / self.step) as usize);
+            let index = row.time.map(|time| self.get_index(time));
             if let Some((count, is_partial)) = index.and_then(|index| buckets.get_mut(index)) {
                 *count = row.count.saturating_add(*count);
                 *is_partial |= row.is_partial;
@@ -142,14 +193,6 @@ pub fn draw_bars(
     buckets.iter().map(draw_bar).collect()
 }
 
-/// A `?` under each partial bucket, and `fill` under the others.
-pub fn draw_partial_marks(buckets: &[(u64, bool)], fill: char) -> String {
-    buckets
-        .iter()
-        .map(|(_, is_partial)| if *is_partial { '?' } else { fill })
-        .collect()
-}
-
 pub fn describe_first_seen(terminal: &Terminal, summary: &Summary) -> Option<String> {
     summary
         .first_seen
@@ -193,7 +236,7 @@ pub fn format_histogram(
             "{:>1$} └{2}",
             0,
             label.len(),
-            draw_partial_marks(&buckets, '─')
+            axis.draw_marks(&buckets, '─')
         ));
         lines.push(format!(
             "{:1$}  {2}",
@@ -201,6 +244,10 @@ pub fn format_histogram(
             label.len(),
             terminal.paint(DIM, axis.describe(terminal))
         ));
+        lines.extend(
+            axis.has_clipped_bucket()
+                .then(|| terminal.paint(DIM, CLIPPED_LEGEND).to_string()),
+        );
         lines.extend(
             buckets
                 .iter()

@@ -12,6 +12,7 @@ use insitu_query::filter::{RequiredWord, Test};
 use insitu_query::syntax::parse_filter;
 use insitu_query::words::{find_words, with_folded_case};
 use std::io::{self, Write};
+use unicode_width::UnicodeWidthStr;
 
 /// A longer source is not cut, but no longer widens its column.
 pub const MAX_SOURCE_WIDTH: usize = 44;
@@ -71,7 +72,7 @@ impl LineWriter {
     pub fn fit_sources(&mut self, records: &[Record]) {
         let measure_source = |record: &Record| {
             if let Record::Line(line) = record {
-                format_source(line).chars().count()
+                format_source(line).width()
             } else {
                 0
             }
@@ -122,10 +123,10 @@ impl LineWriter {
     ) -> io::Result<()> {
         let text = self.parser.parse_line(line);
         let source = format_source(line);
-        self.source_width = self
-            .source_width
-            .max(source.chars().count())
-            .min(MAX_SOURCE_WIDTH);
+        self.source_width = self.source_width.max(source.width()).min(MAX_SOURCE_WIDTH);
+        // A format width counts characters, some of which take two columns.
+        let padded_length =
+            source.chars().count() + self.source_width.saturating_sub(source.width());
         let mut lines = text.message.lines();
         let first_line = lines.next().unwrap_or_default();
         write!(
@@ -134,7 +135,7 @@ impl LineWriter {
             terminal.paint(DIM, terminal.format_time(line.key.time, 3)),
             terminal.format_level(line.level),
             terminal.paint(ACCENT, source),
-            width = self.source_width,
+            width = padded_length,
         )?;
         let message_style = if marker.starts_with('>') { BOLD } else { PLAIN };
         let fields = escape_text(&text.fields);

@@ -1,11 +1,12 @@
 //! The rows of an aggregate as a table.
 
 use super::chart::{
-    Axis, PARTIAL_LEGEND, describe_first_seen, draw_bars, draw_horizontal_bar, draw_partial_marks,
+    Axis, CLIPPED_LEGEND, CLIPPED_MARK, PARTIAL_LEGEND, describe_first_seen, draw_bars,
+    draw_horizontal_bar,
 };
 use super::style::{Terminal, escape_text, format_count, format_number, truncate_text};
 use super::table::{Align, Table};
-use insitu_model::aggregate::{GroupBy, Row, ValueSummary};
+use insitu_model::aggregate::{AggregateSpec, GroupBy, Row, ValueSummary};
 use insitu_model::record::Summary;
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
@@ -53,9 +54,13 @@ pub fn format_rows(
         Some(axis) if !names.is_empty() && spec.value.is_none() => {
             format_sparklines(terminal, &names, rows, axis)
         }
-        Some(axis) if names.is_empty() && axis.bucket_count <= MAX_FILLED_ROWS => {
-            format_table(terminal, &names, &fill_buckets(rows, axis), spec.step, None)
-        }
+        Some(axis) if names.is_empty() && axis.bucket_count <= MAX_FILLED_ROWS => format_table(
+            terminal,
+            &names,
+            &fill_buckets(rows, axis, spec),
+            spec.step,
+            None,
+        ),
         _ => {
             let has_shares =
                 spec.step.is_none() && spec.value.is_none() && spec.by != GroupBy::Nothing;
@@ -90,20 +95,12 @@ pub fn format_rows(
     text
 }
 
-fn fill_buckets(rows: &[Row], axis: Axis) -> Vec<Row> {
+fn fill_buckets(rows: &[Row], axis: Axis, spec: &AggregateSpec) -> Vec<Row> {
     let mut rows = rows.iter().peekable();
     let find_row = |bucket| {
-        let time = Some(axis.get_time(bucket));
-        let empty = Row {
-            time,
-            group: Vec::new(),
-            count: 0,
-            value: None,
-            is_partial: false,
-        };
-        rows.next_if(|row| row.time == time)
-            .cloned()
-            .unwrap_or(empty)
+        let row = rows.next_if(|row| row.time.is_some_and(|time| axis.get_index(time) == bucket));
+        row.cloned()
+            .unwrap_or_else(|| axis.create_empty_row(bucket, spec))
     };
     (0..axis.bucket_count).map(find_row).collect()
 }
@@ -147,11 +144,12 @@ fn format_table(
             row.time
                 .map(|time| terminal.format_time(time, decimal_count)),
         );
-        cells.push(format!(
-            "{}{}",
-            if row.is_partial { "? " } else { "" },
-            format_count(row.count)
-        ));
+        let marks = [
+            row.is_partial.then_some('?'),
+            row.covered.map(|_| CLIPPED_MARK),
+        ];
+        let marks = marks.into_iter().flatten().flat_map(|mark| [mark, ' ']);
+        cells.push(String::from_iter(marks) + &format_count(row.count));
         cells.extend(
             total.map(|total| format!("{:.1}%", 100.0 * row.count as f64 / total.max(1) as f64)),
         );
@@ -163,7 +161,15 @@ fn format_table(
         }
         table.add_row(cells);
     }
-    table.format(terminal)
+    table.format(terminal) + &format_clipped_legend(rows.iter().any(|row| row.covered.is_some()))
+}
+
+fn format_clipped_legend(has_clipped_bucket: bool) -> String {
+    if has_clipped_bucket {
+        format!("{CLIPPED_LEGEND}\n")
+    } else {
+        String::new()
+    }
 }
 
 /// One line per group, each scaled to its own peak.
@@ -193,15 +199,12 @@ fn format_sparklines(terminal: &Terminal, names: &[String], rows: &[Row], axis: 
         ]);
         table.add_row(cells);
     }
-    if rows.iter().any(|row| row.is_partial) {
+    if axis.has_clipped_bucket() || rows.iter().any(|row| row.is_partial) {
         let mut cells = vec![String::new(); names.len() + 2];
-        cells.push(format!(
-            " {}",
-            draw_partial_marks(&axis.sum_rows(rows), ' ')
-        ));
+        cells.push(format!(" {}", axis.draw_marks(&axis.sum_rows(rows), ' ')));
         table.add_row(cells);
     }
-    table.format(terminal)
+    table.format(terminal) + &format_clipped_legend(axis.has_clipped_bucket())
 }
 
 /// Tab-separated values without a header: the group, the time, the count, and the statistics of a value.

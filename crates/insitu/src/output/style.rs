@@ -8,6 +8,7 @@ use std::borrow::Cow;
 use std::fmt::{Display, from_fn};
 use std::io::IsTerminal;
 use std::os::fd::AsFd;
+use unicode_width::{UnicodeWidthChar, UnicodeWidthStr};
 
 pub const PLAIN: Style = Style::new();
 pub const BOLD: Style = Style::new().bold();
@@ -40,7 +41,9 @@ impl Terminal {
         let width = stream.is_terminal().then(get_width);
         let has_color = match color {
             clap::ColorChoice::Auto => {
-                width.is_some() && std::env::var_os("NO_COLOR").is_none_or(|value| value.is_empty())
+                width.is_some()
+                    && std::env::var_os("NO_COLOR").is_none_or(|value| value.is_empty())
+                    && std::env::var_os("TERM").is_none_or(|name| name != "dumb")
             }
             choice => choice == clap::ColorChoice::Always,
         };
@@ -131,17 +134,17 @@ pub fn escape_lines(bytes: &[u8]) -> Cow<'_, str> {
     escape_except(bytes, "\n\t")
 }
 
-/// At most `width` characters of `text`, with an ellipsis if any are cut.
+/// At most `width` terminal columns of `text`, with an ellipsis if any is cut.
 pub fn truncate_text(text: &str, width: usize) -> Cow<'_, str> {
-    if text.chars().nth(width).is_none() {
+    if text.len() <= width || text.width() <= width {
         return Cow::Borrowed(text);
     }
-    Cow::Owned(
-        text.chars()
-            .take(width.saturating_sub(1))
-            .chain((width > 0).then_some('…'))
-            .collect(),
-    )
+    let mut used_width = 0;
+    let kept = text.chars().take_while(|character| {
+        used_width += character.width().unwrap_or(1);
+        used_width < width
+    });
+    Cow::Owned(kept.chain((width > 0).then_some('…')).collect())
 }
 
 /// `7,112`.

@@ -3,6 +3,7 @@
 use super::style::{BOLD, PLAIN, Terminal};
 use anstyle::Style;
 use std::fmt::Write;
+use unicode_width::UnicodeWidthStr;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Align {
@@ -44,13 +45,13 @@ impl Table {
             widths
                 .iter_mut()
                 .zip(cells)
-                .for_each(|(width, cell)| *width = cell.chars().count().max(*width));
+                .for_each(|(width, cell)| *width = cell.width().max(*width));
         }
         let mut text = String::new();
         for (style, cells) in self.rows.iter().filter(|_| self.rows.len() > 1) {
             let mut line = String::new();
             for ((cell, width), align) in cells.iter().zip(&widths).zip(&self.alignments) {
-                let padding = " ".repeat(width - cell.chars().count());
+                let padding = " ".repeat(width - cell.width());
                 line.extend(if *align == Align::Left {
                     [cell.as_str(), &padding, "  "]
                 } else {

@@ -20,6 +20,8 @@ pub struct Row {
     pub value: Option<ValueSummary>,
     /// A gap in the coverage overlaps the row's time, so `count` may be too low.
     pub is_partial: bool,
+    /// The part of the bucket that lies in the window, unless that is all of it.
+    pub covered: Option<Window>,
 }
 
 /// The cells of one group, each with the start of its bucket.
@@ -117,10 +119,7 @@ impl Aggregate {
             cells.sort_by_key(|(bucket, _)| *bucket);
             cells.dedup_by_key(|(bucket, _)| *bucket);
             rows.extend(cells.into_iter().map(|(bucket, cell)| {
-                let range = spec.step.map(|step| Window {
-                    since: bucket,
-                    until: bucket.saturating_add(step),
-                });
+                let range = spec.get_bucket_window(bucket);
                 Row {
                     time: range.map(|range| range.since),
                     group: split_values(key)
@@ -128,6 +127,9 @@ impl Aggregate {
                         .collect(),
                     count: cell.count,
                     value: cell.sketch.as_ref().map(|sketch| sketch.summarize()),
+                    covered: range
+                        .map(|range| range.intersect(window))
+                        .filter(|covered| Some(*covered) != range && covered.since < covered.until),
                     is_partial: gaps
                         .iter()
                         .any(|gap| gap.overlaps(range.unwrap_or(Window::ALL))),

@@ -8,6 +8,7 @@ use crate::request::Request;
 use crate::store::StoreStatus;
 use insitu_query::Micros;
 use insitu_query::time::MILLISECOND;
+use insitu_query::time::Window;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -20,6 +21,14 @@ pub(super) struct JsonRow {
     #[serde(skip_serializing_if = "Option::is_none")]
     value: Option<ValueSummary>,
     partial: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    covered: Option<JsonCovered>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct JsonCovered {
+    from: JsonTime,
+    to: JsonTime,
 }
 
 impl JsonRow {
@@ -36,6 +45,10 @@ impl JsonRow {
             count: row.count,
             value: row.value,
             partial: row.is_partial,
+            covered: row.covered.map(|window| JsonCovered {
+                from: JsonTime(window.since),
+                to: JsonTime(window.until),
+            }),
         }
     }
 
@@ -52,6 +65,10 @@ impl JsonRow {
             count: self.count,
             value: self.value,
             is_partial: self.partial,
+            covered: self.covered.map(|range| Window {
+                since: range.from.0,
+                until: range.to.0,
+            }),
         }
     }
 }

@@ -311,6 +311,7 @@ impl JsonQuery {
             step,
             value: self.value,
             top: self.top,
+            ..AggregateSpec::default()
         };
         let (text, context) = (self.text, self.context.unwrap_or(0));
         let operation = match self.command {

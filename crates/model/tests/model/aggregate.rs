@@ -1,6 +1,8 @@
-use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy, PERCENTILE_ERROR, Row};
+use insitu_model::aggregate::{
+    Aggregate, AggregateSpec, GroupBy, PERCENTILE_ERROR, Row, pack_elements,
+};
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus};
-use insitu_query::time::Window;
+use insitu_query::time::{DAY, HOUR, Window};
 use rand::prelude::*;
 
 fn build_coverage(gaps: &[(i64, i64, GapReason)]) -> Coverage {
@@ -160,5 +162,113 @@ fn percentiles_of_small_integers_are_exact() {
                 .p50,
             f64::from(value)
         );
+    }
+}
+
+#[test]
+fn every_element_of_an_array_counts_and_members_of_one_object_stay_paired() {
+    let pack = |elements: &[&str]| pack_elements(elements.iter().map(|element| element.as_bytes()));
+    let list_sums = |by: &str, key: &[&str], values: &[&str]| {
+        let spec = AggregateSpec {
+            by: GroupBy::Fields(vec![by.into()]),
+            value: Some("parts.weight".into()),
+            ..AggregateSpec::default()
+        };
+        let mut aggregate = Aggregate::default();
+        aggregate.add_logged(
+            &spec,
+            0,
+            &[pack(key).as_deref()],
+            2,
+            pack(values).as_deref(),
+        );
+        assert_eq!(aggregate.get_total(), 2);
+        let rows = aggregate.into_rows(&spec, &build_coverage(&[])).into_iter();
+        let describe_row = |row: Row| {
+            format!(
+                "{} {} {}",
+                row.group[0].clone().unwrap(),
+                row.count,
+                row.value.unwrap().sum
+            )
+        };
+        rows.map(describe_row).collect::<Vec<_>>()
+    };
+    assert_eq!(
+        list_sums("parts.kind", &["bolt", "nut", "bolt"], &["1", "10", "100"]),
+        ["bolt 2 202", "nut 2 20"]
+    );
+    assert_eq!(
+        list_sums("labels", &["a", "b", "a"], &["1", "10", "100"]),
+        ["a 2 222", "b 2 222"]
+    );
+    assert_eq!(list_sums("labels", &["a"], &["0.5, -, 3 : 4"]), ["a 2 15"]);
+}
+
+#[test]
+fn buckets_follow_the_local_clock_and_state_what_the_window_covers() {
+    let parse = |text: &str| text.parse::<jiff::Timestamp>().unwrap().as_microsecond();
+    for (zone, step, time, since, until) in [
+        (
+            "America/New_York",
+            DAY,
+            "2026-11-01T23:30-05",
+            "2026-11-01T00:00-04",
+            "2026-11-02T00:00-05",
+        ),
+        (
+            "America/New_York",
+            DAY,
+            "2026-03-08T00:00-05",
+            "2026-03-08T00:00-05",
+            "2026-03-09T00:00-04",
+        ),
+        // This day has no midnight.
+        (
+            "America/Santiago",
+            DAY,
+            "2026-09-06T01:00-03",
+            "2026-09-06T00:00-04",
+            "2026-09-07T00:00-03",
+        ),
+        (
+            "Asia/Kolkata",
+            HOUR,
+            "2026-05-01T10:10+05:30",
+            "2026-05-01T10:00+05:30",
+            "2026-05-01T11:00+05:30",
+        ),
+    ] {
+        let mut spec = AggregateSpec {
+            step: Some(step),
+            ..AggregateSpec::default()
+        };
+        spec.align_buckets(
+            &jiff::tz::TimeZone::get(zone).unwrap(),
+            Window::ALL,
+            parse("2027-01-01T00:00Z"),
+        );
+        let bucket = Window {
+            since: parse(since),
+            until: parse(until),
+        };
+        assert_eq!(
+            spec.get_bucket_window(parse(time)),
+            Some(bucket),
+            "{zone} {time}"
+        );
+        for (until, is_clipped) in [(bucket.until, false), (bucket.until - 1, true)] {
+            let window = Window { until, ..bucket };
+            let mut aggregate = Aggregate::default();
+            aggregate.add(&spec, parse(time), &[], 1, None);
+            let rows = aggregate.into_rows(
+                &spec,
+                &Coverage {
+                    window,
+                    ..build_coverage(&[])
+                },
+            );
+            assert_eq!(rows[0].covered, is_clipped.then_some(window));
+        }
     }
 }

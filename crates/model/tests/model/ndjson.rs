@@ -101,6 +101,7 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
             count: 1,
             value: None,
             is_partial: true,
+            covered: Some(insitu_query::time::Window { since: 5, until: 9 }),
         }),
         Record::Summary(Box::new(summary)),
     ];

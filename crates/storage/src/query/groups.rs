@@ -167,11 +167,7 @@ impl<'a> Groups<'a> {
     fn set_time(&mut self, time: Micros, projector: &Projector<'_>, batch: &mut Batch) {
         if !self.bucket.contains(time) {
             self.flush(projector, batch);
-            let bucket = self.spec.get_bucket(time).zip(self.spec.step);
-            self.bucket = bucket.map_or(Window::ALL, |(since, step)| Window {
-                since,
-                until: since.saturating_add(step),
-            });
+            self.bucket = self.spec.get_bucket_window(time).unwrap_or(Window::ALL);
             self.min_time = time;
         }
         self.min_time = self.min_time.min(time);

@@ -7,8 +7,9 @@ use super::select::{Value, join_field_names};
 use crate::index::block::NumberColumns;
 use crate::index::codec::Result;
 use crate::index::decimal::{Decimal, DecimalText};
-use crate::index::dictionary::{FieldKey, Kind, Shape};
+use crate::index::dictionary::{FieldKey, Kind, Shape, Template};
 use foldhash::HashMap;
+use insitu_model::aggregate::pack_elements;
 use insitu_query::filter::{SourceFields, Target};
 use std::sync::Arc;
 
@@ -147,16 +148,25 @@ impl<'a> Projector<'a> {
                 (Target::Extracted(_), _) => return None,
                 _ => {}
             }
-            match templates().find(|(_, template)| is_target(target, &template.field)) {
-                None => constant(target.get_source_value(source)),
-                Some((_, template)) if template.kind == Kind::Exact => {
-                    constant(Some(&template.text))
-                }
-                Some((id, _)) => shape
-                    .number_templates
-                    .contains(&id)
-                    .then_some(Projected::Column(id)),
+            let mut matching =
+                templates().filter(|(_, template)| is_target(target, &template.field));
+            let Some((id, first)) = matching.next() else {
+                return constant(target.get_source_value(source));
+            };
+            // The elements of an array, as `Target::list_elements` finds them.
+            let others = matching.map(|(_, template)| template).filter(|template| {
+                matches!(target, Target::Named(_))
+                    && template.field.name == first.field.name
+                    && (template.field.targets ^ first.field.targets) & FieldKey::ANY_VALUE == 0
+            });
+            let elements: Vec<&Template> = [first].into_iter().chain(others).collect();
+            if elements.iter().all(|template| template.kind == Kind::Exact) {
+                return Some(Projected::Constant(pack_elements(
+                    elements.iter().map(|template| &*template.text),
+                )));
             }
+            (elements.len() == 1 && shape.number_templates.contains(&id))
+                .then_some(Projected::Column(id))
         };
         let mut values = projection
             .targets

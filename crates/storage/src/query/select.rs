@@ -10,7 +10,7 @@ use crate::index::dictionary::Attributes;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, TASK_COST};
 use insitu_formats::{Event, fingerprint_trace_id};
-use insitu_model::aggregate::{AggregateSpec, GroupBy, MAX_GROUP_VALUE_BYTES};
+use insitu_model::aggregate::{AggregateSpec, GroupBy, pack_elements};
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{StepScan, Tuple};
 use insitu_query::Micros;
@@ -24,6 +24,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+#[derive(Clone)]
 pub struct Selection<'a> {
     pub steps: Vec<(&'a Filter, Window)>,
     /// If set, an event matches once for each of its primary IDs.
@@ -39,7 +40,7 @@ pub struct Selection<'a> {
 pub type VisitEvent<'a> = &'a (dyn Fn(&LogFile, &LocatedEvent<'_, '_>) + Sync);
 
 /// The values that each match carries.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Projection<'a> {
     pub targets: Vec<Target>,
     /// If set, matches with equal values in one time bucket may be combined, and their order is free.
@@ -197,6 +198,15 @@ impl<'a> Selection<'a> {
         }
     }
 
+    /// The selection with each window ended as [`Window::exclude_far_future`] does.
+    fn exclude_far_future(&self, now: Micros) -> Selection<'a> {
+        let mut selection = self.clone();
+        for (_, window) in &mut selection.steps {
+            *window = window.exclude_far_future(now);
+        }
+        selection
+    }
+
     pub fn match_event(&self, located: &LocatedEvent<'_, '_>, source: &SourceFields) -> StepMask {
         self.steps
             .iter()
@@ -248,13 +258,10 @@ impl<'a> Projection<'a> {
     }
 
     pub fn add_values(&self, event: &Event<'_>, source: &SourceFields, values: &mut Vec<Value>) {
-        // An aggregate keeps no more of a value, and a batch must not hold whole long lines.
-        let copy_prefix =
-            |value: &[u8]| Arc::from(&value[..value.len().min(MAX_GROUP_VALUE_BYTES)]);
         values.extend(
             self.targets
                 .iter()
-                .map(|target| target.get_value(event, source).map(copy_prefix)),
+                .map(|target| pack_elements(target.list_elements(event, source))),
         );
         if self.has_field_names() {
             let own_names = event.fields().map(|field| field.name);
@@ -341,6 +348,7 @@ impl NodeSnapshot {
     }
 
     pub(super) fn select_matches(&self, selection: &Selection<'_>, sink: &dyn Sink) {
+        let selection = &selection.exclude_far_future(self.time);
         let window = selection.get_window();
         let segments: Vec<&SegmentUse> = self
             .segments

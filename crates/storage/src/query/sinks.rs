@@ -8,7 +8,6 @@ use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::store::{LineSearch, MAX_RUN_TUPLES, StepCounts, TupleRun};
 use insitu_query::Micros;
 use insitu_query::extract::Extracts;
-use insitu_query::number::Number;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::cmp::Reverse;
@@ -313,20 +312,19 @@ impl Sink for AggregateSink<'_> {
             let mut values = batch.values[index * width..][..width]
                 .iter()
                 .map(Option::as_deref);
-            let text = self.spec.value.as_ref().and_then(|_| values.next()?);
-            let value = text.and_then(Number::parse).map(Number::to_f64);
+            let value = self.spec.value.as_ref().and_then(|_| values.next()?);
             let count = batch.weights.get(index).copied().unwrap_or(1);
             if self.projection.has_field_names() {
                 for name in values
                     .flatten()
                     .flat_map(|names| names.split(|&byte| byte == NAME_SEPARATOR))
                 {
-                    aggregate.add(self.spec, tuple.time, &[Some(name)], count, value);
+                    aggregate.add_logged(self.spec, tuple.time, &[Some(name)], count, value);
                 }
             } else {
                 key.clear();
                 key.extend(values);
-                aggregate.add(self.spec, tuple.time, &key, count, value);
+                aggregate.add_logged(self.spec, tuple.time, &key, count, value);
             }
         }
         if aggregate.get_size_bytes() > MAX_THREAD_AGGREGATE_BYTES {
