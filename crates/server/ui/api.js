@@ -1,6 +1,6 @@
 // Calls the HTTP API with the token that `insitu serve` printed.
 
-/** @import { Field, Progress, Result, ResultRecord } from "./records" */
+/** @import { Field, Line, Progress, Result, ResultRecord, Trace } from "./records" */
 /** @import { Parameters } from "./url.js" */
 
 const TOKEN_KEY = "insitu-token";
@@ -70,6 +70,20 @@ export async function* streamRecords(command, parameters, signal) {
 }
 
 /**
+ * Puts the events whose text an earlier trace of the revision has into each trace that refers to them.
+ * @param {Trace[]} traces
+ */
+function restoreSharedEvents(traces) {
+  if (!traces.some((trace) => trace.shared_events?.length)) return;
+  const lines = new Map(traces.flatMap((trace) => trace.events.map((event) => [event.id, event])));
+  for (const { events, shared_events = [] } of traces) {
+    for (const { index, ...shared } of shared_events) {
+      events.splice(index, 0, { .../** @type {Line} */ (lines.get(shared.id)), ...shared });
+    }
+  }
+}
+
+/**
  * Each revision of a command's result. The last is final.
  * @param {string} command
  * @param {Parameters} parameters
@@ -86,6 +100,7 @@ export async function* streamRevisions(command, parameters, signal, showProgress
       else if (record.type !== "summary") records.push(record);
       else {
         signal.throwIfAborted();
+        restoreSharedEvents(records.filter((other) => other.type === "trace"));
         yield/** @type {Result} */ ({ ...Object.groupBy(records, ({ type }) => type), summary: record });
         if (record.final) return;
         records = [];

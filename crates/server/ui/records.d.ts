@@ -53,6 +53,7 @@ export interface Trace {
   truncated: boolean;
   spans: Span[];
   events: Line[];
+  shared_events?: (Pick<Line, "id" | "span" | "offset_ms" | "matched" | "first_error"> & { index: number })[];
 }
 
 export interface Row {
