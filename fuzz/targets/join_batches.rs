@@ -32,6 +32,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         },
     };
     let request = JoinRequest {
+        only_certain: false,
         context,
         limit: 2,
         max_match_time: i64::MAX,

@@ -70,6 +70,7 @@ pub(crate) async fn join_locally(
     let (limit, next_pass) = (task.limit as usize, AtomicUsize::new(0));
     let join = Arc::new(move || {
         let request = JoinRequest {
+            only_certain: false,
             context: matcher.get_context(leaf.statement.get_pattern()?),
             limit,
             max_match_time: task.max_match_time,

@@ -52,6 +52,8 @@ pub enum Variant {
     HotTrace,
     /// Payment logs ten times as much in the last 6 minutes of each hour
     Burst,
+    /// The gateway is a proxy that logs only request IDs
+    Proxy,
 }
 
 fn parse_timestamp(text: &str) -> Result<Micros, jiff::Error> {

@@ -35,6 +35,18 @@ pub struct Line {
     pub(crate) work: Micros,
     /// How many of the request's backoff intervals precede this line.
     pub(crate) backoff_count: i64,
+    pub(crate) proxy_role: ProxyRole,
+}
+
+/// Which IDs a line has in [`Variant::Proxy`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ProxyRole {
+    /// The trace ID, as without the variant.
+    None,
+    /// Only the request ID.
+    Proxy,
+    /// Both, on the first line of each span that the proxy calls.
+    Backend,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -108,12 +120,20 @@ impl FlowBuilder<'_> {
         if self.config.has_variant(Variant::LongLines) {
             template = template.with_field("payload", Value::Payload);
         }
+        let is_proxy = |span: usize| self.spans[span].pool == PoolId::Service(GATEWAY);
+        let is_first = self.spans[span].lines.is_empty();
+        let proxy_role = match self.config.has_variant(Variant::Proxy) {
+            true if is_proxy(span) => ProxyRole::Proxy,
+            true if is_first && self.spans[span].parent.is_some_and(is_proxy) => ProxyRole::Backend,
+            _ => ProxyRole::None,
+        };
         self.spans[span].lines.push(self.lines.len());
         self.lines.push(Line {
             span,
             template,
             work: self.work,
             backoff_count: self.backoff_count,
+            proxy_role,
         });
         self.work += LINE_INTERVAL;
     }

@@ -43,7 +43,7 @@ pub use cursor::StreamCursor;
 pub use files::{LogWriter, Rotation, get_current_time};
 pub use fleet::{Event, Fleet};
 pub use flow::{Flow, Line, Span};
-pub use render::Renderer;
+pub use render::{Renderer, get_request_id};
 pub use request::{Request, TENANT_COUNT};
 pub use template::{Level, Template, Value};
 pub use topology::{LogFormat, Node, Stream};

@@ -1,5 +1,6 @@
 //! Events to bytes, in each logger's format.
 
+use crate::flow::ProxyRole;
 use crate::values::{append_number, append_texts, append_value};
 use crate::{Event, Fleet, Level, LogFormat, Micros, SECOND, Template};
 use jiff::Timestamp;
@@ -225,14 +226,17 @@ impl<'a> Renderer<'a> {
         };
         let flow = self.fleet.get_flow(&event.request);
         let span = flow.lines[event.line as usize].span;
-        append_pair(
-            trace_key,
-            [
-                encode_hex((trace_id >> 64) as u64),
-                encode_hex(trace_id as u64),
-            ]
-            .as_flattened(),
-        );
+        let proxy_role = flow.lines[event.line as usize].proxy_role;
+        if proxy_role != ProxyRole::None {
+            append_pair(
+                "request_id",
+                encode_id(get_request_id(trace_id)).as_flattened(),
+            );
+        }
+        if proxy_role == ProxyRole::Proxy {
+            return;
+        }
+        append_pair(trace_key, encode_id(trace_id).as_flattened());
         append_pair(span_key, &encode_hex(event.request.get_span_id(span)));
         if let Some(parent) = flow.spans[span].parent {
             append_pair(parent_key, &encode_hex(event.request.get_span_id(parent)));
@@ -261,6 +265,15 @@ impl<'a> Renderer<'a> {
             append_texts([quote], output);
         }
     }
+}
+
+/// The ID that the proxy gives to the request with `trace_id`.
+pub fn get_request_id(trace_id: u128) -> u128 {
+    (!trace_id).rotate_left(45)
+}
+
+fn encode_id(id: u128) -> [[u8; 16]; 2] {
+    [encode_hex((id >> 64) as u64), encode_hex(id as u64)]
 }
 
 fn encode_hex(value: u64) -> [u8; 16] {

@@ -100,6 +100,7 @@ fn measure_join(
         ..AggregateSpec::default()
     };
     let request = JoinRequest {
+        only_certain: false,
         context,
         limit: 100,
         max_match_time: Micros::MAX,

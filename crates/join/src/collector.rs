@@ -3,8 +3,10 @@
 use crate::evaluator::Verdict;
 use crate::owner::{JoinRequest, Pass};
 use crate::steps::get_positive_steps;
+use crate::trace_facts::{find_error_group, find_group};
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
-use insitu_model::record::Count;
+use insitu_model::facts::FactSpec;
+use insitu_model::record::{Certainty, Count};
 use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -117,6 +119,15 @@ impl Matches {
             count + usize::from(is_match)
         });
     }
+
+    /// `is_covered` is as in [`Verdict::get_certainty`].
+    fn retain_certain(&mut self, is_covered: bool) {
+        let columns = self.traces.into_iter().zip(self.times).zip(self.verdicts);
+        self.replace_with(columns.take(self.count).map(|((trace, time), verdict)| {
+            let is_certain = verdict.get_certainty(is_covered) == Certainty::Certain;
+            (is_certain, trace, time, verdict)
+        }));
+    }
 }
 
 /// Builds the result of one thread.
@@ -127,6 +138,7 @@ pub(crate) struct Collector<'a> {
     time_counts: foldhash::HashMap<Micros, u64>,
     /// The steps that are not negated.
     positive_steps: StepMask,
+    facts: FactSpec,
     min_match_time: Micros,
     /// The number of winners at which they are truncated again.
     winner_capacity: usize,
@@ -137,6 +149,7 @@ impl<'a> Collector<'a> {
         Collector {
             request,
             positive_steps: get_positive_steps(request.context.pattern),
+            facts: FactSpec::new(request.context.pattern, request.aggregate),
             result: JoinResult::default(),
             time_counts: foldhash::HashMap::default(),
             min_match_time: Micros::MIN,
@@ -148,7 +161,11 @@ impl<'a> Collector<'a> {
         self.result.undecided_count += 1;
     }
 
-    pub fn add_matches(&mut self, matches: &Matches, pass: &Pass<'_>) {
+    /// May remove some of `matches`.
+    pub fn add_matches(&mut self, matches: &mut Matches, pass: &Pass<'_>) {
+        if self.request.only_certain {
+            matches.retain_certain(!self.request.context.has_gaps);
+        }
         let (times, verdicts) = (
             &matches.times[..matches.count],
             &matches.verdicts[..matches.count],
@@ -174,14 +191,15 @@ impl<'a> Collector<'a> {
             None => {}
             Some(spec) if spec.by == GroupBy::Nothing => self.add_time_counts(spec, times),
             Some(spec) => {
+                let mut events = Vec::new();
                 for (&trace, &time) in matches.traces.iter().zip(times) {
-                    self.result.aggregate.add(
-                        spec,
-                        time,
-                        &[pass.find_group(trace, self.positive_steps)],
-                        1,
-                        None,
-                    );
+                    events.clear();
+                    events.extend(pass.iterate_facts(trace, &self.facts));
+                    let group = match self.facts.needs_errors {
+                        true => find_error_group(&events, self.request.context.clocks),
+                        false => find_group(&events, self.positive_steps),
+                    };
+                    self.result.aggregate.add(spec, time, &[group], 1, None);
                 }
             }
         }

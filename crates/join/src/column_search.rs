@@ -46,7 +46,7 @@ impl ColumnSearch {
                 sequence.groups.iter().all(|group| group.count == 1)
             }
             Expression::And(left, right) => self.add_tests(left) && self.add_tests(right),
-            Expression::AndNot(..) | Expression::Or(..) => false,
+            Expression::AndNot(..) | Expression::Or(..) | Expression::MinDuration(_) => false,
         }
     }
 

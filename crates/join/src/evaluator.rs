@@ -57,12 +57,22 @@ pub struct Match {
 
 /// Evaluates the pattern on one trace's events, which may be in any order and may include events of no step.
 pub fn find_match(context: MatchContext<'_>, events: &[TraceEvent]) -> Option<Match> {
+    find_match_with_duration(context, events, 0)
+}
+
+/// Like [`find_match`], for a pattern that may test the trace's `duration`.
+pub fn find_match_with_duration(
+    context: MatchContext<'_>,
+    events: &[TraceEvent],
+    duration: Micros,
+) -> Option<Match> {
     let mut order: Vec<usize> = (0..events.len())
         .filter(|&index| events[index].steps != 0)
         .collect();
     order.sort_unstable_by_key(|&index| events[index]);
     let mut sorted: Vec<TraceEvent> = order.iter().map(|&index| events[index]).collect();
     let mut evaluator = Evaluator::new(context);
+    evaluator.duration = duration;
     let (outcome, match_time) = evaluator.evaluate(&mut sorted)?;
     let mut matched: Vec<usize> = evaluator
         .witness
@@ -170,6 +180,8 @@ pub(crate) struct Evaluator<'a> {
     small_search: SmallSearch<'a>,
     /// The events of the last match.
     witness: Vec<u32>,
+    /// Of the trace that is evaluated next.
+    pub duration: Micros,
 }
 
 impl<'a> Evaluator<'a> {
@@ -181,6 +193,7 @@ impl<'a> Evaluator<'a> {
             max_skew: context.clocks.get_max_skew(),
             small_search: SmallSearch::new(context.clocks),
             witness: Vec::new(),
+            duration: 0,
         }
     }
 
@@ -232,6 +245,9 @@ impl<'a> Evaluator<'a> {
                 self.max_skew,
                 &mut self.witness,
             ),
+            Expression::MinDuration(min_duration) => {
+                (self.duration >= *min_duration).then_some(Outcome::Certain)
+            }
             Expression::And(left, right) => {
                 let left = self.evaluate_expression(left, events, is_settled)?;
                 let right = self.evaluate_expression(right, events, is_settled)?;

@@ -15,6 +15,7 @@ mod graph;
 mod lines;
 mod members;
 mod node;
+mod packing;
 mod parents;
 mod time_set;
 
@@ -22,9 +23,11 @@ pub use collect::MAX_PARENT_COUNT;
 pub use graph::{LinkGraph, list_keyless_ids};
 pub use lines::visit_trace_lines;
 pub use members::{Member, MemberSearch};
-pub use node::answer_request;
+pub use node::{MAX_LINK_COUNT, TooManyLinks, answer_request, pack_partitions};
+pub use packing::{decode_ids, decode_links, encode_ids, encode_links};
 pub use parents::ParentSearch;
 
+use crate::{IdFilter, scale_hash};
 use insitu_model::links::IdPresence;
 use insitu_query::Micros;
 use insitu_query::ids::{Id, IdFields, Rank, RankMask};
@@ -65,11 +68,18 @@ fn round_to_hours(window: Window) -> Window {
     }
 }
 
+/// Which of `partition_count` hash partitions an ID is in.
+pub fn get_partition(id: Id, partition_count: u32) -> u32 {
+    scale_hash(id.fingerprint, partition_count as usize) as u32
+}
+
 /// What one round asks of the nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LinkRequest {
     /// The links of these children, which have `rank`.
     Parents { rank: Rank, children: Vec<u64> },
+    /// The same for many children, as an [`crate::IdFilter`]. The reply may have the links of a few others.
+    FilteredParents { rank: Rank, children: Vec<u8> },
     /// The links of these parents whose children have one of `child_ranks`.
     Children {
         parents: Vec<Id>,
@@ -78,10 +88,39 @@ pub enum LinkRequest {
 }
 
 impl LinkRequest {
+    /// Replaces a long list of children with a filter. Their lookups would visit most blocks of an index anyway.
+    #[must_use]
+    pub fn compress(self) -> LinkRequest {
+        const MAX_LISTED_CHILDREN: usize = 2_048;
+        match self {
+            LinkRequest::Parents { rank, children } if children.len() > MAX_LISTED_CHILDREN => {
+                LinkRequest::FilteredParents {
+                    rank,
+                    children: IdFilter::encode_sorted_set(&children),
+                }
+            }
+            request => request,
+        }
+    }
+
+    /// Whether its ranks are those of `fields`.
+    pub fn is_valid(&self, fields: &IdFields) -> bool {
+        match self {
+            LinkRequest::Parents { rank, .. } | LinkRequest::FilteredParents { rank, .. } => {
+                fields.list_ranks().contains(rank)
+            }
+            LinkRequest::Children { parents, .. } => {
+                (parents.iter()).all(|id| fields.list_ranks().contains(&id.rank))
+            }
+        }
+    }
+
     /// False if a node with `presence` would reply with nothing.
     pub fn is_for_node(&self, presence: IdPresence) -> bool {
         match self {
-            LinkRequest::Parents { rank, .. } => presence.child_ranks >> rank & 1 == 1,
+            LinkRequest::Parents { rank, .. } | LinkRequest::FilteredParents { rank, .. } => {
+                presence.child_ranks >> rank & 1 == 1
+            }
             LinkRequest::Children {
                 parents,
                 child_ranks,

@@ -9,9 +9,11 @@ use crate::collector::{Collector, JoinResult, MAX_MATCHES, Matches};
 use crate::column_search::ColumnSearch;
 use crate::evaluator::{Evaluator, MatchContext, Outcome};
 use crate::steps::{could_match, get_repeated_steps, get_required_steps};
+use crate::trace_facts::measure_duration;
 use crate::trace_table::{TraceSteps, TraceTable};
 use crate::{DecodeError, select_indexes};
 use insitu_model::aggregate::AggregateSpec;
+use insitu_model::facts::{EventFacts, FactSpec};
 use insitu_model::store::Work;
 use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
@@ -33,8 +35,10 @@ pub struct JoinRequest<'a> {
     pub limit: usize,
     /// Newer matches are counted but not returned, which continues an earlier page.
     pub max_match_time: Micros,
-    /// A trace's group is the value on its latest event that has one and matches a step that is not negated.
+    /// The tuples carry the groups of [`FactSpec::new`] for it and the pattern.
     pub aggregate: Option<&'a AggregateSpec>,
+    /// Leaves out the matches that are not certain, given [`MatchContext::has_gaps`].
+    pub only_certain: bool,
     pub work: &'a Work,
 }
 
@@ -112,20 +116,17 @@ pub(crate) struct Pass<'a> {
     pub table: &'a TraceTable,
 }
 
-impl Pass<'_> {
-    /// The group of the latest event of `trace` that has a group and one of `steps`.
-    pub fn find_group(&self, trace: u32, steps: StepMask) -> Option<&[u8]> {
-        let tuples = self
-            .table
-            .iterate_tuples(trace)
-            .filter(|&tuple| self.events[tuple].steps & steps != 0);
-        let groups = tuples.filter_map(|tuple| {
-            Some((
-                self.events[tuple],
-                self.reader.get_group(self.tuples, tuple)?,
-            ))
-        });
-        groups.max().map(|(_, group)| group)
+impl<'a> Pass<'a> {
+    /// The events of `trace`, each with its facts.
+    pub fn iterate_facts(
+        &self,
+        trace: u32,
+        spec: &FactSpec,
+    ) -> impl Iterator<Item = (TraceEvent, EventFacts<'a>)> {
+        self.table.iterate_tuples(trace).map(|tuple| {
+            let group = self.reader.get_group(self.tuples, tuple);
+            (self.events[tuple], spec.decode_facts(group))
+        })
     }
 }
 
@@ -148,10 +149,14 @@ struct Joiner<'a> {
     evaluator: Evaluator<'a>,
     column_search: Option<ColumnSearch>,
     collector: Collector<'a>,
+    facts: FactSpec,
+    /// The pattern's own, without the auxiliary step.
+    pattern_steps: StepMask,
     required_steps: StepMask,
     repeated_steps: StepMask,
     selected_traces: Vec<u32>,
     events: Vec<TraceEvent>,
+    timed_events: Vec<(TraceEvent, Micros)>,
 }
 
 impl<'a> Joiner<'a> {
@@ -162,10 +167,13 @@ impl<'a> Joiner<'a> {
             evaluator: Evaluator::new(context),
             column_search: ColumnSearch::new(context.pattern),
             collector: Collector::new(request),
+            facts: FactSpec::new(context.pattern, request.aggregate),
+            pattern_steps: !StepMask::MAX.unbounded_shl(context.pattern.steps.len() as u32),
             required_steps: get_required_steps(&context.pattern.root),
             repeated_steps: get_repeated_steps(&context.pattern.root),
             selected_traces: Vec::new(),
             events: Vec::new(),
+            timed_events: Vec::new(),
         }
     }
 
@@ -181,7 +189,7 @@ impl<'a> Joiner<'a> {
             );
             for chunk in self.selected_traces.chunks(MAX_MATCHES) {
                 search.find_matches(&self.context, pass, chunk, &mut matches);
-                self.collector.add_matches(&matches, pass);
+                self.collector.add_matches(&mut matches, pass);
             }
         }
         let repeated_steps = self.repeated_steps;
@@ -203,14 +211,22 @@ impl<'a> Joiner<'a> {
                 self.events.clear();
                 pass.table
                     .iterate_tuples(trace)
+                    .filter(|&tuple| pass.events[tuple].steps & self.pattern_steps != 0)
                     .for_each(|tuple| self.events.push(pass.events[tuple]));
+                if self.facts.needs_durations {
+                    let facts = pass.iterate_facts(trace, &self.facts);
+                    self.timed_events.clear();
+                    (self.timed_events)
+                        .extend(facts.filter_map(|(event, facts)| Some((event, facts.duration?))));
+                    self.evaluator.duration = measure_duration(&mut self.timed_events);
+                }
                 let (outcome, match_time) = self.evaluator.evaluate(&mut self.events)?;
                 if outcome == Outcome::Undecided {
                     self.collector.add_undecided_match();
                 }
                 Some((true, trace, match_time, outcome.get_verdict()))
             }));
-            self.collector.add_matches(&matches, pass);
+            self.collector.add_matches(&mut matches, pass);
         }
     }
 }

@@ -43,6 +43,7 @@ pub fn choose_source_steps(expression: &Expression, tuple_counts: &[u64]) -> (St
             std::cmp::min_by_key(choose(left), choose(right), |source| source.1)
         }
         Expression::AndNot(left, _) => choose(left),
+        Expression::MinDuration(_) => (0, u64::MAX),
         Expression::Or(left, right) => {
             let (left, right) = (choose(left), choose(right));
             (left.0 | right.0, left.1.saturating_add(right.1))
@@ -60,6 +61,7 @@ pub fn get_existence_steps(expression: &Expression) -> StepMask {
         Expression::And(left, right)
         | Expression::AndNot(left, right)
         | Expression::Or(left, right) => get_existence_steps(left) | get_existence_steps(right),
+        Expression::MinDuration(_) => 0,
     }
 }
 
@@ -92,7 +94,7 @@ pub(crate) fn get_repeated_steps(expression: &Expression) -> StepMask {
             .sum(),
         Expression::And(left, right) => get_repeated_steps(left) | get_repeated_steps(right),
         Expression::AndNot(left, _) => get_repeated_steps(left),
-        Expression::Or(..) => 0,
+        Expression::Or(..) | Expression::MinDuration(_) => 0,
     }
 }
 
@@ -106,5 +108,6 @@ pub(crate) fn could_match(expression: &Expression, steps: StepMask) -> bool {
         Expression::And(left, right) => could_match(left, steps) && could_match(right, steps),
         Expression::AndNot(left, _) => could_match(left, steps),
         Expression::Or(left, right) => could_match(left, steps) || could_match(right, steps),
+        Expression::MinDuration(_) => true,
     }
 }

@@ -2,13 +2,14 @@
 //!
 //! - **Contracts.** A client sends a [`request`], and gets back [`record`]s that end with their [`coverage`].
 //!   [`store`] is what the cluster asks of one node's logs, and [`links`] the part of that about IDs.
-//!   [`varint`] encodes integers for the index and the join.
+//!   [`facts`] is what its tuples carry. [`varint`] encodes integers for the index and the join.
 //! - **Results.** [`timeline`] stitches a trace's lines, and [`aggregate`] merges counts and percentiles.
 //!   [`ndjson`] writes and reads records, and [`display`] extracts an event's readable text.
 
 pub mod aggregate;
 pub mod coverage;
 pub mod display;
+pub mod facts;
 pub mod links;
 pub mod ndjson;
 pub mod record;

@@ -1,12 +1,14 @@
 //! What linking IDs asks of one node's logs. [`insitu_query::ids`] defines ranks and primary IDs.
 
+use crate::facts::FactSpec;
 use crate::record::Line;
-use crate::store::StepScan;
+use crate::store::{StepScan, Tuple, TupleRun};
 use insitu_query::Micros;
 use insitu_query::extract::Extracts;
 use insitu_query::ids::{Id, IdFields, LoggedId, Rank, RankMask};
 use insitu_query::time::Window;
 use serde::{Deserialize, Serialize};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 /// The options that define fields, and how events form traces.
@@ -44,8 +46,18 @@ pub trait LinkSnapshot {
     /// Sets the fields for all calls on the snapshot. Without this call, or after another, they are the defaults.
     fn bind_fields(&self, fields: Arc<QueryFields>);
 
-    /// The ranks that may occur in `window`. It may list too many, and reads no log that a scan has read.
+    /// The ranks that may occur in `window`. It reads no log, so content that no scan has read may have any.
     fn get_id_presence(&self, window: Window) -> IdPresence;
+
+    /// Like [`crate::store::Snapshot::read_tuples`], with the groups that `spec` describes. A tuple that
+    /// `is_needed` rejects may be left out, which saves a read of its event.
+    fn read_fact_tuples(
+        &self,
+        steps: &[StepScan],
+        spec: &FactSpec,
+        is_needed: &(dyn Fn(&Tuple) -> bool + Sync),
+        emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
+    );
 
     /// Visits the pairs in `window` whose child has `rank` and is one of `children`, or any if that is `None`.
     /// A pair may be visited twice.

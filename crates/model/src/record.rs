@@ -82,6 +82,8 @@ pub struct LineIds {
     pub others: Vec<(Id, CompactString)>,
     /// `trace` is a request ID without a parent.
     pub is_unpaired: bool,
+    /// The line is in the trace only through a `--link` field.
+    pub is_from_link_field: bool,
     /// Another trace may have the line too.
     pub may_be_shared: bool,
     /// The earlier trace of the result that has the line too. Only that one writes its text.

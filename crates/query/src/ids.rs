@@ -125,6 +125,7 @@ pub struct IdFields {
     fields: Vec<IdField>,
     /// By rank, as the user names them.
     names: Vec<String>,
+    request_ranks: RankMask,
 }
 
 impl Default for IdFields {
@@ -147,16 +148,21 @@ impl IdFields {
         }
         let key = key.unwrap_or("trace_id");
         let second = match key {
-            "trace_id" if links_requests => Some("request_id"),
+            // As a `--link` too, the request ID is next to the trace ID, since it can name a trace.
+            "trace_id" if links_requests || links.iter().any(|name| name == "request_id") => {
+                Some("request_id")
+            }
             "request_id" if links_requests => Some("trace_id"),
             _ => None,
         };
         let mut result = IdFields {
             fields: Vec::new(),
             names: Vec::new(),
+            request_ranks: 0,
         };
         let names = [key].into_iter().chain(second);
-        for name in names.chain(links.iter().map(String::as_str)) {
+        let implied_count = names.clone().count();
+        for (index, name) in names.chain(links.iter().map(String::as_str)).enumerate() {
             let fields = match extracts.find_target(name) {
                 Target::TraceId => vec![IdField::Trace, IdField::ShortTrace],
                 Target::RequestId => vec![IdField::Request],
@@ -166,12 +172,20 @@ impl IdFields {
                 result.fields.extend(fields);
                 result.names.resize(result.fields.len(), name.to_owned());
             }
+            if index < implied_count {
+                result.request_ranks = (1 << result.fields.len()) - 1;
+            }
         }
         Ok(result)
     }
 
     pub fn list_ranks(&self) -> std::ops::Range<Rank> {
         0..self.fields.len() as Rank
+    }
+
+    /// The ranks that are not those of `--link` fields. Only their events count for a trace's duration.
+    pub fn get_request_ranks(&self) -> RankMask {
+        self.request_ranks
     }
 
     pub fn get_field(&self, rank: Rank) -> Option<&IdField> {

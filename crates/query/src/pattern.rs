@@ -29,6 +29,21 @@ pub enum Expression {
     And(Box<Expression>, Box<Expression>),
     AndNot(Box<Expression>, Box<Expression>),
     Or(Box<Expression>, Box<Expression>),
+    /// The trace's duration is at least this. It is always the right operand of `And` or `AndNot`.
+    MinDuration(Micros),
+}
+
+impl Expression {
+    /// Whether it tests the trace's duration anywhere.
+    pub fn has_duration(&self) -> bool {
+        match self {
+            Expression::Sequence(_) => false,
+            Expression::And(left, right)
+            | Expression::AndNot(left, right)
+            | Expression::Or(left, right) => left.has_duration() || right.has_duration(),
+            Expression::MinDuration(_) => true,
+        }
+    }
 }
 
 /// A flattened chain of `times`, `then` and `within`. All its events are distinct, and every event of a

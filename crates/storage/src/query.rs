@@ -31,11 +31,12 @@ use crate::layout::{Layout, LogFile, SegmentUse};
 use crate::store::Shared;
 use duplicates::DuplicateFinder;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::facts::FactSpec;
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
 use insitu_model::record::{Line, LineKey};
 use insitu_model::store::{
-    FoundLines, LinePage, LineSearch, Snapshot, SnapshotReport, StepCounts, StepScan, TupleRun,
-    Work,
+    FoundLines, LinePage, LineSearch, Snapshot, SnapshotReport, StepCounts, StepScan, Tuple,
+    TupleRun, Work,
 };
 use insitu_query::Micros;
 use insitu_query::filter::Filter;
@@ -118,19 +119,11 @@ impl Snapshot for NodeSnapshot {
         group_by: Option<&str>,
         emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
     ) {
-        let targets =
-            Vec::from_iter(group_by.map(|name| self.get_fields().extracts.find_target(name)));
-        let projection = Projection {
-            targets,
-            ..Projection::default()
+        let spec = FactSpec {
+            field: group_by.map(Into::into),
+            ..FactSpec::default()
         };
-        let finder = DuplicateFinder::new(self);
-        let emit = &|run: &TupleRun| {
-            finder.add_run(run);
-            emit(run)
-        };
-        self.select_tuples(steps, projection, &TupleSink { emit });
-        finder.report_duplicates(steps);
+        self.read_fact_tuples(steps, &spec, &|_| true, emit);
     }
 
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {
@@ -167,6 +160,29 @@ impl LinkSnapshot for NodeSnapshot {
 
     fn get_id_presence(&self, window: Window) -> IdPresence {
         self.find_id_presence(window)
+    }
+
+    fn read_fact_tuples(
+        &self,
+        steps: &[StepScan],
+        spec: &FactSpec,
+        is_needed: &(dyn Fn(&Tuple) -> bool + Sync),
+        emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
+    ) {
+        let extracts = &self.get_fields().extracts;
+        let projection = Projection {
+            targets: Vec::from_iter(spec.field.iter().map(|name| extracts.find_target(name))),
+            facts: Some(spec).filter(|spec| spec.is_encoded()),
+            is_needed: Some(is_needed),
+            ..Projection::default()
+        };
+        let finder = DuplicateFinder::new(self);
+        let emit = &|run: &TupleRun| {
+            finder.add_run(run);
+            emit(run)
+        };
+        self.select_tuples(steps, projection, &TupleSink { emit });
+        finder.report_duplicates(steps);
     }
 
     fn visit_pairs(

@@ -258,6 +258,16 @@ impl LinkSnapshot for StoreSnapshot {
         }
     }
 
+    fn read_fact_tuples(
+        &self,
+        steps: &[StepScan],
+        _: &insitu_model::facts::FactSpec,
+        _: &(dyn Fn(&Tuple) -> bool + Sync),
+        emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
+    ) {
+        self.read_tuples(steps, None, emit);
+    }
+
     fn visit_pairs(&self, _: Rank, _: Option<&[u64]>, _: Window, _: &(dyn Fn(&[Pair]) + Sync)) {}
 
     fn visit_events(

@@ -1,6 +1,6 @@
 //! Turns one node's pairs into links, and leaves out those of constants.
 
-use super::Link;
+use super::{Link, MAX_LINK_COUNT, TooManyLinks};
 use foldhash::HashSet;
 use insitu_model::links::Pair;
 use insitu_query::Micros;
@@ -20,6 +20,7 @@ pub(super) struct LinkCollector {
     /// The length of `links` after the last compaction.
     compacted_length: usize,
     constants: HashSet<(Id, Micros)>,
+    is_full: bool,
 }
 
 impl LinkCollector {
@@ -30,11 +31,15 @@ impl LinkCollector {
             links: Vec::new(),
             compacted_length: 0,
             constants: HashSet::default(),
+            is_full: false,
         }
     }
 
-    pub fn add_pairs(&mut self, pairs: &[Pair]) {
-        for &Pair {
+    pub fn add_pairs(&mut self, pairs: impl Iterator<Item = Pair>) {
+        if self.is_full {
+            return;
+        }
+        for Pair {
             child,
             parent,
             time,
@@ -57,15 +62,18 @@ impl LinkCollector {
                 ));
             }
         }
-        if self.links.len() >= MIN_COMPACTED_LENGTH.max(2 * self.compacted_length) {
+        if self.links.len() >= MIN_COMPACTED_LENGTH.max(self.compacted_length * 3 / 2) {
             self.compact_links();
         }
     }
 
     /// The links, ordered by child.
-    pub fn finish(mut self) -> Vec<Link> {
+    pub fn finish(mut self) -> Result<Vec<Link>, TooManyLinks> {
         self.compact_links();
-        self.links.into_iter().map(|(_, link)| link).collect()
+        if self.is_full {
+            return Err(TooManyLinks);
+        }
+        Ok(self.links.into_iter().map(|(_, link)| link).collect())
     }
 
     fn compact_links(&mut self) {
@@ -90,5 +98,6 @@ impl LinkCollector {
             (self.links).retain(|entry| !self.constants.contains(&get_group(entry)));
         }
         self.compacted_length = self.links.len();
+        self.is_full |= self.compacted_length > MAX_LINK_COUNT;
     }
 }

@@ -44,7 +44,7 @@ pub fn visit_trace_lines(
         paths.sort_by_key(|(trace, _)| *trace);
         for paths in paths.chunk_by(|left, right| left.0 == right.0) {
             let mut line = (event.create_line)();
-            line.ids = list_line_ids(event, paths, &line);
+            line.ids = list_line_ids(fields, event, paths, &line);
             visit(paths[0].0, line);
         }
     });
@@ -52,6 +52,7 @@ pub fn visit_trace_lines(
 
 /// `paths` has the primary IDs of `event` that lead to one trace, each with that trace's fingerprint.
 fn list_line_ids(
+    fields: &IdFields,
     event: &FoundEvent<'_>,
     paths: &[(u64, &LoggedId<'_>)],
     line: &Line,
@@ -76,6 +77,7 @@ fn list_line_ids(
             (linked_ids.chain(later_ids)).map(|logged| (logged.id, get_text(logged))),
         ),
         is_unpaired: own_id.is_some_and(|logged| is_unpaired_request(logged.id.rank)),
+        is_from_link_field: fields.get_request_ranks() >> event.ids[0].id.rank & 1 == 0,
         may_be_shared: !is_exclusive,
         shared_with: None,
     }))

@@ -1,31 +1,58 @@
 //! One node's answers to the requests for links.
 
 use super::collect::{LinkCollector, MAX_PARENT_COUNT};
-use super::{Link, LinkContext, LinkReply, LinkRequest, round_to_hours};
+use super::{
+    Link, LinkContext, LinkReply, LinkRequest, encode_links, get_partition, round_to_hours,
+};
+use crate::IdFilter;
 use foldhash::HashSet;
 use insitu_model::links::{LinkSnapshot, Pair};
+use insitu_query::Micros;
 use insitu_query::ids::{Id, IdField, Rank, RankMask};
-use insitu_query::time::Window;
+use insitu_query::time::{HOUR, Window};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+
+/// The most links that a node holds for one request, at 56 bytes each.
+pub const MAX_LINK_COUNT: usize = 2_000_000;
+/// A longer range is not read an hour at a time.
+const MAX_SEPARATE_HOURS: Micros = 10_000;
+
+/// A request needs more than [`MAX_LINK_COUNT`] links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("over {MAX_LINK_COUNT} links")]
+pub struct TooManyLinks;
+
+/// The children whose links are needed.
+#[derive(Clone, Copy)]
+enum Children<'a> {
+    All,
+    Listed(&'a [u64]),
+    Filtered(&'a IdFilter),
+}
 
 /// Reads the reply to `request` from `snapshot`.
 pub fn answer_request(
     snapshot: &dyn LinkSnapshot,
     context: LinkContext<'_>,
     request: &LinkRequest,
-) -> LinkReply {
-    match request {
-        LinkRequest::Parents { rank, children } => LinkReply {
-            links: find_links(
-                snapshot,
-                context,
-                *rank,
-                Some(children),
-                context.get_pair_window(),
-            ),
+) -> Result<LinkReply, TooManyLinks> {
+    let find_parents = |rank, children: Children<'_>| {
+        Ok(LinkReply {
+            links: find_links(snapshot, context, rank, children, context.get_pair_window())?,
             found_parents: Vec::new(),
-        },
+        })
+    };
+    match request {
+        LinkRequest::Parents { rank, children } => find_parents(*rank, Children::Listed(children)),
+        // A malformed filter excludes no child.
+        LinkRequest::FilteredParents { rank, children } => {
+            let filter = IdFilter::decode(children);
+            find_parents(
+                *rank,
+                filter.as_ref().map_or(Children::All, Children::Filtered),
+            )
+        }
         LinkRequest::Children {
             parents,
             child_ranks,
@@ -33,26 +60,74 @@ pub fn answer_request(
     }
 }
 
+/// All links of `rank`, with their times cut to the context's window, encoded by the partition of their child.
+pub fn pack_partitions(
+    snapshot: &dyn LinkSnapshot,
+    context: LinkContext<'_>,
+    rank: Rank,
+    partition_count: u32,
+) -> Result<Vec<Vec<u8>>, TooManyLinks> {
+    let window = context.get_pair_window();
+    let length = match window.until.saturating_sub(window.since) / HOUR {
+        ..=MAX_SEPARATE_HOURS => HOUR.cast_unsigned(),
+        _ => u64::MAX,
+    };
+    let mut packs = vec![Vec::new(); partition_count as usize];
+    let mut since = window.since;
+    while since < window.until {
+        let until = since.saturating_add_unsigned(length).min(window.until);
+        let mut links = find_links(
+            snapshot,
+            context,
+            rank,
+            Children::All,
+            Window { since, until },
+        )?;
+        links.retain_mut(|link| {
+            link.times = link.times.intersect(context.window);
+            link.times.since < link.times.until
+        });
+        let get_index = |link: &Link| get_partition(link.child, partition_count) as usize;
+        for links in links.chunk_by(|left, right| get_index(left) == get_index(right)) {
+            packs[get_index(&links[0])].extend(encode_links(links.to_vec(), &[]));
+        }
+        if packs.iter().map(Vec::len).sum::<usize>() > MAX_LINK_COUNT * size_of::<Link>() {
+            return Err(TooManyLinks);
+        }
+        since = until;
+    }
+    Ok(packs)
+}
+
 /// Only 128-bit IDs with one low half give a 64-bit ID several parents, so it is never a constant.
 fn is_short_trace(context: LinkContext<'_>, rank: Rank) -> bool {
     context.fields.get_field(rank) == Some(&IdField::ShortTrace)
 }
 
-/// The links of `children`, or of all IDs of `rank`, from the pairs in `window`, which is whole hours.
+/// The links of `children`, which have `rank`, from the pairs in `window`, which is whole hours.
 fn find_links(
     snapshot: &dyn LinkSnapshot,
     context: LinkContext<'_>,
     rank: Rank,
-    children: Option<&[u64]>,
+    children: Children<'_>,
     window: Window,
-) -> Vec<Link> {
+) -> Result<Vec<Link>, TooManyLinks> {
     let max_parent_count = match is_short_trace(context, rank) {
         true => usize::MAX,
         false => MAX_PARENT_COUNT,
     };
     let collector = Mutex::new(LinkCollector::new(context.margin, max_parent_count));
-    snapshot.visit_pairs(rank, children, window, &|pairs| {
-        collector.lock().add_pairs(pairs)
+    let (listed, filter) = match children {
+        Children::All => (None, None),
+        Children::Listed(fingerprints) => (Some(fingerprints), None),
+        Children::Filtered(filter) => (None, Some(filter)),
+    };
+    snapshot.visit_pairs(rank, listed, window, &|pairs| {
+        let is_needed =
+            |pair: &Pair| filter.is_none_or(|filter| filter.contains(pair.child.fingerprint));
+        collector
+            .lock()
+            .add_pairs(pairs.iter().copied().filter(is_needed))
     });
     collector.into_inner().finish()
 }
@@ -62,7 +137,7 @@ fn find_children(
     context: LinkContext<'_>,
     parents: &[Id],
     child_ranks: RankMask,
-) -> LinkReply {
+) -> Result<LinkReply, TooManyLinks> {
     let parent_set: HashSet<Id> = parents.iter().copied().collect();
     let candidates = Mutex::new(LinkCollector::new(context.margin, usize::MAX));
     let found_parents = Mutex::new(BTreeMap::new());
@@ -78,7 +153,7 @@ fn find_children(
             child_ranks >> pair.child.rank & 1 == 1 && parent_set.contains(&pair.parent)
         }));
         if !pairs.is_empty() {
-            candidates.lock().add_pairs(&pairs);
+            candidates.lock().add_pairs(pairs.into_iter());
             let instant = Window {
                 since: event.time,
                 until: event.time.saturating_add(1),
@@ -97,7 +172,7 @@ fn find_children(
         }
     });
     let window = round_to_hours(pair_times.into_inner().unwrap_or(Window::ALL));
-    let candidates = candidates.into_inner().finish();
+    let candidates = candidates.into_inner().finish()?;
     let mut links = Vec::new();
     for candidates in candidates.chunk_by(|left, right| left.child.rank == right.child.rank) {
         let rank = candidates[0].child.rank;
@@ -107,11 +182,11 @@ fn find_children(
         }
         // Whether a child is a constant depends on its other parents.
         let children = Vec::from_iter(candidates.iter().map(|link| link.child.fingerprint));
-        let all_links = find_links(snapshot, context, rank, Some(&children), window);
+        let all_links = find_links(snapshot, context, rank, Children::Listed(&children), window)?;
         links.extend((all_links.into_iter()).filter(|link| parent_set.contains(&link.parent)));
     }
-    LinkReply {
+    Ok(LinkReply {
         links,
         found_parents: found_parents.into_inner().into_iter().collect(),
-    }
+    })
 }

@@ -155,6 +155,7 @@ fn check_join(
     );
 
     let request = JoinRequest {
+        only_certain: false,
         context,
         limit,
         max_match_time: i64::MAX,
@@ -317,6 +318,7 @@ fn damaged_encodings_are_rejected_or_decoded_without_a_panic() {
     );
     let context = create_context(&pattern, &clocks);
     let request = JoinRequest {
+        only_certain: false,
         context,
         limit: 1,
         max_match_time: 0,

@@ -25,6 +25,7 @@ fn describe(expression: &Expression) -> String {
             format!("({} and not {})", describe(left), describe(right))
         }
         Expression::Or(left, right) => format!("({} or {})", describe(left), describe(right)),
+        Expression::MinDuration(duration) => format!("{duration}us"),
     }
 }
 

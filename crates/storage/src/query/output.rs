@@ -4,10 +4,12 @@ use super::blocks::{BlockView, RowMatch};
 use super::groups::Groups;
 use super::plan::{SegmentPlan, TaskPosting};
 use super::projector::Projector;
-use super::select::Batch;
+use super::select::{Batch, Selection};
 use super::task::BlockTask;
 use super::verify::Verifier;
+use crate::index::block::Rows;
 use crate::index::codec::Result;
+use crate::index::dictionary::Shape;
 use crate::layout::LogFile;
 use insitu_model::store::Tuple;
 use insitu_query::time::Window;
@@ -68,6 +70,7 @@ impl<'a> Output<'a> {
         {
             matches
                 .extract_if(.., |found| !self.is_projected(get_shape(found)))
+                .filter(|&found| is_needed(view, found))
                 .for_each(|found| verifier.add_row(found, 0, 0));
         }
     }
@@ -180,18 +183,11 @@ impl<'a> Output<'a> {
         if self.batch.tuples.is_empty() {
             self.batch.start_offset = start;
         }
-        self.batch
-            .tuples
-            .extend(matches.iter().map(|&RowMatch { row, steps }| {
-                let attributes = shapes[rows.shapes[row as usize] as usize].attributes;
-                Tuple {
-                    fingerprint: rows.get_fingerprint(row as usize),
-                    time: rows.times[row as usize],
-                    steps,
-                    resolution: attributes.resolution,
-                    origin: selection.get_origin(attributes),
-                }
-            }));
+        self.batch.tuples.extend(
+            matches
+                .iter()
+                .map(|&found| create_tuple(selection, rows, shapes, found)),
+        );
         if selection.needs_locators {
             self.batch.locators.extend(
                 matches
@@ -200,4 +196,33 @@ impl<'a> Output<'a> {
             );
         }
     }
+}
+
+#[inline]
+fn create_tuple(
+    selection: &Selection<'_>,
+    rows: &Rows,
+    shapes: &[Shape],
+    found: RowMatch,
+) -> Tuple {
+    let row = found.row as usize;
+    let attributes = shapes[rows.shapes[row] as usize].attributes;
+    Tuple {
+        fingerprint: rows.get_fingerprint(row),
+        time: rows.times[row],
+        steps: found.steps,
+        resolution: attributes.resolution,
+        origin: selection.get_origin(attributes),
+    }
+}
+
+/// False if the index has the tuple of `found`, and the projection rejects it.
+fn is_needed(view: &BlockView<'_>, found: RowMatch) -> bool {
+    let selection = view.plan.decider.predicates.selection;
+    let shapes = view.plan.decider.get_shapes();
+    let rows = view.get_rows();
+    selection.projection.is_needed.is_none_or(|is_needed| {
+        !selection.has_indexed_ids(shapes[rows.shapes[found.row as usize] as usize].attributes)
+            || is_needed(&create_tuple(selection, rows, shapes, found))
+    })
 }

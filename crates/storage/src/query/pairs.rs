@@ -84,13 +84,8 @@ impl NodeSnapshot {
         let get_kinds =
             |times: TimeRange| times.ids.0 * u8::from(times.to_window().overlaps(window));
         let tasks = self.list_scan_tasks(window);
-        let unknown_tasks =
-            Vec::from_iter(tasks.iter().filter(|task| self.find_times(task).is_none()));
-        let cost = unknown_tasks.iter().map(|task| task.estimate_cost()).sum();
-        let _ = self.shared.pool.run(&unknown_tasks, cost, |task| {
-            self.scan(task, |_| ControlFlow::Continue(()))
-        });
-        let scanned_kinds = (tasks.iter()).filter_map(|task| self.find_times(task).map(get_kinds));
+        let scanned_kinds =
+            (tasks.iter()).map(|task| self.find_times(task).map_or(u8::MAX, get_kinds));
         let extents = self.segments.iter().flat_map(|used| &used.extents);
         let indexed_kinds = extents.map(|(_, extent)| get_kinds(extent.chunk.times));
         IdKinds((scanned_kinds.chain(indexed_kinds)).fold(0, |all, kinds| all | kinds))

@@ -124,6 +124,10 @@ impl<'a> Projector<'a> {
 
     fn project_shape(&self, shape: &Shape) -> Option<Vec<Projected>> {
         let (projection, source) = (&self.decider.predicates.selection.projection, self.source);
+        if let Some(spec) = projection.facts {
+            let has_facts = spec.may_have_facts(shape.attributes.level);
+            return (!has_facts).then(|| vec![Projected::Constant(None)]);
+        }
         let templates = || {
             shape
                 .templates

@@ -11,6 +11,7 @@ use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, TASK_COST};
 use insitu_formats::{Event, fingerprint_trace_id};
 use insitu_model::aggregate::{AggregateSpec, GroupBy, pack_elements};
+use insitu_model::facts::FactSpec;
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{StepScan, Tuple};
 use insitu_query::Micros;
@@ -47,6 +48,10 @@ pub struct Projection<'a> {
     pub aggregate: Option<&'a AggregateSpec>,
     /// Their names are among those of an event's fields.
     pub extracts: Extracts,
+    /// If set, a match has one value: its facts, which include that of the target.
+    pub facts: Option<&'a FactSpec>,
+    /// A tuple that it rejects need not be read from the log for its values.
+    pub is_needed: Option<&'a (dyn Fn(&Tuple) -> bool + Sync)>,
 }
 
 /// Not a byte of valid UTF-8.
@@ -237,6 +242,7 @@ impl<'a> Projection<'a> {
             targets,
             aggregate: Some(spec),
             extracts: extracts.clone(),
+            ..Projection::default()
         }
     }
 
@@ -249,12 +255,15 @@ impl<'a> Projection<'a> {
     /// Whether a match is only its tuple.
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.targets.is_empty() && self.aggregate.is_none()
+        self.get_width() == 0 && self.aggregate.is_none()
     }
 
     #[inline]
     pub fn get_width(&self) -> usize {
-        self.targets.len() + usize::from(self.has_field_names())
+        match self.facts {
+            Some(_) => 1,
+            None => self.targets.len() + usize::from(self.has_field_names()),
+        }
     }
 
     pub fn add_values(&self, event: &Event<'_>, source: &SourceFields, values: &mut Vec<Value>) {
@@ -481,6 +490,14 @@ impl NodeSnapshot {
             selection
                 .projection
                 .add_values(event, file.get_fields(), values);
+            if let (Some(spec), Some(ids)) = (selection.projection.facts, selection.ids) {
+                let value = spec.field.as_ref().and_then(|_| values.pop()?);
+                let is_of_request = ids.get_request_ranks() >> rank & 1 == 1;
+                values.push(
+                    spec.encode_facts(event, value.as_deref(), is_of_request)
+                        .map(Arc::from),
+                );
+            }
         };
         let seed = self.shared.fingerprint_seed;
         match (selection.ids, event.trace_id) {

@@ -225,7 +225,8 @@ impl<'a> Fleet<'a> {
         let mut reply = LinkReply::default();
         for snapshot in &self.snapshots {
             if request.is_for_node(snapshot.get_id_presence(self.context.get_pair_window())) {
-                reply.merge(answer_request(&**snapshot, self.context, request));
+                let request = request.clone().compress();
+                reply.merge(answer_request(&**snapshot, self.context, &request).unwrap());
             }
         }
         reply
@@ -255,7 +256,10 @@ impl<'a> Fleet<'a> {
             search.add_reply(self.run_round(&request));
         }
         let mut graph = LinkGraph::default();
-        graph.add_links(search.into_graph().select_links(ids));
+        let links = search.into_graph().select_links(ids.clone());
+        let listed_ids =
+            decode_ids(&encode_ids(&Vec::from_iter(BTreeSet::from_iter(ids)))).unwrap();
+        graph.add_links(decode_links(&encode_links(links, &listed_ids), &listed_ids).unwrap());
         let tuples = runs
             .iter()
             .flat_map(|run| graph.resolve_run(self.context.fields, run).tuples);
@@ -303,7 +307,7 @@ fn check_query(
     let key = *[0, 0, 0, 1, 2].choose(random).unwrap();
     let no_link = random.random_bool(0.2);
     let mut ranked_fields = vec![key];
-    for field in (key < 2 && !no_link)
+    for field in (key < 2 && !no_link || key == 0 && links.contains(&1))
         .then(|| 1 - key)
         .into_iter()
         .chain(links.iter().copied())

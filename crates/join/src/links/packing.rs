@@ -1,0 +1,162 @@
+//! The wire formats of IDs and links.
+//!
+//! ```text
+//! ids     = ([rank] [count] [gap]*)*
+//! links   = ([child rank] [parent rank] [count] [has own times] [since] [length] link*)*
+//! link    = [child gap]  parent  ([since - the section's]  [length - the section's])?
+//! ```
+//!
+//! Fingerprints ascend within a section, and a gap is the distance from the previous one. A parent has 8 bytes.
+//! Integers in brackets are LEB128. Most links of a broad join hold throughout its window, and so share their times.
+
+use super::Link;
+use crate::DecodeError;
+use insitu_model::varint::{read_varint, write_varint};
+use insitu_query::ids::{Id, Rank};
+use insitu_query::time::Window;
+
+/// In place of a child's rank: its fingerprint is an index into the IDs that the receiver has listed.
+const LISTED_RANK: Rank = Rank::MAX;
+
+/// Encodes `ids`, which ascend.
+pub fn encode_ids(ids: &[Id]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for section in ids.chunk_by(|left, right| left.rank == right.rank) {
+        write_varint(&mut bytes, section[0].rank.into());
+        write_varint(&mut bytes, section.len() as u64);
+        let mut previous = 0;
+        for id in section {
+            write_varint(&mut bytes, id.fingerprint - previous);
+            previous = id.fingerprint;
+        }
+    }
+    bytes
+}
+
+/// The inverse of [`encode_ids`].
+pub fn decode_ids(mut bytes: &[u8]) -> Result<Vec<Id>, DecodeError> {
+    let mut ids = Vec::new();
+    let mut read_section = |bytes: &mut &[u8]| {
+        let rank = read_rank(bytes)?;
+        let mut fingerprint = 0u64;
+        for _ in 0..read_varint(bytes)? {
+            fingerprint = fingerprint.checked_add(read_varint(bytes)?)?;
+            ids.push(Id { rank, fingerprint });
+        }
+        Some(())
+    };
+    while !bytes.is_empty() {
+        read_section(&mut bytes).ok_or(DecodeError("list of IDs"))?;
+    }
+    Ok(ids)
+}
+
+/// Encodes `links` for a receiver that has `listed_ids`, which ascend and may be empty.
+pub fn encode_links(mut links: Vec<Link>, listed_ids: &[Id]) -> Vec<u8> {
+    for link in &mut links {
+        if let Ok(index) = listed_ids.binary_search(&link.child) {
+            link.child = Id {
+                rank: LISTED_RANK,
+                fingerprint: index as u64,
+            };
+        }
+    }
+    let all_times = links.iter().map(|link| link.times).reduce(Window::unite);
+    let get_section = |link: &Link| {
+        (
+            link.child.rank,
+            link.parent.rank,
+            Some(link.times) != all_times,
+        )
+    };
+    links.sort_unstable_by_key(|link| (get_section(link), link.child.fingerprint));
+    let get_length = |link: &Link| link.times.until.abs_diff(link.times.since);
+    let mut bytes = Vec::new();
+    for section in links.chunk_by(|left, right| get_section(left) == get_section(right)) {
+        let (child_rank, parent_rank, has_own_times) = get_section(&section[0]);
+        let min_since = section
+            .iter()
+            .map(|link| link.times.since)
+            .min()
+            .unwrap_or(0);
+        let min_length = section.iter().map(get_length).min().unwrap_or(0);
+        let header = [
+            child_rank.into(),
+            parent_rank.into(),
+            section.len() as u64,
+            has_own_times.into(),
+            min_since.cast_unsigned(),
+            min_length,
+        ];
+        header
+            .into_iter()
+            .for_each(|value| write_varint(&mut bytes, value));
+        let mut previous = 0;
+        for link in section {
+            write_varint(&mut bytes, link.child.fingerprint - previous);
+            previous = link.child.fingerprint;
+            bytes.extend(link.parent.fingerprint.to_le_bytes());
+            if has_own_times {
+                write_varint(&mut bytes, link.times.since.abs_diff(min_since));
+                write_varint(&mut bytes, get_length(link) - min_length);
+            }
+        }
+    }
+    bytes
+}
+
+/// The inverse of [`encode_links`], but for the order. The bytes of several calls may be concatenated.
+pub fn decode_links(mut bytes: &[u8], listed_ids: &[Id]) -> Result<Vec<Link>, DecodeError> {
+    let mut links = Vec::new();
+    while !bytes.is_empty() {
+        read_section(&mut bytes, listed_ids, &mut links).ok_or(DecodeError("list of links"))?;
+    }
+    Ok(links)
+}
+
+fn read_section(bytes: &mut &[u8], listed_ids: &[Id], links: &mut Vec<Link>) -> Option<()> {
+    let child_rank = Rank::try_from(read_varint(bytes)?).ok()?;
+    let parent_rank = read_rank(bytes)?;
+    let count = read_varint(bytes)?;
+    let has_own_times = read_varint(bytes)? != 0;
+    let min_since = read_varint(bytes)?.cast_signed();
+    let min_length = read_varint(bytes)?;
+    let mut fingerprint = 0u64;
+    for _ in 0..count {
+        fingerprint = fingerprint.checked_add(read_varint(bytes)?)?;
+        let child = match child_rank {
+            LISTED_RANK => *listed_ids.get(usize::try_from(fingerprint).ok()?)?,
+            rank => Some(Id { rank, fingerprint }).filter(|_| is_valid_rank(rank))?,
+        };
+        let parent = Id {
+            rank: parent_rank,
+            fingerprint: u64::from_le_bytes(bytes.split_off(..8)?.try_into().ok()?),
+        };
+        let mut read_excess = || {
+            if has_own_times {
+                read_varint(bytes)
+            } else {
+                Some(0)
+            }
+        };
+        let since = min_since.checked_add_unsigned(read_excess()?)?;
+        let until = since.checked_add_unsigned(min_length.checked_add(read_excess()?)?)?;
+        let times = Window { since, until };
+        links.push(Link {
+            child,
+            parent,
+            times,
+        });
+    }
+    Some(())
+}
+
+fn read_rank(bytes: &mut &[u8]) -> Option<Rank> {
+    Rank::try_from(read_varint(bytes)?)
+        .ok()
+        .filter(|&rank| is_valid_rank(rank))
+}
+
+fn is_valid_rank(rank: Rank) -> bool {
+    u32::from(rank) < insitu_query::ids::RankMask::BITS
+}

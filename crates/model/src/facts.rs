@@ -1,0 +1,131 @@
+//! What tuples carry for the questions about a whole trace: its group, its first error and its duration.
+//!
+//! Those depend on events that match no step. One *auxiliary step*, after the pattern's own, selects them.
+
+use crate::aggregate::{AggregateSpec, GroupBy};
+use crate::links::QueryFields;
+use crate::timeline::find_logged_duration;
+use insitu_formats::Event;
+use insitu_query::extract::build_predicate;
+use insitu_query::filter::{Filter, Test};
+use insitu_query::pattern::Pattern;
+use insitu_query::syntax::parse_filter;
+use insitu_query::{Level, Micros};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// `--by` with this prefix groups traces by a field of their first error.
+pub const FIRST_ERROR_PREFIX: &str = "first_error.";
+
+/// The facts that one pattern query needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FactSpec {
+    /// The field that groups traces.
+    pub field: Option<String>,
+    /// A trace's group is the value of its first error.
+    pub needs_errors: bool,
+    pub needs_durations: bool,
+}
+
+impl FactSpec {
+    pub fn new(pattern: &Pattern, aggregate: Option<&AggregateSpec>) -> FactSpec {
+        let name = match aggregate.map(|spec| &spec.by) {
+            Some(GroupBy::Fields(names)) => names.first().map(String::as_str),
+            _ => None,
+        };
+        let error_field = name.and_then(|name| name.strip_prefix(FIRST_ERROR_PREFIX));
+        FactSpec {
+            field: error_field.or(name).map(Into::into),
+            needs_errors: error_field.is_some(),
+            needs_durations: pattern.root.has_duration(),
+        }
+    }
+
+    /// Whether tuples carry nothing.
+    pub fn is_empty(&self) -> bool {
+        *self == FactSpec::default()
+    }
+
+    /// Whether a tuple's group is encoded [`EventFacts`]. Otherwise it is the value of `field`.
+    pub fn is_encoded(&self) -> bool {
+        self.needs_errors || self.needs_durations
+    }
+
+    /// The filter of the auxiliary step, or `None` if there is none. `needs_other_values` says that a trace may
+    /// have no matching event with `field`.
+    pub fn build_filter(&self, fields: &QueryFields, needs_other_values: bool) -> Option<Filter> {
+        let mut filters = Vec::new();
+        if self.needs_durations {
+            filters.push(
+                fields
+                    .ids
+                    .build_presence_filter(fields.ids.get_request_ranks()),
+            );
+        }
+        if self.needs_errors {
+            filters.push(parse_filter("level>=error").expect("the filter is valid"));
+        } else if let Some(name) = self.field.as_ref().filter(|_| needs_other_values) {
+            filters.push(build_predicate(
+                fields.extracts.find_target(name),
+                Test::Present,
+            ));
+        }
+        (!filters.is_empty()).then_some(Filter::Or(filters))
+    }
+
+    /// Whether an event with `level` may have encoded facts.
+    pub fn may_have_facts(&self, level: Option<Level>) -> bool {
+        self.needs_durations || level >= Some(Level::Error)
+    }
+
+    /// The group of a tuple of `event`, if [`Self::is_encoded`]. `value` is that of `field`. `is_of_request` is
+    /// false if the event is in its trace through a `--link` field.
+    pub fn encode_facts(
+        &self,
+        event: &Event<'_>,
+        value: Option<&[u8]>,
+        is_of_request: bool,
+    ) -> Option<Vec<u8>> {
+        let is_error = self.needs_errors && event.level >= Some(Level::Error);
+        let get_duration = || find_logged_duration(event).map_or(0, |duration| duration.length);
+        let facts = EventFacts {
+            value: value.filter(|_| is_error || !self.needs_errors),
+            error: is_error.then(|| ErrorSpans {
+                span: event.span_id.map(xxh3_64),
+                parent: event.parent_span_id.map(xxh3_64),
+            }),
+            duration: (self.needs_durations && is_of_request).then(get_duration),
+        };
+        (self.may_have_facts(event.level))
+            .then(|| postcard::to_vec(&facts).expect("a vector can grow"))
+    }
+
+    /// The facts in the group of a tuple. A malformed group has none.
+    pub fn decode_facts<'a>(&self, group: Option<&'a [u8]>) -> EventFacts<'a> {
+        match group {
+            Some(bytes) if self.is_encoded() => postcard::from_bytes(bytes).unwrap_or_default(),
+            value => EventFacts {
+                value,
+                ..EventFacts::default()
+            },
+        }
+    }
+}
+
+/// What a tuple says of its event besides its time and steps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventFacts<'a> {
+    /// Of [`FactSpec::field`].
+    pub value: Option<&'a [u8]>,
+    /// Set if the event is an error.
+    pub error: Option<ErrorSpans>,
+    /// The duration that the event states, or 0. `None` if the event does not count for its trace's duration.
+    pub duration: Option<Micros>,
+}
+
+/// The hashes of an error's span ID and parent span ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorSpans {
+    pub span: Option<u64>,
+    pub parent: Option<u64>,
+}
