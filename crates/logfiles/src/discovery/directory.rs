@@ -1,7 +1,7 @@
 //! The entries of one directory, each with the stream that its name suggests.
 
 use super::MAX_FILE_COUNT;
-use crate::names;
+use crate::names::{self, StemNumber};
 use foldhash::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, FileType};
@@ -47,8 +47,17 @@ pub(super) struct Entry {
     /// The name that the file had if logrotate's `addextension` gave it its extension, as `syslog` for
     /// `syslog.1.log`. `None` if a live file has that extension.
     pub name_without_extension: Option<OsString>,
+    pub numbered_stem: Option<NumberedStem>,
     pub inode: u64,
     pub file_type: FileType,
+}
+
+/// The log that a file with a number in its stem may be a rotation of, as with winston's `app1.log`, Serilog's
+/// `app_001.log` and log4j2's `app-1.log.gz`.
+pub(super) struct NumberedStem {
+    pub stream_name: OsString,
+    /// False if the file can as well be the log of another instance.
+    pub is_rotation: bool,
 }
 
 impl Entry {
@@ -84,6 +93,7 @@ impl Directory {
                 entries.push(Entry {
                     base_names,
                     name_without_extension: None,
+                    numbered_stem: None,
                     inode: entry.ino(),
                     file_type,
                 });
@@ -98,6 +108,7 @@ impl Directory {
             .map(|entry| entry.get_name().to_owned())
             .collect();
         remove_added_extensions(&mut entries, &file_names);
+        find_numbered_stems(&mut entries, &file_names);
         Ok(Directory {
             real_path: fs::canonicalize(path)?,
             entries,
@@ -118,5 +129,45 @@ fn remove_added_extensions(entries: &mut [Entry], file_names: &HashSet<OsString>
             entry.base_names = entry.base_names.iter().chain([name]).cloned().collect();
         }
         entry.name_without_extension = name;
+    }
+}
+
+/// Sets `numbered_stem`, except on a file that has rotations of its own.
+fn find_numbered_stems(entries: &mut [Entry], file_names: &HashSet<OsString>) {
+    let is_rotated = |entry: &&Entry| {
+        entry.base_names.len() > 1
+            && names::strip_compression(entry.get_name())
+                != entry.get_stream_name().as_encoded_bytes()
+    };
+    let rotated_streams: HashSet<_> = entries
+        .iter()
+        .filter(is_rotated)
+        .map(Entry::get_stream_name)
+        .collect();
+    let parse_number = |entry: &Entry| {
+        let name = entry.get_stream_name();
+        StemNumber::parse(name)
+            .filter(|_| entry.file_type.is_file() && !rotated_streams.contains(name))
+    };
+    let numbers: Vec<_> = entries.iter().map(parse_number).collect();
+    let counted: HashSet<_> = numbers
+        .iter()
+        .flatten()
+        .filter(|(_, number)| !number.is_instance_style)
+        .map(|(stream_name, number)| (stream_name, number.value))
+        .collect();
+    for (entry, number) in entries.iter_mut().zip(&numbers) {
+        let Some((stream_name, number)) = number else {
+            continue;
+        };
+        // Loggers count from 1, and delete the file without a number first.
+        let is_in_sequence = !file_names.contains(stream_name)
+            || (1..=number.value).all(|value| counted.contains(&(stream_name, value)));
+        let is_archive = !file_names.contains(entry.get_stream_name());
+        entry.numbered_stem = Some(NumberedStem {
+            stream_name: stream_name.clone(),
+            is_rotation: is_archive
+                || (is_in_sequence && number.value > 0 && !number.is_instance_style),
+        });
     }
 }

@@ -1,14 +1,10 @@
 //! Finds the rotations of selected logs that no pattern matches: those in subdirectories, and those with a number
 //! in their stem. It runs after all patterns, so a source that names such a file keeps it.
 
-use super::directory::Entry;
 use super::walk::{Selector, VisitedDirectory, Walk};
 use crate::error::SkippedFile;
-use crate::names::{self, NameRank, StemNumber};
+use crate::names::{self, NameRank};
 use crate::pattern::Component;
-use std::collections::BTreeMap;
-use std::ffi::{OsStr, OsString};
-use std::slice;
 
 /// A directory with more subdirectories is searched only in those whose names suggest an archive.
 const MAX_SEARCHED_SUBDIRECTORY_COUNT: usize = 64;
@@ -97,53 +93,27 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// Adds winston's `app1.log`, Serilog's `app_001.log` and log4j2's `app-1.log.gz` to `app.log`. Such names can
-    /// also be those of other instances, so a file that may be either is reported as skipped.
+    /// A file that may be a rotation or the log of another instance is reported as skipped.
     fn add_numbered_stems(&mut self, selector: Selector<'a>, visited: &VisitedDirectory) {
-        let directory = &visited.directory;
-        let mut groups: BTreeMap<OsString, Vec<(StemNumber, &Entry)>> = BTreeMap::new();
-        for entry in &directory.entries {
-            if entry.file_type.is_file()
-                && !self
-                    .claimed_files
-                    .contains(&directory.real_path.join(entry.get_name()))
-                && let Some((stream_name, number)) = StemNumber::parse(entry.get_stream_name())
-                && selector
-                    .file
-                    .select_stream(slice::from_ref(&stream_name))
-                    .is_some()
-            {
-                groups.entry(stream_name).or_default().push((number, entry));
-            }
-        }
-        for (stream_name, mut files) in groups {
-            // A file with rotations of its own is another log.
-            let is_rotated = |entry: &Entry| {
-                names::strip_compression(entry.get_name())
-                    != entry.get_stream_name().as_encoded_bytes()
+        for entry in &visited.directory.entries {
+            let Some(stem) = entry
+                .numbered_stem
+                .as_ref()
+                .filter(|stem| selector.selects_stem(stem))
+            else {
+                continue;
             };
-            let other_logs: foldhash::HashSet<&OsStr> = files
-                .iter()
-                .filter(|(_, entry)| is_rotated(entry))
-                .map(|(_, entry)| entry.get_stream_name())
-                .collect();
-            files.retain(|(_, entry)| !other_logs.contains(entry.get_stream_name()));
-            // Loggers count from 1, and delete the file without a number first.
-            let is_sequence = !directory.has_file(&stream_name)
-                || files
-                    .iter()
-                    .any(|(number, _)| number.value <= 1 && !number.is_instance_style);
-            for (number, entry) in files {
-                let member = visited.create_member(entry, &stream_name);
-                let is_archive = !directory.has_file(entry.get_stream_name());
-                if is_archive || (is_sequence && !number.is_instance_style) {
-                    self.add_member(visited.locate_stream(selector, &stream_name), member);
-                } else {
-                    self.skipped.push(SkippedFile {
-                        path: member.path,
-                        cause: "its name is that of a rotation or of another instance; add it to `paths` to read it",
-                    });
-                }
+            let member = visited.create_member(entry, &stem.stream_name);
+            if self.claimed_files.contains(&member.real_path) {
+                continue;
+            }
+            if stem.is_rotation {
+                self.add_member(visited.locate_stream(selector, &stem.stream_name), member);
+            } else {
+                self.skipped.push(SkippedFile {
+                    path: member.path,
+                    cause: "its name is that of a rotation or of another instance; add it to `paths` to read it",
+                });
             }
         }
     }

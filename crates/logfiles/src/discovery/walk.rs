@@ -1,6 +1,6 @@
 //! Visits the directories that the patterns name, and adds the files that they match.
 
-use super::directory::{Directory, Entry, NameParser, ParsedNames};
+use super::directory::{Directory, Entry, NameParser, NumberedStem, ParsedNames};
 use super::{MAX_FILE_COUNT, Member, StreamFiles, read_dependency};
 use crate::error::{Problem, ReadError, SkippedFile};
 use crate::links::LinkChain;
@@ -209,6 +209,12 @@ impl<'a> Walk<'a> {
                     }
                 }
                 Some(stream_name) if entry.file_type.is_file() => {
+                    let stem = entry.numbered_stem.as_ref().filter(|stem| {
+                        stem.is_rotation
+                            && visited.directory.has_file(&stem.stream_name)
+                            && selector.selects_stem(stem)
+                    });
+                    let stream_name = stem.map_or(stream_name, |stem| &stem.stream_name);
                     self.add_matched_file(selector, &visited, entry, stream_name, None)
                 }
                 Some(_) if !self.is_reachable(&path()) => {}
@@ -391,6 +397,11 @@ impl<'a> Walk<'a> {
 }
 
 impl Selector<'_> {
+    pub fn selects_stem(self, stem: &NumberedStem) -> bool {
+        let base_names = std::slice::from_ref(&stem.stream_name);
+        self.file.select_stream(base_names).is_some()
+    }
+
     /// The selector for a directory that the file component has matched.
     fn select_every_log(self) -> Selector<'static> {
         static RECURSIVE: [Component; 1] = [Component::Recursive];

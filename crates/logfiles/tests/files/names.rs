@@ -61,6 +61,18 @@ fn numbered_file_of_another_source_or_instance_is_no_rotation() {
 }
 
 #[test]
+fn numbered_stems_are_one_service_only_beside_the_file_without_a_number() {
+    let logs =
+        write_logs("api.log api1.log api2.log db1.log db2.log mq.txt mq_001.txt web.log web2.log");
+    let streams = logs.open_catalog().list().streams;
+    let services = streams.iter().map(|stream| stream.get_default_service());
+    assert_eq!(
+        Vec::from_iter(services),
+        ["api", "db1", "db2", "mq", "web", "web2"]
+    );
+}
+
+#[test]
 fn directory_in_a_glob_stands_for_its_logs() {
     let logs = write_logs("shop/a.log shop/jobs/output shop/app.conf other/b.log");
     logs.create_symlink("link", "shop");
