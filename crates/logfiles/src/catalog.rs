@@ -186,7 +186,14 @@ impl SharedCatalog {
 
     fn save_state(&self) {
         let _guard = self.save_lock.lock();
-        let get_state = || self.latest.lock().state.clone();
+        let get_state = || {
+            let latest = self.latest.lock();
+            // A running listing may have marked the cache dirty for a state that it has not published yet.
+            if latest.running.is_some() {
+                self.cache.mark_dirty();
+            }
+            latest.state.clone()
+        };
         let body = self.cache.encode_dirty_state(get_state);
         body.inspect(|body| self.cache.write_state(body));
     }

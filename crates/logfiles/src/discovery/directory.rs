@@ -10,9 +10,6 @@ use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-/// The most entries in one directory, whether or not they match.
-const MAX_ENTRY_COUNT: usize = 200_000;
-
 /// The results of [`names::list_base_names`], whose regular expressions would dominate the time of a walk.
 pub(super) type ParsedNames = HashMap<OsString, Arc<[OsString]>>;
 
@@ -75,13 +72,17 @@ impl Directory {
         self.file_names.contains(name)
     }
 
-    pub fn read(path: &Path, parser: &mut NameParser<'_>) -> io::Result<Directory> {
+    pub fn read(
+        path: &Path,
+        max_entry_count: usize,
+        parser: &mut NameParser<'_>,
+    ) -> io::Result<Directory> {
         let mut entries = Vec::new();
         for entry in fs::read_dir(path)? {
             let entry = entry?;
-            if entries.len() == MAX_ENTRY_COUNT {
+            if entries.len() == max_entry_count {
                 return Err(io::Error::other(format!(
-                    "the directory has more than {MAX_ENTRY_COUNT} entries"
+                    "the directory has more than {max_entry_count} entries"
                 )));
             }
             let file_type = match entry.file_type() {

@@ -15,6 +15,11 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::{fs, io};
 
+/// The most entries in one directory, whether or not they match.
+const MAX_ENTRY_COUNT: usize = 200_000;
+/// The same for a directory that is searched only in case it is an `olddir`.
+const MAX_OPTIONAL_ENTRY_COUNT: usize = 5_000;
+
 /// What is left of a pattern.
 #[derive(Clone, Copy)]
 pub(super) struct Selector<'a> {
@@ -340,13 +345,22 @@ impl<'a> Walk<'a> {
     /// A directory that cannot be read is a problem only if it `is_required`.
     pub fn read_directory(&mut self, path: &Path, is_required: bool) -> Option<VisitedDirectory> {
         if !self.directories.contains_key(path) {
-            if !self.check_limit(self.directories.len(), path) {
+            let is_over_optional_limit =
+                !is_required && self.directories.len() >= MAX_FILE_COUNT / 2;
+            if is_over_optional_limit || !self.check_limit(self.directories.len(), path) {
                 return None;
             }
             self.add_dependency(path);
-            let directory = match Directory::read(path, &mut self.name_parser) {
+            let max_entry_count = match is_required {
+                true => MAX_ENTRY_COUNT,
+                false => MAX_OPTIONAL_ENTRY_COUNT,
+            };
+            let directory = match Directory::read(path, max_entry_count, &mut self.name_parser) {
                 Ok(directory) => Some(Rc::new(directory)),
-                Err(_) if !is_required => None,
+                Err(_) if !is_required => {
+                    self.dependencies.remove(path);
+                    None
+                }
                 Err(error) => {
                     self.report_error(path, error);
                     None
