@@ -56,11 +56,18 @@ pub(crate) fn screen_file(
 
 /// A script, a document or a table does not have a time of day in its first line, except in a comment.
 fn screen_first_lines(head: &[u8]) -> FileKind {
-    if let [b'#' | b'/', ..] = head {
-        return FileKind::Other;
-    }
-    let lines = head.split(|&byte| byte == b'\n');
-    match lines.take(2).position(has_time_of_day) {
+    let is_comment = matches!(head, [b'#' | b'/', ..]);
+    // A header row or a title can precede the first record.
+    let is_record = |(index, line): (usize, &[u8])| {
+        let is_candidate =
+            (index < 2 && !is_comment) || matches!(line, [b'0'..=b'9' | b'"' | b'[', ..]);
+        is_candidate && has_time_of_day(line)
+    };
+    match head
+        .split(|&byte| byte == b'\n')
+        .enumerate()
+        .position(is_record)
+    {
         Some(0) => FileKind::Log,
         Some(_) => FileKind::Skipped("its extension is not a log's; name it in `paths` to read it"),
         None => FileKind::Other,

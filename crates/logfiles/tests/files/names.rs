@@ -87,7 +87,10 @@ fn first_line_decides_about_an_ambiguous_extension() {
     let logs = write_logs("pg-2027-01-07.csv report.sh.2.gz www.example.rs");
     logs.write("deploy.sh", "#!/bin/sh\nat 03:00:00\n");
     logs.write("prices.csv", "item,price\nbolt,3\n");
-    logs.write("audit.csv", "time,user\n2027-01-07 10:00:00,ada\n");
+    logs.write(
+        "audit.csv",
+        "# Audit\n\ntime,user\n2027-01-07 10:00:00,ada\n",
+    );
     logs.write("journal/user-1000.journal", "LPKSHHRH\0\0\0\0");
     logs.write("logs-2026.tar.gz", compress_gzip("archive"));
     let catalog = logs.open_catalog();
