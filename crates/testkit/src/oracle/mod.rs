@@ -98,8 +98,8 @@ pub struct KnownEvent {
     pub trace_key: Option<TraceKey>,
     /// The groups that an aggregate counts it in.
     pub groups: Vec<Group>,
-    /// The number in the field of `--value`.
-    pub value: Option<f64>,
+    /// The numbers in the field of `--value`.
+    pub values: Vec<f64>,
 }
 
 impl KnownEvent {

@@ -23,6 +23,8 @@ pub struct RowBounds {
     optional: Rows,
     pub required_count: u64,
     optional_count: u64,
+    /// Some event counts in several groups, so the rows add up to more than the total.
+    has_overlapping_groups: bool,
 }
 
 impl RowBounds {
@@ -41,13 +43,14 @@ impl RowBounds {
                     Inclusion::Forbidden => continue,
                 };
                 *count += 1;
+                bounds.has_overlapping_groups |= event.groups.len() > 1;
                 for group in event.groups {
                     add_to_rows(
                         rows,
                         &query.grouping,
                         group,
                         event.occurrence.time,
-                        event.value,
+                        &event.values,
                     );
                 }
             }
@@ -71,7 +74,7 @@ impl RowBounds {
         };
         for group in groups {
             for (time, _) in &outcomes.matches {
-                add_to_rows(rows, grouping, group.clone(), *time, None);
+                add_to_rows(rows, grouping, group.clone(), *time, &[]);
             }
         }
     }
@@ -161,6 +164,7 @@ impl Case<'_> {
             sum == summary.count.total
                 || top.is_some()
                 || is_fields
+                || bounds.has_overlapping_groups
                 || summary.status == Status::Truncated,
             Authenticity,
             "the rows add up to {sum}, but count.total is {}",

@@ -24,7 +24,7 @@ pub(super) const ROUTES: [&str; 4] = [
     "/search results",
 ];
 /// `#` stands for a number and `@` for a name.
-const MESSAGES: [&str; 12] = [
+const MESSAGES: [&str; 15] = [
     "retrying charge, attempt #",
     "Retrying after timeout of #ms",
     "not_retrying order-#",
@@ -37,6 +37,9 @@ const MESSAGES: [&str; 12] = [
     "NullPointerException in @Handler",
     "Größe # überschritten, 5µs",
     "cache miss for key #",
+    "@支付失败#次timeout",
+    "注文#の支払いに失敗",
+    "Gro\u{308}ße # in İzmir",
 ];
 pub(super) const NAMES: [&str; 6] = ["alice", "Bob", "ÉLODIE", "timeout", "a1b2c3d4e5f6", "error"];
 
@@ -303,6 +306,22 @@ fn draw_event(
         ("user", json!(choose(rng, &NAMES))),
         ("http.method", json!(choose(rng, &["GET", "POST"]))),
         ("order", json!(format!("o-{number}"))),
+        (
+            choose(rng, &["retry_count", "retryCount"]),
+            json!(number % 4),
+        ),
+        (
+            "took",
+            json!(format!("{number}{}", choose(rng, &["ms", ".5s", "µs", ""]))),
+        ),
+        (
+            "upstream",
+            json!(choose(rng, &["200", "504, 200", "-", "404 : 600", ""])),
+        ),
+        (
+            "tags",
+            json!(choose(rng, &[&[1, 20][..], &[20, 3, 20], &[3]])),
+        ),
     ];
     fields.extend(optional_fields.into_iter().filter(|_| rng.random_bool(0.4)));
     if rng.random_bool(0.03) {

@@ -11,7 +11,8 @@ const WORDS: &[&str] = &[
     "retrying", "RETRYING", "retry", "retry*", "timeout", "time*", "*out", "*exception*", "con*set", "reset",
     "\"connection reset\"", "\"card declined\"", r#""said \"card""#, "temp", "GRÖßE", "élodie", "5µs", "ve",
     "3", "500", "\"10.0.0.2\"", "order-1", "pool2", "a1b2c3d4e5f6", "acquire", "error", "payment", "checkout",
-    "post", "status", "absent",
+    "post", "status", "absent", "失败", "支払い", "次timeout", "izmir", "naïve", "10.0.0.0/30",
+    r#""user=alice""#, r#""\"status\":500""#, r#""[main] request completed""#, r#""completed status=200""#,
 ];
 #[rustfmt::skip]
 const FIELD_TESTS: &[&str] = &[
@@ -20,12 +21,17 @@ const FIELD_TESTS: &[&str] = &[
     "http.method:post", "order:o-2", "order:o-1*", "route:/v2/*", "region:eu-west", "region:ap-*", "node:host-1",
     "node:host-1*", "service:pay*", "path:*.gz", "trace_id:*", "trace_id:a*", "parent_span_id:*", "absent:*",
     r#"message~"attempt \d$""#, r#"message~"^[Rr]e""#, r#"user~"^[A-Z]""#, r#"~"10\.0\.0\.\d{2}""#,
-    r#"~"(?i)pool\.java|declined""#,
+    r#"~"(?i)pool\.java|declined""#, r#"~"said \"card""#, r#"~"order=o-\d$""#, "-retrying", "!level:info",
+    "status:5xx", "status:[404 TO 500]", "status in (404, none)", "status!=200", "retry_count:2", "RetryCount>=2",
+    "took>100ms", "took<=2.5s", "took>2", "duration_ms>0.1s", "duration_ms:0.250", "upstream:200", "upstream:5xx",
+    "upstream>=504", r#"upstream!="""#, "http:*", "tags:3",
 ];
 
 #[rustfmt::skip]
 const GROUP_FIELDS: &[&str] = &[
-    "service", "node", "level", "region", "status", "route", "user", "http.method", "order", "absent",
+    "service", "node", "level", "region", "status", "route", "user", "http.method", "order", "absent", "retry_count",
+    // An array, which the oracle can count for events and not for traces.
+    "tags",
 ];
 
 const PLAN_CHOICES: [&[&str]; 4] = [
@@ -106,13 +112,26 @@ pub fn draw_query(rng: &mut StdRng, logs: &RandomLogs) -> Query {
 
 fn draw_grouping(rng: &mut StdRng, operation: &Operation) -> Grouping {
     let (max_field_count, value) = match operation {
-        Operation::Stats { .. } => (2, choose(rng, &[None, Some("duration_ms"), Some("status")])),
+        Operation::Stats { .. } => (
+            2,
+            choose(
+                rng,
+                &[
+                    None,
+                    Some("duration_ms"),
+                    Some("status"),
+                    Some("tags"),
+                    Some("upstream"),
+                ],
+            ),
+        ),
         Operation::Traces { .. } if rng.random_bool(0.3) => (1, None),
         _ => return Grouping::default(),
     };
     let field_count = rng.random_range(0..=max_field_count);
     Grouping {
         by: GROUP_FIELDS
+            [..GROUP_FIELDS.len() - usize::from(matches!(operation, Operation::Traces { .. }))]
             .sample(rng, field_count)
             .map(ToString::to_string)
             .collect(),

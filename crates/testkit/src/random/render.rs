@@ -145,7 +145,7 @@ fn render_json(event: &LoggedEvent, header: Value) -> String {
 
 fn render_pairs(event: &LoggedEvent) -> String {
     let render_pair = |(name, value): &(&str, Value)| match value {
-        Value::String(text) if !text.contains(' ') => format!(" {name}={text}"),
+        Value::String(text) if !text.contains(' ') && !text.is_empty() => format!(" {name}={text}"),
         _ => format!(" {name}={value}"),
     };
     event.fields.iter().map(render_pair).collect()

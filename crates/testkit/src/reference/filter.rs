@@ -1,13 +1,11 @@
-//! Filters, evaluated on one parsed event. Every text test is a regex.
+//! Filters, evaluated on one parsed event.
 
 use super::sources::LogFile;
-use anyhow::{Context, Result};
+use super::text::{TextTest, list_line_texts};
+use super::values::{list_addresses, list_elements, normalize_name, parse_duration, parse_number};
 use insitu_formats::{Event, Level, normalize_trace_id};
 use regex::bytes::Regex;
 use std::cmp::Ordering;
-
-/// One character that is neither a letter nor a digit.
-const NON_WORD: &str = r"[^\p{Alphabetic}\p{N}]";
 
 #[derive(Clone, Debug)]
 pub enum Filter {
@@ -15,74 +13,37 @@ pub enum Filter {
     And(Box<Filter>, Box<Filter>),
     Or(Box<Filter>, Box<Filter>),
     Not(Box<Filter>),
-    /// A word or phrase in any value of the event itself.
-    Word(Regex),
-    RawRegex(Regex),
+    /// A test on any value of the event itself.
+    AnyValue(Test),
+    /// A test on the event's whole text.
+    Line(Test),
+    /// The event has the field, or an object of that name.
+    Present(String),
     Field(String, Test),
 }
 
+/// The orderings of (value, bound) that pass, and the bound.
+pub type Limit<T> = (Vec<Ordering>, T);
+
 #[derive(Clone, Debug)]
 pub enum Test {
-    /// Applies to the value decoded as UTF-8, where an invalid byte is no letter.
-    Text(Regex),
+    Text(TextTest),
+    /// The whole value, or an element of a list.
+    Element(TextTest),
     Regex(Regex),
     TraceId(Option<Vec<u8>>),
-    /// The orderings of (value, operand) that pass.
-    Number(Vec<Ordering>, f64),
-    Level(Vec<Ordering>, Level),
-}
-
-/// A value as written in a query.
-pub struct Operand {
-    pub text: String,
-    pub is_quoted: bool,
-}
-
-impl Operand {
-    pub fn has_wildcard(&self) -> bool {
-        !self.is_quoted && self.text.contains('*')
-    }
-
-    fn to_regex_source(&self) -> String {
-        if self.is_quoted {
-            return regex::escape(&self.text);
-        }
-        self.text
-            .split('*')
-            .map(regex::escape)
-            .collect::<Vec<_>>()
-            .join(".*")
-    }
-
-    pub fn compile_phrase(&self) -> Result<Regex> {
-        let get_boundary = |edge: Option<char>, anchor: &str| match edge {
-            Some(character) if character.is_alphanumeric() => format!("(?:{anchor}|{NON_WORD})"),
-            _ => String::new(),
-        };
-        let start = get_boundary(self.text.chars().next(), "^");
-        let end = get_boundary(self.text.chars().last(), "$");
-        Ok(Regex::new(&format!(
-            "{start}(?is:{}){end}",
-            self.to_regex_source()
-        ))?)
-    }
-
-    pub fn compile_equality(&self) -> Result<Regex> {
-        Ok(Regex::new(&format!("(?is)^{}$", self.to_regex_source()))?)
-    }
-
-    /// An integer equals itself with a fraction of zeros. `None` for any other operand.
-    pub fn compile_integer(&self) -> Result<Option<Regex>> {
-        let captures = regex::Regex::new(r"^(-?[0-9]+)(\.0+)?$")?.captures(&self.text);
-        Ok(captures
-            .map(|captures| Regex::new(&format!(r"^{}(\.0+)?$", &captures[1])))
-            .transpose()?)
-    }
-
-    pub fn parse_level(&self) -> Result<Level> {
-        Level::parse(self.text.as_bytes())
-            .with_context(|| format!("{:?} is not a level", self.text))
-    }
+    /// One element is within all limits.
+    Range {
+        limits: Vec<Limit<f64>>,
+        /// What a plain number is multiplied by, or `None` if it cannot be compared with the limits.
+        number_scale: Option<f64>,
+        /// The limits are nanoseconds.
+        accepts_durations: bool,
+    },
+    /// The first and the last IPv4 address.
+    Network([u32; 2]),
+    Level(Limit<Level>),
+    Any(Vec<Test>),
 }
 
 impl Filter {
@@ -92,8 +53,16 @@ impl Filter {
             Filter::And(left, right) => left.matches(event, file) && right.matches(event, file),
             Filter::Or(left, right) => left.matches(event, file) || right.matches(event, file),
             Filter::Not(inner) => !inner.matches(event, file),
-            Filter::Word(regex) => event.fields().any(|field| matches_text(regex, field.value)),
-            Filter::RawRegex(regex) => regex.is_match(event.raw),
+            Filter::AnyValue(test) => event.fields().any(|field| test.passes(field.value)),
+            Filter::Line(test) => list_line_texts(event).iter().any(|text| test.passes(text)),
+            Filter::Present(name) => {
+                let is_member = |logged: &[u8]| {
+                    let mut dots = (0..logged.len()).filter(|&index| logged[index] == b'.');
+                    dots.any(|index| is_spelling(&logged[..index], name))
+                };
+                !get_values(name, event, file).is_empty()
+                    || event.fields().any(|field| is_member(field.name))
+            }
             Filter::Field(name, test) => get_values(name, event, file)
                 .iter()
                 .any(|value| test.passes(value)),
@@ -104,29 +73,45 @@ impl Filter {
 impl Test {
     fn passes(&self, value: &[u8]) -> bool {
         match self {
-            Test::Text(regex) => matches_text(regex, value),
+            Test::Text(test) => test.passes(value),
+            Test::Element(test) => {
+                test.passes(value)
+                    || list_elements(value)
+                        .iter()
+                        .any(|element| test.passes(element))
+            }
             Test::Regex(regex) => regex.is_match(value),
             Test::TraceId(key) => key.is_some() && normalize_trace_id(value) == *key,
-            Test::Number(orderings, operand) => parse_number(value)
-                .and_then(|number| number.partial_cmp(operand))
-                .is_some_and(|ordering| orderings.contains(&ordering)),
-            Test::Level(orderings, operand) => {
-                Level::parse(value).is_some_and(|level| orderings.contains(&level.cmp(operand)))
+            Test::Range {
+                limits,
+                number_scale,
+                accepts_durations,
+            } => {
+                let numbers = list_elements(value).into_iter().filter_map(parse_number);
+                let numbers = numbers.filter_map(|number| Some(number * (*number_scale)?));
+                let duration = accepts_durations.then(|| parse_duration(value)).flatten();
+                numbers.chain(duration).any(|number| {
+                    let is_within = |(orderings, bound): &Limit<f64>| {
+                        number
+                            .partial_cmp(bound)
+                            .is_some_and(|ordering| orderings.contains(&ordering))
+                    };
+                    limits.iter().all(is_within)
+                })
             }
+            Test::Network([first, last]) => list_addresses(value)
+                .iter()
+                .any(|address| (first..=last).contains(&address)),
+            Test::Level((orderings, bound)) => {
+                Level::parse(value).is_some_and(|level| orderings.contains(&level.cmp(bound)))
+            }
+            Test::Any(tests) => tests.iter().any(|test| test.passes(value)),
         }
     }
 }
 
-fn matches_text(regex: &Regex, value: &[u8]) -> bool {
-    regex.is_match(String::from_utf8_lossy(value).as_bytes())
-}
-
-pub fn parse_number(value: &[u8]) -> Option<f64> {
-    str::from_utf8(value)
-        .ok()?
-        .parse()
-        .ok()
-        .filter(|number: &f64| number.is_finite())
+fn is_spelling(logged: &[u8], name: &str) -> bool {
+    normalize_name(logged).eq(normalize_name(name.as_bytes()))
 }
 
 /// The values of the field `name`: the event's own or, if it has none, the source's.
@@ -141,7 +126,7 @@ pub fn get_values<'a>(name: &str, event: &Event<'a>, file: &'a LogFile) -> Vec<&
         "node" | "path" => Vec::new(),
         _ => event
             .fields()
-            .filter(|field| field.name == name.as_bytes())
+            .filter(|field| is_spelling(field.name, name))
             .map(|field| field.value)
             .collect(),
     };

@@ -2,12 +2,15 @@
 
 mod expected;
 mod filter;
+mod operands;
 pub mod pattern;
 mod rows;
 mod runs;
 mod scan;
 mod sources;
 mod syntax;
+mod text;
+mod values;
 mod written;
 
 pub use expected::{Expected, ExpectedLine, ExpectedTrace};

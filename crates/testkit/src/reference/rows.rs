@@ -1,7 +1,8 @@
 //! Aggregates: exact counts and every numeric value, by time bucket and group.
 
-use super::filter::{get_values, parse_number};
+use super::filter::get_values;
 use super::scan::ScannedEvent;
+use super::values::{list_elements, parse_number};
 use crate::Grouping;
 use crate::time::Micros;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +23,7 @@ pub(crate) fn add_to_rows(
     grouping: &Grouping,
     group: Group,
     time: Micros,
-    value: Option<f64>,
+    values: &[f64],
 ) {
     let row = rows
         .entry((
@@ -31,14 +32,37 @@ pub(crate) fn add_to_rows(
         ))
         .or_default();
     row.count += 1;
-    row.values.extend(value);
+    row.values.extend(values);
 }
 
 impl ScannedEvent<'_> {
-    /// The first number in the field `name`.
-    pub(super) fn get_number(&self, name: &str) -> Option<f64> {
-        let values = get_values(name, self.event, self.file);
-        values.into_iter().find_map(parse_number)
+    /// Every number in the field `name`.
+    pub(super) fn list_numbers(&self, name: &str) -> Vec<f64> {
+        let values = get_values(name, self.event, self.file).into_iter();
+        values
+            .flat_map(list_elements)
+            .filter_map(parse_number)
+            .collect()
+    }
+
+    /// One group for each combination of the distinct values of the fields `names`.
+    pub(super) fn list_combinations(&self, names: &[String]) -> Vec<Group> {
+        let mut groups = vec![Group::new()];
+        for name in names {
+            let decode = |value| Some(String::from_utf8_lossy(value).into_owned());
+            let mut values: BTreeSet<_> = get_values(name, self.event, self.file)
+                .into_iter()
+                .map(decode)
+                .collect();
+            values.extend(values.is_empty().then_some(None));
+            let extend_group = |group: Group| {
+                values
+                    .iter()
+                    .map(move |value| [group.clone(), vec![value.clone()]].concat())
+            };
+            groups = groups.into_iter().flat_map(extend_group).collect();
+        }
+        groups
     }
 
     /// One group for each name that a filter can test on this event.

@@ -106,7 +106,7 @@ impl EventSource for Reference {
                 let value = query.grouping.value.as_ref();
                 events.push(KnownEvent {
                     groups: scanned.list_groups(query),
-                    value: value.and_then(|name| scanned.get_number(name)),
+                    values: value.map_or(Vec::new(), |name| scanned.list_numbers(name)),
                     ..scanned.to_known_event()
                 });
             }
@@ -223,9 +223,9 @@ impl ScannedEvent<'_> {
         let names = &query.grouping.by;
         match &query.operation {
             Operation::Fields { .. } => self.list_field_names(),
-            Operation::Values { field, .. } => vec![vec![self.get_field(field)]],
+            Operation::Values { field, .. } => self.list_combinations(std::slice::from_ref(field)),
             operation if !operation.is_aggregate() && names.is_empty() => Vec::new(),
-            _ => vec![names.iter().map(|name| self.get_field(name)).collect()],
+            _ => self.list_combinations(names),
         }
     }
 

@@ -1,12 +1,13 @@
 //! A second parser of the query language, so that the engine's parser is under test too.
 
-use super::filter::{Filter, Operand, Test};
+use super::filter::Filter;
+use super::filter::Test;
+use super::operands::{compile_field, compile_range, compile_word};
 use super::pattern::{Expression, Group, Pattern, Sequence, Step, Within};
+use super::text::Operand;
 use crate::time::parse_duration;
 use anyhow::{Context, Result, bail, ensure};
-use insitu_formats::normalize_trace_id;
 use regex::bytes::Regex;
-use std::cmp::Ordering::{Equal, Greater, Less};
 
 pub fn parse_filter(text: &str) -> Result<Filter> {
     let mut parser = Parser {
@@ -116,7 +117,15 @@ impl<'a> Parser<'a> {
     }
 
     fn parse_filter_term(&mut self) -> Result<Filter> {
-        if self.accept_keyword("not") {
+        let is_minus = |rest: &str| {
+            rest.strip_prefix('-').is_some_and(|tail| {
+                tail.starts_with(|c: char| c.is_alphabetic() || "\"(*~".contains(c))
+            })
+        };
+        if self.accept_keyword("not")
+            || self.accept_symbol("!")
+            || is_minus(self.rest.trim_start()) && self.accept_symbol("-")
+        {
             return Ok(Filter::Not(self.parse_filter_term()?.into()));
         }
         if self.accept_symbol("(") {
@@ -125,21 +134,47 @@ impl<'a> Parser<'a> {
             return Ok(filter);
         }
         if self.accept_symbol("~") {
-            return Ok(Filter::RawRegex(Regex::new(&self.parse_operand("")?.text)?));
+            return Ok(Filter::Line(Test::Regex(Regex::new(
+                &self.parse_operand("")?.text,
+            )?)));
         }
-        let word = self.parse_operand(":=<>~")?;
-        let operator = [":", "=", "<=", ">=", "<", ">", "~"]
+        let word = self.parse_operand(":=<>~!")?;
+        if self.rest.starts_with(" in (") {
+            self.accept_keyword("in");
+            return self.parse_list(&word.text);
+        }
+        if self.rest.starts_with(":[") {
+            self.expect_symbol(":[")?;
+            let lower = self.take_token("");
+            ensure!(self.accept_keyword("to"), "expected TO at {:?}", self.rest);
+            let test = compile_range(&word.text, &[(">=", lower), ("<=", self.take_token("]"))])?;
+            self.expect_symbol("]")?;
+            return Ok(Filter::Field(word.text, test));
+        }
+        let operator = [":", "=", "!=", "<=", ">=", "<", ">", "~"]
             .into_iter()
             .find(|&op| self.rest.starts_with(op));
         match operator {
             Some(operator) => {
                 self.expect_symbol(operator)?;
-                let test = compile_test(&word.text, operator, &self.parse_operand("")?)?;
-                Ok(Filter::Field(word.text, test))
+                compile_field(&word.text, operator, &self.parse_operand("")?)
             }
-            None if word.text == "*" && !word.is_quoted => Ok(Filter::Everything),
-            None => Ok(Filter::Word(word.compile_phrase()?)),
+            None => compile_word(&word),
         }
+    }
+
+    /// Reads `(a, b)`, which are values of `field`.
+    fn parse_list(&mut self, field: &str) -> Result<Filter> {
+        self.expect_symbol("(")?;
+        let mut filter = compile_field(field, ":", &self.parse_operand(",")?)?;
+        while self.accept_symbol(",") {
+            filter = Filter::Or(
+                filter.into(),
+                compile_field(field, ":", &self.parse_operand(",")?)?.into(),
+            );
+        }
+        self.expect_symbol(")")?;
+        Ok(filter)
     }
 
     fn parse_operand(&mut self, delimiters: &str) -> Result<Operand> {
@@ -247,32 +282,4 @@ fn into_sequence(expression: Expression) -> Result<Sequence> {
         Expression::Sequence(sequence) => Ok(sequence),
         _ => bail!("an operand of then or within holds and or or"),
     }
-}
-
-fn compile_test(field: &str, operator: &str, operand: &Operand) -> Result<Test> {
-    let orderings = match operator {
-        "~" => return Ok(Test::Regex(Regex::new(&operand.text)?)),
-        "<" => vec![Less],
-        "<=" => vec![Less, Equal],
-        ">" => vec![Greater],
-        ">=" => vec![Greater, Equal],
-        _ => vec![Equal],
-    };
-    let is_equality = orderings == [Equal];
-    Ok(match field {
-        "level" if !operand.has_wildcard() => Test::Level(orderings, operand.parse_level()?),
-        _ if !is_equality => Test::Number(orderings, operand.text.parse()?),
-        "message" => Test::Text(operand.compile_phrase()?),
-        "trace_id" if !operand.has_wildcard() => {
-            Test::TraceId(normalize_trace_id(operand.text.as_bytes()))
-        }
-        "service" | "node" | "path" | "span_id" | "parent_span_id" => {
-            Test::Text(operand.compile_equality()?)
-        }
-        _ => Test::Text(
-            operand
-                .compile_integer()?
-                .map_or_else(|| operand.compile_equality(), Ok)?,
-        ),
-    })
 }
