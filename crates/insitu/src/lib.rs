@@ -18,9 +18,10 @@ mod inventory_sample;
 mod local_cluster;
 #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
 mod name_service;
+mod negations;
 mod output;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 pub use config::load_client;
 pub use exit_status::ExitStatus;
@@ -38,8 +39,13 @@ struct CommandLine {
 pub fn run_command_line() -> ExitStatus {
     #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
     name_service::select_built_in_modules();
-    CommandLine::parse().command.run().unwrap_or_else(|error| {
-        output::print_error(&format_args!("{error:#}"));
-        ExitStatus::Failure
-    })
+    let arguments =
+        negations::protect_negations(std::env::args_os().collect(), CommandLine::command);
+    CommandLine::parse_from(arguments)
+        .command
+        .run()
+        .unwrap_or_else(|error| {
+            output::print_error(&format_args!("{error:#}"));
+            ExitStatus::Failure
+        })
 }

@@ -8,6 +8,7 @@ mod generate;
 mod host;
 mod index_faults;
 mod isolation;
+mod language;
 mod last_lines;
 mod logrotate;
 mod notices;
