@@ -39,6 +39,9 @@ and evicts the range if the disk was read.
 With `read_ahead_kb` at 8192, each thread of a scan read far into the piece that another had already finished, and a short read of a file's
 head left a marker that restarts readahead in spite of `POSIX_FADV_RANDOM`.
 
+A cold raw-regex scan of 954 MB takes 1.2-1.8 s on one thread and 0.8-0.9 s on eight, with readahead and without (unoptimized builds on a busy
+machine). In a virtual machine with Linux 6.1 and 2 GB, a backfill and a scan of 1.25 GB left all of a service's 1.4 GB cached, and 17 MB of the logs.
+
 ## Long lines
 
 Eight clients on eight files of 15 MB lines took one node to 600-800 MiB in scans and 380-560 MiB in a backfill. Three changes bring that
