@@ -19,6 +19,8 @@ pub struct Answer {
     /// Records of any other type.
     pub other_records: Vec<Value>,
     pub summary: Summary,
+    /// With `--revisions`, oldest first.
+    pub earlier_revisions: Vec<Answer>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,15 +45,41 @@ pub struct Line {
     pub unterminated: bool,
     #[serde(default, skip_serializing)]
     pub matched: bool,
+    #[serde(default, skip_serializing)]
+    pub first_error: bool,
+}
+
+/// What one timeline says of an event.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Marks {
+    pub matched: bool,
+    pub first_error: bool,
+}
+
+/// An event of a timeline whose line is in an earlier record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SharedEvent {
+    pub id: String,
+    #[serde(flatten)]
+    pub marks: Marks,
 }
 
 impl Line {
+    pub fn get_marks(&self) -> Marks {
+        Marks {
+            matched: self.matched,
+            first_error: self.first_error,
+        }
+    }
+
     /// Whether the lines are equal in what the log determines.
     pub fn is_same_event(&self, other: &Line) -> bool {
         let get_logged = |line: &Line| Line {
             id: String::new(),
             unterminated: false,
             matched: false,
+            first_error: false,
             ..line.clone()
         };
         get_logged(self) == get_logged(other)
@@ -83,12 +111,17 @@ pub struct Trace {
     pub whole: Option<bool>,
     pub spans: Vec<Span>,
     pub events: Vec<Line>,
+    #[serde(default)]
+    pub shared_events: Vec<SharedEvent>,
+    pub ids: Option<Vec<String>>,
 }
 
 impl Trace {
     /// A match whose nodes were all lost after the join has neither events nor a real ID.
     pub fn is_placeholder(&self) -> bool {
-        self.events.is_empty() && self.trace_id.starts_with("unknown-")
+        self.events.is_empty()
+            && self.shared_events.is_empty()
+            && self.trace_id.starts_with("unknown-")
     }
 }
 
@@ -272,12 +305,24 @@ impl Answer {
         };
         let mut has_summary = false;
         for text in ndjson.lines() {
-            ensure!(!has_summary, "a record follows the summary: {text:.300}");
+            if has_summary {
+                ensure!(
+                    !answer.summary.is_final(),
+                    "a record follows the final summary: {text:.300}"
+                );
+                let mut earlier_revisions = std::mem::take(&mut answer.earlier_revisions);
+                earlier_revisions.push(answer);
+                answer = Answer {
+                    exit_code,
+                    earlier_revisions,
+                    ..Answer::default()
+                };
+            }
             has_summary = answer
                 .add_record(text)
                 .with_context(|| format!("invalid record: {text:.600}"))?;
         }
-        ensure!(has_summary, "the output has no summary");
+        ensure!(has_summary, "the output does not end with a summary");
         Ok(answer)
     }
 

@@ -6,7 +6,7 @@ use insitu_testkit::checker::{
     Evidence, LoadOptions, Schedule, WriterOptions, read_records, run_load, run_writer,
 };
 use insitu_testkit::time::{Micros, SECOND, format_time, parse_duration, parse_time};
-use insitu_testkit::{Client, Expected, Grouping, Operation, Query, Reference};
+use insitu_testkit::{Client, Expected, Grouping, Linking, Operation, Query, Reference};
 use serde_json::json;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
@@ -82,6 +82,10 @@ struct ReferenceArguments {
     insitu: PathBuf,
     #[command(flatten)]
     grouping: Grouping,
+    #[command(flatten)]
+    linking: Linking,
+    #[arg(long)]
+    extract: Option<String>,
     #[command(subcommand)]
     operation: Operation,
 }
@@ -118,6 +122,8 @@ fn main() -> Result<()> {
 fn run_reference(arguments: ReferenceArguments) -> Result<()> {
     let query = Query {
         grouping: arguments.grouping,
+        linking: arguments.linking,
+        extract: arguments.extract,
         lookback: arguments.lookback,
         margin: arguments.margin,
         clock_skew: arguments.clock_skew,
@@ -145,7 +151,7 @@ fn print_expected(expected: &Expected) -> Result<()> {
     for trace in &expected.traces {
         let events: Vec<_> = trace.events.iter().map(|event| &event.line).collect();
         let record = json!({
-            "trace_id": events[0].trace_id,
+            "trace_id": trace.key,
             "match": trace.certainty,
             "match_time": format_time(trace.match_time),
             "events": events,

@@ -2,6 +2,7 @@
 
 use crate::time::{HOUR, MINUTE, Micros, SECOND, format_duration, format_time, parse_duration};
 
+use crate::Linking;
 use std::fmt;
 use std::ops::Range;
 
@@ -61,6 +62,12 @@ pub struct Query {
     pub operation: Operation,
     pub window: Range<Micros>,
     pub grouping: Grouping,
+    /// Only trace queries have it.
+    pub linking: Linking,
+    /// A regex whose named groups, matched in the message, are fields.
+    pub extract: Option<String>,
+    /// Asks for every revision.
+    pub revisions: bool,
     pub lookback: Micros,
     pub margin: Micros,
     /// `None` is `--limit all`. Aggregates ignore it.
@@ -82,6 +89,9 @@ impl Query {
             operation,
             window,
             grouping: Grouping::default(),
+            linking: Linking::default(),
+            extract: None,
+            revisions: false,
             lookback: MINUTE,
             margin: HOUR,
             limit: Some(100),
@@ -210,6 +220,13 @@ impl Query {
             self.max_timeline_events
                 .map(|count| format!("--max-timeline-events={count}")),
         );
+        arguments.extend(self.linking.to_arguments());
+        arguments.extend(
+            self.extract
+                .iter()
+                .map(|regex| format!("--extract={regex}")),
+        );
+        arguments.extend(self.revisions.then(|| "--revisions".into()));
         arguments.extend(self.extra_arguments.iter().cloned());
         arguments
     }
@@ -219,7 +236,7 @@ impl Query {
 impl fmt::Display for Query {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let quote = |argument: String| {
-            if argument.starts_with("--") {
+            if argument.starts_with("--") && !argument.contains(' ') {
                 argument
             } else {
                 format!("'{argument}'")

@@ -65,7 +65,7 @@ impl ScriptedLogs {
             time,
             resolution: 1,
             level: Some(Level::Info),
-            trace_id: Some(trace_id),
+            trace_ids: vec![trace_id],
             ..WrittenEvent::default()
         });
     }

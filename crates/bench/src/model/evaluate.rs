@@ -230,6 +230,7 @@ impl Evaluator<'_> {
             time: self.model.fleet.get_logged_time(event),
             resolution: stream.format.get_resolution(),
             steps: 1 << step,
+            ..Occurrence::default()
         }
     }
 }

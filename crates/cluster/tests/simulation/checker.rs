@@ -40,7 +40,7 @@ fn describe_logs(logs: &Logs) -> WrittenNode {
         offset: index as u64,
         time: event.time,
         resolution: 1,
-        trace_id: Some(format_trace_id(event.trace)),
+        trace_ids: vec![format_trace_id(event.trace)],
         line_id: format_line_id(&logs.node, logs.get_key(index).id).to_string(),
         ..WrittenEvent::default()
     };

@@ -26,6 +26,7 @@ struct Run {
     cluster: LocalCluster,
     schedule: Schedule,
     directory: TempDir,
+    has_revisions: bool,
 }
 
 impl Run {
@@ -38,6 +39,7 @@ impl Run {
             duration,
             node_count: 9,
             traces_per_second: 200,
+            linked_ids: false,
         };
         for node in 0..schedule.node_count {
             let logs = directory.path().join(Schedule::get_node_name(node));
@@ -57,6 +59,7 @@ impl Run {
                 ..schedule
             },
             directory,
+            has_revisions: false,
         }
     }
 
@@ -76,6 +79,7 @@ impl Run {
             user_count,
             burst_user_count: 0,
             interval: 100 * MILLISECOND,
+            revisions: self.has_revisions,
         };
         thread::scope(|scope| {
             for node in 0..schedule.node_count {
@@ -159,6 +163,39 @@ fn promises_hold_under_kills_pauses_and_rotation() {
     assert!(report.line_count > 0 && report.trace_count > 0);
 }
 
+#[test]
+#[ignore = "needs --revisions"]
+fn every_revision_keeps_the_promises() {
+    let _machine = share_machine();
+    let seed = read_variable("INSITU_TEST_SEED").unwrap_or(6);
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut run = Run::start(
+        seed,
+        read_variable("INSITU_TEST_SECONDS").unwrap_or(15) * SECOND,
+        "",
+    );
+    run.has_revisions = true;
+    let report = run.run_under_faults(3, |cluster| inject_random_fault(cluster, rng));
+    assert!(report.early_revision_count > 0);
+}
+
+#[test]
+#[ignore = "needs linked IDs"]
+fn linked_ids_keep_the_promises() {
+    let _machine = share_machine();
+    let seed = read_variable("INSITU_TEST_SEED").unwrap_or(7);
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut run = Run::start(
+        seed,
+        read_variable("INSITU_TEST_SECONDS").unwrap_or(15) * SECOND,
+        "",
+    );
+    run.has_revisions = true;
+    run.schedule.linked_ids = true;
+    let report = run.run_under_faults(3, |cluster| inject_random_fault(cluster, rng));
+    assert!(report.shared_event_count > 0);
+}
+
 /// The checker also verifies that certain matches are true, and that true matches are returned.
 #[test]
 fn measured_offsets_make_true_matches_certain() {
@@ -201,15 +238,7 @@ fn matches_stay_when_their_nodes_are_lost_during_the_fetch() {
     let mut client = run.cluster.client.with_coordinators(&nodes[..1]).unwrap();
     client.stall_timeout = Some(LONG_STALL_TIMEOUT);
     let start = get_current_time();
-    let (probe, window) = (Probe::COMPLETED_REQUESTS, schedule.start..start);
-    let request = Request {
-        probe,
-        window,
-        limit: None,
-        clock_skew: None,
-        plan: Vec::new(),
-        settle: None,
-    };
+    let request = Request::new(Probe::COMPLETED_REQUESTS, schedule.start..start);
     let answer = run_export(&client, &request.to_query(schedule), || {
         nodes[3..]
             .iter()

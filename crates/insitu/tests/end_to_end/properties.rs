@@ -5,7 +5,7 @@
 use crate::support::{ALL_TIME, BINARY, LONG_STALL_TIMEOUT, read_variable, share_machine};
 use anyhow::{Context, Result, anyhow, ensure};
 use insitu_testkit::answer::{Line, Status};
-use insitu_testkit::random::{RandomLogs, draw_plan, draw_query};
+use insitu_testkit::random::{RandomLogs, draw_linked_query, draw_plan, draw_query};
 use insitu_testkit::time::{MINUTE, Micros};
 use insitu_testkit::{Client, LocalCluster, Operation, Query, Reference};
 use rand::prelude::*;
@@ -16,10 +16,28 @@ use std::panic::catch_unwind;
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread::sleep;
+use std::time::Duration;
 
 const STAGE_COUNT: usize = 3;
 const QUERIES_PER_CHECK: usize = 10;
 const MAX_CONCURRENT_SEEDS: usize = 4;
+
+/// A kind of logs, and the queries for it.
+#[derive(Clone, Copy)]
+struct Workload {
+    create_logs: fn(&mut StdRng, &Path) -> Result<RandomLogs>,
+    draw_query: fn(&mut StdRng, &RandomLogs) -> Query,
+}
+
+const PLAIN: Workload = Workload {
+    create_logs: RandomLogs::create,
+    draw_query,
+};
+const LINKED: Workload = Workload {
+    create_logs: RandomLogs::create_linked,
+    draw_query: draw_linked_query,
+};
 
 fn get_seeds() -> Range<u64> {
     let text = read_variable("INSITU_TEST_SEEDS").unwrap_or_else(|| String::from("0..12"));
@@ -31,7 +49,25 @@ fn get_seeds() -> Range<u64> {
 
 #[test]
 fn random_queries_equal_the_reference() {
-    check_seeds(check_random_queries);
+    check_seeds(|seed, directory| check_random_queries(seed, directory, PLAIN));
+}
+
+#[test]
+#[ignore = "needs linked IDs"]
+fn random_linked_queries_equal_the_reference() {
+    check_seeds(|seed, directory| check_random_queries(seed, directory, LINKED));
+}
+
+#[test]
+#[ignore = "needs --revisions"]
+fn random_revisions_are_right_for_their_coverage() {
+    check_seeds(|seed, directory| check_revisions(seed, directory, PLAIN));
+}
+
+#[test]
+#[ignore = "needs linked IDs and --revisions"]
+fn random_linked_revisions_are_right_for_their_coverage() {
+    check_seeds(|seed, directory| check_revisions(seed, directory, LINKED));
 }
 
 #[test]
@@ -66,7 +102,10 @@ fn check_seeds(check_seed: fn(u64, &Path) -> Result<u64>) {
     });
     let failures = failures.into_inner().unwrap();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    assert!(result_count.into_inner() > 0, "no query had a result");
+    assert!(
+        result_count.into_inner() > 0,
+        "no query had anything to compare"
+    );
 }
 
 fn start_cluster(directory: &Path) -> Result<LocalCluster> {
@@ -78,9 +117,9 @@ fn start_cluster(directory: &Path) -> Result<LocalCluster> {
 }
 
 /// Some nodes get no index.
-fn create_logs(rng: &mut StdRng, directory: &Path) -> Result<RandomLogs> {
+fn create_logs(rng: &mut StdRng, directory: &Path, workload: Workload) -> Result<RandomLogs> {
     let directory = &directory.join("logs");
-    let logs = RandomLogs::create(rng, directory)?;
+    let logs = (workload.create_logs)(rng, directory)?;
     for node in logs.node_names.iter().filter(|_| rng.random_bool(0.2)) {
         let mut settings = std::fs::File::options()
             .append(true)
@@ -91,9 +130,9 @@ fn create_logs(rng: &mut StdRng, directory: &Path) -> Result<RandomLogs> {
 }
 
 /// Queries fresh logs, indexed logs, logs that grew and rotated past their index, and logs with a dead node.
-fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
+fn check_random_queries(seed: u64, directory: &Path, workload: Workload) -> Result<u64> {
     let rng = &mut StdRng::seed_from_u64(seed);
-    let mut logs = create_logs(rng, directory)?;
+    let mut logs = create_logs(rng, directory, workload)?;
     let mut stage_ends: Vec<Micros> = (1..STAGE_COUNT)
         .map(|_| rng.random_range(logs.window.clone()))
         .collect();
@@ -106,25 +145,61 @@ fn check_random_queries(seed: u64, directory: &Path) -> Result<u64> {
     for (stage, end) in stage_ends.into_iter().enumerate() {
         logs.write_until(end)?;
         let reference = logs.create_reference()?;
-        let result = check_queries(rng, &logs, &client, &reference);
+        let result = check_queries(rng, workload, &logs, &client, &reference);
         result_count += result.with_context(|| format!("stage {stage}, while indexing"))?;
         client.wait_until_indexed()?;
-        let result = check_queries(rng, &logs, &client, &reference);
+        let result = check_queries(rng, workload, &logs, &client, &reference);
         result_count += result.with_context(|| format!("stage {stage}, indexed"))?;
     }
     if let [dead_node, _, ..] = logs.node_names.as_slice() {
         cluster.kill_agent(dead_node)?;
         let reference = logs.create_reference()?.with_missing_nodes(&[dead_node]);
         result_count +=
-            check_queries(rng, &logs, &client, &reference).context("with a dead node")?;
+            check_queries(rng, workload, &logs, &client, &reference).context("with a dead node")?;
     }
     Ok(result_count)
+}
+
+/// Pauses some nodes at a random point of each query, and resumes them one by one. Returns the number of early revisions.
+fn check_revisions(seed: u64, directory: &Path, workload: Workload) -> Result<u64> {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut logs = create_logs(rng, directory, workload)?;
+    logs.write_until(Micros::MAX)?;
+    let cluster = start_cluster(directory)?;
+    let reference = logs.create_reference()?;
+    let mut revision_count = 0;
+    for _ in 0..QUERIES_PER_CHECK {
+        let mut query = (workload.draw_query)(rng, &logs);
+        query.revisions = !matches!(
+            query.operation,
+            Operation::Fields { .. } | Operation::Values { .. }
+        );
+        let paused_count = rng.random_range(1..=3).min(logs.node_names.len() - 1);
+        let paused_nodes: Vec<_> = logs.node_names.sample(rng, paused_count).collect();
+        let answer = std::thread::scope(|scope| {
+            let answer = scope.spawn(|| cluster.client.run_query(&query));
+            for node in &paused_nodes {
+                sleep(Duration::from_micros(rng.random_range(0..12_000)));
+                cluster.pause_agent(node)?;
+            }
+            for node in &paused_nodes {
+                sleep(Duration::from_millis(rng.random_range(100..300)));
+                cluster.resume_agent(node)?;
+            }
+            answer.join().unwrap()
+        })?;
+        reference
+            .check(&query, &answer)
+            .with_context(|| format!("with {paused_nodes:?} paused"))?;
+        revision_count += answer.earlier_revisions.len() as u64;
+    }
+    Ok(revision_count)
 }
 
 /// Counts the events and traces of random windows after each of many bursts of appends and rotations, without waiting for the index.
 fn check_many_stages(seed: u64, directory: &Path) -> Result<u64> {
     let rng = &mut StdRng::seed_from_u64(seed);
-    let mut logs = create_logs(rng, directory)?;
+    let mut logs = create_logs(rng, directory, PLAIN)?;
     let cluster = start_cluster(directory)?;
     let queries = [
         Query::search("*", ALL_TIME),
@@ -188,13 +263,14 @@ fn check_cut_timelines(
 
 fn check_queries(
     rng: &mut StdRng,
+    workload: Workload,
     logs: &RandomLogs,
     client: &Client,
     reference: &Reference,
 ) -> Result<u64> {
     let mut result_count = 0;
     for _ in 0..QUERIES_PER_CHECK {
-        let mut query = draw_query(rng, logs);
+        let mut query = (workload.draw_query)(rng, logs);
         if !matches!(query.operation, Operation::Trace { .. }) {
             query.window = move_to_event_times(rng, logs, query.window);
         }

@@ -5,7 +5,7 @@
 use crate::support::{BINARY, Fixture, reserve_machine, write_fleet};
 use insitu_generator::{FLAGSHIP_PATTERN, FleetConfig};
 use insitu_testkit::time::{Micros, SECOND};
-use insitu_testkit::{Client, LocalCluster, Query, Reference, skip_test, wait_until};
+use insitu_testkit::{Answer, Client, LocalCluster, Query, Reference, skip_test, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -52,8 +52,8 @@ fn build_queries(window: &Range<Micros>, node_count: usize) -> Vec<Query> {
     ]
 }
 
-/// Starts all queries at once, so that none knows of a stall from another. Returns the longest wall time.
-fn check_queries(client: &Client, reference: &Reference, queries: &[Query]) -> Duration {
+/// Starts all queries at once, so that none knows of a stall from another. Also returns the longest wall time.
+fn run_queries(client: &Client, queries: &[Query]) -> (Vec<Answer>, Duration) {
     let start = Instant::now();
     let answers: Vec<_> = thread::scope(|scope| {
         let threads: Vec<_> = queries
@@ -65,7 +65,18 @@ fn check_queries(client: &Client, reference: &Reference, queries: &[Query]) -> D
             .map(|thread| thread.join().unwrap().unwrap())
             .collect()
     });
-    let elapsed = start.elapsed();
+    (answers, start.elapsed())
+}
+
+fn check_queries(client: &Client, reference: &Reference, queries: &[Query]) -> Duration {
+    check_answers(reference, queries, run_queries(client, queries))
+}
+
+fn check_answers(
+    reference: &Reference,
+    queries: &[Query],
+    (answers, elapsed): (Vec<Answer>, Duration),
+) -> Duration {
     for (query, answer) in queries.iter().zip(&answers) {
         reference.check(query, answer).unwrap();
     }
@@ -82,9 +93,7 @@ fn check_stall(
 ) {
     let healthy = check_queries(client, reference, queries);
     set_stalled(true);
-    let without_nodes = reference.with_missing_nodes(nodes);
-    let first = check_queries(client, &without_nodes, queries);
-    let second = check_queries(client, &without_nodes, queries);
+    let stalled_runs = [0; 2].map(|_| run_queries(client, queries));
     set_stalled(false);
     let start = Instant::now();
     let is_recovered = || {
@@ -101,6 +110,9 @@ fn check_stall(
     .unwrap();
     let recovery = start.elapsed();
     check_queries(client, reference, queries);
+    // The reference reads the logs of missing nodes too, which it cannot do while their disk hangs.
+    let without_nodes = reference.with_missing_nodes(nodes);
+    let [first, second] = stalled_runs.map(|run| check_answers(&without_nodes, queries, run));
     println!(
         "{nodes:?}: healthy {healthy:.2?}, stalled {first:.2?}, known suspect {second:.2?}, recovery {recovery:.2?}"
     );

@@ -1,16 +1,18 @@
 //! The schedule and the writers' journals as the oracle's source of events.
 
 use super::journal::{Journal, TickState};
-use super::schedule::{Event, LOG_NAMES};
+use super::schedule::{Event, Kind, LOG_NAMES};
 use super::{Probe, Record, Report, Schedule, Violation};
 use crate::Query;
 use crate::answer::{Answer, Certainty, Line, Status};
-use crate::oracle::{EventSource, KnownEvent, Timing, TraceKey, check_answer, violation};
+use crate::oracle::{
+    Batch, ErrorSpans, EventSource, KnownEvent, Timing, TraceKey, check_answer, violation,
+};
 use crate::reference::parse_pattern;
-use crate::reference::pattern::{Assumptions, Occurrence};
+use crate::reference::pattern::{Assumptions, DURATION_BIT, Occurrence};
 use crate::time::Micros;
 use anyhow::Result;
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -100,16 +102,23 @@ impl RequestLogs<'_> {
                 position: event.position,
                 time: event.time,
                 resolution: event.get_resolution(),
-                steps: 0,
+                ..Occurrence::default()
             },
             path: self.paths[event.get_log_index()].clone(),
             offset: event.number,
             is_concurrent: !was_synced,
+            error: (event.kind == Kind::Failed).then(|| {
+                let line = schedule.render_line(event);
+                Box::new(ErrorSpans {
+                    span_id: line.span_id,
+                    parent_span_id: line.parent_span_id,
+                })
+            }),
             ..KnownEvent::default()
         })
     }
 
-    /// The events of the trace `number` in the outer window, with their steps.
+    /// The events of the trace `number` that have an ID of the query, with their steps.
     fn observe_trace(
         &self,
         number: u64,
@@ -117,19 +126,27 @@ impl RequestLogs<'_> {
         step_windows: &[Range<Micros>],
     ) -> Vec<KnownEvent> {
         let schedule = &self.evidence.schedule;
+        if number >= schedule.get_first_trace(schedule.start + schedule.duration) {
+            return Vec::new();
+        }
         let step_kinds = self.record.request.probe.get_step_kinds();
-        let trace_key = schedule.get_trace_id(number);
+        let fields = query.linking.list_fields();
+        let tests_duration = query.operation.get_text().contains("duration");
         let observe_event = |event: &Event| {
             let mut known = self.observe_event(event)?;
             for (index, (kind, window)) in step_kinds.iter().zip(step_windows).enumerate() {
                 known.occurrence.steps |=
                     u32::from(*kind == event.kind && window.contains(&event.time)) << index;
             }
-            known.trace_key = Some(trace_key.clone());
-            query
-                .get_outer_window()
-                .contains(&event.time)
-                .then_some(known)
+            let rank_id = |(field, id)| Some((fields.iter().position(|name| *name == field)?, id));
+            known
+                .ids
+                .extend(schedule.list_ids(event).into_iter().filter_map(rank_id));
+            known.ids.sort_unstable();
+            if !query.linking.is_link_rank(known.ids.first()?.0) && tests_duration {
+                known.occurrence.steps |= DURATION_BIT;
+            }
+            Some(known)
         };
         schedule
             .get_trace(number)
@@ -148,7 +165,8 @@ impl RequestLogs<'_> {
         let schedule = &self.evidence.schedule;
         let is_measured =
             self.record.request.probe == Probe::FLAGSHIP && query.clock_skew.is_none();
-        if !is_measured || answer.summary.status != Status::Complete {
+        if !is_measured || query.linking.key.is_some() || answer.summary.status != Status::Complete
+        {
             return Ok(());
         }
         let pattern = parse_pattern(query.operation.get_text())?;
@@ -162,7 +180,7 @@ impl RequestLogs<'_> {
             ..occurrence
         };
         for trace in &answer.traces {
-            let number = schedule.parse_trace_id(&trace.trace_id);
+            let number = schedule.parse_id(&trace.trace_id);
             let events = number
                 .into_iter()
                 .flat_map(|number| self.observe_trace(number, query, &step_windows));
@@ -220,12 +238,16 @@ impl EventSource for RequestLogs<'_> {
         &self,
         query: &Query,
         timeline_keys: &HashSet<TraceKey>,
-        visit: &mut dyn FnMut(Vec<KnownEvent>) -> Result<()>,
+        visit: &mut dyn FnMut(Batch<'_>) -> Result<()>,
     ) -> Result<()> {
         let schedule = &self.evidence.schedule;
-        let mut numbers: Vec<_> = timeline_keys
+        let ids = timeline_keys
             .iter()
-            .filter_map(|key| schedule.parse_trace_id(key))
+            .map(String::as_str)
+            .chain([query.operation.get_text()]);
+        let first_numbers = ids.filter_map(|id| schedule.parse_id(id));
+        let mut numbers: Vec<_> = first_numbers
+            .flat_map(|number| [number, number + 1])
             .collect();
         let mut step_windows = Vec::new();
         if let Probe::Pattern(_) = self.record.request.probe {
@@ -235,12 +257,22 @@ impl EventSource for RequestLogs<'_> {
         numbers.sort_unstable();
         numbers.dedup();
         for batch in numbers.chunks(TRACES_PER_BATCH) {
-            visit(
-                batch
-                    .iter()
-                    .flat_map(|&number| self.observe_trace(number, query, &step_windows))
-                    .collect(),
-            )?;
+            // A retry and a batch line tie a trace to its neighbour.
+            let neighbours = batch
+                .iter()
+                .flat_map(|number| number.saturating_sub(1)..=number + 1);
+            let neighbours: BTreeSet<_> = neighbours.collect();
+            let events = neighbours
+                .into_iter()
+                .flat_map(|number| self.observe_trace(number, query, &step_windows));
+            visit(Batch {
+                events: events.collect(),
+                has_trace: &|key| {
+                    schedule
+                        .parse_id(key)
+                        .is_some_and(|number| batch.binary_search(&number).is_ok())
+                },
+            })?;
         }
         Ok(())
     }

@@ -26,6 +26,9 @@ pub struct LoadOptions {
     /// The shortest time between the starts of one user's requests.
     #[arg(long, value_parser = parse_duration, default_value = "500ms")]
     pub interval: Micros,
+    /// Asks for every revision in two of three requests.
+    #[arg(long)]
+    pub revisions: bool,
 }
 
 /// Returns at the end of the schedule. This machine's clock must show true time.
@@ -59,7 +62,8 @@ fn run_user(
     sleep_until(schedule.start + rng.random_range(0..=options.interval));
     while get_current_time() < schedule.start + schedule.duration {
         let start = get_current_time();
-        let request = Request::draw(rng, schedule, start);
+        let mut request = Request::draw(rng, schedule, start);
+        request.revisions = options.revisions && rng.random_ratio(2, 3);
         let output = client.run(&request.to_query(schedule).to_ndjson_arguments());
         let period = start..get_current_time();
         if records

@@ -30,20 +30,23 @@ pub struct RecordedAnswer {
     /// Each record without its events, and those events.
     pub traces: Vec<(Trace, Vec<RecordedLine>)>,
     pub rows: Vec<Row>,
+    pub earlier_revisions: Vec<RecordedAnswer>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum RecordedLine {
-    /// The event's number and the line's `matched`.
-    Scheduled(u64, bool),
+    /// The event's number, and the line's `id`, `matched` and `first_error`.
+    Scheduled(u64, String, bool, bool),
     Unknown(Box<Line>),
 }
 
 impl RecordedAnswer {
     fn new(schedule: &Schedule, answer: Answer) -> RecordedAnswer {
         let record_line = |line: Line| match schedule.identify_line(&line) {
-            Some(event) => RecordedLine::Scheduled(event.number, line.matched),
+            Some(event) => {
+                RecordedLine::Scheduled(event.number, line.id, line.matched, line.first_error)
+            }
             None => RecordedLine::Unknown(Box::new(line)),
         };
         let record_trace = |mut trace: Trace| {
@@ -56,13 +59,20 @@ impl RecordedAnswer {
             lines: answer.lines.into_iter().map(record_line).collect(),
             traces: answer.traces.into_iter().map(record_trace).collect(),
             rows: answer.rows,
+            earlier_revisions: answer
+                .earlier_revisions
+                .into_iter()
+                .map(|revision| RecordedAnswer::new(schedule, revision))
+                .collect(),
         }
     }
 
-    /// The answer without the IDs and file positions of its scheduled lines.
+    /// The answer without the file positions of its scheduled lines.
     pub(super) fn restore(&self, schedule: &Schedule) -> Answer {
         let restore_line = |line: &RecordedLine| match line {
-            RecordedLine::Scheduled(number, matched) => Line {
+            RecordedLine::Scheduled(number, id, matched, first_error) => Line {
+                id: id.clone(),
+                first_error: *first_error,
                 matched: *matched,
                 ..schedule
                     .get_event(*number)
@@ -81,6 +91,11 @@ impl RecordedAnswer {
             lines: self.lines.iter().map(restore_line).collect(),
             traces: self.traces.iter().map(restore_trace).collect(),
             rows: self.rows.clone(),
+            earlier_revisions: self
+                .earlier_revisions
+                .iter()
+                .map(|revision| revision.restore(schedule))
+                .collect(),
             ..Answer::default()
         }
     }

@@ -20,6 +20,9 @@ pub struct Report {
     pub uncovered_counts: BTreeMap<String, u64>,
     pub line_count: u64,
     pub trace_count: u64,
+    /// The revisions that preceded a final one.
+    pub early_revision_count: u64,
+    pub shared_event_count: u64,
     /// The returned matches whose nodes were all lost before the fetch.
     pub placeholder_count: u64,
     /// The returned flagship matches that hold in true time by more than the clock tolerance, in complete
@@ -95,6 +98,12 @@ impl Report {
             uncovered_counts,
             line_count: (answer.lines.len() + event_count) as u64,
             trace_count: answer.traces.len() as u64,
+            early_revision_count: answer.earlier_revisions.len() as u64,
+            shared_event_count: answer
+                .traces
+                .iter()
+                .map(|trace| trace.shared_events.len() as u64)
+                .sum(),
             placeholder_count: answer
                 .traces
                 .iter()
@@ -117,6 +126,8 @@ impl Report {
         }
         self.line_count += other.line_count;
         self.trace_count += other.trace_count;
+        self.early_revision_count += other.early_revision_count;
+        self.shared_event_count += other.shared_event_count;
         self.placeholder_count += other.placeholder_count;
         self.true_flagship_count += other.true_flagship_count;
         self.certain_flagship_count += other.certain_flagship_count;
@@ -147,8 +158,8 @@ impl fmt::Display for Report {
         writeln!(formatter, "right answers: {:?}", self.status_counts)?;
         writeln!(
             formatter,
-            "checked: {} lines, {} timelines",
-            self.line_count, self.trace_count
+            "checked: {} lines, {} timelines, {} shared events, {} early revisions",
+            self.line_count, self.trace_count, self.shared_event_count, self.early_revision_count
         )?;
         writeln!(
             formatter,

@@ -3,7 +3,7 @@
 use super::schedule::{Event, Kind, Schedule};
 use crate::random::draw_plan;
 use crate::time::{HOUR, Micros, SECOND};
-use crate::{Grouping, Operation, Query};
+use crate::{Grouping, Linking, Operation, Query};
 use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -15,6 +15,9 @@ const ALL_KINDS: &[Kind] = &[
     Kind::Failed,
     Kind::Completed,
     Kind::Work,
+    Kind::Proxied,
+    Kind::Executed,
+    Kind::Settled,
 ];
 
 /// A filter and the kinds that it matches.
@@ -29,8 +32,11 @@ const FILTERS: [(&str, &[Kind]); 5] = [
     (r#"~"che.kout f""#, &[Kind::Failed]),
 ];
 
+/// How many of [`PATTERNS`] need no linked IDs.
+const UNLINKED_PATTERN_COUNT: usize = 5;
+
 /// A pattern and the kind that each of its steps matches.
-const PATTERNS: [(&str, &[Kind]); 5] = [
+const PATTERNS: [(&str, &[Kind]); 11] = [
     (
         "({service:payment retrying} times 2 within 2s) then {service:checkout level:error}",
         &[Kind::Retrying, Kind::Failed],
@@ -51,6 +57,18 @@ const PATTERNS: [(&str, &[Kind]); 5] = [
         "{retrying} times 3 or {failed}",
         &[Kind::Retrying, Kind::Failed],
     ),
+    ("{proxied}", &[Kind::Proxied]),
+    ("{failed} and {proxied}", &[Kind::Failed, Kind::Proxied]),
+    (
+        "{received} and not {proxied}",
+        &[Kind::Received, Kind::Proxied],
+    ),
+    (
+        "{retrying} then {executed}",
+        &[Kind::Retrying, Kind::Executed],
+    ),
+    ("{settled} and {failed}", &[Kind::Settled, Kind::Failed]),
+    ("{received} and duration>2s", &[Kind::Received]),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +85,8 @@ pub enum Probe {
     Pattern(usize),
     /// The timeline of this trace.
     Trace(u64),
+    /// The timelines that the request ID of this trace leads to.
+    RequestId(u64),
 }
 
 impl Probe {
@@ -90,7 +110,7 @@ impl Probe {
                 event.kind == Kind::Received && event.get_trace_number() == trace
             }
             Probe::Node(node) => event.node == node,
-            Probe::Pattern(_) | Probe::Trace(_) => false,
+            Probe::Pattern(_) | Probe::Trace(_) | Probe::RequestId(_) => false,
         }
     }
 }
@@ -104,9 +124,25 @@ pub struct Request {
     /// Flags that override the planner, so that a small cluster also uses relays and several owners.
     pub plan: Vec<String>,
     pub settle: Option<Micros>,
+    pub linking: Linking,
+    pub revisions: bool,
 }
 
 impl Request {
+    /// An export with the CLI's defaults.
+    pub fn new(probe: Probe, window: Range<Micros>) -> Request {
+        Request {
+            probe,
+            window,
+            limit: None,
+            clock_skew: None,
+            plan: Vec::new(),
+            settle: None,
+            linking: Linking::default(),
+            revisions: false,
+        }
+    }
+
     /// Most windows reach past `now`, where lines are being written and files rotated.
     pub(super) fn draw(rng: &mut StdRng, schedule: &Schedule, now: Micros) -> Request {
         let is_export = rng.random_bool(0.15);
@@ -128,22 +164,37 @@ impl Request {
         } else {
             Vec::new()
         };
+        let pattern_count = if schedule.linked_ids {
+            PATTERNS.len()
+        } else {
+            UNLINKED_PATTERN_COUNT
+        };
+        let mut linking = Linking::default();
+        if schedule.linked_ids {
+            linking.key = rng.random_bool(0.15).then(|| "request_id".into());
+            linking
+                .link
+                .extend(rng.random_bool(0.5).then(|| "task_id".into()));
+        }
         let probe = match rng.random_range(0..13) {
             0..3 => Probe::Filter(rng.random_range(0..FILTERS.len())),
             3 => Probe::Order(trace),
             4 => Probe::Node(rng.random_range(0..schedule.node_count)),
             5..7 => Probe::FLAGSHIP,
-            7..10 => Probe::Pattern(rng.random_range(0..PATTERNS.len())),
+            7..10 => Probe::Pattern(rng.random_range(0..pattern_count)),
             10 => Probe::Stats(rng.random_range(0..FILTERS.len())),
             _ => {
                 let window = schedule.start - HOUR..now + HOUR;
+                let probe = if schedule.linked_ids && rng.random() {
+                    Probe::RequestId(trace)
+                } else {
+                    Probe::Trace(trace)
+                };
                 return Request {
-                    probe: Probe::Trace(trace),
-                    window,
-                    limit: Some(1),
-                    clock_skew: None,
+                    limit: Some(100),
                     plan,
-                    settle: None,
+                    linking,
+                    ..Request::new(probe, window)
                 };
             }
         };
@@ -154,6 +205,8 @@ impl Request {
             clock_skew: rng.random_bool(0.2).then_some(SECOND / 2),
             plan,
             settle: rng.random_bool(0.3).then_some(3 * SECOND),
+            linking,
+            revisions: false,
         }
     }
 
@@ -179,11 +232,22 @@ impl Request {
             }
             Probe::Pattern(index) => Query::traces(PATTERNS[index].0, window),
             Probe::Trace(trace) => Query::trace(&schedule.get_trace_id(trace), window),
+            Probe::RequestId(trace) => Query::trace(&schedule.get_request_id(trace), window),
         };
+        let has_traces = matches!(
+            query.operation,
+            Operation::Traces { .. } | Operation::Trace { .. }
+        );
         Query {
             limit: self.limit,
             clock_skew: self.clock_skew,
             settle: self.settle,
+            revisions: self.revisions,
+            linking: if has_traces {
+                self.linking.clone()
+            } else {
+                Linking::default()
+            },
             extra_arguments: self.plan.clone(),
             ..query
         }

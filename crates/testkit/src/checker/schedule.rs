@@ -4,6 +4,7 @@ use crate::answer::Line;
 use crate::time::{MILLISECOND, Micros, SECOND, format_time, parse_duration, parse_time};
 use rand::prelude::*;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -15,6 +16,7 @@ pub const MAX_EVENTS_PER_TRACE: u64 = 100;
 pub const LOG_NAMES: [&str; 2] = ["app.log", "worker.log"];
 /// Two nodes' clocks differ by at most twice this, which is the default skew bound.
 const MAX_CLOCK_OFFSET: Micros = 250 * MILLISECOND;
+const REQUEST_ID_BIT: u64 = 1 << 63;
 
 #[derive(Clone, Debug, Serialize, Deserialize, clap::Args)]
 pub struct Schedule {
@@ -30,6 +32,9 @@ pub struct Schedule {
     /// In the whole cluster. A trace has about 8 events.
     #[arg(long, default_value_t = 500)]
     pub traces_per_second: i64,
+    /// Adds lines that only a request ID or a task ID ties to their trace, and lines of two traces.
+    #[arg(long)]
+    pub linked_ids: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +46,12 @@ pub enum Kind {
     Completed,
     /// The only kind in a node's second stream, which is logfmt with whole seconds.
     Work,
+    /// Has only the request ID, which `Received` has beside the trace ID.
+    Proxied,
+    /// Has only the task ID, which `Validated` has beside the trace ID.
+    Executed,
+    /// Also has the ID of the trace before its own.
+    Settled,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +60,7 @@ pub struct Event {
     pub number: u64,
     pub kind: Kind,
     pub node: u32,
+    /// 0 for none.
     pub span: u32,
     /// 0 for the root.
     pub parent_span: u32,
@@ -122,10 +134,31 @@ impl Schedule {
         )
     }
 
-    pub fn parse_trace_id(&self, trace_id: &str) -> Option<u64> {
-        u64::from_str_radix(trace_id.get(16..)?, 16)
-            .ok()
-            .filter(|&trace| self.get_trace_id(trace) == trace_id)
+    /// Every seventh trace is a retry, with the request ID of the one before it.
+    pub fn get_request_id(&self, trace: u64) -> String {
+        self.get_trace_id(REQUEST_ID_BIT | (trace - u64::from(trace % 7 == 1)))
+    }
+
+    /// The number of the first trace with the trace ID or request ID `id`.
+    pub fn parse_id(&self, id: &str) -> Option<u64> {
+        let number = u64::from_str_radix(id.get(16..)?, 16).ok()?;
+        (self.get_trace_id(number) == id).then_some(number & !REQUEST_ID_BIT)
+    }
+
+    /// The IDs that `event` logs, each with its field.
+    pub fn list_ids(&self, event: &Event) -> Vec<(&'static str, String)> {
+        let trace = event.get_trace_number();
+        let trace_id = ("trace_id", self.get_trace_id(trace));
+        let get_request_id = || ("request_id", self.get_request_id(trace));
+        let get_task_id = || ("task_id", format!("task{trace}"));
+        match event.kind {
+            Kind::Received if self.linked_ids => vec![trace_id, get_request_id()],
+            Kind::Validated if self.linked_ids => vec![trace_id, get_task_id()],
+            Kind::Proxied => vec![get_request_id()],
+            Kind::Executed => vec![get_task_id()],
+            Kind::Settled => vec![trace_id, ("trace_id", self.get_trace_id(trace - 1))],
+            _ => vec![trace_id],
+        }
     }
 
     /// A checkout with payment retries on several nodes. Some fail just after the last retry and some just
@@ -157,6 +190,13 @@ impl Schedule {
         }
         if !trace.is_multiple_of(23) {
             steps.push((Kind::Completed, 1, 0, elapsed + 210));
+        }
+        if self.linked_ids {
+            steps.extend([
+                (Kind::Proxied, 0, 0, elapsed + 215),
+                (Kind::Executed, 0, 0, elapsed + 400),
+            ]);
+            steps.extend((trace % 11 == 1).then_some((Kind::Settled, 0, 0, elapsed + 300)));
         }
         let nodes: Vec<u32> = (0..=span)
             .map(|_| rng.random_range(0..self.node_count))
@@ -205,22 +245,43 @@ impl Schedule {
             Kind::Failed => ("checkout", "error", "checkout failed".into()),
             Kind::Completed => ("gateway", "info", "request completed".into()),
             Kind::Work => ("worker", "info", "job progressed".into()),
+            Kind::Proxied => ("proxy", "info", "request proxied".into()),
+            Kind::Executed => ("mailer", "info", "task executed".into()),
+            Kind::Settled => ("billing", "info", "batch settled".into()),
         };
-        let trace_id = self.get_trace_id(event.get_trace_number());
-        let span_id = format!("{:016x}", event.span);
+        let ids = self.list_ids(event);
+        let trace_id = ids
+            .first()
+            .filter(|(field, _)| *field != "task_id")
+            .map(|(_, id)| id.clone());
+        let span_id = (event.span > 0).then(|| format!("{:016x}", event.span));
         let parent = (event.parent_span > 0).then(|| format!("{:016x}", event.parent_span));
         let (time, number) = (format_time(event.time), event.number);
         let text = if event.kind == Kind::Work {
-            let (time, parent) = (&time[..19], parent.as_deref().unwrap_or_default());
+            let [trace_id, span_id, parent] =
+                [&trace_id, &span_id, &parent].map(|id| id.as_deref().unwrap_or_default());
             format!(
-                "time={time}Z level={level} msg=\"{message}\" trace_id={trace_id} span_id={span_id} \
-                 parent_span_id={parent} note=#{number}#"
+                "time={}Z level={level} msg=\"{message}\" trace_id={trace_id} span_id={span_id} \
+                 parent_span_id={parent} note=#{number}#",
+                &time[..19]
             )
         } else {
+            let id_members = ids
+                .chunk_by(|left, right| left.0 == right.0)
+                .map(|ids| match ids {
+                    [(field, id)] => format!("\"{field}\":\"{id}\","),
+                    _ => format!(
+                        "\"{}\":{},",
+                        ids[0].0,
+                        json!(Vec::from_iter(ids.iter().map(|(_, id)| id)))
+                    ),
+                });
             format!(
                 "{{\"ts\":\"{time}\",\"level\":\"{level}\",\"service\":\"{service}\",\"msg\":\"{message}\",\
-                 \"trace_id\":\"{trace_id}\",\"span_id\":\"{span_id}\",\"parent_span_id\":{},\"note\":\"#{number}#\"}}",
-                serde_json::json!(parent)
+                 {}\"span_id\":{},\"parent_span_id\":{},\"note\":\"#{number}#\"}}",
+                String::from_iter(id_members),
+                json!(span_id),
+                json!(parent)
             )
         };
         Line {
@@ -228,8 +289,8 @@ impl Schedule {
             service: service.into(),
             time: event.time,
             level: Some(level.into()),
-            trace_id: Some(trace_id),
-            span_id: Some(span_id),
+            trace_id,
+            span_id,
             parent_span_id: parent,
             text: Some(text),
             ..Line::default()

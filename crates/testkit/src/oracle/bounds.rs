@@ -5,7 +5,7 @@ use super::claims::{Claims, Inclusion, is_unread};
 use crate::Query;
 use crate::answer::Certainty::{self, Certain, Possible};
 use crate::reference::DEFAULT_CLOCK_SKEW;
-use crate::reference::pattern::{Assumptions, Expression, Occurrence, Pattern};
+use crate::reference::pattern::{Assumptions, Expression, Occurrence, Pattern, measure_duration};
 use crate::time::Micros;
 
 /// `None` is no match, and orders below both certainties.
@@ -18,13 +18,13 @@ pub struct Bounds {
 /// A pattern with everything that its evaluation depends on, except one trace's events.
 pub struct Evaluator {
     pub pattern: Pattern,
-    timing: Timing,
+    pub timing: Timing,
     clock_skew: Micros,
     settle: Micros,
     /// The largest difference between two clocks, if the cluster may use measured offsets.
     measured_spread: Option<Micros>,
     /// The verdict on an absence, as far as the coverage decides it.
-    covered_absence: Bounds,
+    pub covered_absence: Bounds,
 }
 
 /// The events of one evaluation.
@@ -37,8 +37,7 @@ struct Operands<'a> {
 
 impl Evaluator {
     pub fn new(pattern: Pattern, query: &Query, claims: &Claims, timing: Timing) -> Evaluator {
-        let offsets = || timing.clock_offsets.iter().copied();
-        let spread = offsets().max().unwrap_or(0) - offsets().min().unwrap_or(0);
+        let spread = timing.get_clock_spread();
         // A gap costs no certainty on a node that the steps rule out by name.
         let may_rule_out_nodes = query.operation.get_text().contains("node");
         let outer_window = query.get_outer_window();
@@ -106,6 +105,10 @@ impl Evaluator {
         };
         match expression {
             Expression::Sequence(_) => self.evaluate_sequence(expression, operands),
+            Expression::MinDuration(duration) => Bounds {
+                min: (measure_duration(operands.required) >= *duration).then_some(Certain),
+                max: (measure_duration(operands.allowed) >= *duration).then_some(Certain),
+            },
             Expression::And(left, right) => combine(evaluate(left), evaluate(right), Ord::min),
             Expression::Or(left, right) => combine(evaluate(left), evaluate(right), Ord::max),
             Expression::AndNot(left, right) => {

@@ -8,6 +8,28 @@ use anyhow::Result;
 /// A longer result may send timelines before a later page loses a node. They are checked to be whole.
 const MAX_SINGLE_PAGE_RESULTS: usize = 100;
 
+/// With `--revisions`, summaries are numbered from 1 and only the last is final. An export has one.
+pub fn check_revision_sequence(query: &Query, answer: &Answer) -> Result<()> {
+    let earlier_count = answer.earlier_revisions.len();
+    require!(
+        earlier_count == 0
+            || (query.revisions && (query.limit.is_some() || query.operation.is_aggregate())),
+        Flags,
+        "{earlier_count} revisions precede the final one of an export, or without --revisions"
+    );
+    let revisions = answer.earlier_revisions.iter().chain([answer]);
+    let summaries = revisions.map(|answer| (answer.summary.revision, answer.summary.is_final));
+    let expected =
+        (0..=earlier_count).map(|index| (Some(index as u32 + 1), Some(index == earlier_count)));
+    require!(
+        !query.revisions || summaries.clone().eq(expected),
+        Flags,
+        "revision and final are {:?}",
+        Vec::from_iter(summaries)
+    );
+    Ok(())
+}
+
 pub fn check_flags(query: &Query, answer: &Answer) -> Result<()> {
     let summary = &answer.summary;
     let status = summary.status;
@@ -42,9 +64,12 @@ pub fn check_flags(query: &Query, answer: &Answer) -> Result<()> {
         summary.reason
     );
     require!(
-        !summary.count.exact || summary.count.estimate.is_none(),
+        summary.count.estimate.is_none_or(|estimate| {
+            !summary.count.exact && (estimate.low..=estimate.high).contains(&estimate.value)
+        }),
         Flags,
-        "an exact count has an estimate"
+        "the estimate of {:?} is for an exact count, or outside its interval",
+        summary.count
     );
     require!(
         status != Status::Refused

@@ -2,10 +2,10 @@
 
 use super::bounds::{Bounds, Evaluator};
 use super::claims::{Claims, Inclusion, Inclusions};
-use super::{KnownEvent, TraceKey};
+use super::links::{Linker, Path};
+use super::{Batch, KnownEvent, TraceKey};
 use crate::Query;
 use crate::answer::Certainty;
-use crate::reference::Group;
 use crate::reference::pattern::Occurrence;
 use crate::time::Micros;
 use std::collections::{BTreeSet, HashMap};
@@ -21,6 +21,8 @@ pub struct Member<'a> {
 pub struct KnownTrace<'a> {
     pub key: &'a TraceKey,
     pub members: Vec<Member<'a>>,
+    /// The key is a request ID without a parent, so a pair in a gap would replace the trace.
+    pub is_unpaired: bool,
 }
 
 /// What a right answer can say of one trace.
@@ -32,21 +34,52 @@ pub struct Outcomes {
     pub min_certainty: Option<Certainty>,
 }
 
-pub fn group_traces<'a>(events: &'a [KnownEvent], claims: &Claims) -> Vec<KnownTrace<'a>> {
-    let mut traces: HashMap<&TraceKey, Vec<Member<'_>>> = HashMap::new();
-    for event in events {
-        if let Some(key) = &event.trace_key {
-            let inclusions = claims.get_inclusions(event);
-            traces
-                .entry(key)
-                .or_default()
-                .push(Member { event, inclusions });
+/// The traces of `batch`, with their events in the outer window.
+pub fn group_traces<'a>(
+    batch: &'a Batch<'_>,
+    query: &'a Query,
+    claims: &Claims,
+) -> Vec<KnownTrace<'a>> {
+    let linker = Linker::new(&batch.events, query, claims);
+    let window = query.get_outer_window();
+    let mut traces = HashMap::new();
+    let mut paths = Vec::new();
+    for event in batch
+        .events
+        .iter()
+        .filter(|event| window.contains(&event.occurrence.time))
+    {
+        for id in event.split_ids().0 {
+            linker.find_paths(
+                id,
+                event.occurrence.time,
+                claims.get_inclusions(event),
+                &mut paths,
+            );
+        }
+        for Path {
+            key,
+            inclusions,
+            is_unpaired,
+        } in paths.drain(..).filter(|path| (batch.has_trace)(path.key))
+        {
+            let trace = traces.entry(key).or_insert(KnownTrace {
+                key,
+                members: Vec::new(),
+                is_unpaired,
+            });
+            trace.is_unpaired &= is_unpaired;
+            match trace
+                .members
+                .last_mut()
+                .filter(|last| std::ptr::eq(last.event, event))
+            {
+                Some(last) => last.inclusions = last.inclusions.unite(inclusions),
+                None => trace.members.push(Member { event, inclusions }),
+            }
         }
     }
-    let traces = traces.into_iter();
-    traces
-        .map(|(key, members)| KnownTrace { key, members })
-        .collect()
+    traces.into_values().collect()
 }
 
 impl KnownTrace<'_> {
@@ -78,7 +111,14 @@ impl KnownTrace<'_> {
             .map(|(event, _)| event.time)
             .filter(|time| Some(*time) >= required_time && query.window.contains(time))
             .collect();
-        let evaluate = |time| (time, evaluator.evaluate(&events, time));
+        let evaluate = |time| {
+            let mut bounds = evaluator.evaluate(&events, time);
+            if self.is_unpaired {
+                bounds.min = bounds.min.min(evaluator.covered_absence.min);
+                bounds.max = bounds.max.min(evaluator.covered_absence.max);
+            }
+            (time, bounds)
+        };
         let mut matches: Vec<_> = times.into_iter().map(evaluate).collect();
         let is_in_window = required_time.is_some_and(|time| query.window.contains(&time));
         let min_certainty = matches.iter().map(|(_, bounds)| bounds.min).min();
@@ -87,40 +127,6 @@ impl KnownTrace<'_> {
             matches,
             min_certainty: min_certainty.flatten().filter(|_| is_in_window),
         }
-    }
-
-    /// The groups that `--by` can put the trace in: that of its latest event that has the field and matches one
-    /// of `positive_steps`.
-    pub fn list_groups(&self, query: &Query, positive_steps: u32) -> BTreeSet<Group> {
-        let has_value = |member: &&Member<'_>| {
-            member.event.occurrence.steps & positive_steps != 0
-                && member.inclusions.count != Inclusion::Forbidden
-                && member.event.groups.iter().flatten().any(Option::is_some)
-        };
-        let candidates: Vec<_> = self.members.iter().filter(has_value).collect();
-        let required = candidates
-            .iter()
-            .filter(|member| member.inclusions.count == Inclusion::Required);
-        let required: Vec<_> = required.map(|member| member.event.occurrence).collect();
-        // Equal timestamps in different streams have no defined order.
-        let is_latest = |member: &&&Member<'_>| {
-            let event = member.event.occurrence;
-            !required.iter().any(|other| {
-                other.time > event.time
-                    || (other.time == event.time
-                        && other.stream == event.stream
-                        && other.position > event.position)
-            })
-        };
-        let latest = candidates.iter().filter(is_latest);
-        let mut groups: BTreeSet<_> = latest
-            .flat_map(|member| member.event.groups.clone())
-            .collect();
-        if !required.is_empty() {
-            return groups;
-        }
-        groups.insert(vec![None; query.grouping.by.len()]);
-        groups
     }
 }
 

@@ -8,7 +8,10 @@
 mod bounds;
 pub(crate) mod claims;
 mod flags;
+pub(crate) mod groups;
 mod lines;
+pub(crate) mod links;
+pub(crate) mod lookups;
 pub(crate) mod matches;
 mod placeholders;
 pub(crate) mod rows;
@@ -83,6 +86,8 @@ pub(crate) use require;
 
 /// A normalized ID.
 pub type TraceKey = String;
+/// The rank of a field in [`crate::Linking::list_fields`], and one of its values.
+pub type RankedId = (usize, TraceKey);
 
 /// One logged event, as far as it matters to one query.
 #[derive(Clone, Debug, Default)]
@@ -95,14 +100,40 @@ pub struct KnownEvent {
     pub line_id: String,
     /// It may have reached the disk after the query started.
     pub is_concurrent: bool,
-    pub trace_key: Option<TraceKey>,
+    /// Distinct, and by ascending rank.
+    pub ids: Vec<RankedId>,
+    /// Set if its level is `error` or higher.
+    pub error: Option<Box<ErrorSpans>>,
     /// The groups that an aggregate counts it in.
     pub groups: Vec<Group>,
     /// The numbers in the field of `--value`.
     pub values: Vec<f64>,
 }
 
+#[derive(Clone, Debug)]
+pub struct ErrorSpans {
+    pub span_id: Option<String>,
+    pub parent_span_id: Option<String>,
+}
+
+/// The events that some traces depend on.
+pub struct Batch<'a> {
+    pub events: Vec<KnownEvent>,
+    /// Whether the trace with a key is one of those. Each trace is in one batch.
+    pub has_trace: &'a (dyn Fn(&str) -> bool + Sync),
+}
+
 impl KnownEvent {
+    /// The values of its primary field, and those of later fields.
+    pub fn split_ids(&self) -> (&[RankedId], &[RankedId]) {
+        self.ids
+            .split_at(self.ids.partition_point(|id| id.0 == self.ids[0].0))
+    }
+
+    pub fn has_key(&self, key: &str) -> bool {
+        self.ids.iter().any(|(rank, id)| *rank == 0 && id == key)
+    }
+
     /// Unique in the cluster, and ascending in file order.
     pub fn get_position(&self) -> (u32, u64) {
         (self.occurrence.stream, self.occurrence.position)
@@ -121,6 +152,12 @@ pub struct Timing {
 }
 
 impl Timing {
+    /// The largest difference between two nodes' offsets.
+    pub fn get_clock_spread(&self) -> Micros {
+        let offsets = || self.clock_offsets.iter();
+        offsets().max().unwrap_or(&0) - offsets().min().unwrap_or(&0)
+    }
+
     /// For a query that ended a short time ago on this machine.
     pub fn for_recent_query() -> Timing {
         let now = get_current_time();
@@ -141,13 +178,13 @@ pub trait EventSource: Sync {
     /// Visits, in batches, the events of the window that match the filter of a search or an aggregate.
     fn visit_matches(&self, query: &Query, visit: &(dyn Fn(Vec<KnownEvent>) + Sync)) -> Result<()>;
 
-    /// Visits, in batches that split no trace, the events of the outer window that match a step or belong to a
-    /// trace of `timeline_keys`.
+    /// Visits at least the events that a trace query's match, group or lookup depends on, all events of the traces
+    /// with `timeline_keys`, and the pairs that link any of them.
     fn visit_traces(
         &self,
         query: &Query,
         timeline_keys: &HashSet<TraceKey>,
-        visit: &mut dyn FnMut(Vec<KnownEvent>) -> Result<()>,
+        visit: &mut dyn FnMut(Batch<'_>) -> Result<()>,
     ) -> Result<()>;
 
     /// The event that each of `lines` equals in its bytes, location and parsed fields, or else a violation.
@@ -161,33 +198,42 @@ struct Case<'a> {
     query: Query,
     answer: &'a Answer,
     claims: Claims,
+    timing: Timing,
 }
 
-/// Returns the first [`Violation`] of `answer`, which may be any revision with any coverage.
+/// Returns the first [`Violation`] of `answer` or its earlier revisions, each of which may have any coverage.
 pub fn check_answer(source: &dyn EventSource, query: &Query, answer: &Answer) -> Result<()> {
-    let check_all = || {
-        flags::check_flags(query, answer)?;
-        if answer.summary.status == Status::Refused {
-            return Ok(());
-        }
-        let claims = Claims::read(source, query, &answer.summary)?;
-        let case = Case {
-            source,
-            query: Query {
-                window: claims.window.clone(),
-                ..query.clone()
-            },
-            answer,
-            claims,
-        };
-        match &query.operation {
-            Operation::Search { .. } => case.check_search(),
-            Operation::Traces { pattern } => case.check_pattern(pattern),
-            Operation::Trace { trace_id } => case.check_lookup(trace_id),
-            _ => case.check_aggregate(),
-        }
+    flags::check_revision_sequence(query, answer).with_context(|| query.to_string())?;
+    for revision in answer.earlier_revisions.iter().chain([answer]) {
+        let number = revision.summary.revision.unwrap_or(1);
+        check_revision(source, query, revision)
+            .with_context(|| format!("{query}, revision {number}"))?;
+    }
+    Ok(())
+}
+
+fn check_revision(source: &dyn EventSource, query: &Query, answer: &Answer) -> Result<()> {
+    flags::check_flags(query, answer)?;
+    if answer.summary.status == Status::Refused {
+        return Ok(());
+    }
+    let claims = Claims::read(source, query, &answer.summary)?;
+    let case = Case {
+        source,
+        query: Query {
+            window: claims.window.clone(),
+            ..query.clone()
+        },
+        answer,
+        claims,
+        timing: source.get_timing(),
     };
-    check_all().with_context(|| query.to_string())
+    match &query.operation {
+        Operation::Search { .. } => case.check_search(),
+        Operation::Traces { pattern } => case.check_pattern(pattern),
+        Operation::Trace { trace_id } => case.check_lookup(trace_id),
+        _ => case.check_aggregate(),
+    }
 }
 
 impl Case<'_> {

@@ -5,7 +5,9 @@ use anyhow::{Result, ensure};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// `positions[i]` is the stream of `trace.events[i]` and its position in that stream's file order.
-pub fn check_order(trace: &Trace, positions: &[(u32, u64)]) -> Result<()> {
+///
+/// With `has_shared_span`, a span may have started in an event that `events` lacks.
+pub fn check_order(trace: &Trace, positions: &[(u32, u64)], has_shared_span: bool) -> Result<()> {
     // An edge says that one event must precede another.
     let mut edges: Vec<Vec<usize>> = vec![Vec::new(); trace.events.len()];
     let mut last_events = HashMap::new();
@@ -17,6 +19,9 @@ pub fn check_order(trace: &Trace, positions: &[(u32, u64)]) -> Result<()> {
             );
             edges[previous].push(index);
         }
+    }
+    if has_shared_span {
+        return check_spans(trace);
     }
     let parent_edges = find_parent_edges(trace);
     // A span with events in several streams can start in any of them.

@@ -1,32 +1,79 @@
-//! Checks the timelines of an answer, and the answer to a trace lookup.
+//! Checks the timelines of an answer.
 
 use super::claims::Inclusion;
-use super::matches::{KnownTrace, Member, group_traces};
+use super::groups::list_first_errors;
+use super::matches::{KnownTrace, Member};
 use super::{Case, KnownEvent, TraceKey, require, timeline_order, violation};
-use crate::answer::{Status, Trace};
-use crate::reference::normalize_id;
+use crate::answer::{Marks, Trace};
+use crate::linking::get_low_half;
 use anyhow::Result;
 use std::collections::{HashMap, HashSet};
 
 /// A trace record with the event of each of its lines.
 pub(super) struct Timeline<'a> {
     pub record: &'a Trace,
-    events: Vec<KnownEvent>,
+    key: TraceKey,
+    /// Those of `events`, and then those of `shared_events`.
+    events: Vec<(KnownEvent, Marks)>,
+    /// A shared event has a span, so the record's own events do not show every span's start.
+    has_shared_span: bool,
 }
+
+/// The records of an answer that are no placeholders, and that no trace has claimed yet.
+pub(super) struct Timelines<'a>(HashMap<TraceKey, Timeline<'a>>);
 
 impl Timeline<'_> {
     pub fn list_marked_positions(&self) -> HashSet<(u32, u64)> {
-        let events = self.events.iter().zip(&self.record.events);
-        let marked = events.filter(|(_, line)| line.matched);
+        let marked = self.events.iter().filter(|(_, marks)| marks.matched);
         marked.map(|(event, _)| event.get_position()).collect()
+    }
+
+    /// `None` unless the timeline is whole.
+    pub fn find_first_error(&self) -> Option<(u32, u64)> {
+        let (event, _) = self.events.iter().find(|(_, marks)| marks.first_error)?;
+        (self.record.whole == Some(true) && !self.record.truncated).then(|| event.get_position())
+    }
+}
+
+impl<'a> Timelines<'a> {
+    pub fn list_keys(&self) -> HashSet<TraceKey> {
+        self.0.keys().cloned().collect()
+    }
+
+    /// A trace whose events with the 128-bit ID are not in its timeline has the 64-bit ID.
+    pub fn take(&mut self, trace: &KnownTrace<'_>) -> Option<Timeline<'a>> {
+        let low_half = get_low_half(trace.key);
+        let has_short_id = trace
+            .members
+            .iter()
+            .any(|member| member.event.has_key(low_half));
+        self.0
+            .remove(trace.key)
+            .or_else(|| has_short_id.then(|| self.0.remove(low_half))?)
+    }
+
+    pub fn check_all_taken(&self) -> Result<()> {
+        require!(
+            self.0.is_empty(),
+            Authenticity,
+            "the query leads to no trace with the IDs {:?}",
+            self.0.keys()
+        );
+        Ok(())
     }
 }
 
 impl Case<'_> {
-    /// The records that are no placeholders, by their keys, which must be distinct.
-    pub(super) fn resolve_timelines(&self) -> Result<HashMap<TraceKey, Timeline<'_>>> {
+    /// Also checks that the keys are distinct, and that each shared event refers to a line of an earlier record.
+    pub(super) fn resolve_timelines(&self) -> Result<Timelines<'_>> {
         let lines: Vec<_> = self.answer.get_all_lines().collect();
         let mut events = self.resolve_lines(&lines)?.into_iter();
+        let has_shared_events = self
+            .answer
+            .traces
+            .iter()
+            .any(|trace| !trace.shared_events.is_empty());
+        let mut earlier_lines: HashMap<&String, (KnownEvent, bool)> = HashMap::new();
         let mut timelines = HashMap::new();
         for record in self
             .answer
@@ -34,57 +81,46 @@ impl Case<'_> {
             .iter()
             .filter(|trace| !trace.is_placeholder())
         {
-            let timeline = Timeline {
+            let own_events = record.events.iter().zip(events.by_ref());
+            let mut timeline = Timeline {
                 record,
-                events: events.by_ref().take(record.events.len()).collect(),
+                key: self
+                    .query
+                    .linking
+                    .normalize_key(&record.trace_id)
+                    .unwrap_or_default(),
+                events: own_events
+                    .map(|(line, event)| (event, line.get_marks()))
+                    .collect(),
+                has_shared_span: false,
             };
-            let key = normalize_id(&record.trace_id).unwrap_or_default();
+            for shared in &record.shared_events {
+                let (event, has_span) = earlier_lines.get(&shared.id).ok_or_else(|| {
+                    violation!(
+                        Authenticity,
+                        "no record before {} has the line of {shared:?}",
+                        record.trace_id
+                    )
+                })?;
+                timeline.events.push((event.clone(), shared.marks));
+                timeline.has_shared_span |= has_span;
+            }
+            for (line, (event, _)) in record
+                .events
+                .iter()
+                .zip(&timeline.events)
+                .filter(|_| has_shared_events)
+            {
+                earlier_lines.insert(&line.id, (event.clone(), line.span_id.is_some()));
+            }
             require!(
-                timelines.insert(key, timeline).is_none(),
+                timelines.insert(timeline.key.clone(), timeline).is_none(),
                 Authenticity,
                 "trace {} is returned twice",
                 record.trace_id
             );
         }
-        Ok(timelines)
-    }
-
-    pub(super) fn check_lookup(&self, trace_id: &str) -> Result<()> {
-        let mut timelines = self.resolve_timelines()?;
-        let keys = HashSet::from_iter(normalize_id(trace_id));
-        let mut counts = [0; 2];
-        self.source
-            .visit_traces(&self.query, &keys, &mut |events| {
-                let traces = group_traces(&events, &self.claims);
-                for trace in traces.iter().filter(|trace| keys.contains(trace.key)) {
-                    let inclusions = trace.members.iter().map(|member| member.inclusions);
-                    let fetch = inclusions.clone().map(|inclusions| inclusions.fetch).max();
-                    let count = inclusions.map(|inclusions| inclusions.count).max();
-                    counts[0] += u64::from(fetch == Some(Inclusion::Required));
-                    counts[1] += u64::from(count != Some(Inclusion::Forbidden));
-                    match timelines.remove(trace.key) {
-                        Some(timeline) => self.check_timeline(trace, &timeline)?,
-                        None => {
-                            require!(
-                                fetch != Some(Inclusion::Required) || self.is_cut_off(),
-                                Completeness,
-                                "the result lacks {trace:?}"
-                            );
-                        }
-                    }
-                }
-                Ok(())
-            })?;
-        require!(
-            timelines.is_empty(),
-            Authenticity,
-            "the ID does not lead to {:?}",
-            timelines.keys()
-        );
-        if self.answer.summary.status == Status::Truncated {
-            counts[0] = self.answer.summary.returned;
-        }
-        self.check_total(counts[0], counts[1])
+        Ok(Timelines(timelines))
     }
 
     pub(super) fn check_timeline(
@@ -92,15 +128,22 @@ impl Case<'_> {
         trace: &KnownTrace<'_>,
         timeline: &Timeline<'_>,
     ) -> Result<()> {
+        self.check_members(trace, timeline)?;
+        self.check_ids(trace, timeline)?;
+        let own_events = timeline.events.iter().take(timeline.record.events.len());
+        let positions: Vec<_> = own_events.map(|(event, _)| event.get_position()).collect();
+        timeline_order::check_order(timeline.record, &positions, timeline.has_shared_span)
+            .map_err(|error| violation!(Order, "{error}"))?;
+        self.check_first_error(timeline)
+    }
+
+    fn check_members(&self, trace: &KnownTrace<'_>, timeline: &Timeline<'_>) -> Result<()> {
         let record = timeline.record;
-        let is_allowed = |member: &&Member<'_>| member.inclusions.fetch != Inclusion::Forbidden;
-        let allowed = trace.members.iter().filter(is_allowed);
-        let allowed: HashSet<_> = allowed.map(|member| member.event.get_position()).collect();
-        let returned: HashSet<_> = timeline
-            .events
+        let allowed = trace
+            .members
             .iter()
-            .map(KnownEvent::get_position)
-            .collect();
+            .filter(|member| member.inclusions.fetch != Inclusion::Forbidden);
+        let allowed: HashSet<_> = allowed.map(|member| member.event.get_position()).collect();
         let max_event_count = self.query.get_max_timeline_events();
         require!(
             !record.truncated || allowed.len() > max_event_count,
@@ -108,36 +151,84 @@ impl Case<'_> {
             "a timeline of {} events is truncated",
             allowed.len()
         );
-        for event in &timeline.events {
+        let mut returned = HashSet::new();
+        for (event, _) in &timeline.events {
             require!(
-                allowed.contains(&event.get_position()),
+                allowed.contains(&event.get_position()) && returned.insert(event.get_position()),
                 Authenticity,
-                "the timeline holds {event:?}, which is not in the trace"
+                "{event:?} is in the timeline twice, or is not in {trace:?}"
             );
         }
         let is_required = |member: &&Member<'_>| match record.whole {
             Some(true) => member.inclusions.complete == Inclusion::Required,
             _ => member.inclusions.fetch == Inclusion::Required,
         };
-        if let Some(member) = trace
-            .members
-            .iter()
-            .filter(is_required)
-            .find(|member| !returned.contains(&member.event.get_position()))
+        let mut required = trace.members.iter().filter(is_required);
+        if let Some(member) =
+            required.find(|member| !returned.contains(&member.event.get_position()))
         {
             require!(
-                record.truncated && timeline.events.len() >= max_event_count,
+                record.truncated && returned.len() >= max_event_count,
                 Completeness,
                 "the timeline lacks {}",
                 self.claims.describe_event(member.event)
             );
         }
-        let positions: Vec<_> = timeline
-            .events
+        Ok(())
+    }
+
+    /// `trace_id` is the 128-bit ID if an event has it. `ids` has the key, and each request ID that links an event.
+    fn check_ids(&self, trace: &KnownTrace<'_>, timeline: &Timeline<'_>) -> Result<()> {
+        let events = || timeline.events.iter().map(|(event, _)| event);
+        require!(
+            timeline.key == *trace.key || !events().any(|event| event.has_key(trace.key)),
+            Authenticity,
+            "trace_id is {}, expected {}",
+            timeline.key,
+            trace.key
+        );
+        let Some(ids) = &timeline.record.ids else {
+            return Ok(());
+        };
+        let linking = &self.query.linking;
+        let listed: HashSet<_> = ids
             .iter()
-            .map(KnownEvent::get_position)
+            .flat_map(|id| linking.list_readings(id))
             .collect();
-        timeline_order::check_order(record, &positions)
-            .map_err(|error| violation!(Order, "{error}"))
+        let linking_ids = events().filter_map(|event| match event.split_ids().0 {
+            [id @ (rank, _)] if *rank > 0 && !linking.is_link_rank(*rank) => Some(id.clone()),
+            _ => None,
+        });
+        for id in linking_ids.chain([(0, timeline.key.clone())]) {
+            require!(
+                listed.contains(&id),
+                Completeness,
+                "ids is {ids:?}, without {}",
+                id.1
+            );
+        }
+        Ok(())
+    }
+
+    fn check_first_error(&self, timeline: &Timeline<'_>) -> Result<()> {
+        let events = timeline.events.iter();
+        let errors = events.clone().filter(|(event, _)| event.error.is_some());
+        let errors: Vec<_> = errors.map(|(event, _)| (event, true)).collect();
+        let marked = events.filter(|(_, marks)| marks.first_error);
+        let marked: Vec<_> = marked.map(|(event, _)| event.get_position()).collect();
+        let candidates = list_first_errors(&errors, &self.query, &self.timing);
+        let is_right = match marked[..] {
+            [] => errors.is_empty(),
+            [position] => candidates
+                .iter()
+                .any(|event| event.get_position() == position),
+            _ => false,
+        };
+        require!(
+            is_right,
+            Order,
+            "first_error is on {marked:?}, expected one of {candidates:?}"
+        );
+        Ok(())
     }
 }

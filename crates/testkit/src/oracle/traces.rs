@@ -10,7 +10,8 @@ use super::{Case, require, violation};
 use crate::Grouping;
 use crate::answer::Certainty::{self, Certain};
 use crate::answer::{Status, Trace};
-use crate::reference::normalize_id;
+use crate::linking::get_low_half;
+use crate::reference::pattern::DURATION_BIT;
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 
@@ -25,37 +26,37 @@ impl Case<'_> {
     pub(super) fn check_pattern(&self, pattern: &str) -> Result<()> {
         let evaluator = &create_evaluator(self.source, pattern, &self.query, &self.claims)?;
         let mut timelines = self.resolve_timelines()?;
-        let keys = timelines.keys().cloned().collect();
+        let keys = timelines.list_keys();
         let mut placeholders = Placeholders::new(&self.answer.traces)?;
         let mut counts = CountBounds::default();
         let mut rows = RowBounds::default();
         let has_rows = self.query.grouping != Grouping::default();
-        self.source
-            .visit_traces(&self.query, &keys, &mut |events| {
-                let traces = group_traces(&events, &self.claims);
-                let find_outcomes =
-                    |trace: &KnownTrace<'_>| trace.find_outcomes(evaluator, &self.query);
-                let all_outcomes: Vec<_> = traces.par_iter().map(find_outcomes).collect();
-                for (trace, outcomes) in traces.iter().zip(&all_outcomes) {
-                    if let Some(timeline) = timelines.remove(trace.key) {
-                        self.check_match(evaluator, trace, outcomes, &timeline)
-                            .with_context(|| format!("trace {}", trace.key))?;
-                    } else {
-                        let is_due = self.is_trace_due(trace, outcomes);
-                        placeholders.add_candidate(evaluator, trace, outcomes, is_due);
-                    }
-                    counts.add_trace(outcomes);
-                    if has_rows {
-                        let groups =
-                            trace.list_groups(&self.query, evaluator.pattern.get_positive_steps());
-                        rows.add_trace(&self.query.grouping, &groups, outcomes);
-                    }
+        self.source.visit_traces(&self.query, &keys, &mut |batch| {
+            let traces = group_traces(&batch, &self.query, &self.claims);
+            let find_outcomes =
+                |trace: &KnownTrace<'_>| trace.find_outcomes(evaluator, &self.query);
+            let all_outcomes: Vec<_> = traces.par_iter().map(find_outcomes).collect();
+            for (trace, outcomes) in traces.iter().zip(&all_outcomes) {
+                let timeline = timelines.take(trace);
+                if let Some(timeline) = &timeline {
+                    self.check_match(evaluator, trace, outcomes, timeline)
+                        .with_context(|| format!("trace {}", trace.key))?;
+                } else {
+                    let is_due = self.is_trace_due(trace, outcomes);
+                    placeholders.add_candidate(evaluator, trace, outcomes, is_due);
                 }
-                Ok(())
-            })?;
-        if let Some(key) = timelines.keys().next() {
-            return Err(violation!(Authenticity, "no trace has the ID {key}"));
-        }
+                counts.add_trace(outcomes);
+                if has_rows {
+                    let first_error = timeline.and_then(|timeline| timeline.find_first_error());
+                    let positive_steps = evaluator.pattern.get_positive_steps();
+                    let groups =
+                        trace.list_groups(&self.query, positive_steps, &self.timing, first_error);
+                    rows.add_trace(&self.query.grouping, &groups, outcomes);
+                }
+            }
+            Ok(())
+        })?;
+        timelines.check_all_taken()?;
         placeholders.check_identities()?;
         self.check_trace_order()?;
         placeholders.check_due_traces()?;
@@ -122,16 +123,17 @@ impl Case<'_> {
             return false;
         }
         // Ties are ordered by IDs that are read in the fetch round.
-        let is_id_known = !trace
-            .members
-            .iter()
-            .any(|member| member.inclusions.is_lost_after_count);
+        let low_half = get_low_half(trace.key);
+        let is_id_known = !trace.members.iter().any(|member| {
+            member.inclusions.is_lost_after_count
+                || (low_half != trace.key && member.event.has_key(low_half))
+        });
         let precedes_last = |last: &Trace| match last.match_time == min_time {
             true => {
                 is_id_known
                     && !last.is_placeholder()
                     && *trace.key > last.trace_id
-                    && Some(trace.key) > normalize_id(&last.trace_id).as_ref()
+                    && Some(trace.key) > self.query.linking.normalize_key(&last.trace_id).as_ref()
             }
             false => min_time > last.match_time,
         };
@@ -190,7 +192,7 @@ fn check_marked_events(
         let mut event = member.event.occurrence;
         let is_marked = marked.contains(&member.event.get_position());
         require!(
-            !is_marked || event.steps != 0,
+            !is_marked || event.steps & !DURATION_BIT != 0,
             Authenticity,
             "a matched event matches no step: {member:?}"
         );

@@ -1,5 +1,6 @@
 //! A small random cluster's logs, which can be written in stages while agents run.
 
+use super::links::RequestIds;
 use super::render::{LoggedEvent, Logger};
 use super::{GRID, choose};
 use crate::reference::{Reference, WrittenEvent, WrittenFile, WrittenNode};
@@ -46,6 +47,9 @@ pub(super) const NAMES: [&str; 6] = ["alice", "Bob", "ÉLODIE", "timeout", "a1b2
 pub struct RandomLogs {
     pub node_names: Vec<String>,
     pub trace_ids: Vec<String>,
+    /// The request IDs and the 64-bit trace IDs of linked logs.
+    pub(super) linked_ids: Vec<String>,
+    pub(super) order_ids: Vec<String>,
     /// The range in which traces start.
     pub window: Range<Micros>,
     streams: Vec<Stream>,
@@ -73,19 +77,39 @@ struct Stream {
 impl RandomLogs {
     /// Creates the nodes' directories with empty log files.
     pub fn create(rng: &mut StdRng, directory: &Path) -> Result<RandomLogs> {
+        RandomLogs::draw(rng, directory, false)
+    }
+
+    /// The same with request IDs, 64-bit IDs, lines of several traces, and chains of jobs.
+    pub fn create_linked(rng: &mut StdRng, directory: &Path) -> Result<RandomLogs> {
+        RandomLogs::draw(rng, directory, true)
+    }
+
+    fn draw(rng: &mut StdRng, directory: &Path, is_linked: bool) -> Result<RandomLogs> {
         let mut logs = RandomLogs {
             node_names: (1..=choose(rng, &[1, 2, 3, 5, 8, 12]))
                 .map(|number| format!("host-{number}"))
                 .collect(),
             trace_ids: Vec::new(),
+            linked_ids: Vec::new(),
+            order_ids: Vec::new(),
             window: START..START + choose(rng, &[2 * MINUTE, 10 * MINUTE, 3 * HOUR]),
             streams: Vec::new(),
         };
         for node in logs.node_names.clone() {
             logs.add_node(rng, &node, &directory.join(&node))?;
         }
+        let mut previous = None;
         for _ in 0..choose(rng, &[40, 400, 2_000]) {
-            logs.add_trace(rng);
+            let trace_id = format!("{:032x}", rng.random::<u128>());
+            let start = rng.random_range(logs.window.clone()) / GRID * GRID;
+            let request =
+                is_linked.then(|| RequestIds::draw(rng, &trace_id, start, previous.as_ref()));
+            logs.add_trace(rng, trace_id, start, request.as_ref());
+            if let Some(request) = &request {
+                logs.add_linked_events(rng, request, previous.as_ref());
+            }
+            previous = request;
         }
         for stream in &mut logs.streams {
             stream
@@ -132,9 +156,14 @@ impl RandomLogs {
     }
 
     /// Adds a tree of spans whose clocks disagree, and a few events without a trace.
-    fn add_trace(&mut self, rng: &mut StdRng) {
-        let trace_id = format!("{:032x}", rng.random::<u128>());
-        let start = rng.random_range(self.window.clone()) / GRID * GRID;
+    fn add_trace(
+        &mut self,
+        rng: &mut StdRng,
+        trace_id: String,
+        start: Micros,
+        request: Option<&RequestIds>,
+    ) {
+        let start = request.map_or(start, |request| request.start);
         let grid_steps = choose(rng, &[1, 4, 12, 12, 400]);
         let span_ids: Vec<String> = (0..rng.random_range(1..=6))
             .map(|_| format!("{:016x}", rng.random::<u64>()))
@@ -144,10 +173,11 @@ impl RandomLogs {
             if index > 0 && rng.random_bool(0.9) {
                 ids.push(("parent_span_id", json!(choose(rng, &span_ids[..index]))));
             }
-            // The first streams get the most events, so some nodes send their tuples inline and others do not.
-            let stream_index = (rng.random::<f64>().powi(3) * self.streams.len() as f64) as usize;
-            let stream = &mut self.streams[stream_index];
-            let writer = rng.random_range(0..stream.writer_count);
+            if let Some(request) = request {
+                request.extend_span(rng, &mut ids);
+            }
+            let stream_index = self.draw_stream_index(rng);
+            let writer = rng.random_range(0..self.streams[stream_index].writer_count);
             for _ in 0..rng.random_range(1..=4) {
                 let time = start
                     + rng.random_range(0..grid_steps) * GRID
@@ -157,18 +187,36 @@ impl RandomLogs {
                 } else {
                     Vec::new()
                 };
-                let mut write_time = time + rng.random_range(0..=stream.max_delay);
-                if writer > 0 {
-                    write_time += SECOND - write_time % SECOND;
-                }
-                let event = (write_time, Some((writer, draw_event(rng, time, ids))));
-                stream.pending.extend(std::iter::repeat_n(
-                    event,
-                    if rng.random_bool(0.03) { 2 } else { 1 },
-                ));
+                let event = draw_event(rng, time, ids);
+                self.schedule_event(rng, stream_index, writer, event);
             }
         }
         self.trace_ids.push(trace_id);
+    }
+
+    /// The first streams get the most events.
+    pub(super) fn draw_stream_index(&self, rng: &mut StdRng) -> usize {
+        (rng.random::<f64>().powi(3) * self.streams.len() as f64) as usize
+    }
+
+    /// A few events are written twice.
+    pub(super) fn schedule_event(
+        &mut self,
+        rng: &mut StdRng,
+        stream_index: usize,
+        writer: usize,
+        event: LoggedEvent,
+    ) {
+        let stream = &mut self.streams[stream_index];
+        let mut write_time = event.time + rng.random_range(0..=stream.max_delay);
+        if writer > 0 {
+            write_time += SECOND - write_time % SECOND;
+        }
+        let copy_count = if rng.random_bool(0.03) { 2 } else { 1 };
+        stream.pending.extend(std::iter::repeat_n(
+            (write_time, Some((writer, event))),
+            copy_count,
+        ));
     }
 
     /// Performs the writes and rotations that come before `time`.
@@ -270,7 +318,7 @@ impl Stream {
     }
 }
 
-fn draw_event(
+pub(super) fn draw_event(
     rng: &mut StdRng,
     time: Micros,
     mut fields: Vec<(&'static str, Value)>,

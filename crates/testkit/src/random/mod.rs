@@ -3,10 +3,12 @@
 //! Times, windows, `within` durations and skew bounds all lie on or next to multiples of [`GRID`], so that
 //! ties and exact boundaries are common.
 
+mod links;
 mod logs;
 mod queries;
 mod render;
 
+pub use links::draw_linked_query;
 pub use logs::RandomLogs;
 pub use queries::{draw_plan, draw_query};
 

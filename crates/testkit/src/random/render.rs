@@ -52,17 +52,21 @@ impl Logger {
             Logger::Pino | Logger::Java => MILLISECOND,
             Logger::Json | Logger::Docker | Logger::Cri => 1,
         };
-        let get_id = |name: &str| {
-            let (_, value) = event.fields.iter().find(|field| field.0 == name)?;
-            value.as_str().map(String::from)
+        let list_ids = |name: &str| -> Vec<String> {
+            let fields = event.fields.iter().filter(|field| field.0 == name);
+            fields
+                .filter_map(|(_, value)| value.as_str().map(String::from))
+                .collect()
         };
+        let get_id = |name| list_ids(name).pop();
         WrittenEvent {
             bytes: self.render(event, service),
             offset,
             time: event.time - event.time % resolution,
             resolution,
             level: Some([Level::Debug, Level::Info, Level::Warn, Level::Error][event.level]),
-            trace_id: get_id("trace_id"),
+            trace_ids: list_ids("trace_id"),
+            request_id: get_id("request_id"),
             span_id: get_id("span_id"),
             parent_span_id: get_id("parent_span_id"),
             line_id: String::new(),
@@ -134,7 +138,14 @@ fn render_json(event: &LoggedEvent, header: Value) -> String {
     for (name, value) in &event.fields {
         match name.split_once('.') {
             Some((outer, inner)) => object.insert(outer.into(), json!({ inner: value })),
-            None => object.insert(name.to_string(), value.clone()),
+            None => {
+                // A repeated name becomes an array.
+                let first = object.remove(*name);
+                object.insert(
+                    name.to_string(),
+                    first.map_or(value.clone(), |first| json!([first, value])),
+                )
+            }
         };
     }
     if event.has_stack_trace {

@@ -2,9 +2,10 @@
 
 use super::pattern::Occurrence;
 use super::scan::ALL_TIME;
-use super::{Reference, Rows, normalize_id};
+use super::{Reference, Rows};
 use crate::answer::{Certainty, Count, Line};
 use crate::oracle::claims::{Claims, Inclusion};
+use crate::oracle::lookups::find_traces;
 use crate::oracle::matches::{KnownTrace, create_evaluator, group_traces};
 use crate::oracle::rows::RowBounds;
 use crate::oracle::{EventSource, KnownEvent, TraceKey};
@@ -54,14 +55,18 @@ impl Reference {
                 self.search_traces(pattern, query, claims, &mut expected)?
             }
             Operation::Trace { trace_id } => {
-                expected
-                    .traces
-                    .extend(normalize_id(trace_id).map(|key| ExpectedTrace {
-                        key,
-                        certainty: Certainty::Certain,
-                        match_time: 0,
-                        events: Vec::new(),
-                    }));
+                let readings = query.linking.list_readings(trace_id);
+                self.visit_traces(query, &HashSet::new(), &mut |batch| {
+                    for (trace, _) in find_traces(&batch, &readings, query, claims) {
+                        expected.traces.push(ExpectedTrace {
+                            key: trace.key.clone(),
+                            certainty: Certainty::Certain,
+                            match_time: 0,
+                            events: Vec::new(),
+                        });
+                    }
+                    Ok(())
+                })?;
                 self.collect_timelines(query, claims, &mut expected.traces)?;
                 expected.traces.retain(|trace| !trace.events.is_empty());
                 expected.count.total = expected.traces.len() as u64;
@@ -110,8 +115,8 @@ impl Reference {
     ) -> Result<()> {
         let evaluator = create_evaluator(self, pattern, query, claims)?;
         let mut rows = RowBounds::default();
-        self.visit_traces(query, &HashSet::new(), &mut |events| {
-            for trace in group_traces(&events, claims) {
+        self.visit_traces(query, &HashSet::new(), &mut |batch| {
+            for trace in group_traces(&batch, query, claims) {
                 let outcomes = trace.find_outcomes(&evaluator, query);
                 let (Some(certainty), [(match_time, _)]) =
                     (outcomes.min_certainty, &outcomes.matches[..])
@@ -120,7 +125,12 @@ impl Reference {
                 };
                 expected.count.total += 1;
                 expected.count.possible += u64::from(certainty == Certainty::Possible);
-                let groups = trace.list_groups(query, evaluator.pattern.get_positive_steps());
+                let groups = trace.list_groups(
+                    query,
+                    evaluator.pattern.get_positive_steps(),
+                    &evaluator.timing,
+                    None,
+                );
                 rows.add_trace(&query.grouping, &groups, &outcomes);
                 expected.traces.push(ExpectedTrace {
                     key: trace.key.clone(),
@@ -147,10 +157,10 @@ impl Reference {
     ) -> Result<()> {
         let keys: HashSet<_> = traces.iter().map(|trace| trace.key.clone()).collect();
         let mut positions: HashMap<TraceKey, Vec<Position>> = HashMap::new();
-        self.visit_traces(query, &keys, &mut |events| {
+        self.visit_traces(query, &keys, &mut |batch| {
             for KnownTrace {
                 key, mut members, ..
-            } in group_traces(&events, claims)
+            } in group_traces(&batch, query, claims)
             {
                 members.retain(|member| {
                     keys.contains(key) && member.inclusions.fetch == Inclusion::Required
@@ -177,19 +187,23 @@ impl Reference {
         positions: impl Iterator<Item = Position>,
     ) -> Result<HashMap<Position, ExpectedLine>> {
         let positions: HashSet<_> = positions.collect();
-        let lines = self.scan(&ALL_TIME, |lines, scanned| {
-            let occurrence = scanned.occurrence;
-            let position = (occurrence.stream, occurrence.position);
-            if positions.contains(&position) {
-                lines.push((
-                    position,
-                    ExpectedLine {
-                        line: scanned.to_line(),
-                        occurrence,
-                    },
-                ));
-            }
-        })?;
+        let lines = self.scan(
+            &Query::search("*", ALL_TIME),
+            &ALL_TIME,
+            |lines, scanned| {
+                let occurrence = scanned.occurrence;
+                let position = (occurrence.stream, occurrence.position);
+                if positions.contains(&position) {
+                    lines.push((
+                        position,
+                        ExpectedLine {
+                            line: scanned.to_line(),
+                            occurrence,
+                        },
+                    ));
+                }
+            },
+        )?;
         Ok(lines.into_iter().collect())
     }
 }

@@ -120,7 +120,12 @@ pub fn get_values<'a>(name: &str, event: &Event<'a>, file: &'a LogFile) -> Vec<&
         "message" => vec![event.message],
         "level" => Vec::from_iter(event.level.map(|level| level.as_str().as_bytes())),
         "service" => Vec::from_iter(event.service),
-        "trace_id" => Vec::from_iter(event.trace_id),
+        "trace_id" => event
+            .trace_id
+            .into_iter()
+            .chain(event.more_trace_ids.iter().copied())
+            .collect(),
+        "request_id" => Vec::from_iter(event.request_id),
         "span_id" => Vec::from_iter(event.span_id),
         "parent_span_id" => Vec::from_iter(event.parent_span_id),
         "node" | "path" => Vec::new(),

@@ -10,6 +10,7 @@ mod scan;
 mod sources;
 mod syntax;
 mod text;
+mod traces;
 mod values;
 mod written;
 
@@ -20,11 +21,11 @@ pub use syntax::parse_pattern;
 pub use written::{WrittenEvent, WrittenFile, WrittenNode};
 
 use crate::answer::{NodeStatus, Status};
-use crate::oracle::{Timing, TraceKey, check_answer};
+use crate::oracle::{Timing, check_answer};
 use crate::time::{MILLISECOND, Micros};
 use crate::{Answer, Query};
 use anyhow::{Context, Result, ensure};
-use insitu_formats::{Event, normalize_trace_id};
+use insitu_formats::Event;
 use rayon::prelude::*;
 use sources::LogFile;
 use std::collections::{BTreeMap, BTreeSet};
@@ -151,10 +152,4 @@ impl Reference {
         }
         self.check_claims(query, answer)
     }
-}
-
-/// The key under which all spellings of `id` are equal, or `None` if it means "no trace".
-pub fn normalize_id(id: impl AsRef<[u8]>) -> Option<TraceKey> {
-    let key = normalize_trace_id(id.as_ref())?;
-    Some(String::from_utf8_lossy(&key).into_owned())
 }

@@ -4,7 +4,11 @@ use super::filter::Filter;
 use crate::Query;
 use crate::answer::Certainty;
 use crate::time::Micros;
+use std::collections::HashMap;
 use std::ops::Range;
+
+/// The bit of [`Occurrence::steps`] for an event that counts toward its trace's duration.
+pub const DURATION_BIT: u32 = 1 << 31;
 
 #[derive(Clone, Debug)]
 pub struct Pattern {
@@ -21,6 +25,8 @@ pub struct Step {
 #[derive(Clone, Debug)]
 pub enum Expression {
     Sequence(Sequence),
+    /// The trace lasts at least this long.
+    MinDuration(Micros),
     And(Box<Expression>, Box<Expression>),
     AndNot(Box<Expression>, Box<Expression>),
     Or(Box<Expression>, Box<Expression>),
@@ -56,6 +62,8 @@ pub struct Occurrence {
     pub position: u64,
     pub time: Micros,
     pub resolution: Micros,
+    /// The duration that the event states, or 0.
+    pub logged_duration: Micros,
     /// Bit `i` is set if the event matches step `i` within that step's window.
     pub steps: u32,
 }
@@ -98,7 +106,35 @@ impl Pattern {
     }
 }
 
+/// The longest first-to-last extent on one node, or the longest logged duration.
+pub fn measure_duration(events: &[Occurrence]) -> Micros {
+    let mut extents = HashMap::new();
+    let mut duration = 0;
+    for event in events
+        .iter()
+        .filter(|event| event.steps & DURATION_BIT != 0)
+    {
+        let (first, last) = extents
+            .entry(event.node)
+            .or_insert((event.time, event.time));
+        *first = event.time.min(*first);
+        *last = event.time.max(*last);
+        duration = duration.max(*last - *first).max(event.logged_duration);
+    }
+    duration
+}
+
 impl Expression {
+    pub fn tests_duration(&self) -> bool {
+        match self {
+            Expression::Sequence(_) => false,
+            Expression::MinDuration(_) => true,
+            Expression::And(left, right)
+            | Expression::AndNot(left, right)
+            | Expression::Or(left, right) => left.tests_duration() || right.tests_duration(),
+        }
+    }
+
     /// `None` is no match, and orders below both certainties.
     pub fn evaluate(&self, events: &[Occurrence], assumptions: Assumptions) -> Option<Certainty> {
         let evaluate = |operand: &Expression| operand.evaluate(events, assumptions);
@@ -114,6 +150,9 @@ impl Expression {
                     }
                     .extend_choice(&mut Vec::new())
                 }),
+            Expression::MinDuration(duration) => {
+                (measure_duration(events) >= *duration).then_some(Certainty::Certain)
+            }
             Expression::And(left, right) => evaluate(left).min(evaluate(right)),
             Expression::Or(left, right) => evaluate(left).max(evaluate(right)),
             Expression::AndNot(left, right) => evaluate(left).min(match evaluate(right) {

@@ -2,22 +2,23 @@
 
 use super::pattern::Occurrence;
 use super::sources::LogFile;
-use super::{Group, Reference, ReferenceFile, filter, normalize_id, syntax};
+use super::{Group, Reference, ReferenceFile, filter, syntax};
 use crate::answer::Line;
-use crate::oracle::{EventSource, KnownEvent, Timing, TraceKey, violation};
-use crate::time::Micros;
+use crate::linking::normalize_value;
+use crate::oracle::groups::FIRST_ERROR_PREFIX;
+use crate::oracle::{
+    Batch, ErrorSpans, EventSource, KnownEvent, RankedId, Timing, TraceKey, violation,
+};
+use crate::time::{MILLISECOND, Micros};
 use crate::{Operation, Query};
 use anyhow::Result;
-use insitu_formats::Event;
+use insitu_formats::{Event, Field, Level, Role};
 use rayon::prelude::*;
+use regex::bytes::Regex;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use xxhash_rust::xxh3::xxh3_64;
 
-/// About 2 GB. A query with more step events is evaluated in several passes, each for a share of the traces.
-const MAX_EVENTS_PER_PASS: usize = 6_000_000;
 const MATCHES_PER_BATCH: usize = 10_000;
 pub(super) const ALL_TIME: Range<Micros> = Micros::MIN..Micros::MAX;
 
@@ -35,9 +36,11 @@ impl Reference {
     /// Collects what `visit` appends for the events in `window`, in file order, one stream after the other.
     pub(super) fn scan<Item: Send>(
         &self,
+        query: &Query,
         window: &Range<Micros>,
         visit: impl Fn(&mut Vec<Item>, ScannedEvent<'_>) + Sync,
     ) -> Result<Vec<Item>> {
+        let extractor = query.extract.as_deref().map(Regex::new).transpose()?;
         let mut files = Vec::new();
         let mut run_count = 0;
         for (streams, node) in self.nodes.values().zip(0..) {
@@ -61,6 +64,12 @@ impl Reference {
                 occurrence.time = event.time;
                 occurrence.resolution = event.resolution.as_micros();
                 if window.contains(&event.time) {
+                    let fields = extractor.as_ref().map(|regex| extract_fields(regex, event));
+                    let event = &Event {
+                        frame: event.frame.clone(),
+                        fields: fields.as_deref().unwrap_or(event.fields),
+                        ..*event
+                    };
                     visit(
                         &mut items,
                         ScannedEvent {
@@ -85,6 +94,22 @@ impl Reference {
     }
 }
 
+/// The fields of `event`, and the named groups of `regex` in its message.
+fn extract_fields<'a>(regex: &'a Regex, event: &Event<'a>) -> Vec<Field<'a>> {
+    let captures = regex.captures(event.message);
+    let extracted = regex.capture_names().flatten().filter_map(|name| {
+        let value = captures.as_ref()?.name(name)?.as_bytes();
+        Some(Field {
+            name: name.as_bytes(),
+            name_id: 0,
+            value,
+            role: Role::Other,
+            is_derived: true,
+        })
+    });
+    event.fields().chain(extracted).collect()
+}
+
 impl EventSource for Reference {
     fn list_nodes(&self) -> Vec<String> {
         self.nodes.keys().cloned().collect()
@@ -101,7 +126,7 @@ impl EventSource for Reference {
             }
             operation => syntax::parse_filter(operation.get_text())?,
         };
-        let remainder = self.scan(&query.window, |events, scanned| {
+        let remainder = self.scan(query, &query.window, |events, scanned| {
             if filter.matches(scanned.event, scanned.file) {
                 let value = query.grouping.value.as_ref();
                 events.push(KnownEvent {
@@ -122,51 +147,9 @@ impl EventSource for Reference {
         &self,
         query: &Query,
         timeline_keys: &HashSet<TraceKey>,
-        visit: &mut dyn FnMut(Vec<KnownEvent>) -> Result<()>,
+        visit: &mut dyn FnMut(Batch<'_>) -> Result<()>,
     ) -> Result<()> {
-        let mut steps = Vec::new();
-        if let Operation::Traces { pattern } = &query.operation {
-            let pattern = syntax::parse_pattern(pattern)?;
-            steps.extend(
-                pattern
-                    .list_step_windows(query)
-                    .into_iter()
-                    .zip(pattern.steps),
-            );
-        }
-        // Each entry selects the traces whose hash is `remainder` modulo `modulus`.
-        let mut partitions = vec![(0, 1)];
-        while let Some((remainder, modulus)) = partitions.pop() {
-            let event_count = AtomicUsize::new(0);
-            let events = self.scan(&query.get_outer_window(), |events, scanned| {
-                let key = scanned.event.trace_id.and_then(normalize_id);
-                let Some(key) = key.filter(|key| xxh3_64(key.as_bytes()) % modulus == remainder)
-                else {
-                    return;
-                };
-                let mut step_mask = 0;
-                for (index, (window, step)) in steps.iter().enumerate() {
-                    let is_match = window.contains(&scanned.event.time)
-                        && step.filter.matches(scanned.event, scanned.file);
-                    step_mask |= u32::from(is_match) << index;
-                }
-                if (step_mask != 0 || timeline_keys.contains(&key))
-                    && event_count.fetch_add(1, Relaxed) < MAX_EVENTS_PER_PASS
-                {
-                    let mut event = scanned.to_known_event();
-                    event.occurrence.steps = step_mask;
-                    event.trace_key = Some(key);
-                    event.groups = scanned.list_groups(query);
-                    events.push(event);
-                }
-            })?;
-            if event_count.into_inner() <= MAX_EVENTS_PER_PASS {
-                visit(events)?;
-            } else {
-                partitions.extend([(remainder, 2 * modulus), (remainder + modulus, 2 * modulus)]);
-            }
-        }
-        Ok(())
+        self.visit_batches(query, timeline_keys, visit)
     }
 
     fn identify_lines(&self, lines: &[&Line]) -> Result<Vec<KnownEvent>> {
@@ -177,11 +160,16 @@ impl EventSource for Reference {
             .iter()
             .map(|line| (&*line.node, &*line.path, line.offset))
             .collect();
-        let found = self.scan(&ALL_TIME, |found, scanned| {
-            if locations.contains(&(&scanned.file.fields["node"], scanned.path, scanned.offset)) {
-                found.push((scanned.to_line(), scanned.to_known_event()));
-            }
-        })?;
+        let found = self.scan(
+            &Query::search("*", ALL_TIME),
+            &ALL_TIME,
+            |found, scanned| {
+                if locations.contains(&(&scanned.file.fields["node"], scanned.path, scanned.offset))
+                {
+                    found.push((scanned.to_line(), scanned.to_known_event()));
+                }
+            },
+        )?;
         // One frame can hold several events, which share a location.
         let mut candidates: HashMap<_, Vec<_>> = HashMap::new();
         for (line, event) in &found {
@@ -219,19 +207,53 @@ impl ScannedEvent<'_> {
             .map(|value| String::from_utf8_lossy(value).into_owned())
     }
 
-    fn list_groups(&self, query: &Query) -> Vec<Group> {
+    /// The values of the query's ID fields. A request ID does not stand in for a trace ID here.
+    pub fn list_ids(&self, query: &Query) -> Vec<RankedId> {
+        let mut ids = Vec::new();
+        for (rank, field) in query.linking.list_fields().into_iter().enumerate() {
+            let values = match field {
+                "trace_id" => self.event.trace_ids().collect(),
+                _ => filter::get_values(field, self.event, self.file),
+            };
+            ids.extend(
+                values
+                    .into_iter()
+                    .filter_map(|value| Some((rank, normalize_value(field, value)?))),
+            );
+        }
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+
+    pub fn list_groups(&self, query: &Query) -> Vec<Group> {
         let names = &query.grouping.by;
         match &query.operation {
             Operation::Fields { .. } => self.list_field_names(),
             Operation::Values { field, .. } => self.list_combinations(std::slice::from_ref(field)),
             operation if !operation.is_aggregate() && names.is_empty() => Vec::new(),
-            _ => self.list_combinations(names),
+            _ => {
+                let names = names
+                    .iter()
+                    .map(|name| name.trim_start_matches(FIRST_ERROR_PREFIX).into());
+                self.list_combinations(&Vec::from_iter(names))
+            }
         }
     }
 
-    fn to_known_event(&self) -> KnownEvent {
+    /// Of the fields that state a duration, the oracle knows only `duration_ms`.
+    pub fn to_known_event(&self) -> KnownEvent {
+        let logged_duration = self.get_number("duration_ms").unwrap_or(0.0) * MILLISECOND as f64;
+        let get_spans = || ErrorSpans {
+            span_id: self.get_field("span_id"),
+            parent_span_id: self.get_field("parent_span_id"),
+        };
         KnownEvent {
-            occurrence: self.occurrence,
+            occurrence: Occurrence {
+                logged_duration: logged_duration as Micros,
+                ..self.occurrence
+            },
+            error: (self.event.level >= Some(Level::Error)).then(|| get_spans().into()),
             path: self.path.clone(),
             offset: self.offset,
             line_id: self.line_id.into(),

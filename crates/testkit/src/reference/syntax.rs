@@ -219,11 +219,32 @@ impl<'a> Parser<'a> {
                 let was_negated = std::mem::replace(&mut self.is_negated, true);
                 expression = Expression::AndNot(expression.into(), self.parse_chain()?.into());
                 self.is_negated = was_negated;
+            } else if self.accept_symbol("duration") {
+                expression = self.parse_duration_test(expression)?;
             } else {
                 expression = Expression::And(expression.into(), self.parse_chain()?.into());
             }
         }
         Ok(expression)
+    }
+
+    /// Parses what follows `expression and duration`. An upper bound is the absence of a longer duration.
+    fn parse_duration_test(&mut self, expression: Expression) -> Result<Expression> {
+        let operator = ["<=", ">=", "<", ">"]
+            .into_iter()
+            .find(|operator| self.accept_symbol(operator));
+        let operator = operator.context("expected a comparison after duration")?;
+        let bound =
+            parse_duration(self.take_token(""))? + i64::from(matches!(operator, ">" | "<="));
+        let combine = if operator.starts_with('>') {
+            Expression::And
+        } else {
+            Expression::AndNot
+        };
+        Ok(combine(
+            expression.into(),
+            Expression::MinDuration(bound).into(),
+        ))
     }
 
     fn parse_chain(&mut self) -> Result<Expression> {

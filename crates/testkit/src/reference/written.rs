@@ -40,7 +40,8 @@ pub struct WrittenEvent {
     pub resolution: Micros,
     pub level: Option<Level>,
     /// With hex digits in lower case.
-    pub trace_id: Option<String>,
+    pub trace_ids: Vec<String>,
+    pub request_id: Option<String>,
     pub span_id: Option<String>,
     pub parent_span_id: Option<String>,
     /// The `id` of its line record, or empty if the writer cannot tell.
@@ -78,6 +79,8 @@ pub(super) fn visit_written_events(
 ) -> Result<()> {
     let mut reader = file.create_reader(events.first().map_or(&[], |event| &event.bytes));
     for written in events {
+        let trace_ids: Vec<_> = written.trace_ids.iter().map(String::as_bytes).collect();
+        let request_id = written.request_id.as_deref().map(str::as_bytes);
         let mut event_count = 0;
         reader.read(&written.bytes, true, |parsed| {
             let event = Event {
@@ -90,8 +93,10 @@ pub(super) fn visit_written_events(
                     _ => Resolution::Microsecond,
                 },
                 level: written.level,
-                trace_id: written.trace_id.as_deref().map(str::as_bytes),
-                has_trace_id: written.trace_id.is_some(),
+                trace_id: trace_ids.first().copied().or(request_id),
+                has_trace_id: !trace_ids.is_empty(),
+                more_trace_ids: trace_ids.get(1..).unwrap_or_default(),
+                request_id,
                 span_id: written.span_id.as_deref().map(str::as_bytes),
                 parent_span_id: written.parent_span_id.as_deref().map(str::as_bytes),
                 ..*parsed

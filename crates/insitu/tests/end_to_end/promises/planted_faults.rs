@@ -332,12 +332,9 @@ fn checker_catches_planted_faults() {
     let check_faults = |probe, limit, prepare_answer: fn(&mut Answer), faults: &[Fault]| {
         let start = get_current_time();
         let request = Request {
-            probe,
-            window: schedule.start..start,
             limit,
-            clock_skew: None,
-            plan: Vec::new(),
             settle: Some(HOUR),
+            ..Request::new(probe, schedule.start..start)
         };
         let query = request
             .to_query(schedule)

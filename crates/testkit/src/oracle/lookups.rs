@@ -1,0 +1,75 @@
+//! Checks the answer to `trace ID`.
+
+use super::claims::{Inclusion, Inclusions};
+use super::links::Linker;
+use super::matches::{KnownTrace, group_traces};
+use super::{Batch, Case, RankedId, require};
+use crate::Query;
+use crate::answer::Status;
+use crate::oracle::claims::Claims;
+use anyhow::{Context, Result};
+
+/// The traces of `batch` that any of `readings` leads to, each with the inclusions of its best path and event.
+pub fn find_traces<'a>(
+    batch: &'a Batch<'_>,
+    readings: &'a [RankedId],
+    query: &'a Query,
+    claims: &Claims,
+) -> Vec<(KnownTrace<'a>, Inclusions)> {
+    let linker = Linker::new(&batch.events, query, claims);
+    let mut paths = Vec::new();
+    for id in readings {
+        linker.find_paths(id, 0, Inclusions::REQUIRED, &mut paths);
+    }
+    let select_trace = |trace: KnownTrace<'a>| {
+        let paths = paths.iter().filter(|path| path.key == trace.key);
+        let path = paths
+            .map(|path| path.inclusions)
+            .reduce(Inclusions::unite)?;
+        let member = trace
+            .members
+            .iter()
+            .map(|member| member.inclusions)
+            .reduce(Inclusions::unite)?;
+        Some((trace, path.intersect(member)))
+    };
+    group_traces(batch, query, claims)
+        .into_iter()
+        .filter_map(select_trace)
+        .collect()
+}
+
+impl Case<'_> {
+    pub(super) fn check_lookup(&self, id: &str) -> Result<()> {
+        let mut timelines = self.resolve_timelines()?;
+        let readings = self.query.linking.list_readings(id);
+        let mut min_count = 0;
+        let mut max_count = 0;
+        self.source
+            .visit_traces(&self.query, &timelines.list_keys(), &mut |batch| {
+                for (trace, inclusions) in find_traces(&batch, &readings, &self.query, &self.claims)
+                {
+                    min_count += u64::from(inclusions.fetch == Inclusion::Required);
+                    max_count += u64::from(inclusions.count != Inclusion::Forbidden);
+                    if inclusions.fetch != Inclusion::Forbidden
+                        && let Some(timeline) = timelines.take(&trace)
+                    {
+                        self.check_timeline(&trace, &timeline)
+                            .with_context(|| format!("trace {}", trace.key))?;
+                    } else {
+                        require!(
+                            inclusions.fetch != Inclusion::Required || self.is_cut_off(),
+                            Completeness,
+                            "the result lacks {trace:?}"
+                        );
+                    }
+                }
+                Ok(())
+            })?;
+        timelines.check_all_taken()?;
+        if self.answer.summary.status == Status::Truncated {
+            min_count = self.answer.summary.returned;
+        }
+        self.check_total(min_count, max_count)
+    }
+}
