@@ -239,11 +239,12 @@ fn read_partial_claim(node: &NodeCoverage, event: &KnownEvent) -> (Inclusion, In
     })
 }
 
-/// The files of one stream share their name up to the first dot.
+/// The files of one stream share their name up to the first dot. A gap may also name a directory.
 fn is_in_stream(event: &KnownEvent, gap: &TimeRange) -> bool {
     fn get_stem(path: &str) -> Option<&str> {
         path.rsplit('/').next()?.split('.').next()
     }
     let path = gap.path.as_deref();
-    path.is_none_or(|path| get_stem(path) == get_stem(&event.path))
+    let is_ancestor = |path| std::path::Path::new(&*event.path).starts_with(path);
+    path.is_none_or(|path| get_stem(path) == get_stem(&event.path) || is_ancestor(path))
 }

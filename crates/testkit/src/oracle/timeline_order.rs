@@ -1,22 +1,19 @@
 //! The order promise: within one trace, streams keep file order and parent spans precede their children.
 
+use super::KnownEvent;
 use crate::answer::Trace;
+use crate::time::Micros;
 use anyhow::{Result, ensure};
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-/// `positions[i]` is the stream of `trace.events[i]` and its position in that stream's file order.
-///
-/// With `has_shared_span`, a span may have started in an event that `events` lacks.
-pub fn check_order(trace: &Trace, positions: &[(u32, u64)], has_shared_span: bool) -> Result<()> {
+/// `events[i]` is the event of `trace.events[i]`. With `has_shared_span`, a span may have started in an event that they lack.
+pub fn check_order(trace: &Trace, events: &[&KnownEvent], has_shared_span: bool) -> Result<()> {
+    check_file_order(events)?;
     // An edge says that one event must precede another.
-    let mut edges: Vec<Vec<usize>> = vec![Vec::new(); trace.events.len()];
+    let mut edges: Vec<Vec<usize>> = vec![Vec::new(); events.len()];
     let mut last_events = HashMap::new();
-    for (index, (stream, position)) in positions.iter().enumerate() {
-        if let Some(previous) = last_events.insert(stream, index) {
-            ensure!(
-                positions[previous].1 < *position,
-                "events {previous} and {index} are not in file order"
-            );
+    for (index, event) in events.iter().enumerate() {
+        if let Some(previous) = last_events.insert(get_log(event), index) {
             edges[previous].push(index);
         }
     }
@@ -29,7 +26,7 @@ pub fn check_order(trace: &Trace, positions: &[(u32, u64)], has_shared_span: boo
         let mut streams = HashSet::new();
         let is_start = |index: &usize| {
             trace.events[*index].span_id == trace.events[first].span_id
-                && streams.insert(positions[*index].0)
+                && streams.insert(get_log(events[*index]))
         };
         (first..trace.events.len()).filter(is_start).collect()
     };
@@ -51,6 +48,37 @@ pub fn check_order(trace: &Trace, positions: &[(u32, u64)], has_shared_span: boo
         );
     }
     check_spans(trace)
+}
+
+/// The node and the path that all rotations of a log share.
+fn get_log(event: &KnownEvent) -> (u32, &str) {
+    let length = event.path.rfind(".log").unwrap_or(event.path.len());
+    (event.occurrence.node, &event.path[..length])
+}
+
+/// Each run of a log keeps its file order. Overlapping runs are merged by time.
+fn check_file_order(events: &[&KnownEvent]) -> Result<()> {
+    // By log and run: the last position, and the latest time so far.
+    let mut logs: HashMap<_, BTreeMap<u32, (u64, Micros)>> = HashMap::new();
+    for (index, event) in events.iter().enumerate() {
+        let runs = logs.entry(get_log(event)).or_default();
+        let (run, position) = event.get_position();
+        let previous = runs.get(&run);
+        ensure!(
+            previous.is_none_or(|(last_position, _)| *last_position < position),
+            "event {index} is not in file order"
+        );
+        let max_time = previous
+            .map_or(Micros::MIN, |(_, time)| *time)
+            .max(event.occurrence.time);
+        runs.insert(run, (position, max_time));
+        ensure!(
+            runs.range(run + 1..)
+                .all(|(_, (_, time))| *time <= max_time),
+            "event {index} follows a later event of a newer file of its log"
+        );
+    }
+    Ok(())
 }
 
 /// The indexes of the first event of each parent span and the first event of its child.

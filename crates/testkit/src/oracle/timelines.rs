@@ -131,8 +131,8 @@ impl Case<'_> {
         self.check_members(trace, timeline)?;
         self.check_ids(trace, timeline)?;
         let own_events = timeline.events.iter().take(timeline.record.events.len());
-        let positions: Vec<_> = own_events.map(|(event, _)| event.get_position()).collect();
-        timeline_order::check_order(timeline.record, &positions, timeline.has_shared_span)
+        let events: Vec<_> = own_events.map(|(event, _)| event).collect();
+        timeline_order::check_order(timeline.record, &events, timeline.has_shared_span)
             .map_err(|error| violation!(Order, "{error}"))?;
         self.check_first_error(timeline)
     }

@@ -243,7 +243,11 @@ impl ScannedEvent<'_> {
 
     /// Of the fields that state a duration, the oracle knows only `duration_ms`.
     pub fn to_known_event(&self) -> KnownEvent {
-        let logged_duration = self.get_number("duration_ms").unwrap_or(0.0) * MILLISECOND as f64;
+        let logged_duration = self
+            .list_numbers("duration_ms")
+            .into_iter()
+            .fold(0.0, f64::max)
+            * MILLISECOND as f64;
         let get_spans = || ErrorSpans {
             span_id: self.get_field("span_id"),
             parent_span_id: self.get_field("parent_span_id"),
