@@ -34,6 +34,8 @@ pub(super) fn test_line(event: &Event<'_>, test: impl Fn(&[u8]) -> bool) -> bool
 pub struct Spanning {
     /// The words before a character that can separate columns. One of them is the last word of a value or name.
     pub column_ends: Vec<RequiredWord>,
+    /// The words after those. One of them is the first word of a value. `None` if a name or syntax may follow instead.
+    pub column_starts: Option<Vec<RequiredWord>>,
     /// Each of these is a word of a value or name. They have their indexes among the words of the phrase.
     pub words: Vec<(usize, RequiredWord)>,
     /// The phrase has the punctuation of a key, so names count. Otherwise only values do.
@@ -45,6 +47,8 @@ impl Spanning {
     pub(super) fn new(phrase: &[u8]) -> Option<Spanning> {
         let ranges: Vec<_> = find_words(phrase).collect();
         let mut column_ends = Vec::new();
+        let has_names = phrase.iter().any(|byte| b"=\":".contains(byte));
+        let mut next_words = Vec::new();
         let mut words = Vec::new();
         for (index, range) in ranges.iter().enumerate() {
             let word = RequiredWord::new_whole(&phrase[range.clone()]);
@@ -60,6 +64,10 @@ impl Spanning {
             };
             if phrase[range.end..separator_end].iter().any(is_column_end) {
                 column_ends.push(word.clone());
+                let next = ranges
+                    .get(index + 1)
+                    .filter(|next| !has_names && !is_syntax(phrase, next));
+                next_words.push(next.map(|next| RequiredWord::new_whole(&phrase[next.clone()])));
             }
             if index < MAX_SPANNING_WORDS && !is_syntax(phrase, range) {
                 words.push((index, word));
@@ -67,20 +75,24 @@ impl Spanning {
         }
         (!column_ends.is_empty()).then(|| Spanning {
             column_ends,
+            column_starts: next_words.into_iter().collect(),
             words,
-            has_names: phrase.iter().any(|byte| b"=\":".contains(byte)),
+            has_names,
         })
     }
 
     /// Whether the last word of `text` is one of [`Self::column_ends`].
     #[inline]
     pub fn has_column_end(&self, text: &[u8]) -> bool {
-        find_last_word(text).is_some_and(|last| {
-            let mut ends = self.column_ends.iter();
-            match last.is_ascii() {
-                true => ends.any(|word| word.text.eq_ignore_ascii_case(last)),
-                false => with_folded_case(last, |last| ends.any(|word| word.text == last)),
-            }
+        find_last_word(text).is_some_and(|last| contains_word(&self.column_ends, last))
+    }
+
+    /// Whether the first word of `text` is one of [`Self::column_starts`], or any word may be.
+    pub fn has_column_start(&self, text: &[u8]) -> bool {
+        self.column_starts.as_ref().is_none_or(|starts| {
+            find_words(text)
+                .next()
+                .is_some_and(|first| contains_word(starts, &text[first]))
         })
     }
 
@@ -93,11 +105,24 @@ impl Spanning {
             event.fields().map(|field| field.value).chain(names)
         };
         list_texts().any(|text| self.has_column_end(text))
+            && list_texts().any(|text| self.has_column_start(text))
             && test_line(event, |line| phrase.matches(line))
             && self
                 .words
                 .iter()
                 .all(|(_, word)| list_texts().any(|text| word.occurs_in(text)))
+    }
+}
+
+#[inline]
+fn contains_word(words: &[RequiredWord], logged: &[u8]) -> bool {
+    match logged.is_ascii() {
+        true => words
+            .iter()
+            .any(|word| word.text.eq_ignore_ascii_case(logged)),
+        false => with_folded_case(logged, |logged| {
+            words.iter().any(|word| word.text == logged)
+        }),
     }
 }
 

@@ -5,7 +5,7 @@ use crate::index::dictionary::{
 };
 use crate::index::words::get_alphabet;
 use insitu_query::filter::{RequiredWord, Spanning};
-use insitu_query::words::find_last_word;
+use insitu_query::words::{find_last_word, find_words};
 use std::sync::OnceLock;
 
 /// Where a template may have the words of [`Spanning::words`]. Bit `i` stands for word `i` of the phrase, and so for
@@ -21,6 +21,7 @@ struct WordMasks {
 #[derive(Clone, Default)]
 pub struct TemplateFacts {
     has_column_end: OnceLock<bool>,
+    has_column_start: OnceLock<bool>,
     words: OnceLock<WordMasks>,
 }
 
@@ -39,7 +40,13 @@ pub fn find_spanning_probes(
             .get(id)
             .map_or_else(compute, |facts| *facts.has_column_end.get_or_init(compute))
     };
-    if !ids().any(has_end) {
+    let has_start = |id: usize| {
+        let compute = || has_column_start(spanning, dictionary, id);
+        cache.get(id).map_or_else(compute, |facts| {
+            *facts.has_column_start.get_or_init(compute)
+        })
+    };
+    if !ids().any(has_end) || !ids().any(has_start) {
         return None;
     }
     let mut found = WordMasks::default();
@@ -64,26 +71,49 @@ fn has_unknown_names(spanning: &Spanning, field: &FieldKey) -> bool {
     spanning.has_names && field.targets & FieldKey::ANONYMOUS != 0
 }
 
-fn has_column_end(spanning: &Spanning, dictionary: &Dictionary, id: usize) -> bool {
-    let template = &dictionary.templates[id];
+/// Whether a variable of the template `id` may be one of `words`, at the edge where its text has the word `edge`.
+fn may_have_variable(
+    dictionary: &Dictionary,
+    id: usize,
+    edge: Option<&[u8]>,
+    words: &[RequiredWord],
+) -> bool {
     let variables = &dictionary.variables[id];
-    let may_be_variable = |word: &RequiredWord| {
+    let could_match = |word: &RequiredWord| {
         let alphabet = get_alphabet(&word.text);
         variables.indexed.could_match(word, alphabet)
             || variables.unindexed.could_match(word, alphabet)
     };
-    let may_end_in_variable = template.kind != Kind::Masked
-        || matches!(
-            find_last_word(&template.text),
-            Some(&[PLACEHOLDER] | STANDALONE_PLACEHOLDER)
-        );
+    let is_variable = dictionary.templates[id].kind != Kind::Masked
+        || matches!(edge, Some(&[PLACEHOLDER] | STANDALONE_PLACEHOLDER));
+    is_variable && words.iter().any(could_match)
+}
+
+fn has_column_end(spanning: &Spanning, dictionary: &Dictionary, id: usize) -> bool {
+    let template = &dictionary.templates[id];
     has_unknown_names(spanning, &template.field)
         || spanning.has_names && spanning.has_column_end(&template.field.name)
         || spanning.has_column_end(&template.text)
         || dictionary.choices[id]
             .iter()
             .any(|choice| spanning.has_column_end(choice))
-        || may_end_in_variable && spanning.column_ends.iter().any(may_be_variable)
+        || may_have_variable(
+            dictionary,
+            id,
+            find_last_word(&template.text),
+            &spanning.column_ends,
+        )
+}
+
+fn has_column_start(spanning: &Spanning, dictionary: &Dictionary, id: usize) -> bool {
+    let text = &dictionary.templates[id].text;
+    let first_word = find_words(text).next().map(|range| &text[range]);
+    let starts = spanning.column_starts.as_deref().unwrap_or_default();
+    spanning.has_column_start(text)
+        || dictionary.choices[id]
+            .iter()
+            .any(|choice| spanning.has_column_start(choice))
+        || may_have_variable(dictionary, id, first_word, starts)
 }
 
 fn find_word_masks(spanning: &Spanning, dictionary: &Dictionary, id: usize) -> WordMasks {
