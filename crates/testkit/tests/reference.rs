@@ -136,6 +136,45 @@ fn patterns_follow_the_definition() {
     }
 }
 
+/// The parser and the discovery of files must find what the writer has recorded.
+#[test]
+fn parsed_files_equal_the_writers_record() {
+    for seed in 0..6 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let directory = tempfile::tempdir().unwrap();
+        let mut logs = RandomLogs::create_linked(rng, directory.path()).unwrap();
+        logs.write_until(Micros::MAX).unwrap();
+        let references =
+            [logs.create_reference(), Reference::open(directory.path())].map(Result::unwrap);
+        let window = logs.window.start - HOUR..logs.window.end + HOUR;
+        let [written, parsed] = references.map(|reference| {
+            let traces = reference
+                .evaluate(&Query::traces("{*}", window.clone()).with_limit(None))
+                .unwrap()
+                .traces;
+            let events = traces.into_iter().flat_map(|trace| {
+                trace
+                    .events
+                    .into_iter()
+                    .map(move |event| (trace.key.clone(), event.line))
+            });
+            let mut events: Vec<_> = events.collect();
+            events.sort_by_key(|(key, line)| (key.clone(), line.path.clone(), line.offset));
+            events
+        });
+        assert!(written.len() > logs.trace_ids.len());
+        assert_eq!(
+            written
+                .iter()
+                .zip(&parsed)
+                .find(|(left, right)| left != right),
+            None,
+            "seed {seed}"
+        );
+        assert_eq!(written.len(), parsed.len(), "seed {seed}");
+    }
+}
+
 /// The property tests would be weak if a random format lost its fields in parsing.
 #[test]
 fn every_random_format_parses() {
