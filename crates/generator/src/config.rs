@@ -54,6 +54,8 @@ pub enum Variant {
     Burst,
     /// The gateway is a proxy that logs only request IDs
     Proxy,
+    /// Wide events, thousands of changing templates, free-text errors, and access and Postgres logs
+    Realistic,
 }
 
 fn parse_timestamp(text: &str) -> Result<Micros, jiff::Error> {

@@ -70,7 +70,8 @@ impl Fleet {
 
     /// The seconds in which a request of `flow` can start if it has an event in `window`, as logged.
     pub fn list_start_seconds(&self, flow: usize, window: Range<Micros>) -> Range<i64> {
-        let slack = Micros::from(self.config.clock_skew_ms) * 1_000 + 1_000;
+        // An access log truncates its timestamps to a second.
+        let slack = Micros::from(self.config.clock_skew_ms) * 1_000 + SECOND;
         let earliest = window.start - slack - self.flows[flow].get_max_duration();
         earliest.div_euclid(SECOND)..(window.end + slack).div_euclid(SECOND) + 1
     }

@@ -3,7 +3,7 @@
 use crate::catalog::{GATEWAY, SERVICES, find_service};
 use crate::pool::PoolId;
 use crate::template::{Level, Template, Value};
-use crate::{FleetConfig, Micros, Variant};
+use crate::{FleetConfig, Micros, Variant, realistic};
 
 /// Fleets up to this size run only the core services.
 const CORE_FLEET_NODE_COUNT: usize = 8;
@@ -35,12 +35,12 @@ pub struct Line {
     pub(crate) work: Micros,
     /// How many of the request's backoff intervals precede this line.
     pub(crate) backoff_count: i64,
-    pub(crate) proxy_role: ProxyRole,
+    pub proxy_role: ProxyRole,
 }
 
 /// Which IDs a line has in [`Variant::Proxy`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ProxyRole {
+pub enum ProxyRole {
     /// The trace ID, as without the variant.
     None,
     /// Only the request ID.
@@ -81,6 +81,15 @@ impl Flow {
     pub fn has_trace_per_request(&self) -> bool {
         self.tracing == Tracing::PerRequest
     }
+
+    /// The approximate length of the lines of `span`, in default lines.
+    pub(crate) fn get_span_size(&self, span: &Span) -> f64 {
+        let sizes = span
+            .lines
+            .iter()
+            .map(|&line| self.lines[line].template.relative_size);
+        sizes.sum()
+    }
 }
 
 pub(crate) struct FlowBuilder<'a> {
@@ -120,6 +129,9 @@ impl FlowBuilder<'_> {
         if self.config.has_variant(Variant::LongLines) {
             template = template.with_field("payload", Value::Payload);
         }
+        if self.config.has_variant(Variant::Realistic) {
+            template = realistic::extend_template(template, self.spans[span].pool);
+        }
         let is_proxy = |span: usize| self.spans[span].pool == PoolId::Service(GATEWAY);
         let is_first = self.spans[span].lines.is_empty();
         let proxy_role = match self.config.has_variant(Variant::Proxy) {
@@ -152,6 +164,8 @@ impl FlowBuilder<'_> {
                 span,
                 Template::new(Level::Info, "").with_argument(Value::Sentence, ""),
             );
+        } else if self.config.has_variant(Variant::Realistic) {
+            self.add_opening_line(span, realistic::create_detail_template(template.level));
         } else {
             self.add_opening_line(span, template);
         }

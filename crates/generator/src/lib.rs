@@ -10,6 +10,7 @@
 //! - `request` derives the [`Request`]s of each flow and second. `pool` assigns their spans to replicas with
 //!   an invertible permutation, so that a replica can list its own spans and no others.
 //! - `cursor` sorts a stream's [`Event`]s by time, `render` formats them, and `files` writes and rotates them.
+//! - `realistic` adds wide events, free text and sidecar logs to the flows.
 //!
 //! ```
 //! use insitu_generator::{Fleet, FleetConfig, StreamCursor};
@@ -30,6 +31,7 @@ mod fleet;
 mod flow;
 mod pool;
 mod random;
+mod realistic;
 mod render;
 mod request;
 mod template;
@@ -42,7 +44,7 @@ pub use config::{FleetConfig, Manifest, Variant};
 pub use cursor::StreamCursor;
 pub use files::{LogWriter, Rotation, get_current_time};
 pub use fleet::{Event, Fleet};
-pub use flow::{Flow, Line, Span};
+pub use flow::{Flow, Line, ProxyRole, Span};
 pub use render::{Renderer, get_request_id};
 pub use request::{Request, TENANT_COUNT};
 pub use template::{Level, Template, Value};

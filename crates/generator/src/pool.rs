@@ -5,6 +5,7 @@
 
 use crate::catalog::SERVICES;
 use crate::random::{mix_hash, scale_to_range, scale_to_signed_unit};
+use crate::realistic::SIDECARS;
 use crate::{Node, Stream};
 
 const MAX_NODE_GROUP_COUNT: usize = 300;
@@ -15,6 +16,8 @@ const SHARE_BITS: u32 = 32;
 pub enum PoolId {
     Service(usize),
     Canary,
+    /// An index into [`SIDECARS`].
+    Sidecar(usize),
     /// One of several disjoint sets of nodes, whatever their services.
     NodeGroup(usize),
 }
@@ -29,7 +32,8 @@ impl PoolId {
         match self {
             PoolId::Service(service) => service,
             PoolId::Canary => SERVICES.len(),
-            PoolId::NodeGroup(group) => SERVICES.len() + 1 + group,
+            PoolId::Sidecar(sidecar) => SERVICES.len() + 1 + sidecar,
+            PoolId::NodeGroup(group) => SERVICES.len() + 1 + SIDECARS.len() + group,
         }
     }
 }
@@ -55,6 +59,11 @@ pub fn build_pools(seed: u64, nodes: &[Node], streams: &[Stream]) -> Vec<Pool> {
         .map(|service| select(&|stream| stream.service == service.name))
         .collect();
     pools.push(select(&|stream| stream.is_canary));
+    pools.extend(
+        SIDECARS
+            .iter()
+            .map(|sidecar| select(&|stream| stream.service == sidecar.name)),
+    );
     let group_count = count_node_groups(nodes.len());
     pools.extend((0..group_count).map(|group| {
         Pool::new(

@@ -1,6 +1,7 @@
 //! Events to bytes, in each logger's format.
 
 use crate::flow::ProxyRole;
+use crate::realistic::append_pattern;
 use crate::values::{append_number, append_texts, append_value};
 use crate::{Event, Fleet, Level, LogFormat, Micros, SECOND, Template};
 use jiff::Timestamp;
@@ -57,8 +58,8 @@ const STACK_TRACE: &str = "\n\
 
 pub struct Renderer<'a> {
     fleet: &'a Fleet,
-    cached_second: i64,
-    /// `cached_second` in RFC 3339, up to and including the decimal point.
+    /// The second and the layout of `cached_prefix`.
+    cached_key: (i64, &'static str),
     cached_prefix: String,
 }
 
@@ -66,7 +67,7 @@ impl<'a> Renderer<'a> {
     pub fn new(fleet: &'a Fleet) -> Renderer<'a> {
         Renderer {
             fleet,
-            cached_second: i64::MIN,
+            cached_key: (i64::MIN, ""),
             cached_prefix: String::new(),
         }
     }
@@ -120,6 +121,16 @@ impl<'a> Renderer<'a> {
                 output.extend_from_slice(b"\"}");
             }
             LogFormat::Text => self.append_text_event(event, output),
+            LogFormat::Access => {
+                append_pattern(self.fleet, event, "{client_ip} - - [", 0, output);
+                append_texts([self.format_second(event), " +0000] "], output);
+                self.append_message(event, output);
+            }
+            LogFormat::Postgres => {
+                self.append_time("", event, output);
+                output.push(b' ');
+                self.append_message(event, output);
+            }
         }
         output.push(b'\n');
     }
@@ -149,27 +160,38 @@ impl<'a> Renderer<'a> {
         }
     }
 
-    fn append_time(&mut self, prefix: &str, event: &Event, output: &mut Vec<u8>) {
+    /// The event's timestamp without its fraction and zone.
+    fn format_second(&mut self, event: &Event) -> &str {
+        let layout = match self.fleet.get_stream(event).format {
+            LogFormat::Access => "%d/%b/%Y:%H:%M:%S",
+            LogFormat::Postgres => "%Y-%m-%d %H:%M:%S.",
+            _ => "%Y-%m-%dT%H:%M:%S.",
+        };
         let second = event.clock_time.div_euclid(SECOND);
-        if second != self.cached_second {
+        if (second, layout) != self.cached_key {
             let timestamp =
                 Timestamp::from_second(second).expect("LogWriter validates the time range");
-            self.cached_prefix = timestamp.strftime("%Y-%m-%dT%H:%M:%S.").to_string();
-            self.cached_second = second;
+            self.cached_prefix = timestamp.strftime(layout).to_string();
+            self.cached_key = (second, layout);
         }
+        &self.cached_prefix
+    }
+
+    fn append_time(&mut self, prefix: &str, event: &Event, output: &mut Vec<u8>) {
+        let format = self.fleet.get_stream(event).format;
         // The leading 1 pads the fraction with zeros.
         let padded: Micros = SECOND + event.clock_time.rem_euclid(SECOND);
-        let digit_count = if self.fleet.get_stream(event).format.get_resolution() == 1 {
-            6
-        } else {
-            3
-        };
+        let digit_count = if format.get_resolution() == 1 { 6 } else { 3 };
         append_texts(
             [
                 prefix,
-                &self.cached_prefix,
+                self.format_second(event),
                 &itoa::Buffer::new().format(padded)[1..=digit_count],
-                "Z",
+                if format == LogFormat::Postgres {
+                    " UTC"
+                } else {
+                    "Z"
+                },
             ],
             output,
         );
@@ -246,22 +268,28 @@ impl<'a> Renderer<'a> {
     fn append_message(&self, event: &Event, output: &mut Vec<u8>) {
         let template = self.get_template(event);
         append_texts([&template.message], output);
-        for &(value, suffix) in &template.arguments {
-            append_value(self.fleet, event, value, output);
+        for (index, &(value, suffix)) in template.arguments.iter().enumerate() {
+            append_value(
+                self.fleet,
+                event,
+                value,
+                template.fields.len() + index,
+                output,
+            );
             append_texts([suffix], output);
         }
     }
 
     #[inline(always)]
     fn append_fields(&self, event: &Event, syntax: &Syntax, output: &mut Vec<u8>) {
-        for &(key, value) in &self.get_template(event).fields {
+        for (index, &(key, value)) in self.get_template(event).fields.iter().enumerate() {
             let quote = match value {
                 _ if value.is_numeric() => "",
                 _ if value.has_spaces() => syntax.quote,
                 _ => syntax.word_quote,
             };
             append_texts([syntax.separator, key, syntax.assignment, quote], output);
-            append_value(self.fleet, event, value, output);
+            append_value(self.fleet, event, value, index, output);
             append_texts([quote], output);
         }
     }
@@ -276,6 +304,6 @@ fn encode_id(id: u128) -> [[u8; 16]; 2] {
     [encode_hex((id >> 64) as u64), encode_hex(id as u64)]
 }
 
-fn encode_hex(value: u64) -> [u8; 16] {
+pub(crate) fn encode_hex(value: u64) -> [u8; 16] {
     std::array::from_fn(|index| b"0123456789abcdef"[(value >> (60 - 4 * index)) as usize % 16])
 }

@@ -42,6 +42,7 @@ pub(crate) enum Attribute {
     Provider,
     Span,
     Line,
+    Content,
 }
 
 /// The requests of one flow that start in one second.
@@ -154,6 +155,12 @@ impl Request {
     /// The number in the tenant's name.
     pub fn get_tenant(&self) -> u16 {
         TENANT_QUANTILES[(self.draw(Attribute::Tenant) >> 48) as usize]
+    }
+
+    /// A uniform bit length approximates a Zipf distribution over 4 million users.
+    pub(crate) fn get_user(&self) -> u64 {
+        let hash = self.draw(Attribute::User);
+        1_000_000 + (hash >> (42 + hash % 16))
     }
 
     pub(crate) fn get_trace_id(&self, tracing: Tracing) -> Option<u128> {

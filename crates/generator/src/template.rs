@@ -27,15 +27,27 @@ pub enum Value {
     Sentence,
     /// About 4.7 KB of words and numbers.
     Payload,
+    /// Text with the placeholders of the realistic variant, which expands to one word.
+    Pattern(&'static str),
+    /// A pattern that logfmt must quote.
+    QuotedPattern(&'static str),
+    /// A pattern that expands to a number.
+    NumberPattern(&'static str),
 }
 
 impl Value {
     pub(crate) fn is_numeric(self) -> bool {
-        matches!(self, Value::Duration | Value::Count(_) | Value::Number(_))
+        matches!(
+            self,
+            Value::Duration | Value::Count(_) | Value::Number(_) | Value::NumberPattern(_)
+        )
     }
 
     pub(crate) fn has_spaces(self) -> bool {
-        matches!(self, Value::Sentence | Value::Payload)
+        matches!(
+            self,
+            Value::Sentence | Value::Payload | Value::QuotedPattern(_)
+        )
     }
 }
 
@@ -48,6 +60,8 @@ pub struct Template {
     /// Each variable part of the message, and the text after it.
     pub arguments: Vec<(Value, &'static str)>,
     pub fields: Vec<(&'static str, Value)>,
+    /// The line's approximate length, in default lines.
+    pub(crate) relative_size: f64,
 }
 
 impl Template {
@@ -57,6 +71,7 @@ impl Template {
             message: message.into(),
             arguments: Vec::new(),
             fields: Vec::new(),
+            relative_size: 1.0,
         }
     }
 

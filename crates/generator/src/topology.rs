@@ -4,7 +4,8 @@ use crate::catalog::{CORE_SERVICE_COUNT, INVENTORY, SERVICES};
 use crate::flow::{Flow, Schedule, has_all_services};
 use crate::pool::PoolId;
 use crate::random::{mix_hash, scale_to_signed_unit};
-use crate::{FleetConfig, Micros, Variant};
+use crate::realistic::SIDECARS;
+use crate::{FleetConfig, Micros, SECOND, Variant};
 
 #[derive(Clone, Debug)]
 pub struct Node {
@@ -40,6 +41,10 @@ pub enum LogFormat {
     Text,
     /// Logfmt in the envelope of Docker's json-file driver.
     Docker,
+    /// The combined format of nginx and Apache.
+    Access,
+    /// The statement log of PostgreSQL.
+    Postgres,
 }
 
 impl LogFormat {
@@ -50,7 +55,8 @@ impl LogFormat {
     /// The unit that timestamps are truncated to.
     pub fn get_resolution(self) -> Micros {
         match self {
-            LogFormat::Pino | LogFormat::Ecs | LogFormat::Text => 1_000,
+            LogFormat::Pino | LogFormat::Ecs | LogFormat::Text | LogFormat::Postgres => 1_000,
+            LogFormat::Access => SECOND,
             LogFormat::Json | LogFormat::Logfmt | LogFormat::ShortLogfmt | LogFormat::Docker => 1,
         }
     }
@@ -90,7 +96,27 @@ pub fn assign_replicas(config: &FleetConfig, flows: &[Flow]) -> (Vec<Node>, Vec<
             });
         }
     }
+    if config.has_variant(Variant::Realistic) {
+        add_sidecar_streams(&mut nodes, &mut streams);
+    }
     (nodes, streams)
+}
+
+fn add_sidecar_streams(nodes: &mut [Node], streams: &mut Vec<Stream>) {
+    for sidecar in SIDECARS {
+        for host in 0..streams.len() {
+            if streams[host].service == SERVICES[sidecar.host_service].name {
+                let node = streams[host].node;
+                nodes[node].streams.push(streams.len());
+                streams.push(Stream {
+                    node,
+                    service: sidecar.name,
+                    format: sidecar.format,
+                    is_canary: false,
+                });
+            }
+        }
+    }
 }
 
 /// Most clocks are close to the true time, and a few are near the bound.
@@ -128,9 +154,12 @@ fn compute_service_loads(config: &FleetConfig, flows: &[Flow]) -> Vec<f64> {
             continue;
         };
         for span in &flow.spans {
-            if let PoolId::Service(service) = span.pool {
-                line_rates[service] += per_second * span.lines.len() as f64;
-            }
+            let service = match span.pool {
+                PoolId::Service(service) => service,
+                PoolId::Sidecar(sidecar) => SIDECARS[sidecar].host_service,
+                PoolId::Canary | PoolId::NodeGroup(_) => continue,
+            };
+            line_rates[service] += per_second * flow.get_span_size(span);
         }
     }
     let total_rate: f64 = line_rates.iter().sum();

@@ -1,6 +1,7 @@
 //! The text of a line's variable parts.
 
 use crate::random::{mix_hash, scale_to_range};
+use crate::realistic::append_pattern;
 use crate::request::Attribute;
 use crate::{Event, Fleet, INCIDENT_PROVIDER, Value};
 
@@ -58,7 +59,14 @@ pub fn append_texts<const N: usize>(texts: [&str; N], output: &mut Vec<u8>) {
     }
 }
 
-pub fn append_value(fleet: &Fleet, event: &Event, value: Value, output: &mut Vec<u8>) {
+/// `position` tells apart the values of one line.
+pub fn append_value(
+    fleet: &Fleet,
+    event: &Event,
+    value: Value,
+    position: usize,
+    output: &mut Vec<u8>,
+) {
     let request = &event.request;
     let draw_for_line = |salt: u32| {
         mix_hash(
@@ -76,10 +84,8 @@ pub fn append_value(fleet: &Fleet, event: &Event, value: Value, output: &mut Vec
             append_number(request.get_tenant(), output);
         }
         Value::User => {
-            // A uniform bit length approximates a Zipf distribution over 4 million users.
-            let hash = request.draw(Attribute::User);
             output.extend_from_slice(b"u-");
-            append_number(1_000_000 + (hash >> (42 + hash % 16)), output);
+            append_number(request.get_user(), output);
         }
         Value::Provider => append_texts(
             [PROVIDERS[request.draw(Attribute::Provider) as usize % PROVIDERS.len()]],
@@ -107,6 +113,10 @@ pub fn append_value(fleet: &Fleet, event: &Event, value: Value, output: &mut Vec
         ),
         Value::Number(number) => append_number(number, output),
         Value::Text(text) => append_texts([text], output),
+        Value::Pattern(pattern) | Value::QuotedPattern(pattern) | Value::NumberPattern(pattern) => {
+            let line_hash = draw_for_line(position as u32);
+            append_pattern(fleet, event, pattern, line_hash, output);
+        }
         Value::Sentence => append_sentence(draw_for_line(0), output),
         Value::Payload => {
             let end = output.len() + PAYLOAD_LENGTH;

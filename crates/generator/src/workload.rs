@@ -5,6 +5,7 @@ use crate::checkout::{INCIDENT_PROVIDER, Incident, Scenario};
 use crate::config::FULL_SIZE_GIGABYTES_PER_DAY;
 use crate::flow::{Flow, FlowBuilder, Schedule, Tracing, has_all_services};
 use crate::pool::PoolId;
+use crate::realistic::{SIDECAR_LINES_PER_REQUEST, SIDECARS};
 use crate::template::{Level, Template, Value};
 use crate::{FleetConfig, SECOND, Variant};
 
@@ -81,10 +82,25 @@ fn build_route_flows(config: &FleetConfig) -> Vec<Flow> {
             ));
         }
     }
+    if config.has_variant(Variant::Realistic) {
+        let request_weight: f64 = weighted_flows.iter().map(|(_, weight)| weight).sum();
+        for (index, sidecar) in SIDECARS.iter().enumerate() {
+            let template =
+                Template::new(Level::Info, "").with_argument(Value::Pattern(sidecar.pattern), "");
+            let flow = build_untraced_flow(config, PoolId::Sidecar(index), template, idle);
+            weighted_flows.push((flow, request_weight * SIDECAR_LINES_PER_REQUEST));
+        }
+    }
     let line_rate = scale_hourly_count(config, config.node_count as f64 * FULL_SIZE_LINES_PER_HOUR);
     let weighted_lines: f64 = weighted_flows
         .iter()
-        .map(|(flow, weight)| flow.lines.len() as f64 * weight)
+        .map(|(flow, weight)| {
+            flow.spans
+                .iter()
+                .map(|span| flow.get_span_size(span))
+                .sum::<f64>()
+                * weight
+        })
         .sum();
     let apply_rate = |(flow, weight): (Flow, f64)| Flow {
         schedule: Schedule::Steady {
