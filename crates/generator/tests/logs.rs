@@ -80,13 +80,22 @@ fn read_stream(fleet: &Fleet, directory: &Path, stream: usize) -> (Vec<String>, 
 
 #[test]
 fn cursors_and_model_agree() {
-    for (node_count, gigabytes_per_day) in [(1, 2.0), (8, 2.0), (24, 1.0), (320, 0.05)] {
+    let tidy = vec![Variant::HotTrace, Variant::Burst];
+    let realistic = vec![Variant::Realistic, Variant::Proxy];
+    for (node_count, gigabytes_per_day, variants) in [
+        (1, 2.0, &tidy),
+        (8, 2.0, &tidy),
+        (24, 1.0, &tidy),
+        (320, 0.05, &tidy),
+        (8, 2.0, &realistic),
+        (24, 1.0, &realistic),
+    ] {
         let config = FleetConfig {
             node_count,
             gigabytes_per_day,
             failure_scale: 50.0,
             incident_start: Some(START - 59 * SECOND),
-            variants: vec![Variant::HotTrace, Variant::Burst],
+            variants: variants.clone(),
             ..FleetConfig::default()
         };
         let fleet = Fleet::new(config).unwrap();
@@ -130,6 +139,7 @@ fn volume_is_near_the_configured_one() {
         Variant::ShortLines,
         Variant::LongLines,
         Variant::ManyTemplates,
+        Variant::Realistic,
     ];
     for variant in variants {
         let byte_count = render_fleet(
@@ -147,7 +157,7 @@ fn volume_is_near_the_configured_one() {
 #[test]
 fn json_formats_are_valid() {
     let log = render_fleet(
-        &create_fleet(24, 1.0, &[Variant::LongLines]),
+        &create_fleet(24, 1.0, &[Variant::LongLines, Variant::Realistic]),
         START..START + 20 * SECOND,
     );
     let json_lines: Vec<&str> = log.lines().filter(|line| line.starts_with('{')).collect();
@@ -159,6 +169,50 @@ fn json_formats_are_valid() {
     }
     for line in json_lines {
         serde_json::from_str::<serde_json::Value>(line).unwrap();
+    }
+}
+
+#[test]
+fn realistic_logs_have_thousands_of_templates_and_gain_more() {
+    let fleet = create_fleet(8, 40.0, &[Variant::Realistic]);
+    let stream = fleet
+        .streams
+        .iter()
+        .position(|stream| stream.service == "checkout")
+        .unwrap();
+    // Each statement template starts with one of about 30,000 class names.
+    let collect_classes = |since: Micros| -> HashSet<String> {
+        let log = render_stream(&fleet, stream, since..since + 180 * SECOND);
+        let messages = log.split("\"msg\":\"").skip(1);
+        let first_words = messages.filter_map(|message| message.split(' ').next());
+        first_words
+            .filter(|word| word.ends_with(':'))
+            .map(str::to_owned)
+            .collect()
+    };
+    let classes = collect_classes(START);
+    assert!((3_000..5_000).contains(&classes.len()), "{}", classes.len());
+    let count_new_classes = |since| collect_classes(since).difference(&classes).count();
+    assert!(
+        count_new_classes(START + 3_600 * SECOND) > count_new_classes(START + 180 * SECOND) + 150
+    );
+}
+
+#[test]
+fn realistic_logs_have_wide_events_and_sidecars() {
+    let fleet = create_fleet(8, 40.0, &[Variant::Realistic]);
+    let log = render_fleet(&fleet, START..START + 5 * SECOND);
+    let wide_line = log.lines().find(|line| line.contains("checkout completed"));
+    let wide_event: serde_json::Value = serde_json::from_str(wide_line.unwrap()).unwrap();
+    assert!(wide_event.as_object().unwrap().len() > 35);
+    assert!(wide_event["user_id"].is_u64());
+    for text in [
+        " - - [15/Jan/2027:08:00:01 +0000] \"GET /",
+        " LOG:  duration: ",
+        "FOR UPDATE",
+        "deadlock detected",
+    ] {
+        assert!(log.contains(text), "no line has {text}");
     }
 }
 

@@ -43,7 +43,8 @@ pub fn append_pattern(
 /// A number from 1 to `bound` whose bit length is uniform, which approximates a Zipf distribution.
 fn scale_to_log_range(hash: u64, bound: u64) -> u64 {
     let start = 1 << scale_to_range(hash, u64::from(bound.ilog2()) + 1);
-    start + scale_to_range(hash << 16, start.min(bound - start + 1))
+    // Numbers above `bound` wrap around, so that the few of the last bit length are not the most frequent.
+    1 + (start + scale_to_range(hash << 16, start) - 1) % bound
 }
 
 /// Earlier entries of `choices` are more frequent.
