@@ -1,19 +1,22 @@
 //! Runs one query across all agents. Knows no file format.
 //!
 //! A [`Client`] signs a request and sends it to any agent, which becomes the query's *coordinator*. The
-//! coordinator makes a few *calls*. A call names a task and its target nodes, travels down a tree of *relays*,
-//! runs on each *leaf*, and returns as one merged reply that accounts for every target.
+//! coordinator makes a few *calls*. A call names an operator and its target nodes, travels down a tree of *relays*,
+//! runs on each *leaf*, and returns as merged replies that account for every target. A result is a sequence of
+//! *revisions*, each computed from the nodes and ranges that had answered by then.
 //!
 //! | Module | Job |
 //! | --- | --- |
 //! | `client` | Chooses a coordinator, and fails over to another without repeating a record |
-//! | `coordinator` | The calls of each operation, the join plan, coverage, and the summary |
-//! | `fanout` | One call to many nodes: the relay tree, stall detection, and hedging |
-//! | `owner` | Pulls one hash partition of the tuples through its own tree, and joins it |
-//! | `leaf` | Runs a task on this node's log store |
-//! | `agent` | Sessions, admission, pings, suspects and clock offsets |
+//! | `engine` | The coordinator: plans a query, runs its rounds, cuts revisions, and tracks their coverage |
+//! | `operators` | One file for each thing that a call can ask |
+//! | `leaf` | One node's snapshot of a query, and its scan in slices |
+//! | `timelines` | Encodes a trace's lines on the nodes, and builds its record on the client |
+//! | `fanout` | One call to many nodes, through relays |
+//! | `liveness` | The failure detector, hedging, and the table of timeouts |
+//! | `agent` | Channels, sessions, admission, pings and clock offsets |
 //! | `membership` | Spreads the inventory, and finds clones, shared files and wrong clocks |
-//! | `protocol` | The messages, and how replies merge |
+//! | `protocol` | The messages |
 //!
 //! The network, the log store, trust and the [`Runtime`] are traits, so `tests/simulation` runs this same code
 //! on virtual time.
@@ -21,16 +24,16 @@
 mod agent;
 mod client;
 mod config;
-mod coordinator;
+mod engine;
 mod fanout;
-mod grid;
 mod leaf;
+mod liveness;
 mod membership;
-mod owner;
+mod operators;
 mod protocol;
 mod runtime;
 mod statement;
-mod timing;
+mod timelines;
 
 pub use agent::{run_agent, run_agent_on};
 pub use client::{Client, ClientError, ClientInventory, Response};

@@ -73,3 +73,24 @@ pub(crate) fn to_micros(duration: Duration) -> Micros {
 pub(crate) fn to_duration(micros: Micros) -> Duration {
     Duration::from_micros(micros.max(0).cast_unsigned()).min(Duration::from_secs(365 * 86_400))
 }
+
+/// Runs `future` until it completes, or until `trigger` completes first.
+pub(crate) async fn run_until<T>(
+    future: impl Future<Output = T>,
+    trigger: impl Future,
+) -> Option<T> {
+    tokio::select! {
+        biased;
+        output = future => Some(output),
+        _ = trigger => None,
+    }
+}
+
+/// Runs `future` to completion, and polls `side_effect` meanwhile.
+pub(crate) async fn run_with<T>(future: impl Future<Output = T>, side_effect: impl Future) -> T {
+    tokio::select! {
+        biased;
+        output = future => output,
+        output = async { side_effect.await; std::future::pending().await } => output,
+    }
+}

@@ -1,9 +1,11 @@
 //! A request's operation with its text parsed.
 
-use insitu_model::request::Operation;
-use insitu_query::filter::Filter;
+use insitu_join::get_negated_window;
+use insitu_model::request::{Operation, Request};
+use insitu_query::filter::{Filter, Test};
 use insitu_query::pattern::Pattern;
 use insitu_query::syntax::{SyntaxError, parse_filter, parse_pattern};
+use insitu_query::time::Window;
 
 /// A node reads all context lines of a match at once.
 const MAX_CONTEXT_LINES: u32 = 10_000;
@@ -54,6 +56,54 @@ impl Statement {
             None
         }
     }
+
+    /// The filter, or that of each step.
+    pub fn list_filters(&self) -> Vec<&Filter> {
+        match self {
+            Statement::Filter(filter) => vec![filter],
+            Statement::Pattern(pattern) => pattern.steps.iter().map(|step| &step.filter).collect(),
+            Statement::Plain => Vec::new(),
+        }
+    }
+
+    pub fn has_regex(&self) -> bool {
+        let mut predicates = self
+            .list_filters()
+            .into_iter()
+            .flat_map(Filter::get_predicates);
+        predicates.any(|predicate| matches!(predicate.test, Test::Regex(_)))
+    }
+
+    pub fn has_absence(&self) -> bool {
+        self.get_pattern()
+            .is_some_and(|pattern| pattern.steps.iter().any(|step| step.is_negated))
+    }
+
+    /// The range that decides which events or traces match `request`.
+    pub fn get_searched_window(&self, request: &Request) -> Window {
+        match self {
+            Statement::Pattern(_) if self.has_absence() => get_timeline_window(request),
+            Statement::Pattern(_) => request.window.widen(request.options.lookback, 0),
+            Statement::Filter(_) | Statement::Plain => request.window,
+        }
+    }
+}
+
+/// The range that timelines are collected from.
+pub(crate) fn get_timeline_window(request: &Request) -> Window {
+    get_negated_window(request.window, &request.options)
+}
+
+/// Whether a client gets the revisions of `request` before the final one. It holds each until its summary arrives.
+pub(crate) fn has_revisions(request: &Request) -> bool {
+    const MAX_REVISED_RESULTS: u64 = 10_000;
+    request.options.revisions
+        && request
+            .options
+            .limit
+            .is_some_and(|limit| limit <= MAX_REVISED_RESULTS)
+        && !is_administrative(&request.operation)
+        && !matches!(request.operation, Operation::Context { .. })
 }
 
 /// Whether `operation` is about the cluster itself. It reads no log, so overload must not keep it out.

@@ -54,7 +54,7 @@ impl ClockOffset {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Clocks {
     /// The bound on the difference between two nodes' clocks.
     pub skew: Micros,

@@ -45,7 +45,7 @@ pub struct MatchContext<'a> {
     pub clocks: &'a Clocks,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Match {
     pub verdict: Verdict,
     pub match_time: Micros,

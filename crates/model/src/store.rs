@@ -93,8 +93,24 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate;
 
+    /// Where the content that may have events in `window` lies in time, without reading any. It decides only how a
+    /// long scan is split. Empty if slices of `window` would each have to read most of that content.
+    fn list_extents(&self, _window: Window) -> Vec<Extent> {
+        Vec::new()
+    }
+
     /// What the calls so far could not cover within `window`.
     fn get_report(&self, window: Window) -> SnapshotReport;
+}
+
+/// A part of a node's logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    /// Contains its events.
+    pub window: Window,
+    /// Uncompressed.
+    pub byte_count: u64,
+    pub is_indexed: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -33,6 +33,14 @@ impl Window {
         until: Micros::MAX,
     };
 
+    /// The window that contains only `time`.
+    pub fn at(time: Micros) -> Window {
+        Window {
+            since: time,
+            until: time.saturating_add(1),
+        }
+    }
+
     pub fn contains(self, time: Micros) -> bool {
         self.since <= time && time < self.until
     }

@@ -21,18 +21,20 @@ pub(crate) struct Rank {
 }
 
 /// Memory is split by use, so that no cycle of waits can form across nodes: an owner waits for `working_memory`
-/// and then for its senders, and a sender that gets no `pass_memory` in time does without.
+/// and then for its senders, and a sender that gets no `reply_memory` in time does without.
 pub(crate) struct Budgets {
-    /// One unit for each query in its first round.
+    /// One unit for each query at the start of its first round.
     pub scans: Arc<Budget>,
-    /// One unit for each scan of a single partition, which has no part of `pass_memory`.
+    /// One unit for each scan of a single partition, which has no part of `reply_memory`.
     pub partition_scans: Arc<Budget>,
     /// For the input of joins, and for timelines.
     pub working_memory: Arc<Budget>,
-    /// For encoded partitions that their owners have yet to pull.
-    pub pass_memory: Arc<Budget>,
+    /// For encoded partitions that their owners have yet to pull, and for very long lines until they are sent.
+    pub reply_memory: Arc<Budget>,
     /// For small selections of tuples, which can be read again instead.
     pub cache_memory: Arc<Budget>,
+    /// For the replies that a coordinator keeps for a later revision, which can be requested again instead.
+    pub revision_memory: Arc<Budget>,
 }
 
 /// A weighted semaphore whose waiters are served in the order of their rank.
@@ -75,7 +77,8 @@ impl Budgets {
             ),
             partition_scans: Budget::new(MAX_PARTITION_SCANS, usize::MAX, None),
             working_memory: create_memory_budget(6),
-            pass_memory: create_memory_budget(3),
+            reply_memory: create_memory_budget(3),
+            revision_memory: create_memory_budget(2),
             cache_memory: create_memory_budget(1),
         }
     }
@@ -121,6 +124,15 @@ impl Budget {
             }
         }
         receiver.await.map_err(|_| GapReason::Overloaded)
+    }
+
+    /// Like [`Budget::reserve`], but an `amount` above the capacity takes the whole budget.
+    pub async fn reserve_at_most(
+        self: &Arc<Self>,
+        rank: Rank,
+        amount: u64,
+    ) -> Result<Reservation, GapReason> {
+        self.reserve(rank, amount.min(self.capacity)).await
     }
 
     fn take(self: &Arc<Self>, state: &mut BudgetState, amount: u64) -> Option<Reservation> {

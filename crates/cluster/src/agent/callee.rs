@@ -1,20 +1,23 @@
-//! The receiving end of a link: runs each call of another agent, as a leaf, a relay, an owner or a forwarder.
+//! The receiving end of a link: runs each call of another agent, as a leaf, a relay or a forwarder.
 
 use super::session::{Refusal, Session, VerifiedQuery};
 use super::sessions::Attachment;
 use super::{Agent, find_node};
-use crate::fanout::{CallControl, Tree};
-use crate::owner::join_partition;
+use crate::fanout::{Tree, merge_updates};
+use crate::leaf::{LocalEvent, run_call_with_early_frames};
+use crate::liveness::Contact;
+use crate::operators::decode_task;
 use crate::protocol::{
-    Batch, Call, Hello, NodeIndex, Open, Reply, Start, Task, ToCallee, ToCaller, Wire, WireError,
-    WireWriter,
+    Call, Frame, Hello, NodeIndex, Open, Start, ToCallee, ToCaller, Wire, WireError, WireWriter,
 };
-use crate::runtime::to_duration;
-use crate::timing::run_until;
+use crate::runtime::{run_until, to_duration};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::{BoxStream, Fuse};
 use insitu_model::coverage::GapReason;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::{sleep, timeout};
 
 /// How long a session outlives a link that closed without an end, so that a new relay finds the snapshot.
@@ -77,9 +80,7 @@ async fn open_session(
     wire: &mut Wire,
 ) -> Result<Attachment, Refusal> {
     if start.parameters.inventory.serial > agent.verifier.get_inventory().serial
-        && wire.writer.send(&ToCaller::NeedInventory).await.is_ok()
-        && let Ok(Ok(ToCallee::Inventory(signed))) =
-            timeout(INVENTORY_TIMEOUT, wire.reader.receive()).await
+        && let Ok(Ok(signed)) = timeout(INVENTORY_TIMEOUT, request_inventory(wire)).await
     {
         agent.membership.import_inventory(&signed);
     }
@@ -105,13 +106,25 @@ async fn open_session(
     Session::open(agent, verified, start, None)
 }
 
+async fn request_inventory(wire: &mut Wire) -> Result<Bytes, WireError> {
+    wire.writer.send(&ToCaller::NeedInventory).await?;
+    loop {
+        match wire.reader.receive().await? {
+            ToCallee::Inventory(signed) => return Ok(signed),
+            ToCallee::Poll => wire.writer.send(&ToCaller::Heartbeat).await?,
+            ToCallee::Call(_) | ToCallee::End(_) => return Err(WireError::Closed),
+        }
+    }
+}
+
 async fn serve_session(attachment: Attachment, caller: &str, first_call: Call, wire: Wire) {
     let session = attachment.session.clone();
     let mut callee = Callee {
         session: &session,
         caller,
         wire,
-        tree: Tree::new(&session, true),
+        contact: Arc::new(Contact::new()),
+        relay_tree: None,
         has_replied: false,
     };
     run_until(callee.serve_calls(first_call), session.ended.cancelled()).await;
@@ -127,130 +140,97 @@ struct Callee<'a> {
     session: &'a Arc<Session>,
     caller: &'a str,
     wire: Wire,
-    tree: Tree,
+    contact: Arc<Contact>,
+    relay_tree: Option<Arc<Tree>>,
     has_replied: bool,
 }
 
 impl Callee<'_> {
     /// Returns when the link or the query has ended.
-    async fn serve_calls(&mut self, mut call: Call) -> Option<()> {
-        loop {
-            let result = self.run_call(&call).await?;
-            let send = send_result(&mut self.wire.writer, result);
-            // If the caller has gone, the end of the query may still be among its unread messages.
-            run_until(send, wait_for_idle_timeout(self.session, self.caller))
-                .await?
-                .ok();
-
-            self.has_replied = true;
-            call = self.receive_call().await?;
-        }
-    }
-
-    async fn receive_call(&mut self) -> Option<Call> {
-        loop {
-            let idle_timeout = wait_for_idle_timeout(self.session, self.caller);
-            match run_until(self.wire.reader.receive(), idle_timeout)
-                .await?
-                .ok()?
-            {
-                ToCallee::Call(call) => return Some(call),
-                ToCallee::End { stalled } => return end_session(self.session, stalled),
-                ToCallee::Poll(_) | ToCallee::Stop | ToCallee::Inventory(_) => {}
-            }
-        }
-    }
-
-    async fn run_call(&mut self, call: &Call) -> Option<Result<Reply, GapReason>> {
-        let (session, mut control) = (self.session, CallControl::default());
-        let (batch_sender, mut early_batches) = unbounded_channel();
-        // A relay must go on polling its links while its caller is slow to read.
-        let is_leaf_pull =
-            matches!(call.task, Task::ReadPartition(_)) && call.targets == [session.own_node];
-        control.early_batches = is_leaf_pull.then_some(batch_sender);
-        if !call.task.is_part_of(
-            &session.get_request().operation,
-            session.inventory.fingerprint_seed,
-        ) {
-            session
-                .agent
-                .record_refusal(self.caller, "the task is no part of the signed request");
-            return Some(Err(GapReason::Unauthorized));
-        }
-        let work = async {
-            match &call.task {
-                Task::Join(task) => join_partition(session, call, task, &control).await,
-                _ => Ok(self.tree.gather(call, &control, &[]).await),
-            }
-        };
-        tokio::pin!(work);
+    async fn serve_calls(&mut self, first_call: Call) -> Option<()> {
+        let mut events = self.start_call(first_call).await?;
         loop {
             // The caller comes first, so that a call that it abandoned during a pause is not started.
             let message = tokio::select! {
                 biased;
                 message = self.wire.reader.receive() => message.ok()?,
-                Some(batch) = early_batches.recv() => {
-                    let send = send_batch(&mut self.wire.writer, batch);
-                    run_until(send, wait_for_idle_timeout(session, self.caller)).await?.ok();
+                Some(event) = events.next() => {
+                    let send = send_event(&mut self.wire.writer, event, &mut self.has_replied);
+                    // If the caller has gone, the end of the query may still be among its unread messages.
+                    run_until(send, wait_for_idle_timeout(self.session, self.caller)).await?.ok();
                     continue;
                 }
-                mut result = &mut work => {
-                    if let Ok(reply) = &mut result {
-                        reply.output.batches.extend(std::iter::from_fn(|| early_batches.try_recv().ok()));
-                    }
-                    return Some(result);
-                }
-                () = wait_for_idle_timeout(session, self.caller) => return None,
+                () = wait_for_idle_timeout(self.session, self.caller) => return None,
             };
             match message {
-                ToCallee::Poll(poll) => {
-                    session.record_poll(&poll);
-                    self.wire.writer.send(&control.build_heartbeat()).await.ok();
+                ToCallee::Call(call) => events = self.start_call(call).await?,
+                ToCallee::Poll => {
+                    self.contact.renew();
+                    // After the call's last update, the heartbeat would be taken for a part of the next call.
+                    if !events.is_done() {
+                        self.wire.writer.send(&ToCaller::Heartbeat).await.ok();
+                    }
                 }
-                ToCallee::Stop => control.stop.cancel(),
-                ToCallee::End { stalled } => return end_session(session, stalled),
-                ToCallee::Call(_) | ToCallee::Inventory(_) => return None,
+                ToCallee::End(end) => {
+                    self.session.finish(end);
+                    return None;
+                }
+                ToCallee::Inventory(_) => {}
             }
         }
     }
+
+    /// `None` if the call is refused.
+    async fn start_call(&mut self, call: Call) -> Option<Fuse<BoxStream<'static, LocalEvent>>> {
+        let session = self.session;
+        self.contact.renew();
+        let targets = BTreeSet::from_iter(call.targets.iter().map(|target| target.node));
+        if targets.iter().eq([&session.own_node]) {
+            return Some(
+                run_call_with_early_frames(session.clone(), call, self.contact.clone()).fuse(),
+            );
+        }
+        let Ok(operator) = decode_task(&call.task) else {
+            self.wire
+                .writer
+                .send(&ToCaller::Refusal(GapReason::Version))
+                .await
+                .ok();
+            return None;
+        };
+        let tree = self
+            .relay_tree
+            .get_or_insert_with(|| session.get_relay_tree());
+        let merger = operator.into_merger(session.inventory.clone());
+        let updates = merge_updates(tree.call(call, &self.contact), targets, merger);
+        Some(
+            updates
+                .map(|update| LocalEvent::Update(Box::new(update)))
+                .boxed()
+                .fuse(),
+        )
+    }
 }
 
-async fn send_result(
+async fn send_event(
     writer: &mut WireWriter,
-    result: Result<Reply, GapReason>,
+    event: LocalEvent,
+    has_replied: &mut bool,
 ) -> Result<(), WireError> {
-    let mut reply = match result {
-        Ok(reply) => reply,
-        Err(reason) => return writer.send(&ToCaller::Refusal(reason)).await,
+    let mut update = match event {
+        LocalEvent::Frame(frame) => return frame.send(writer, ToCaller::Frame).await,
+        LocalEvent::Update(update) => update,
     };
-    for batch in reply
-        .output
-        .batches
-        .extract_if(.., |batch| batch.needs_own_frame())
-    {
-        send_batch(writer, batch).await?;
+    if let Some(block) = &mut update.block {
+        *has_replied = true;
+        for frame in Frame::pack(std::mem::take(&mut block.frames), writer.is_loopback()) {
+            match frame.is_separate() {
+                true => frame.send(writer, ToCaller::Frame).await?,
+                false => block.frames.push(frame),
+            }
+        }
     }
-    for lines in reply.output.trace_lines.split_leading_parts() {
-        writer.send(&ToCaller::TraceLines(lines)).await?;
-    }
-    writer.send(&ToCaller::Reply(Box::new(reply))).await
-}
-
-async fn send_batch(writer: &mut WireWriter, batch: Batch) -> Result<(), WireError> {
-    writer.send(&ToCaller::Batch(batch.node)).await?;
-    writer.send_frame(batch.bytes).await
-}
-
-/// Always `None`.
-fn end_session<T>(session: &Session, stalled: Vec<NodeIndex>) -> Option<T> {
-    for &node in &stalled {
-        session
-            .agent
-            .peers
-            .add_suspect(node, session.timing.stall_timeout);
-    }
-    session.end(stalled);
-    None
+    writer.send(&ToCaller::Update(update)).await
 }
 
 /// Returns once a caller that neither calls nor reads can no longer need the session. An export has no

@@ -2,11 +2,11 @@
 //! `membership`, and finds and clears suspects.
 
 use super::{Agent, find_node};
-use crate::grid::Grid;
+use crate::fanout::Grid;
+use crate::liveness::Ticker;
 use crate::membership::Exchange;
 use crate::protocol::{Hello, NodeIndex, Ping, Pong, Wire};
-use crate::runtime::{JobKind, run_blocking};
-use crate::timing::{Ticker, run_until, run_with};
+use crate::runtime::{JobKind, run_blocking, run_until, run_with};
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use insitu_model::coverage::GapReason;
@@ -206,7 +206,7 @@ async fn suspect_after_timeout(agent: &Agent, peer: NodeIndex, wakeup: &Arc<Noti
     loop {
         silence += ticker.tick().await;
         if silence >= PONG_TIMEOUT && agent.peers.is_current(peer, wakeup) {
-            agent.peers.add_suspect(peer, silence);
+            agent.peers.add_silence(peer, silence);
         }
     }
 }
@@ -235,6 +235,7 @@ async fn exchange_ping<'a>(
     wire.writer.send(&ping).await?;
     let pong: Pong = wire.reader.receive().await?;
     let received = agent.runtime.get_time();
+    agent.peers.add_round_trip(peer, sent_instant.elapsed());
     agent
         .clock_history
         .lock()

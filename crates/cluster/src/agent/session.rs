@@ -3,20 +3,20 @@
 use super::admission::{Rank, Reservation};
 use super::sessions::Attachment;
 use super::{Agent, find_node};
-use crate::grid::Grid;
+use crate::fanout::{Grid, Tree};
 use crate::leaf::Leaf;
-use crate::protocol::{NodeIndex, Poll, Query, Start, decode};
+use crate::liveness::timeouts::MIN_STALL_TIMEOUT;
+use crate::protocol::{End, NodeIndex, Query, Start, decode};
 use crate::runtime::{JobKind, to_duration};
 use crate::statement::Statement;
-use crate::timing::{MAX_HEDGE_DELAY, Timing};
 use insitu_model::coverage::GapReason;
 use insitu_model::request::Request;
 use insitu_query::Micros;
 use insitu_trust::{Inventory, Node};
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
-use tokio::time::Instant;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) struct Session {
@@ -30,15 +30,16 @@ pub(crate) struct Session {
     pub inventory: Arc<Inventory>,
     pub own_node: NodeIndex,
     pub grid: Grid,
-    pub timing: Timing,
+    pub stall_timeout: Duration,
     pub leaf: Arc<Leaf>,
     /// Present on the coordinator. Cancelling it ends the query with what is covered so far.
     pub interrupt: Option<CancellationToken>,
     pub ended: CancellationToken,
     /// Set when the query ends.
-    pub stalled_nodes: OnceLock<Vec<NodeIndex>>,
-    /// When a caller or the client last heard this node, by its polls.
-    last_heard: Mutex<Option<Instant>>,
+    pub end: OnceLock<End>,
+    /// The links that this node has opened as a relay. Only its callers' links keep them, so that two relays cannot keep
+    /// each other's sessions.
+    relay_tree: Mutex<Weak<Tree>>,
 }
 
 /// Why a node does not take part in a query.
@@ -115,13 +116,13 @@ impl Session {
                 own_node,
                 query.request.clone(),
                 statement,
-                start.clock_offset.clone(),
+                start.clone(),
             )),
             grid: Grid::new(parameters.node_count),
-            timing: Timing::new(to_duration(parameters.stall_timeout)),
+            stall_timeout: to_duration(parameters.stall_timeout).max(MIN_STALL_TIMEOUT),
             ended: CancellationToken::new(),
-            stalled_nodes: OnceLock::new(),
-            last_heard: Mutex::default(),
+            end: OnceLock::new(),
+            relay_tree: Mutex::default(),
             user,
             query,
             expiry,
@@ -181,24 +182,24 @@ impl Session {
             .await
     }
 
-    pub fn record_poll(&self, poll: &Poll) {
-        let heard = poll
-            .silence
-            .and_then(|silence| Instant::now().checked_sub(to_duration(silence)));
-        let mut last_heard = self.last_heard.lock();
-        *last_heard = heard.max(*last_heard);
+    pub fn get_relay_tree(self: &Arc<Self>) -> Arc<Tree> {
+        let mut relay_tree = self.relay_tree.lock();
+        let tree = relay_tree
+            .upgrade()
+            .unwrap_or_else(|| Tree::new(self.clone(), true));
+        *relay_tree = Arc::downgrade(&tree);
+        tree
     }
 
-    /// Whether a caller has confirmed that this node's network worked a moment ago.
-    pub fn is_heard(&self) -> bool {
-        self.last_heard
-            .lock()
-            .is_some_and(|time| time.elapsed() <= MAX_HEDGE_DELAY)
-    }
-
-    /// Stops this node's work. Each link of the session passes the end on when it is dropped.
-    pub fn end(&self, stalled_nodes: Vec<NodeIndex>) {
-        if self.stalled_nodes.set(stalled_nodes).is_ok() {
+    /// Stops this node's work. Each link of the session passes `end` on when it is dropped.
+    pub fn finish(&self, end: End) {
+        let mut is_first = false;
+        let end = self.end.get_or_init(|| {
+            is_first = true;
+            end
+        });
+        if is_first {
+            self.agent.peers.record_end(end, self.stall_timeout);
             self.leaf.work.is_cancelled.store(true, Relaxed);
             self.agent.sessions.mark_used(self);
             self.agent.sessions.remove(self.query.id, true);

@@ -1,8 +1,10 @@
 //! The table of the queries that one node takes part in.
 //!
 //! Nearly every query has a session on every node, so this table is also the node's view of the whole
-//! fleet's load. A coordinator admits queries by it, and refuses the excess before it costs any other node.
+//! fleet's load. A coordinator admits queries by it, and refuses the excess before it costs any other node. A query
+//! that only waits for other nodes is no load.
 
+use super::Agent;
 use super::session::Session;
 use super::used_queries::UsedQueries;
 use crate::config::{Limits, Metrics};
@@ -16,8 +18,12 @@ use std::time::Duration;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
-/// Coordinators that admit at the same moment overshoot `max_queries`, so a node accepts this many times more.
+/// With this many times `max_queries` sessions, the oldest query is interrupted. A node refuses twice as many.
 const SESSION_LIMIT_FACTOR: usize = 8;
+/// A query counts as load while it works on this node, and for this long afterwards, which bridges its other rounds.
+const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(250);
+/// How often a queued query looks for queries that have stopped counting as load.
+const QUEUE_CHECK_PERIOD: Duration = Duration::from_millis(100);
 /// While queries are being refused, the queue holds `max_queries` divided by this.
 const OVERLOADED_QUEUE_DIVISOR: usize = 4;
 
@@ -41,9 +47,17 @@ struct Entry {
     user: String,
     coordinator: NodeIndex,
     attachment_count: usize,
+    activity_count: usize,
+    last_activity: Instant,
 }
 
-/// Keeps a session alive, and counts it as load.
+/// Counts a query as load while it exists.
+pub(crate) struct Activity {
+    agent: Arc<Agent>,
+    query_id: u64,
+}
+
+/// Keeps a session alive. A session without one is no load.
 pub(crate) struct Attachment {
     pub session: Arc<Session>,
 }
@@ -100,7 +114,9 @@ impl Sessions {
         let _slot = self.queue_slots.try_acquire().ok()?;
         let wait_for_capacity = async {
             loop {
-                self.load_decreased.notified().await;
+                tokio::time::timeout(QUEUE_CHECK_PERIOD, self.load_decreased.notified())
+                    .await
+                    .ok();
                 if let Some(user_share) = self.try_admit(user, &is_stalled) {
                     return user_share;
                 }
@@ -118,7 +134,7 @@ impl Sessions {
         let active = table
             .entries
             .values()
-            .filter(|entry| entry.attachment_count > 0 && !is_stalled(entry.coordinator));
+            .filter(|entry| entry.is_active() && !is_stalled(entry.coordinator));
         let user_share = active.clone().filter(|entry| entry.user == user).count();
         let max_count = self.limits.max_queries * if user_share == 0 { 2 } else { 1 };
         (active.count() < max_count).then_some(user_share as u32)
@@ -144,23 +160,50 @@ impl Sessions {
         {
             return Err(GapReason::Failed);
         }
-        if table.entries.len() >= self.limits.max_queries.saturating_mul(SESSION_LIMIT_FACTOR) {
+        let session_limit = self.limits.max_queries.saturating_mul(SESSION_LIMIT_FACTOR);
+        if table.entries.len() / 2 >= session_limit {
             return Err(GapReason::Overloaded);
         }
+        let is_crowded = table.entries.len() >= session_limit;
         let entry = Entry {
             session: Arc::downgrade(session),
             user: session.user.clone(),
             coordinator: session.start.parameters.coordinator,
             attachment_count: 1,
+            activity_count: 0,
+            last_activity: Instant::now(),
         };
         table.entries.insert(session.query.id, entry);
         self.metrics.query_count.fetch_add(1, Relaxed);
         self.metrics
             .active_query_count
             .store(table.entries.len() as u64, Relaxed);
+        drop(table);
+        if is_crowded {
+            self.interrupt_oldest_query();
+        }
         Ok(Attachment {
             session: session.clone(),
         })
+    }
+
+    /// Every node finds about the same query, and only its coordinator acts.
+    fn interrupt_oldest_query(&self) {
+        let sessions = self.list_sessions();
+        let with_deadline = sessions
+            .iter()
+            .filter(|session| session.get_request().options.limit.is_some());
+        let oldest = with_deadline.min_by_key(|session| session.start.parameters.started);
+        if let Some(interrupt) = oldest.and_then(|session| session.interrupt.as_ref()) {
+            interrupt.cancel();
+        }
+    }
+
+    fn change_activity(&self, query_id: u64, change: isize) {
+        if let Some(entry) = self.table.lock().entries.get_mut(&query_id) {
+            entry.activity_count = entry.activity_count.saturating_add_signed(change);
+            entry.last_activity = Instant::now();
+        }
     }
 
     /// Refuses any later session of the same query, whether a relay resumes after a pause or a node replays it.
@@ -204,7 +247,28 @@ impl Sessions {
     }
 }
 
+impl Activity {
+    pub fn new(session: &Session) -> Activity {
+        session.agent.sessions.change_activity(session.query.id, 1);
+        Activity {
+            agent: session.agent.clone(),
+            query_id: session.query.id,
+        }
+    }
+}
+
+impl Drop for Activity {
+    fn drop(&mut self) {
+        self.agent.sessions.change_activity(self.query_id, -1);
+    }
+}
+
 impl Entry {
+    fn is_active(&self) -> bool {
+        self.attachment_count > 0
+            && (self.activity_count > 0 || self.last_activity.elapsed() < ACTIVITY_TIMEOUT)
+    }
+
     fn attach(&mut self) -> Option<Attachment> {
         let session = self.session.upgrade()?;
         self.attachment_count += 1;

@@ -1,30 +1,26 @@
 //! One run of a query on one coordinator.
 
 use super::ClientState;
-use crate::protocol::{FromClient, Hello, Loss, Poll, ToClient, Wire, WireError};
-use crate::runtime::to_micros;
-use crate::timing::{MAX_HEDGE_DELAY, POLLS_PER_HEDGE_DELAY, Ticker};
+use crate::liveness::{Signal, watch};
+use crate::protocol::{Frame, FromClient, Hello, Loss, ToClient, Wire, WireError};
+use crate::timelines::TimelinePage;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use insitu_model::record::{Line, Record};
+use insitu_model::record::{Progress, Record};
 use std::sync::Arc;
-use std::time::Duration;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-pub(super) struct Attempt {
-    pub coordinator_index: usize,
-    /// `Ok(None)` is a part of a message or, as the first item, the connection. The query is sent
-    /// only after that.
-    pub messages: BoxStream<'static, Result<Option<ToClient>, WireError>>,
-    pub is_connected: bool,
-    pub silence: Duration,
-    /// The time from the connection to the last message.
-    pub active_time: Duration,
-    pub lost: Vec<Loss>,
-    /// The records that no cursor can resume after, which are held back until the summary.
-    pub held_records: Vec<Record>,
-    /// The first events of the next trace.
-    pub held_events: Vec<Line>,
+pub(super) enum Event {
+    /// The first event. The query is sent only after it.
+    Connected,
+    Progress(Progress),
+    Lost(Vec<Loss>),
+    Records(Vec<Record>),
+    Timelines(Box<TimelinePage>, Vec<Frame>),
+    /// The coordinator does not accept the query.
+    Rejected(String),
+    Failed(WireError),
 }
 
 struct Connection {
@@ -32,61 +28,103 @@ struct Connection {
     wire: Wire,
     /// `None` once it has been sent.
     hello: Option<Hello>,
-    poll_ticker: Ticker,
-    /// `None` until the first message.
-    silence: Option<Duration>,
+    poll_due: Arc<Notify>,
     interrupt: CancellationToken,
     is_interrupt_sent: bool,
+    /// The lines of the next page of timelines.
+    frames: Vec<Frame>,
 }
 
-impl Attempt {
-    pub fn start(
-        client: Arc<ClientState>,
-        coordinator_index: usize,
-        hello: Hello,
-        interrupt: CancellationToken,
-    ) -> Attempt {
-        let connect = async move {
-            let (name, address) = &client.coordinators[coordinator_index];
-            let wire = Wire::new(client.network.open(name, address).await?);
-            let poll_ticker = Ticker::new(MAX_HEDGE_DELAY / POLLS_PER_HEDGE_DELAY);
-            Ok::<_, WireError>(Connection {
+/// Connects to the client's coordinator at `coordinator_index`, and sends `hello`.
+pub(super) fn start_attempt(
+    client: Arc<ClientState>,
+    coordinator_index: usize,
+    hello: Hello,
+    interrupt: CancellationToken,
+) -> BoxStream<'static, Signal<Event>> {
+    let dialer = client.clone();
+    let connect = async move {
+        let (name, address) = &dialer.coordinators[coordinator_index];
+        Some(dialer.network.open(name, address).await)
+    };
+    let mut start = Some((client, hello, interrupt));
+    let continue_attempt = move |signal| match signal {
+        Signal::Message(Ok(channel)) if let Some((client, hello, interrupt)) = start.take() => {
+            let poll_due = Arc::new(Notify::new());
+            let connection = Connection {
                 client,
-                wire,
+                wire: Wire::new(channel),
                 hello: Some(hello),
-                poll_ticker,
-                silence: None,
+                poll_due: poll_due.clone(),
                 interrupt,
                 is_interrupt_sent: false,
-            })
-        };
-        let messages = stream::once(connect).flat_map(|connection| match connection {
-            Ok(connection) => stream::iter([Ok(None)])
-                .chain(stream::unfold(connection, async |mut connection| {
-                    Some((connection.receive().await, connection))
-                }))
-                .boxed(),
-            Err(error) => stream::iter([Err(error)]).boxed(),
-        });
-        let messages = messages.boxed();
-        Attempt {
-            coordinator_index,
-            messages,
-            is_connected: false,
-            silence: Duration::ZERO,
-            active_time: Duration::ZERO,
-            lost: Vec::new(),
-            held_records: Vec::new(),
-            held_events: Vec::new(),
+                frames: Vec::new(),
+            };
+            let events = stream::unfold(connection, async |mut connection| {
+                let event = connection.receive_event().await;
+                Some((
+                    event.unwrap_or_else(|error| Some(Event::Failed(error))),
+                    connection,
+                ))
+            });
+            let connected = stream::iter([Signal::Message(Event::Connected)]);
+            connected.chain(watch(events.boxed(), poll_due)).boxed()
         }
-    }
+        Signal::Message(Err(error)) => {
+            stream::iter([Signal::Message(Event::Failed(WireError::from(error)))]).boxed()
+        }
+        Signal::Silence(silence) => stream::iter([Signal::Silence(silence)]).boxed(),
+        Signal::Message(Ok(_)) | Signal::Heartbeat => stream::empty().boxed(),
+    };
+    watch(stream::once(connect).boxed(), Arc::default())
+        .flat_map(continue_attempt)
+        .boxed()
 }
 
 impl Connection {
-    async fn receive(&mut self) -> Result<Option<ToClient>, WireError> {
+    /// `None` is any other sign of life.
+    async fn receive_event(&mut self) -> Result<Option<Event>, WireError> {
         if let Some(hello) = self.hello.take() {
             self.wire.writer.send(&hello).await?;
         }
+        let Some(message) = self.receive_part().await? else {
+            return Ok(None);
+        };
+        let inventory = self.client.inventory.as_ref();
+        match message {
+            ToClient::Progress(progress) => return Ok(Some(Event::Progress(progress))),
+            ToClient::Lost(losses) => return Ok(Some(Event::Lost(losses))),
+            ToClient::Records(records) => return Ok(Some(Event::Records(records))),
+            ToClient::Timelines(page) => {
+                return Ok(Some(Event::Timelines(
+                    page,
+                    std::mem::take(&mut self.frames),
+                )));
+            }
+            ToClient::Error(cause) => return Ok(Some(Event::Rejected(cause))),
+            ToClient::Frame(header) => self
+                .frames
+                .push(Frame::receive(header, &mut self.wire.reader).await?),
+            ToClient::Inventory(signed) => inventory
+                .ok_or(WireError::Malformed)?
+                .store
+                .import_inventory(&signed),
+            ToClient::NeedInventory => {
+                let signed = inventory
+                    .ok_or(WireError::Malformed)?
+                    .store
+                    .export_inventory();
+                self.wire
+                    .writer
+                    .send(&FromClient::Inventory(signed.into()))
+                    .await?;
+            }
+            ToClient::Heartbeat => {}
+        }
+        Ok(None)
+    }
+
+    async fn receive_part(&mut self) -> Result<Option<ToClient>, WireError> {
         loop {
             let request = tokio::select! {
                 biased;
@@ -94,23 +132,8 @@ impl Connection {
                     self.is_interrupt_sent = true;
                     FromClient::Interrupt
                 }
-                message = self.wire.reader.receive_part() => {
-                    self.silence = Some(Duration::ZERO);
-                    match (message?, &self.client.inventory) {
-                        (Some(ToClient::Inventory(signed)), Some(inventory)) => {
-                            inventory.store.import_inventory(&signed);
-                            return Ok(Some(ToClient::Heartbeat));
-                        }
-                        (Some(ToClient::NeedInventory), Some(inventory)) => {
-                            FromClient::Inventory(inventory.store.export_inventory().into())
-                        }
-                        (message, _) => return Ok(message),
-                    }
-                }
-                elapsed = self.poll_ticker.tick() => {
-                    self.silence = self.silence.map(|silence| silence + elapsed);
-                    FromClient::Poll(Poll { silence: self.silence.map(to_micros) })
-                }
+                message = self.wire.reader.receive_part() => return message,
+                () = self.poll_due.notified() => FromClient::Poll,
             };
             // A coordinator that has closed the channel may have sent its last records before.
             self.wire.writer.send(&request).await.ok();

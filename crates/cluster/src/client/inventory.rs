@@ -58,7 +58,7 @@ pub(crate) async fn synchronize_inventory(
                 match wire.reader.receive().await? {
                     FromClient::Inventory(signed) => return Ok::<_, WireError>(signed),
                     FromClient::Interrupt => is_interrupted = true,
-                    FromClient::Poll(_) => {}
+                    FromClient::Poll => wire.writer.send(&ToClient::Heartbeat).await?,
                 }
             }
         };

@@ -3,14 +3,15 @@
 mod attempt;
 mod failover;
 mod inventory;
+mod records;
 mod summary;
 
 pub use inventory::ClientInventory;
 pub(crate) use inventory::synchronize_inventory;
 
 use crate::membership::InventoryVersion;
+use crate::runtime::run_until;
 use crate::runtime::{Runtime, SystemRuntime};
-use crate::timing::run_until;
 use failover::Failover;
 use insitu_model::record::Record;
 use insitu_model::request::Request;
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -35,6 +37,8 @@ struct ClientState {
     coordinators: Vec<(String, String)>,
     /// The index of the coordinator that answered last, which is tried first.
     preferred_coordinator: AtomicUsize,
+    /// The usual time that a coordinator takes to answer a poll.
+    response_time: Mutex<Duration>,
     inventory: Option<PinnedInventory>,
 }
 
@@ -90,6 +94,7 @@ impl Client {
             signer,
             coordinators,
             preferred_coordinator,
+            response_time: Mutex::default(),
             inventory: None,
         }))))
     }
@@ -180,6 +185,7 @@ impl ClientState {
             signer: self.signer.clone(),
             coordinators,
             preferred_coordinator: AtomicUsize::new(preferred_index),
+            response_time: Mutex::new(*self.response_time.lock()),
             inventory: Some(PinnedInventory {
                 store,
                 version: InventoryVersion::new(&content),
@@ -190,7 +196,7 @@ impl ClientState {
 }
 
 impl Response {
-    /// The next record, or `None` after the summary. Safe to cancel.
+    /// The next record, or `None` after the final summary. Safe to cancel.
     pub async fn next_record(&mut self) -> Result<Option<Record>, ClientError> {
         loop {
             if let Some(mut record) = self.current_batch.next() {

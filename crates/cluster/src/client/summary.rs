@@ -2,8 +2,59 @@
 
 use crate::protocol::Resume;
 use insitu_model::coverage::{NodeStatus, Round};
-use insitu_model::record::{Status, Summary};
+use insitu_model::record::{Record, Status, Summary};
 use insitu_model::request::{Operation, Request};
+
+/// What only the client knows of a revision's traces, since it builds them.
+#[derive(Default)]
+pub(super) struct TimelineNotes {
+    trace_count: u64,
+    /// The matches of which no event could be fetched.
+    unknown_count: u64,
+    truncation: Option<String>,
+}
+
+impl TimelineNotes {
+    pub fn add_traces(&mut self, records: &[Record]) {
+        for record in records {
+            let Record::Trace(trace) = record else {
+                continue;
+            };
+            let event_count = trace.events.len();
+            self.trace_count += 1;
+            self.unknown_count += u64::from(event_count == 0);
+            if trace.is_truncated && self.truncation.is_none() {
+                self.truncation = Some(format!(
+                    "the timeline of {} is cut to {event_count} events",
+                    trace.trace_id
+                ));
+            }
+        }
+    }
+
+    pub fn amend_summary(self, summary: &mut Summary, request: &Request) {
+        match request.operation {
+            Operation::Traces { .. } => {}
+            // Another ID may have had the same fingerprint.
+            Operation::Trace { .. } if request.options.limit != Some(0) => {
+                summary.count.total = self.trace_count;
+                summary.count.certain = self.trace_count;
+            }
+            Operation::Trace { .. } => {}
+            _ => return,
+        }
+        summary.returned = self.trace_count;
+        if let Some(reason) = self.truncation {
+            summary.status = Status::Truncated;
+            summary.reason.get_or_insert(reason);
+        }
+        if let count @ 1.. = self.unknown_count {
+            summary.notices.push(format!(
+                "the nodes of {count} matches did not send their events, so they have none and an ID that starts with \"unknown-\""
+            ));
+        }
+    }
+}
 
 /// `resume` describes the records before `summary`. With `is_resumed`, another coordinator may have sent them.
 pub(super) fn amend_summary(

@@ -1,233 +1,158 @@
 //! The calling end of a channel to another agent's session.
 
-use super::CallControl;
-use super::stall::{get_earlier_wait, wait_for_stall};
-use crate::agent::session::Session;
-use crate::protocol::{
-    Batch, Call, Hello, NodeIndex, Open, Poll, Reply, Task, ToCallee, ToCaller, TraceLines, Wire,
-    WireError,
-};
-use crate::runtime::{to_duration, to_micros};
-use crate::timing::{Silence, Ticker, run_until};
+use super::{Host, Route, Tree};
+use crate::liveness::{Signal, watch};
+use crate::protocol::{Call, Frame, NodeIndex, ToCallee, ToCaller, Update, Wire, WireError};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use insitu_model::coverage::GapReason;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::time::Instant;
+use tokio::sync::Notify;
 
-const END_TIMEOUT: Duration = Duration::from_secs(5);
+/// It ends after an error, or once the updates have accounted for each target.
+pub(super) type Signals = BoxStream<'static, Signal<Result<Update, GapReason>>>;
 
-/// It is opened by its first call and lasts through the query's rounds, so the request is sent once.
-pub(crate) struct Link {
-    session: Arc<Session>,
-    pub node: NodeIndex,
-    /// The peer that copies the messages, if `node` is not a peer.
-    pub forwarder: Option<NodeIndex>,
+/// Carries one call at a time. Between calls it rests in its tree, which keeps the callee's session alive.
+pub(super) struct Link {
+    host: Arc<dyn Host>,
+    /// `None` only while the link is dropped.
     wire: Option<Wire>,
 }
 
-impl Link {
-    pub fn new(session: &Arc<Session>, node: NodeIndex) -> Link {
-        Link {
-            session: session.clone(),
-            node,
-            forwarder: None,
-            wire: None,
+/// One call on a link.
+struct Exchange {
+    tree: Arc<Tree>,
+    route: Route,
+    /// `None` once it has been sent.
+    call: Option<Call>,
+    link: Option<Link>,
+    /// In increasing order.
+    outstanding: Vec<NodeIndex>,
+    /// The frames of the next block.
+    frames: Vec<Frame>,
+    poll_due: Arc<Notify>,
+}
+
+/// Makes `call` on an idle link for `route`, or else on a new one.
+pub(super) fn call_route(tree: &Arc<Tree>, route: Route, call: Call) -> Signals {
+    let poll_due = Arc::new(Notify::new());
+    let exchange = Exchange {
+        tree: tree.clone(),
+        route,
+        outstanding: call.targets.iter().map(|target| target.node).collect(),
+        call: Some(call),
+        link: None,
+        frames: Vec::new(),
+        poll_due: poll_due.clone(),
+    };
+    let messages = stream::unfold(Some(exchange), async |exchange| {
+        let mut exchange = exchange?;
+        let message = exchange.receive_update().await.transpose();
+        if let Some(Err(_)) = message {
+            return Some((message, None));
         }
-    }
-
-    /// A link for a role that another node could take, over connections that already exist. `None` if the
-    /// node or both of its forwarders are retired, suspects or in `lost`.
-    pub fn route(session: &Arc<Session>, node: NodeIndex, lost: &[NodeIndex]) -> Option<Link> {
-        let is_usable = |&node: &NodeIndex| {
-            session.get_nodes()[node as usize].retired.is_none()
-                && session.agent.peers.is_fit_for_role(node)
-                && !lost.contains(&node)
-        };
-        let mut link = Link::new(session, Some(node).filter(is_usable)?);
-        if !session.grid.are_peers(session.own_node, node) {
-            link.forwarder = Some(
-                session
-                    .grid
-                    .get_forwarders(session.own_node, node)
-                    .into_iter()
-                    .find(is_usable)?,
-            );
+        if exchange.outstanding.is_empty() {
+            exchange.tree.add_idle_link(exchange.route, exchange.link?);
+            return Some((message, None));
         }
-        Some(link)
+        Some((message, Some(exchange)))
+    });
+    watch(messages.boxed(), poll_due)
+}
+
+impl Exchange {
+    /// `None` is any other sign of life.
+    async fn receive_update(&mut self) -> Result<Option<Update>, GapReason> {
+        if let Some(call) = self.call.take() {
+            self.send_call(call).await?;
+        }
+        let host = &self.tree.host;
+        let wire = self.link.as_mut().ok_or(GapReason::Failed)?.get_wire();
+        let message = receive_part(wire, &self.poll_due).await?;
+        host.get_peers().clear_suspect(self.route.node);
+        match message {
+            None | Some(ToCaller::Heartbeat) => {}
+            Some(ToCaller::NeedInventory) => {
+                let message = ToCallee::Inventory(host.export_inventory());
+                wire.writer.send(&message).await?;
+            }
+            Some(ToCaller::Frame(header)) => {
+                self.frames
+                    .push(Frame::receive(header, &mut wire.reader).await?);
+            }
+            Some(ToCaller::Refusal(reason)) => return Err(reason),
+            Some(ToCaller::Update(mut update)) => {
+                let sent_bytes = std::mem::take(&mut wire.writer.byte_count);
+                let received_bytes = std::mem::take(&mut wire.reader.byte_count);
+                let counts = &mut update.usage.received_bytes;
+                counts.push((self.route.node, sent_bytes));
+                counts.push((host.get_own_node(), received_bytes));
+                counts.extend(
+                    self.route
+                        .forwarder
+                        .map(|node| (node, sent_bytes + received_bytes)),
+                );
+                if let Some(block) = &mut update.block {
+                    block.frames.append(&mut self.frames);
+                }
+                self.remove_finished_nodes(&update)?;
+                return Ok(Some(*update));
+            }
+        }
+        Ok(None)
     }
 
-    pub fn has_suspect_hop(&self) -> bool {
-        self.session
-            .agent
-            .peers
-            .is_suspect(self.forwarder.unwrap_or(self.node))
+    async fn send_call(&mut self, call: Call) -> Result<(), GapReason> {
+        self.link = self.tree.take_idle_link(self.route);
+        if let Some(link) = &mut self.link {
+            return Ok(link.get_wire().writer.send(&ToCallee::Call(call)).await?);
+        }
+        let host = self.tree.host.clone();
+        let wire = Some(host.open_link(self.route, call).await?);
+        self.link = Some(Link { host, wire });
+        Ok(())
     }
 
-    /// Calls a node for its own logs, which no other node has, so it is awaited for as long as it is heard.
-    pub async fn call_leaf(
-        &mut self,
-        call: Call,
-        control: &CallControl,
-    ) -> Result<Reply, GapReason> {
-        let (session, node, silence) = (self.session.clone(), self.node, Silence::default());
-        silence.add(get_earlier_wait(&call, node, session.timing));
+    /// Fails if `update` speaks for a node that is not an outstanding target.
+    fn remove_finished_nodes(&mut self, update: &Update) -> Result<(), GapReason> {
+        let changed = update.liveness.iter().map(|change| &change.0);
+        let reports = update.block.iter().flat_map(|block| &block.reports);
+        let mut named = changed
+            .chain(&update.advanced)
+            .chain(reports.map(|report| &report.0));
+        if !named.all(|node| self.outstanding.binary_search(node).is_ok()) {
+            return Err(GapReason::Failed);
+        }
+        for node in update.list_finished_nodes() {
+            let index = self.outstanding.binary_search(&node);
+            self.outstanding
+                .remove(index.map_err(|_| GapReason::Failed)?);
+        }
+        Ok(())
+    }
+}
+
+async fn receive_part(wire: &mut Wire, poll_due: &Notify) -> Result<Option<ToCaller>, WireError> {
+    loop {
         tokio::select! {
             biased;
-            result = self.call(call, control, &silence, session.timing.get_leaf_poll_period()) => result,
-            () = control.stop.cancelled() => Err(GapReason::Deadline),
-            () = wait_for_stall(&session, control, node, &silence) => Err(GapReason::Stalled),
+            message = wire.reader.receive_part() => return message,
+            // A callee that has closed the channel may have sent its reply before, so an error is ignored.
+            () = poll_due.notified() => drop(wire.writer.send(&ToCallee::Poll).await),
         }
-    }
-
-    /// Waits for the reply without a timeout, and resets `silence` on every message.
-    pub async fn call(
-        &mut self,
-        call: Call,
-        control: &CallControl,
-        silence: &Silence,
-        poll_period: Duration,
-    ) -> Result<Reply, GapReason> {
-        let (session, node, first_target) = (self.session.clone(), self.node, call.targets[0]);
-        let wire = self.send_call(call).await?;
-        let mut poller = Poller::new(control, silence, poll_period);
-        let (mut batches, mut trace_lines) = (Vec::new(), TraceLines::default());
-        loop {
-            let message = poller.receive_part(wire).await?;
-            session.agent.peers.clear_suspect(node);
-            match message {
-                None => {}
-                Some(ToCaller::Heartbeat { pending, silences }) => {
-                    control.update_branch(first_target, pending);
-                    silences.into_iter().for_each(|(node, silence)| {
-                        control.report_silence(node, to_duration(silence))
-                    });
-                }
-                Some(ToCaller::NeedInventory) => {
-                    let signed_inventory = session.agent.verifier.export_inventory().into();
-                    wire.writer
-                        .send(&ToCallee::Inventory(signed_inventory))
-                        .await?;
-                }
-                Some(ToCaller::Batch(node)) => batches.push(Batch {
-                    node,
-                    bytes: wire.reader.receive_frame().await?,
-                }),
-                Some(ToCaller::TraceLines(lines)) => trace_lines.merge(lines),
-                Some(ToCaller::Refusal(reason)) => return Err(reason),
-                Some(ToCaller::Reply(mut reply)) => {
-                    reply.output.batches.append(&mut batches);
-                    // A node may fail after it has sent some of its batches.
-                    reply
-                        .output
-                        .batches
-                        .retain(|batch| reply.lost.iter().all(|lost| lost.0 != batch.node));
-                    reply.output.trace_lines.merge(trace_lines);
-                    self.move_byte_counts(&mut reply);
-                    return Ok(*reply);
-                }
-            }
-        }
-    }
-
-    async fn send_call(&mut self, call: Call) -> Result<&mut Wire, GapReason> {
-        let session = &self.session;
-        match &mut self.wire {
-            Some(wire) => {
-                wire.writer.send(&ToCallee::Call(call)).await?;
-                Ok(wire)
-            }
-            no_wire @ None => {
-                let first_hop = self.forwarder.unwrap_or(self.node);
-                let wire = no_wire.insert(
-                    session
-                        .agent
-                        .open_wire(&session.inventory, first_hop)
-                        .await?,
-                );
-                // A probe would give a node that has restarted since its reply a second snapshot.
-                let may_start = call.number == 0 && !matches!(call.task, Task::Probe);
-                let start = may_start.then(|| session.start.clone());
-                let forward_to = self.forwarder.map(|_| self.node);
-                let open = Open {
-                    query_id: session.query.id,
-                    forward_to,
-                    start,
-                    call,
-                };
-                wire.writer.send(&Hello::Open(Box::new(open))).await?;
-                Ok(wire)
-            }
-        }
-    }
-
-    /// Adds the bytes that have crossed this link since its last reply to `reply`.
-    fn move_byte_counts(&mut self, reply: &mut Reply) {
-        let Some(wire) = &mut self.wire else { return };
-        let sent = std::mem::take(&mut wire.writer.byte_count);
-        let received = std::mem::take(&mut wire.reader.byte_count);
-        reply
-            .received_bytes
-            .extend([(self.node, sent), (self.session.own_node, received)]);
-        reply
-            .received_bytes
-            .extend(self.forwarder.map(|node| (node, sent + received)));
     }
 }
 
-/// Sends the polls and the stop of one call while its caller waits for a message.
-struct Poller<'a> {
-    control: &'a CallControl,
-    silence: &'a Silence,
-    ticker: Ticker,
-    last_message: Option<Instant>,
-    is_stop_sent: bool,
-}
-
-impl<'a> Poller<'a> {
-    fn new(control: &'a CallControl, silence: &'a Silence, period: Duration) -> Poller<'a> {
-        Poller {
-            control,
-            silence,
-            ticker: Ticker::new(period),
-            last_message: None,
-            is_stop_sent: false,
-        }
-    }
-
-    async fn receive_part(&mut self, wire: &mut Wire) -> Result<Option<ToCaller>, WireError> {
-        loop {
-            let request = tokio::select! {
-                biased;
-                message = wire.reader.receive_part() => {
-                    self.silence.reset();
-                    self.last_message = Some(Instant::now());
-                    return message;
-                }
-                () = self.control.stop.cancelled(), if !self.is_stop_sent => {
-                    self.is_stop_sent = true;
-                    ToCallee::Stop
-                }
-                _ = self.ticker.tick() => {
-                    ToCallee::Poll(Poll { silence: self.last_message.map(|time| to_micros(time.elapsed())) })
-                }
-            };
-            // A callee that has closed the channel may have sent its reply before.
-            wire.writer.send(&request).await.ok();
-        }
+impl Link {
+    fn get_wire(&mut self) -> &mut Wire {
+        self.wire.as_mut().expect("only `drop` takes the wire")
     }
 }
 
 impl Drop for Link {
     fn drop(&mut self) {
-        if let (Some(mut wire), Some(stalled)) =
-            (self.wire.take(), self.session.stalled_nodes.get())
-        {
-            let end = ToCallee::End {
-                stalled: stalled.clone(),
-            };
-            self.session.agent.spawn(async move {
-                run_until(wire.writer.send(&end), tokio::time::sleep(END_TIMEOUT)).await;
-            });
+        if let Some(wire) = self.wire.take() {
+            self.host.close_link(wire);
         }
     }
 }

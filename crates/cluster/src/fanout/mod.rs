@@ -1,125 +1,81 @@
-//! Sends one call to many nodes and merges their replies, through relays and around stalled ones.
+//! Sends one call to many nodes, through relays and around silent ones. It knows no operator and no session.
 //!
-//! A branch of the tree has a fixed set of targets and yields exactly one reply for them. A hedge repeats
-//! the whole branch, and only the first reply is used, so no node can be counted twice.
+//! A call yields a stream of updates that accounts for each target exactly once. It never gives a silent target up:
+//! it reports the target's liveness, and the root decides how long to wait.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `grid` | Which nodes are peers, and which can relay for which |
+//! | `tree` | Splits the targets into branches, and chooses their routes |
+//! | `branch` | Follows one leaf, or hedges one role |
+//! | `link` | One call on one channel |
+//! | `relay` | Merges a relay's updates into few messages |
 
-mod hedge;
+mod branch;
+mod grid;
 mod link;
-mod stall;
+mod relay;
 mod tree;
 
-pub(crate) use hedge::{Links, race_attempts};
-pub(crate) use link::Link;
+pub(crate) use grid::Grid;
+pub(crate) use relay::{Merger, merge_updates};
 pub(crate) use tree::Tree;
 
-use crate::protocol::{Batch, NodeIndex, Pending, ToCaller};
-use crate::runtime::to_micros;
-use insitu_query::Micros;
-use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use crate::liveness::{Contact, Peers};
+use crate::protocol::{Call, NodeIndex, Update, Wire};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use insitu_model::coverage::GapReason;
+use insitu_trust::Node;
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::Notify;
-use tokio::sync::mpsc::UnboundedSender;
-use tokio_util::sync::CancellationToken;
 
-const MAX_NAMED_PENDING_NODES: usize = 5;
-/// Each later call carries the reported silences to every node.
-const MAX_REPORTED_SILENCES: usize = 32;
+/// It ends once it has accounted for each target of its call.
+pub(crate) type Updates = BoxStream<'static, Update>;
 
-/// Lets the holder observe and stop a call that is running.
-#[derive(Default)]
-pub(crate) struct CallControl {
-    /// Once cancelled, the call returns what it has.
-    pub stop: CancellationToken,
-    /// Set if the batches of this node may go to the caller ahead of the reply.
-    pub early_batches: Option<UnboundedSender<Batch>>,
-    /// By the first target of each unfinished branch.
-    pending: Mutex<BTreeMap<NodeIndex, Pending>>,
-    /// The nodes that have left a poll unanswered since the last [`Self::take_silences`].
-    silences: Mutex<BTreeMap<NodeIndex, Micros>>,
-    silence_reported: Notify,
+/// How a caller reaches a callee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Route {
+    pub node: NodeIndex,
+    /// The peer that copies the messages.
+    pub forwarder: Option<NodeIndex>,
 }
 
-impl CallControl {
-    pub fn with_stop(stop: CancellationToken) -> CallControl {
-        CallControl {
-            stop,
-            ..CallControl::default()
+/// What a tree needs of the node that it runs on, for one query.
+pub(crate) trait Host: Send + Sync {
+    fn get_own_node(&self) -> NodeIndex;
+
+    /// The query's inventory.
+    fn get_nodes(&self) -> &[Node];
+
+    fn get_stall_timeout(&self) -> Duration;
+
+    fn get_peers(&self) -> &Peers;
+
+    fn export_inventory(&self) -> Bytes;
+
+    /// Opens a channel to the query's session at the end of `route`, and sends `call` on it.
+    fn open_link(&self, route: Route, call: Call) -> BoxFuture<'_, Result<Wire, GapReason>>;
+
+    /// Takes a channel that is no longer needed. If the query has ended, the callee is told so.
+    fn close_link(&self, wire: Wire);
+
+    /// Runs `call`, whose only target is this node.
+    fn run_locally(self: Arc<Self>, call: Call, contact: Arc<Contact>) -> Updates;
+
+    fn count_hedge(&self);
+}
+
+impl Route {
+    pub fn new_direct(node: NodeIndex) -> Route {
+        Route {
+            node,
+            forwarder: None,
         }
     }
 
-    /// Returns `batch` if it has to wait for the reply.
-    pub fn send_early(&self, batch: Batch) -> Option<Batch> {
-        match &self.early_batches {
-            Some(sender) if batch.needs_own_frame() => {
-                sender.send(batch).err().map(|error| error.0)
-            }
-            _ => Some(batch),
-        }
-    }
-
-    pub fn get_pending(&self) -> Pending {
-        let branches = self.pending.lock();
-        let nodes = branches
-            .values()
-            .flat_map(|branch| &branch.nodes)
-            .take(MAX_NAMED_PENDING_NODES);
-        let node_count = branches
-            .values()
-            .fold(0, |sum, branch| branch.node_count.saturating_add(sum));
-        Pending {
-            node_count,
-            nodes: nodes.copied().collect(),
-        }
-    }
-
-    /// `targets` must not be empty.
-    pub fn start_branch(&self, targets: &[NodeIndex]) {
-        let nodes = targets
-            .iter()
-            .take(MAX_NAMED_PENDING_NODES)
-            .copied()
-            .collect();
-        self.pending.lock().insert(
-            targets[0],
-            Pending {
-                node_count: targets.len() as u32,
-                nodes,
-            },
-        );
-    }
-
-    pub fn build_heartbeat(&self) -> ToCaller {
-        ToCaller::Heartbeat {
-            pending: self.get_pending(),
-            silences: self.take_silences(),
-        }
-    }
-
-    pub fn take_silences(&self) -> Vec<(NodeIndex, Micros)> {
-        std::mem::take(&mut *self.silences.lock())
-            .into_iter()
-            .take(MAX_REPORTED_SILENCES)
-            .collect()
-    }
-
-    pub async fn wait_for_silence(&self) {
-        self.silence_reported.notified().await;
-    }
-
-    fn report_silence(&self, node: NodeIndex, silence: Duration) {
-        self.silences.lock().insert(node, to_micros(silence));
-        self.silence_reported.notify_one();
-    }
-
-    fn update_branch(&self, first_target: NodeIndex, pending: Pending) {
-        self.pending
-            .lock()
-            .entry(first_target)
-            .and_modify(|branch| *branch = pending);
-    }
-
-    pub fn finish_branch(&self, first_target: NodeIndex) {
-        self.pending.lock().remove(&first_target);
+    pub fn get_first_hop(self) -> NodeIndex {
+        self.forwarder.unwrap_or(self.node)
     }
 }

@@ -1,185 +1,143 @@
 //! Splits a call's targets into branches: this node, leaves that it calls itself, and groups behind relays.
 
-use super::{CallControl, Link, Links, race_attempts};
-use crate::agent::session::Session;
-use crate::leaf::run_task;
-use crate::protocol::{Call, NodeIndex, Reply};
-use crate::timing::run_until;
-use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use insitu_model::coverage::GapReason;
-use std::collections::BTreeMap;
+use super::branch::{Role, call_leaf, call_role};
+use super::link::Link;
+use super::{Grid, Host, Route, Updates};
+use crate::liveness::Contact;
+use crate::protocol::{Call, NodeIndex, Target};
+use futures::StreamExt;
+use futures::stream::SelectAll;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// The relays that are tried for one group, before this node calls the group's members itself.
-const MAX_RELAY_ATTEMPTS: usize = 3;
-
-/// The links below one node.
+/// The links below one node in one query. Several calls may run on it at once.
 pub(crate) struct Tree {
-    session: Arc<Session>,
+    pub(super) host: Arc<dyn Host>,
+    grid: Grid,
+    /// Whether this node calls every target itself.
     is_flat: bool,
-    /// By node.
-    leaves: BTreeMap<NodeIndex, Link>,
-    /// By group.
-    relays: BTreeMap<u32, Link>,
-}
-
-/// What a branch leaves behind.
-struct BranchResult {
-    first_target: NodeIndex,
-    reply: Reply,
-    links: Links,
+    idle_links: Mutex<BTreeMap<Route, Link>>,
+    /// The nodes that get no further role in this query.
+    ineligible_nodes: Mutex<BTreeSet<NodeIndex>>,
 }
 
 impl Tree {
-    pub fn new(session: &Arc<Session>, is_flat: bool) -> Tree {
-        Tree {
-            session: session.clone(),
+    pub fn new(host: Arc<dyn Host>, is_flat: bool) -> Arc<Tree> {
+        Arc::new(Tree {
+            grid: Grid::new(host.get_nodes().len() as u32),
+            host,
             is_flat,
-            leaves: BTreeMap::new(),
-            relays: BTreeMap::new(),
-        }
-    }
-
-    /// Has each target of `call` run its task. No node of `lost` becomes a relay.
-    pub fn gather<'a>(
-        &'a mut self,
-        call: &'a Call,
-        control: &'a CallControl,
-        lost: &'a [NodeIndex],
-    ) -> BoxFuture<'a, Reply> {
-        Box::pin(async move {
-            let session = self.session.clone();
-            let mut branches = self.start_branches(&session, call, control, lost);
-            let mut merged = Reply::default();
-            while let Some(branch) = branches.next().await {
-                control.finish_branch(branch.first_target);
-                merged.merge(branch.reply, &call.task, session.get_nodes());
-                match branch.links {
-                    Links::Leaves(links) => self
-                        .leaves
-                        .extend(links.into_iter().map(|link| (link.node, link))),
-                    Links::Delegate(link) => {
-                        drop(self.relays.insert(session.grid.get_group(link.node), link))
-                    }
-                }
-            }
-            merged.sum_received_bytes();
-            merged
+            idle_links: Mutex::default(),
+            ineligible_nodes: Mutex::default(),
         })
     }
 
-    fn start_branches<'a>(
-        &mut self,
-        session: &'a Arc<Session>,
-        call: &Call,
-        control: &'a CallControl,
-        lost: &'a [NodeIndex],
-    ) -> FuturesUnordered<BoxFuture<'a, BranchResult>> {
-        let mut groups: BTreeMap<u32, Vec<NodeIndex>> = BTreeMap::new();
+    /// Has each target of `call` run its task. `contact` follows this node's own caller.
+    pub fn call(self: &Arc<Self>, mut call: Call, contact: &Arc<Contact>) -> Updates {
+        let own_group = self.grid.get_group(self.host.get_own_node());
+        let mut groups: BTreeMap<u32, Vec<Target>> = BTreeMap::new();
         let mut leaves = Vec::new();
-        for &node in &call.targets {
-            let group = session.grid.get_group(node);
-            if self.is_flat
-                || group == session.grid.get_group(session.own_node)
-                || self.leaves.contains_key(&node)
-            {
-                leaves.push(node);
+        for target in std::mem::take(&mut call.targets) {
+            let group = self.grid.get_group(target.node);
+            if self.is_flat || group == own_group {
+                leaves.push(target);
             } else {
-                groups.entry(group).or_default().push(node);
+                groups.entry(group).or_default().push(target);
             }
         }
-        // The longest paths start first, and this node's own work last.
-        leaves.sort_by_key(|&node| node == session.own_node);
-        let branches = FuturesUnordered::new();
+        // The longest paths start first.
+        let mut branches = SelectAll::new();
         for (group, targets) in groups {
-            control.start_branch(&targets);
-            let relay = self
-                .relays
-                .remove(&group)
-                .filter(|link| !link.has_suspect_hop());
-            branches
-                .push(call_group(session, relay, call.restrict(targets), control, lost).boxed());
+            let relays = self.grid.list_relays(self.host.get_own_node(), group);
+            let call = call.with_targets(targets);
+            branches.push(call_role(
+                self,
+                Role::Relay,
+                Box::new(relays),
+                call,
+                contact,
+            ));
         }
-        for node in leaves {
-            control.start_branch(&[node]);
-            let link = self.leaves.remove(&node);
-            branches.push(call_leaf(session, link, call.restrict(vec![node]), control).boxed());
-        }
-        branches
+        branches.push(self.call_directly(call.with_targets(leaves), contact));
+        branches.boxed()
     }
-}
 
-async fn call_leaf(
-    session: &Arc<Session>,
-    link: Option<Link>,
-    call: Call,
-    control: &CallControl,
-) -> BranchResult {
-    let (node, mut leaves) = (call.targets[0], Vec::new());
-    let result = if node == session.own_node {
-        run_until(run_task(session, call, control), control.stop.cancelled())
-            .await
-            .unwrap_or(Err(GapReason::Deadline))
-    } else {
-        let mut link = link.unwrap_or_else(|| Link::new(session, node));
-        let result = link.call_leaf(call, control).await;
-        // A lost node is not called again, but its link must still carry the end of the query.
-        leaves.push(link);
-        result
-    };
-    let reply = result.unwrap_or_else(|reason| Reply::from_lost(&[node], reason));
-    BranchResult {
-        first_target: node,
-        reply,
-        links: Links::Leaves(leaves),
+    /// Has one of `candidates` run `call`, whose only target is this node, or else runs it here. The updates name the
+    /// node that ran it.
+    pub fn call_owner(
+        self: &Arc<Self>,
+        candidates: Vec<NodeIndex>,
+        call: Call,
+        contact: &Arc<Contact>,
+    ) -> Updates {
+        call_role(
+            self,
+            Role::Owner,
+            Box::new(candidates.into_iter()),
+            call,
+            contact,
+        )
     }
-}
 
-async fn call_group(
-    session: &Arc<Session>,
-    current_relay: Option<Link>,
-    call: Call,
-    control: &CallControl,
-    lost: &[NodeIndex],
-) -> BranchResult {
-    let targets = call.targets.clone();
-    let current_node = current_relay.as_ref().map(|link| link.node);
-    let candidates = session
-        .grid
-        .list_relays(session.own_node, session.grid.get_group(targets[0]));
-    let unfit: Vec<_> = call
-        .silences
-        .iter()
-        .map(|entry| entry.0)
-        .chain(current_node)
-        .chain(lost.iter().copied())
-        .collect();
-    let other_relays = candidates.filter_map(|node| Link::route(session, node, &unfit));
-    let relays = current_relay
-        .into_iter()
-        .chain(other_relays)
-        .take(MAX_RELAY_ATTEMPTS);
-    let call_members = |call: Call| {
-        let gather = async move {
-            let mut tree = Tree::new(session, true);
-            let reply = tree.gather(&call, control, &[]).await;
-            Ok((reply, Links::Leaves(tree.leaves.into_values().collect())))
+    /// Like [`Tree::call`], without relays.
+    pub(super) fn call_directly(
+        self: &Arc<Self>,
+        mut call: Call,
+        contact: &Arc<Contact>,
+    ) -> Updates {
+        let own_node = self.host.get_own_node();
+        let mut targets = std::mem::take(&mut call.targets);
+        // This node's own work starts last.
+        targets.sort_by_key(|target| target.node == own_node);
+        let call_target = |target: Target| {
+            let node = target.node;
+            let call = call.with_targets(vec![target]);
+            match node == own_node {
+                true => self.host.clone().run_locally(call, contact.clone()),
+                false => call_leaf(self, Route::new_direct(node), call, contact),
+            }
         };
-        gather.boxed()
-    };
-    let (reply, links) = race_attempts(session, call, control, relays, call_members)
-        .await
-        .unwrap_or_else(|reason| {
-            (
-                Reply::from_lost(&targets, reason),
-                Links::Leaves(Vec::new()),
-            )
-        });
-    BranchResult {
-        first_target: targets[0],
-        reply,
-        links,
+        SelectAll::from_iter(targets.into_iter().map(call_target)).boxed()
+    }
+
+    pub fn add_ineligible_node(&self, node: NodeIndex) {
+        self.ineligible_nodes.lock().insert(node);
+    }
+
+    pub fn list_ineligible_nodes(&self) -> Vec<NodeIndex> {
+        self.ineligible_nodes.lock().iter().copied().collect()
+    }
+
+    /// A route for giving `node` a role, over connections that already exist. `None` unless the node and one of its
+    /// forwarders are eligible.
+    pub(super) fn find_route(&self, node: NodeIndex) -> Option<Route> {
+        let own_node = self.host.get_own_node();
+        if !self.is_eligible(node) {
+            return None;
+        }
+        if self.grid.are_peers(own_node, node) {
+            return Some(Route::new_direct(node));
+        }
+        let mut forwarders = self.grid.get_forwarders(own_node, node).into_iter();
+        let forwarder = forwarders.find(|&forwarder| self.is_eligible(forwarder))?;
+        Some(Route {
+            node,
+            forwarder: Some(forwarder),
+        })
+    }
+
+    fn is_eligible(&self, node: NodeIndex) -> bool {
+        self.host.get_nodes()[node as usize].retired.is_none()
+            && self.host.get_peers().is_eligible(node)
+            && !self.ineligible_nodes.lock().contains(&node)
+    }
+
+    pub(super) fn take_idle_link(&self, route: Route) -> Option<Link> {
+        self.idle_links.lock().remove(&route)
+    }
+
+    pub(super) fn add_idle_link(&self, route: Route, link: Link) {
+        self.idle_links.lock().entry(route).or_insert(link);
     }
 }

@@ -1,8 +1,8 @@
-//! Runs blocking calls to the log store, and tells a hung disk from a long scan.
+//! Runs blocking calls to the log store, and measures how long they have made no progress.
 
-use crate::agent::session::Session;
+use super::Leaf;
+use crate::liveness::Observation;
 use crate::runtime::{JobKind, run_blocking};
-use crate::timing::{SUSPECT_TIMEOUT, Ticker, run_until};
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Work;
 use parking_lot::Mutex;
@@ -16,12 +16,12 @@ const MAX_HUNG_CALLS: usize = 16;
 
 /// The store calls of one agent that have not returned, in the order of their start.
 #[derive(Default)]
-pub(crate) struct StoreCalls(Mutex<BTreeMap<u64, RunningCall>>);
+pub(crate) struct StoreCalls(Mutex<BTreeMap<u64, StoreCall>>);
 
-struct RunningCall {
+struct StoreCall {
     work: Arc<Work>,
-    /// The value of `work.progress` at which the call timed out.
-    hung_at: Option<u64>,
+    /// The value of `work.progress` at which the call was found stalled, and its silence by then.
+    stall: Option<(u64, Duration)>,
 }
 
 struct Registration {
@@ -29,110 +29,124 @@ struct Registration {
     number: u64,
 }
 
+/// Follows the store calls of one query.
+pub(super) struct StoreWatch {
+    calls: Arc<StoreCalls>,
+    work: Arc<Work>,
+    /// Of the calls that ran before. Scans share threads, so a call that waits behind one that advances is not silent.
+    earlier_works: Vec<Arc<Work>>,
+    progress: u64,
+    silence: Duration,
+}
+
+impl Leaf {
+    /// Runs `job` on a blocking thread. A panic in it becomes [`GapReason::Failed`].
+    pub async fn call_store<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Leaf) -> Result<T, GapReason> + Send + 'static,
+    ) -> Result<T, GapReason> {
+        let registration = self.agent.store_calls.register(self.work.clone())?;
+        let leaf = self.clone();
+        let run_job = move || {
+            let _registration = registration;
+            job(&leaf)
+        };
+        run_blocking(
+            &*self.agent.runtime,
+            JobKind::Store(self.work.clone()),
+            run_job,
+        )
+        .await?
+    }
+}
+
+impl StoreCall {
+    /// `None` unless the call is still where it stalled.
+    fn get_hang_duration(&self) -> Option<Duration> {
+        let (progress, silence) = self.stall?;
+        (progress == self.work.progress.load(Relaxed)).then_some(silence)
+    }
+}
+
 impl StoreCalls {
-    fn register(self: &Arc<Self>, work: Arc<Work>) -> Registration {
+    fn register(self: &Arc<Self>, work: Arc<Work>) -> Result<Registration, GapReason> {
         let mut calls = self.0.lock();
+        if calls
+            .values()
+            .filter_map(StoreCall::get_hang_duration)
+            .count()
+            >= MAX_HUNG_CALLS
+        {
+            return Err(GapReason::Stalled);
+        }
         let number = calls.last_key_value().map_or(0, |(number, _)| number + 1);
-        calls.insert(
-            number,
-            RunningCall {
-                work,
-                hung_at: None,
-            },
-        );
-        Registration {
+        calls.insert(number, StoreCall { work, stall: None });
+        Ok(Registration {
             calls: self.clone(),
             number,
+        })
+    }
+
+    pub(super) fn watch(self: &Arc<Self>, work: Arc<Work>) -> StoreWatch {
+        let earlier_works = self
+            .0
+            .lock()
+            .values()
+            .map(|call| call.work.clone())
+            .collect();
+        let mut watch = StoreWatch {
+            calls: self.clone(),
+            work,
+            earlier_works,
+            progress: 0,
+            silence: Duration::ZERO,
+        };
+        watch.progress = watch.sum_progress();
+        watch
+    }
+}
+
+impl StoreWatch {
+    /// The state after another `elapsed`. A query that waits for a permit or for memory is not silent.
+    pub fn observe(&mut self, elapsed: Duration) -> Observation {
+        let progress = self.sum_progress();
+        let has_advanced = std::mem::replace(&mut self.progress, progress) != progress;
+        let calls = self.calls.0.lock();
+        let is_running = calls
+            .values()
+            .any(|call| Arc::ptr_eq(&call.work, &self.work));
+        self.silence = match is_running && !has_advanced {
+            true => self.silence + elapsed,
+            false => Duration::ZERO,
+        };
+        let hang_durations = calls.values().filter_map(StoreCall::get_hang_duration);
+        Observation {
+            silence: self.silence,
+            known_silence: hang_durations.max().unwrap_or_default(),
+            is_confirmed: true,
         }
     }
 
-    /// The work of the call `number` and of the earlier ones. Scans share threads, so a call that waits behind
-    /// one that advances is not stalled.
-    fn list_works(&self, number: u64) -> Vec<Arc<Work>> {
-        self.0
-            .lock()
-            .range(..=number)
-            .map(|(_, call)| call.work.clone())
-            .collect()
+    /// Makes the disk a suspect for other queries, until this query's calls advance or return.
+    pub fn mark_hung(&self, observation: Observation) {
+        let silence = observation.silence.max(observation.known_silence);
+        let mut calls = self.calls.0.lock();
+        for call in calls
+            .values_mut()
+            .filter(|call| Arc::ptr_eq(&call.work, &self.work))
+        {
+            call.stall = Some((call.work.progress.load(Relaxed), silence));
+        }
     }
 
-    fn count_hung_calls(&self) -> usize {
-        self.0
-            .lock()
-            .values()
-            .filter(|call| call.hung_at == Some(call.work.progress.load(Relaxed)))
-            .count()
-    }
-
-    fn mark_hung(&self, number: u64) {
-        self.0
-            .lock()
-            .entry(number)
-            .and_modify(|call| call.hung_at = Some(call.work.progress.load(Relaxed)));
+    fn sum_progress(&self) -> u64 {
+        let works = self.earlier_works.iter().chain([&self.work]);
+        works.map(|work| work.progress.load(Relaxed)).sum()
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
         self.calls.0.lock().remove(&self.number);
-    }
-}
-
-pub(super) async fn call_store<T: Send + 'static>(
-    session: &Session,
-    job: impl FnOnce() -> Result<T, GapReason> + Send + 'static,
-) -> Result<T, GapReason> {
-    let (agent, calls) = (&session.agent, &session.agent.store_calls);
-    if calls.count_hung_calls() >= MAX_HUNG_CALLS {
-        return Err(GapReason::Stalled);
-    }
-    let registration = calls.register(session.leaf.work.clone());
-    let number = registration.number;
-    let result = run_blocking(
-        &*agent.runtime,
-        JobKind::Store(session.leaf.work.clone()),
-        move || {
-            let _registration = registration;
-            job()
-        },
-    );
-    run_until(result, wait_for_hang(session, number))
-        .await
-        .unwrap_or_else(|| {
-            calls.mark_hung(number);
-            agent
-                .config
-                .metrics
-                .stalled_store_call_count
-                .fetch_add(1, Relaxed);
-            Err(GapReason::Stalled)
-        })?
-}
-
-async fn wait_for_hang(session: &Session, number: u64) {
-    let (calls, timing) = (&session.agent.store_calls, session.timing);
-    // While an earlier call still hangs, the disk is a known suspect.
-    let get_timeout = || {
-        if calls.count_hung_calls() > 0 {
-            SUSPECT_TIMEOUT
-        } else {
-            timing.stall_timeout
-        }
-    };
-    let mut ticker = Ticker::new(timing.tick_period.min(get_timeout() / 2));
-    let works = calls.list_works(number);
-    let get_progress = || {
-        works
-            .iter()
-            .map(|work| work.progress.load(Relaxed))
-            .sum::<u64>()
-    };
-    let (mut last_progress, mut idle_time) = (get_progress(), Duration::ZERO);
-    while idle_time < get_timeout() {
-        idle_time += ticker.tick().await;
-        let progress = get_progress();
-        if std::mem::replace(&mut last_progress, progress) != progress {
-            idle_time = Duration::ZERO;
-        }
     }
 }

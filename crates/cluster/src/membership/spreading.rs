@@ -2,7 +2,7 @@
 //! coordinator knows it.
 
 use super::Membership;
-use crate::timing::run_until;
+use crate::runtime::run_until;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};

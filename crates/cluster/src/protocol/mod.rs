@@ -1,20 +1,19 @@
 //! The messages between clients and agents. `docs/protocol.md` describes their order.
 
-mod reply;
-mod task;
-mod trace_lines;
+mod call;
+mod frames;
 mod wire;
 
-pub(crate) use reply::{Batch, CompactKey, NodeKeys, NodeTuples, Output, Reply, TraceSize};
-pub(crate) use task::{FetchMode, JoinTask, KeyPage, Partition, SemiJoinFilter, Task};
-pub(crate) use trace_lines::{TraceLines, split_leading_parts};
+pub(crate) use call::{Block, Call, CallMode, LeafReport, Liveness, Target, Task, Update, Usage};
+pub(crate) use frames::{Frame, FrameHeader, FrameKind, MAX_TEXT_FRAME_BYTES};
 pub(crate) use wire::{Wire, WireError, WireReader, WireWriter, decode, encode};
 
 use crate::membership::{Gossip, InventoryVersion};
+use crate::timelines::TimelinePage;
 use bytes::Bytes;
 use insitu_join::ClockOffset;
 use insitu_model::coverage::{GapReason, Round};
-use insitu_model::record::{Line, LineKey, Progress, Record};
+use insitu_model::record::{LineKey, Progress, Record};
 use insitu_model::request::Request;
 use insitu_query::Micros;
 use serde::{Deserialize, Serialize};
@@ -28,7 +27,7 @@ pub(crate) enum Hello {
     /// From a user. `silent_coordinators` are the agents that the client has already waited for.
     Query {
         signed_query: Bytes,
-        silent_coordinators: Vec<(String, Micros)>,
+        silent_coordinators: Vec<String>,
         /// `None` if the client has only addresses.
         inventory: Option<InventoryVersion>,
     },
@@ -81,8 +80,10 @@ pub(crate) enum ToClient {
     Progress(Progress),
     /// The nodes that are lost so far. It precedes the records that lack them.
     Lost(Vec<Loss>),
-    /// Some of the events of the trace that follows.
-    Events(Vec<Line>),
+    /// The next frame holds lines of the [`ToClient::Timelines`] that follows.
+    Frame(FrameHeader),
+    /// The client builds these traces' records from the lines.
+    Timelines(Box<TimelinePage>),
     Records(Vec<Record>),
     Error(String),
     /// The first message, if the client has an older inventory.
@@ -91,9 +92,17 @@ pub(crate) enum ToClient {
     NeedInventory,
 }
 
+/// What a coordinator queues for its client.
+pub(crate) enum Outgoing {
+    Message(ToClient),
+    /// Each is sent after a [`ToClient::Frame`].
+    Frames(Vec<Frame>),
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum FromClient {
-    Poll(Poll),
+    /// See [`ToCallee::Poll`].
+    Poll,
     Interrupt,
     Inventory(Bytes),
 }
@@ -129,81 +138,37 @@ pub(crate) struct Parameters {
     pub stall_timeout: Micros,
 }
 
-/// Asks the callee to have `targets` run `task`, and to merge their replies.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Call {
-    /// Counts the query's calls from 0. A hedged call repeats the number.
-    pub number: u32,
-    pub task: Task,
-    /// In increasing order.
-    pub targets: Vec<NodeIndex>,
-    /// How long callers have already waited for these nodes.
-    pub silences: Vec<(NodeIndex, Micros)>,
-    /// The query has already waited for a silent node. To bound its total time, hedges then start sooner, and
-    /// each leaf's stall timeout is one hedge delay shorter.
-    pub is_delayed: bool,
-}
-
-impl Call {
-    /// The share of this call for `targets`, which are in increasing order.
-    pub fn restrict(&self, targets: Vec<NodeIndex>) -> Call {
-        self.replace_task(self.task.restrict(&targets), targets)
-    }
-
-    pub fn replace_task(&self, task: Task, targets: Vec<NodeIndex>) -> Call {
-        Call {
-            task,
-            targets,
-            silences: self.silences.clone(),
-            ..*self
-        }
-    }
-}
-
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ToCallee {
+    /// The next call on this link, after the last one has accounted for all its targets.
     Call(Call),
-    Poll(Poll),
-    /// Asks for the reply to the current call now, with the unfinished nodes as lost.
-    Stop,
+    /// Asks for a heartbeat. None is sent unasked, so a node that cannot receive is silent too. A poll follows only
+    /// an answer to the last one, so it also tells the receiver that its network works in both directions.
+    Poll,
     Inventory(Bytes),
-    /// The query is over. `stalled` are the nodes that reached the stall timeout.
-    End {
-        stalled: Vec<NodeIndex>,
-    },
+    End(End),
+}
+
+/// Ends a query, with what its coordinator has learned about the nodes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct End {
+    /// The nodes that reached the stall timeout.
+    pub stalled: Vec<NodeIndex>,
+    /// The nodes that answered much later than the others.
+    pub slow: Vec<NodeIndex>,
+    /// The nodes that were slow in an earlier query, and not in this one.
+    pub recovered: Vec<NodeIndex>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ToCaller {
-    Heartbeat {
-        pending: Pending,
-        /// The nodes below the callee that do not answer their polls.
-        silences: Vec<(NodeIndex, Micros)>,
-    },
+    Heartbeat,
     NeedInventory,
-    /// The next frame is a tuple batch of this node, and belongs to the reply that follows.
-    Batch(NodeIndex),
-    /// Some of the trace lines of the reply that follows.
-    TraceLines(TraceLines),
-    Reply(Box<Reply>),
+    /// The next frame belongs to the block of the next update that has one.
+    Frame(FrameHeader),
+    Update(Box<Update>),
     /// The callee cannot take its role.
     Refusal(GapReason),
-}
-
-/// Asks for a heartbeat. None is sent unasked, so a node that cannot receive is silent too.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Poll {
-    /// How long ago the sender last heard from the receiver, whose network then worked in both directions.
-    /// `None` until it has.
-    pub silence: Option<Micros>,
-}
-
-/// The nodes that a call still waits for.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Pending {
-    pub node_count: u32,
-    /// The first few of them.
-    pub nodes: Vec<NodeIndex>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -232,4 +197,7 @@ pub fn decode_every_message(bytes: &[u8]) {
     check::<ToCaller>(bytes);
     check::<Ping>(bytes);
     check::<Pong>(bytes);
+    if let Ok(task) = decode::<Task>(bytes) {
+        crate::operators::decode_task(&task).ok();
+    }
 }

@@ -13,8 +13,8 @@ use serde::de::DeserializeOwned;
 const COMPRESSED_CHUNK_BYTES: usize = 256 << 10;
 /// A shorter message is one or two log lines or a list of hashes, and would shrink by less than its header.
 const MIN_COMPRESSED_BYTES: usize = 1_200;
-const COMPRESSION_LEVEL: i32 = 1;
-const MAX_MESSAGE_BYTES: usize = 128 << 20;
+pub(super) const COMPRESSION_LEVEL: i32 = 1;
+pub(super) const MAX_MESSAGE_BYTES: usize = 128 << 20;
 /// What the transport adds to a message: its frame header, and a TLS record's header and tag.
 const FRAME_OVERHEAD_BYTES: u64 = 32;
 /// Starts the frame that announces a chunked message, and is followed by 1 if that is compressed and by its
@@ -105,6 +105,11 @@ impl Wire {
 }
 
 impl WireWriter {
+    /// Whether the peer is on this machine, where bytes cost less than compressing them.
+    pub fn is_loopback(&self) -> bool {
+        self.sender.is_loopback()
+    }
+
     pub async fn send(&mut self, message: &(impl Serialize + Sync)) -> Result<(), WireError> {
         let mut bytes = encode(message);
         let is_compressed = bytes.len() >= MIN_COMPRESSED_BYTES && !self.sender.is_loopback();

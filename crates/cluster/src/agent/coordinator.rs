@@ -1,0 +1,250 @@
+//! The coordinator's side of a client's channel: admission, heartbeats, records, and cancellation.
+
+use crate::agent::session::{Refusal, Session, VerifiedQuery};
+use crate::agent::sessions::Attachment;
+use crate::agent::{Agent, find_node};
+use crate::client::synchronize_inventory;
+use crate::engine::{build_refusal, run_query};
+use crate::liveness::Contact;
+use crate::membership::InventoryVersion;
+use crate::protocol::{
+    Frame, FromClient, NodeIndex, Outgoing, Parameters, Start, ToClient, Wire, WireError,
+    WireReader, WireWriter,
+};
+use crate::runtime::{run_until, run_with, to_duration};
+use crate::statement::{get_timeline_window, is_administrative};
+use bytes::Bytes;
+use insitu_join::ClockOffset;
+use insitu_model::coverage::GapReason;
+use insitu_model::request::{Operation, Request};
+use insitu_query::Micros;
+use insitu_query::time::{MILLISECOND, Window};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
+
+/// A client that reads nothing for its query's timeout, or at least this long, loses its coordinator.
+const MIN_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) async fn serve_client(
+    agent: &Arc<Agent>,
+    user: &str,
+    signed_query: Bytes,
+    silent_coordinators: Vec<String>,
+    client_inventory: Option<InventoryVersion>,
+    mut wire: Wire,
+) {
+    let (sender, receiver) = mpsc::channel(1);
+    let interrupt = CancellationToken::new();
+    let verified = match verify_query(agent, user, &signed_query) {
+        Ok(verified) => verified,
+        Err(Refusal { cause, .. }) => {
+            agent.record_refusal(user, &cause);
+            return wire
+                .writer
+                .send(&ToClient::Error(cause))
+                .await
+                .unwrap_or_default();
+        }
+    };
+    if let Some(version) = client_inventory {
+        match synchronize_inventory(agent, &mut wire, version).await {
+            Ok(true) => interrupt.cancel(),
+            Ok(false) => {}
+            Err(_) => return,
+        }
+    }
+    let Wire {
+        mut writer,
+        mut reader,
+    } = wire;
+    let request = verified.query.request.clone();
+    let inventory = agent.verifier.get_inventory();
+    let find_coordinator = |name: &String| find_node(&inventory, name);
+    let silent_nodes = Vec::from_iter(silent_coordinators.iter().filter_map(find_coordinator));
+    let contact = Arc::new(Contact::new());
+    let admit_and_run = async {
+        // It is dropped with this future, which ends the messages.
+        let sender = sender;
+        let started = Instant::now();
+        let refusal = match start_session(
+            agent,
+            verified,
+            signed_query,
+            &silent_nodes,
+            interrupt.clone(),
+        )
+        .await
+        {
+            Ok(attachment) => {
+                return run_query(
+                    &attachment.session,
+                    &sender,
+                    &contact,
+                    started,
+                    &silent_nodes,
+                )
+                .await;
+            }
+            Err(refusal) => refusal,
+        };
+        agent.record_refusal(user, &refusal.cause);
+        let message = match refusal.reason {
+            GapReason::Overloaded => {
+                ToClient::Records(vec![build_refusal(agent, &request, refusal.cause)])
+            }
+            _ => ToClient::Error(refusal.cause),
+        };
+        sender.send(Outgoing::Message(message)).await.ok();
+    };
+    let write_timeout = to_duration(request.options.timeout).max(MIN_WRITE_TIMEOUT);
+    let polled = Notify::new();
+    let write = run_with(
+        write_messages(&mut writer, receiver, &polled, write_timeout),
+        admit_and_run,
+    );
+    run_until(
+        write,
+        read_messages(&mut reader, &contact, &polled, &interrupt),
+    )
+    .await;
+}
+
+fn verify_query(agent: &Agent, user: &str, signed_query: &[u8]) -> Result<VerifiedQuery, Refusal> {
+    let verified = VerifiedQuery::verify(agent, signed_query)?;
+    if verified.user != user {
+        return Err(Refusal::new(
+            GapReason::Unauthorized,
+            "the request is signed by another user",
+        ));
+    }
+    Ok(verified)
+}
+
+async fn start_session(
+    agent: &Arc<Agent>,
+    verified: VerifiedQuery,
+    signed_query: Bytes,
+    silent_nodes: &[NodeIndex],
+    interrupt: CancellationToken,
+) -> Result<Attachment, Refusal> {
+    let request = &verified.query.request;
+    let limits = &agent.config.limits;
+    let is_stalled = |node| !agent.peers.is_eligible(node) || silent_nodes.contains(&node);
+    // A resumed query was admitted by its first coordinator, and the user has a part of its result.
+    let user_share = match is_administrative(&request.operation) || verified.query.resume.is_some()
+    {
+        true => 0,
+        false => agent
+            .sessions
+            .admit(&verified.user, is_stalled)
+            .await
+            .ok_or_else(|| {
+                let cause = format!(
+                    "overloaded: the cluster is at its limit of {} queries",
+                    limits.max_queries
+                );
+                Refusal::new(GapReason::Overloaded, cause)
+            })?,
+    };
+    let (inventory, version) = agent.membership.get_inventory();
+    let started = agent.runtime.get_time();
+    let default_stall_timeout = Micros::try_from(limits.stall_timeout_ms).unwrap_or(Micros::MAX);
+    let parameters = Parameters {
+        coordinator: find_node(&inventory, &agent.config.node).unwrap_or(NodeIndex::MAX),
+        inventory: version,
+        node_count: inventory.nodes.len() as u32,
+        started,
+        user_share,
+        stall_timeout: request
+            .options
+            .stall_timeout
+            .unwrap_or(default_stall_timeout.saturating_mul(MILLISECOND)),
+    };
+    let clock_offset = get_offset_window(&verified, started).map(|window| ClockOffset {
+        low: 0,
+        high: 0,
+        window,
+        interruptions: Vec::new(),
+    });
+    agent
+        .config
+        .metrics
+        .coordinated_query_count
+        .fetch_add(1, Relaxed);
+    Session::open(
+        agent,
+        verified,
+        Start {
+            signed_query,
+            parameters,
+            clock_offset,
+        },
+        Some(interrupt),
+    )
+}
+
+/// The range for which the query needs the nodes' clock offsets.
+fn get_offset_window(verified: &VerifiedQuery, now: Micros) -> Option<Window> {
+    let request @ Request {
+        operation, options, ..
+    } = &verified.query.request;
+    match operation {
+        Operation::Status => Some(Window {
+            since: now,
+            until: Micros::MAX,
+        }),
+        Operation::Traces { .. } | Operation::Trace { .. } if options.clock_skew.is_none() => {
+            Some(get_timeline_window(request))
+        }
+        _ => None,
+    }
+}
+
+/// Returns when the client has gone.
+async fn read_messages(
+    reader: &mut WireReader,
+    contact: &Contact,
+    polled: &Notify,
+    interrupt: &CancellationToken,
+) {
+    while let Ok(message) = reader.receive().await {
+        match message {
+            FromClient::Poll => {
+                contact.renew();
+                polled.notify_one();
+            }
+            FromClient::Interrupt => interrupt.cancel(),
+            FromClient::Inventory(_) => {}
+        }
+    }
+}
+
+/// Returns after the last message, or when the client has gone or stopped reading.
+async fn write_messages(
+    writer: &mut WireWriter,
+    mut messages: mpsc::Receiver<Outgoing>,
+    polled: &Notify,
+    write_timeout: Duration,
+) -> Option<()> {
+    let is_sent = |result| matches!(result, Ok(Ok::<(), WireError>(()))).then_some(());
+    loop {
+        let heartbeat = Some(Outgoing::Message(ToClient::Heartbeat));
+        match run_until(messages.recv(), polled.notified())
+            .await
+            .unwrap_or(heartbeat)?
+        {
+            Outgoing::Message(message) => {
+                is_sent(timeout(write_timeout, writer.send(&message)).await)?
+            }
+            Outgoing::Frames(frames) => {
+                for frame in Frame::pack(frames, writer.is_loopback()) {
+                    is_sent(timeout(write_timeout, frame.send(writer, ToClient::Frame)).await)?;
+                }
+            }
+        }
+    }
+}

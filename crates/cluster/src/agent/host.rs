@@ -1,0 +1,76 @@
+//! A session as the host of relay trees: opens and closes their links, and runs their calls to this node.
+
+use super::session::Session;
+use crate::fanout::{Host, Route, Updates};
+use crate::leaf::run_call;
+use crate::liveness::{Contact, Peers};
+use crate::protocol::{Call, Hello, NodeIndex, Open, ToCallee, Wire};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use insitu_model::coverage::GapReason;
+use insitu_trust::Node;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+const END_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Host for Session {
+    fn get_own_node(&self) -> NodeIndex {
+        self.own_node
+    }
+
+    fn get_nodes(&self) -> &[Node] {
+        Session::get_nodes(self)
+    }
+
+    fn get_stall_timeout(&self) -> Duration {
+        self.stall_timeout
+    }
+
+    fn get_peers(&self) -> &Peers {
+        &self.agent.peers
+    }
+
+    fn export_inventory(&self) -> Bytes {
+        self.agent.verifier.export_inventory().into()
+    }
+
+    fn open_link(&self, route: Route, call: Call) -> BoxFuture<'_, Result<Wire, GapReason>> {
+        let open = Open {
+            query_id: self.query.id,
+            forward_to: route.forwarder.map(|_| route.node),
+            // A later call would give a node that has restarted since its reply a second snapshot.
+            start: (call.number == 0).then(|| self.start.clone()),
+            call,
+        };
+        let send_open = async move {
+            let mut wire = self
+                .agent
+                .open_wire(&self.inventory, route.get_first_hop())
+                .await?;
+            wire.writer.send(&Hello::Open(Box::new(open))).await?;
+            Ok(wire)
+        };
+        send_open.boxed()
+    }
+
+    fn close_link(&self, mut wire: Wire) {
+        if let Some(end) = self.end.get().cloned().map(ToCallee::End) {
+            self.agent.spawn(async move {
+                tokio::time::timeout(END_TIMEOUT, wire.writer.send(&end))
+                    .await
+                    .ok();
+            });
+        }
+    }
+
+    fn run_locally(self: Arc<Self>, call: Call, contact: Arc<Contact>) -> Updates {
+        run_call(self, call, contact)
+    }
+
+    fn count_hedge(&self) {
+        self.agent.config.metrics.hedge_count.fetch_add(1, Relaxed);
+    }
+}

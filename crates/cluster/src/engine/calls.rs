@@ -1,0 +1,372 @@
+//! The calls of one query: which nodes still owe a reply, and the replies that a later pass can use again.
+//!
+//! A call stays open when its round stops waiting, so a late node rejoins by answering it.
+
+use super::cut::NodeWait;
+use super::usage::QueryUsage;
+use crate::agent::admission::Reservation;
+use crate::agent::session::Session;
+use crate::fanout::{Tree, Updates};
+use crate::liveness::Contact;
+use crate::liveness::timeouts::SLOW_NODE_DURATION;
+use crate::operators::Operator;
+use crate::operators::probe::Probe;
+use crate::protocol::{Block, Call, CallMode, End, Liveness, NodeIndex, Target, Task, Update};
+use futures::StreamExt;
+use futures::stream::{BoxStream, SelectAll};
+use insitu_model::coverage::{GapReason, Round};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// If more than one node in this many is slow, the query is the cause.
+const NODES_PER_SLOW_NODE: usize = 10;
+
+pub(super) struct Calls {
+    session: Arc<Session>,
+    contact: Arc<Contact>,
+    pub tree: Arc<Tree>,
+    /// By number.
+    calls: BTreeMap<u32, OpenCall>,
+    call_count: u32,
+    updates: SelectAll<BoxStream<'static, (u32, Update)>>,
+    nodes: Vec<NodeRequests>,
+    /// Whether a later pass may follow.
+    pub keeps_blocks: bool,
+    pub usage: QueryUsage,
+}
+
+struct OpenCall {
+    call: Call,
+    round: Round,
+    outstanding_count: usize,
+    blocks: Vec<(Block, Reservation)>,
+    /// The current pass has made or reused it.
+    is_used: bool,
+}
+
+#[derive(Clone, Default)]
+struct NodeRequests {
+    /// Why the node cannot answer any more.
+    loss: Option<GapReason>,
+    /// Oldest first.
+    outstanding: Vec<Request>,
+    /// It has answered or advanced since [`Calls::clear_news`].
+    has_news: bool,
+    /// By [`Round`], the time that its first reply took.
+    response_times: [Option<Duration>; 3],
+}
+
+#[derive(Clone, Copy)]
+struct Request {
+    call_number: u32,
+    is_first_round: bool,
+    sent: Instant,
+    liveness: Liveness,
+    has_frontier: bool,
+}
+
+impl OpenCall {
+    fn is_preview(&self) -> bool {
+        matches!(self.call.mode, CallMode::Preview | CallMode::LastPreview)
+    }
+
+    fn is_reusable(&self) -> bool {
+        !self.is_preview() && self.call.task.tag != Probe::TAG
+    }
+
+    fn has_target(&self, target: &Target) -> bool {
+        let targets = &self.call.targets;
+        targets
+            .binary_search_by_key(&target.node, |other| other.node)
+            .is_ok_and(|index| targets[index] == *target)
+    }
+}
+
+impl Calls {
+    pub fn new(session: &Arc<Session>, contact: &Arc<Contact>, keeps_blocks: bool) -> Calls {
+        let is_flat = session.get_request().options.plan.flat_fan_out;
+        Calls {
+            session: session.clone(),
+            contact: contact.clone(),
+            tree: Tree::new(
+                session.clone(),
+                is_flat.unwrap_or(session.grid.is_fully_connected()),
+            ),
+            calls: BTreeMap::new(),
+            call_count: 0,
+            updates: SelectAll::new(),
+            nodes: vec![NodeRequests::default(); session.get_nodes().len()],
+            keeps_blocks,
+            usage: QueryUsage::new(session.own_node),
+        }
+    }
+
+    pub fn take_call_number(&mut self) -> u32 {
+        self.call_count += 1;
+        self.call_count - 1
+    }
+
+    /// Returns the call's number. `targets` are in increasing order.
+    pub fn start_call(
+        &mut self,
+        round: Round,
+        mode: CallMode,
+        task: Task,
+        targets: Vec<Target>,
+    ) -> u32 {
+        let number = self.take_call_number();
+        let request = Request {
+            call_number: number,
+            is_first_round: mode == CallMode::First,
+            sent: Instant::now(),
+            liveness: Liveness::Responsive,
+            has_frontier: false,
+        };
+        for target in &targets {
+            self.nodes[target.node as usize].outstanding.push(request);
+        }
+        let call = Call {
+            number,
+            mode,
+            task,
+            targets,
+        };
+        let updates = self.tree.call(call.clone(), &self.contact);
+        self.updates
+            .push(updates.map(move |update| (number, update)).boxed());
+        let open_call = OpenCall {
+            outstanding_count: call.targets.len(),
+            call,
+            round,
+            blocks: Vec::new(),
+            is_used: true,
+        };
+        self.calls.insert(number, open_call);
+        number
+    }
+
+    /// Has one of `candidates`, or else this node, run `task`. All owners of one pass over the tuples share `number`.
+    pub fn call_owner(&self, number: u32, task: Task, candidates: Vec<NodeIndex>) -> Updates {
+        let call = Call {
+            number,
+            mode: CallMode::Later,
+            task,
+            targets: vec![Target::new(self.session.own_node)],
+        };
+        self.tree.call_owner(candidates, call, &self.contact)
+    }
+
+    /// The kept replies to the same request, each for nodes of `targets` only. Removes those nodes from `targets`.
+    ///
+    /// A reply is valid only for its task, and for each node's range and argument.
+    pub fn take_answered(
+        &mut self,
+        mode: CallMode,
+        task: &Task,
+        targets: &mut BTreeMap<NodeIndex, Target>,
+    ) -> Vec<Block> {
+        let mut blocks = Vec::new();
+        for open in self.calls.values_mut() {
+            if open.call.mode != mode || open.call.task != *task {
+                continue;
+            }
+            open.is_used = true;
+            for (block, _) in &open.blocks {
+                let is_valid = |node| {
+                    targets
+                        .get(node)
+                        .is_some_and(|target| open.has_target(target))
+                };
+                if block.nodes.iter().all(is_valid) {
+                    block.nodes.iter().for_each(|node| _ = targets.remove(node));
+                    blocks.push(block.clone());
+                }
+            }
+        }
+        blocks
+    }
+
+    /// The number of the call in which `target` already owes a reply to the same request.
+    pub fn find_outstanding(&self, mode: CallMode, task: &Task, target: &Target) -> Option<u32> {
+        let mut numbers = self.nodes[target.node as usize]
+            .outstanding
+            .iter()
+            .map(|request| request.call_number);
+        numbers.find(|number| {
+            let open = &self.calls[number];
+            open.is_reusable()
+                && open.call.mode == mode
+                && open.call.task == *task
+                && open.has_target(target)
+        })
+    }
+
+    /// Drops the replies that the last pass did not use.
+    pub fn start_pass(&mut self) {
+        for open in self.calls.values_mut() {
+            if !std::mem::take(&mut open.is_used) {
+                open.blocks.clear();
+            }
+        }
+        self.calls
+            .retain(|_, open| open.outstanding_count > 0 || !open.blocks.is_empty());
+    }
+
+    /// Applies the next update of any call, and returns its block with the call's number. Safe to cancel.
+    pub async fn receive_update(&mut self) -> Option<(u32, Block)> {
+        let Some((number, update)) = self.updates.next().await else {
+            return std::future::pending().await;
+        };
+        let open = self.calls.get_mut(&number)?;
+        for &(node, liveness) in &update.liveness {
+            if let Some(request) = self.nodes[node as usize].find_request(number) {
+                request.liveness = liveness;
+            }
+            if liveness == Liveness::Stalled {
+                self.tree.add_ineligible_node(node);
+            }
+        }
+        for &node in &update.advanced {
+            let state = &mut self.nodes[node as usize];
+            state.has_news = true;
+            state.find_request(number)?.has_frontier = true;
+        }
+        for node in update.list_finished_nodes() {
+            let state = &mut self.nodes[node as usize];
+            let sent = state.find_request(number)?.sent;
+            state
+                .outstanding
+                .retain(|request| request.call_number != number);
+            state.has_news |= !open.is_preview();
+            if open.is_reusable() {
+                state.response_times[open.round as usize].get_or_insert(sent.elapsed());
+            }
+            open.outstanding_count -= 1;
+        }
+        // A node that has nothing to show in a preview is still working.
+        for &(node, reason) in update.lost.iter().filter(|_| !open.is_preview()) {
+            self.nodes[node as usize].loss.get_or_insert(reason);
+            self.tree.add_ineligible_node(node);
+        }
+        self.usage.add_usage(open.round, update.usage);
+        let budget = &self.session.agent.budgets.revision_memory;
+        if let Some(block) = update
+            .block
+            .as_ref()
+            .filter(|_| self.keeps_blocks && open.is_reusable())
+            && let Some(reservation) = budget.try_reserve(block.get_size_bytes() as u64)
+        {
+            open.blocks.push((block.clone(), reservation));
+        }
+        if open.outstanding_count == 0 && open.blocks.is_empty() {
+            self.calls.remove(&number);
+        }
+        Some((number, update.block?))
+    }
+
+    pub fn get_loss(&self, node: NodeIndex) -> Option<GapReason> {
+        self.nodes[node as usize].loss
+    }
+
+    /// Records what an owner has found out about `node`.
+    pub fn add_loss(&mut self, node: NodeIndex, reason: GapReason) {
+        self.nodes[node as usize].loss.get_or_insert(reason);
+        self.tree.add_ineligible_node(node);
+    }
+
+    pub fn is_outstanding(&self, node: NodeIndex, call_number: u32) -> bool {
+        let requests = &self.nodes[node as usize].outstanding;
+        requests
+            .iter()
+            .any(|request| request.call_number == call_number)
+    }
+
+    /// `None` if `node` owes no reply. A first round that still runs does not count towards the wait of a later one.
+    pub fn get_wait(&self, node: NodeIndex, is_first_round: bool) -> Option<NodeWait> {
+        let requests = &self.nodes[node as usize].outstanding;
+        let oldest = requests
+            .iter()
+            .find(|request| request.is_first_round == is_first_round);
+        Some(NodeWait {
+            liveness: requests.iter().map(|request| request.liveness).max()?,
+            duration: oldest.map_or(Duration::ZERO, |request| request.sent.elapsed()),
+            has_frontier: requests.iter().any(|request| request.has_frontier),
+            is_known_slow: self.session.agent.peers.is_slow(node),
+        })
+    }
+
+    /// Whether `node` owes a reply, and the query still waits for it.
+    pub fn is_pending(&self, node: NodeIndex) -> bool {
+        self.get_loss(node).is_none()
+            && self
+                .get_wait(node, true)
+                .is_some_and(|wait| wait.liveness != Liveness::Stalled)
+    }
+
+    pub fn is_silent(&self, node: NodeIndex) -> bool {
+        self.get_wait(node, true)
+            .is_some_and(|wait| wait.liveness == Liveness::Silent)
+    }
+
+    pub fn has_news(&self, node: NodeIndex) -> bool {
+        self.nodes[node as usize].has_news
+    }
+
+    pub fn clear_news(&mut self, node: NodeIndex) {
+        self.nodes[node as usize].has_news = false;
+    }
+
+    fn build_end(&self) -> End {
+        let mut end = End::default();
+        for (node, state) in (0..).zip(&self.nodes) {
+            let wait = self.get_wait(node, true);
+            let response_time: Duration = state.response_times.iter().flatten().sum();
+            let unanswered_time = state
+                .outstanding
+                .first()
+                .map(|request| request.sent.elapsed());
+            if state.loss == Some(GapReason::Stalled)
+                || wait.is_some_and(|wait| wait.liveness == Liveness::Stalled)
+            {
+                end.stalled.push(node);
+            } else if response_time + unanswered_time.unwrap_or_default() > SLOW_NODE_DURATION {
+                end.slow.push(node);
+            } else if !response_time.is_zero()
+                && state.loss.is_none()
+                && self.session.agent.peers.is_slow(node)
+            {
+                end.recovered.push(node);
+            }
+        }
+        let called_count = self
+            .nodes
+            .iter()
+            .filter(|state| state.response_times.iter().any(Option::is_some))
+            .count();
+        if end.slow.len()
+            > called_count
+                .div_ceil(NODES_PER_SLOW_NODE)
+                .min(called_count / 2)
+        {
+            end.slow.clear();
+        }
+        end
+    }
+}
+
+impl NodeRequests {
+    fn find_request(&mut self, call_number: u32) -> Option<&mut Request> {
+        self.outstanding
+            .iter_mut()
+            .find(|request| request.call_number == call_number)
+    }
+}
+
+/// Ends the query before the links are dropped, so that they pass the end on.
+impl Drop for Calls {
+    fn drop(&mut self) {
+        self.session.finish(self.build_end());
+    }
+}

@@ -1,0 +1,114 @@
+//! Runs a plan's passes until one leaves no node pending.
+
+use super::calls::Calls;
+use super::cut::{CutRule, get_next_revision_time};
+use super::manifest::build_refused_coverage;
+use super::pass::{Context, Pass};
+use super::planner::plan_query;
+use super::stages::run_stage;
+use crate::agent::Agent;
+use crate::agent::session::Session;
+use crate::liveness::Contact;
+use crate::liveness::timeouts::MAX_POLL_PERIOD;
+use crate::protocol::{NodeIndex, Outgoing, ToClient};
+use insitu_model::coverage::Round;
+use insitu_model::record::{Count, Record, Stats, Status, Summary};
+use insitu_model::request::Request;
+use std::sync::Arc;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+/// Sends the revisions of the query of `session` to `output`. Dropping the future ends the query on every node.
+///
+/// `contact` follows the client, which has found the `silent_nodes` silent.
+pub(crate) async fn run_query(
+    session: &Arc<Session>,
+    output: &mpsc::Sender<Outgoing>,
+    contact: &Arc<Contact>,
+    started: Instant,
+    silent_nodes: &[NodeIndex],
+) {
+    let plan = plan_query(
+        session.get_request(),
+        &session.leaf.statement,
+        session.get_nodes(),
+    );
+    let context = Context::new(session, &plan, output, started);
+    let mut calls = Calls::new(session, contact, plan.has_revisions);
+    for &node in silent_nodes {
+        calls.tree.add_ineligible_node(node);
+    }
+    let mut rule = if plan.has_revisions {
+        CutRule::Prompt
+    } else {
+        CutRule::Complete
+    };
+    for revision in 1.. {
+        calls.start_pass();
+        calls.keeps_blocks = rule != CutRule::Complete;
+        let mut pass = Pass::new(&context, &mut calls, rule);
+        run_stage(&mut pass, &plan.stage).await;
+        let pending_nodes = pass.manifest.list_pending_nodes();
+        let summary = Record::Summary(Box::new(pass.into_summary(revision)));
+        context.send(ToClient::Records(vec![summary])).await;
+        if pending_nodes.is_empty() {
+            break;
+        }
+        rule = wait_for_next_pass(&context, &mut calls, &pending_nodes).await;
+    }
+    // The summary leaves before the end of the query is sent to the other nodes.
+    output.reserve().await.ok();
+}
+
+/// Returns once a pass would show something new about the `pending_nodes` of the last one, with that pass's rule.
+async fn wait_for_next_pass(
+    context: &Context<'_>,
+    calls: &mut Calls,
+    pending_nodes: &[NodeIndex],
+) -> CutRule {
+    let last_revision = context.started.elapsed();
+    let peers = &context.session.agent.peers;
+    while !context.is_due() {
+        let elapsed = context.started.elapsed();
+        let has_pending_nodes = pending_nodes.iter().any(|&node| calls.is_pending(node));
+        let next_times = pending_nodes.iter().filter(|&&node| calls.has_news(node));
+        let next_time = next_times
+            .map(|&node| get_next_revision_time(last_revision, peers.is_slow(node), elapsed))
+            .min();
+        if !has_pending_nodes || next_time.is_some_and(|time| time <= elapsed) {
+            return CutRule::choose(elapsed, has_pending_nodes);
+        }
+        let waiting_for = pending_nodes
+            .iter()
+            .copied()
+            .filter(|&node| calls.is_pending(node));
+        context.report_progress(Round::Count, context.plan.scopes.len(), waiting_for);
+        tokio::select! {
+            biased;
+            () = context.wait_until_due() => {}
+            _ = calls.receive_update() => {}
+            () = sleep(next_time.map_or(MAX_POLL_PERIOD, |time| MAX_POLL_PERIOD.min(time - elapsed))) => {}
+        }
+    }
+    CutRule::Complete
+}
+
+/// The summary of a query that was not admitted.
+pub(crate) fn build_refusal(agent: &Agent, request: &Request, reason: String) -> Record {
+    let inventory = agent.verifier.get_inventory();
+    Record::Summary(Box::new(Summary {
+        revision: 1,
+        is_final: true,
+        status: Status::Refused,
+        reason: Some(reason),
+        retry_after_ms: Some(agent.config.limits.queue_timeout_ms),
+        count: Count::default(),
+        returned: 0,
+        notices: Vec::new(),
+        step_counts: Vec::new(),
+        first_seen: None,
+        coverage: build_refused_coverage(&inventory, request.window, agent.runtime.get_time()),
+        stats: Stats::default(),
+        plan: None,
+    }))
+}

@@ -1,0 +1,557 @@
+//! The range of each node that one pass stands for, and what it has lost since.
+//!
+//! Until the count is frozen, a node that misses a round leaves the pass with everything that it has sent. After that,
+//! it stays counted, and has a `fetch` gap.
+
+use super::plan::NodeScope;
+use crate::agent::session::Session;
+use crate::protocol::{LeafReport, Loss, NodeIndex};
+use crate::statement::{get_timeline_window, is_administrative};
+use insitu_join::ClockOffset;
+use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
+use insitu_model::request::Operation;
+use insitu_query::Micros;
+use insitu_query::time::Window;
+use insitu_trust::{Inventory, Node};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+const MAX_NOTICES: usize = 20;
+
+pub(super) struct Manifest {
+    session: Arc<Session>,
+    nodes: Vec<NodeState>,
+    /// The nodes of each notice.
+    notices: BTreeMap<String, BTreeSet<NodeIndex>>,
+    /// Later than the request's if a budget moved it.
+    covered_since: Micros,
+    is_count_frozen: bool,
+}
+
+#[derive(Clone, Default)]
+struct NodeState {
+    is_excluded: bool,
+    /// See [`NodeScope::TimelinesOnly`].
+    has_no_tuples: bool,
+    /// The round is `None` if the result has nothing of the node.
+    loss: Option<(GapReason, Option<Round>)>,
+    /// Set while the node is counted.
+    snapshot_time: Option<Micros>,
+    /// The start of the node's range if it has not finished, and the reason of the gap before.
+    frontier: Option<(Micros, GapReason)>,
+    clock_offset: Option<ClockOffset>,
+    gaps: Vec<Gap>,
+    assumed: BTreeSet<String>,
+}
+
+impl Manifest {
+    pub fn new(session: &Arc<Session>, scopes: &[NodeScope]) -> Manifest {
+        let request = session.get_request();
+        let window = session.leaf.get_searched_window();
+        let get_initial_state = |(node, &scope): (&Node, &NodeScope)| {
+            let is_retired = node.retired.is_some();
+            let has_logs =
+                !is_administrative(&request.operation) && get_lifetime(node).overlaps(window);
+            let is_excluded = scope == NodeScope::Excluded || (is_retired && !has_logs);
+            NodeState {
+                is_excluded,
+                has_no_tuples: scope == NodeScope::TimelinesOnly,
+                loss: (is_retired && !is_excluded).then_some((GapReason::Retired, None)),
+                ..NodeState::default()
+            }
+        };
+        let mut nodes = Vec::from_iter(
+            session
+                .get_nodes()
+                .iter()
+                .zip(scopes)
+                .map(get_initial_state),
+        );
+        for loss in session.query.resume.iter().flat_map(|resume| &resume.lost) {
+            if let Some(state) = nodes
+                .get_mut(loss.node as usize)
+                .filter(|state| !state.is_excluded)
+            {
+                state.loss.get_or_insert((loss.reason, loss.round));
+            }
+        }
+        Manifest {
+            session: session.clone(),
+            nodes,
+            notices: BTreeMap::new(),
+            covered_since: request.window.since,
+            is_count_frozen: false,
+        }
+    }
+
+    /// Declares that `node` has no match, whether or not it answers.
+    pub fn exclude(&mut self, node: NodeIndex) {
+        self.nodes[node as usize] = NodeState {
+            is_excluded: true,
+            ..NodeState::default()
+        };
+    }
+
+    /// Excludes the retired nodes that have no logs in `window`.
+    pub fn exclude_retired_outside(&mut self, window: Window) {
+        for (index, node) in (0..).zip(self.session.clone().get_nodes()) {
+            if node.retired.is_some() && !get_lifetime(node).overlaps(window) {
+                self.exclude(index);
+            }
+        }
+    }
+
+    /// Whether `node` takes part in the next round.
+    pub fn is_live(&self, node: NodeIndex) -> bool {
+        let state = self.nodes.get(node as usize);
+        state.is_some_and(|state| !state.is_excluded && state.loss.is_none())
+    }
+
+    /// Whether the count includes the range of `node`.
+    pub fn is_counted(&self, node: NodeIndex) -> bool {
+        self.nodes
+            .get(node as usize)
+            .is_some_and(|state| state.snapshot_time.is_some())
+    }
+
+    pub fn is_node_complete(&self, node: NodeIndex) -> bool {
+        self.nodes[node as usize].is_complete()
+    }
+
+    pub fn get_frontier(&self, node: NodeIndex) -> Option<Micros> {
+        Some(self.nodes[node as usize].frontier?.0)
+    }
+
+    pub fn list_live_nodes(&self) -> Vec<NodeIndex> {
+        (0..self.nodes.len() as NodeIndex)
+            .filter(|&node| self.is_live(node))
+            .collect()
+    }
+
+    /// The nodes that a later pass may cover more of.
+    pub fn list_pending_nodes(&self) -> Vec<NodeIndex> {
+        let pending = (0..)
+            .zip(&self.nodes)
+            .filter(|(_, state)| state.is_pending());
+        pending.map(|(node, _)| node).collect()
+    }
+
+    pub fn list_losses(&self) -> Vec<Loss> {
+        let get_loss = |(node, state): (NodeIndex, &NodeState)| {
+            let (reason, round) = state.loss?;
+            Some(Loss {
+                node,
+                reason,
+                round,
+            })
+        };
+        (0..).zip(&self.nodes).filter_map(get_loss).collect()
+    }
+
+    /// By node index, the offsets of `nodes`, which are in increasing order, or else of all.
+    pub fn list_clock_offsets(&self, nodes: Option<&[NodeIndex]>) -> Vec<Option<ClockOffset>> {
+        let get_offset = |(node, state): (NodeIndex, &NodeState)| {
+            let is_listed = nodes.is_none_or(|nodes| nodes.binary_search(&node).is_ok());
+            state.clock_offset.as_ref().filter(|_| is_listed).cloned()
+        };
+        (0..).zip(&self.nodes).map(get_offset).collect()
+    }
+
+    /// From now on, a node that misses a round stays counted.
+    pub fn freeze_count(&mut self) {
+        self.is_count_frozen = true;
+    }
+
+    /// Takes `node` out of the later rounds.
+    pub fn remove_node(&mut self, node: NodeIndex, reason: GapReason) {
+        let state = &mut self.nodes[node as usize];
+        if !self.is_count_frozen {
+            *state = NodeState {
+                has_no_tuples: state.has_no_tuples,
+                ..NodeState::default()
+            };
+        }
+        // The records from an earlier coordinator may hold the node's lines.
+        let has_contributed = state.snapshot_time.is_some() || self.session.query.resume.is_some();
+        state
+            .loss
+            .get_or_insert((reason, has_contributed.then_some(Round::Fetch)));
+    }
+
+    /// Adds `node` to the count. `reason` is that of the gap before its frontier, if it has one.
+    pub fn add_first_report(&mut self, node: NodeIndex, report: LeafReport, reason: GapReason) {
+        let state = &mut self.nodes[node as usize];
+        state.snapshot_time = Some(report.store.snapshot_time);
+        state.frontier = report.frontier.map(|frontier| (frontier, reason));
+        state.clock_offset.clone_from(&report.clock_offset);
+        self.add_report(node, report, None);
+    }
+
+    pub fn add_later_report(&mut self, node: NodeIndex, report: LeafReport, round: Round) {
+        if self.is_live(node) {
+            self.add_report(node, report, Some(round));
+        }
+    }
+
+    fn add_report(&mut self, node: NodeIndex, report: LeafReport, round: Option<Round>) {
+        let state = &mut self.nodes[node as usize];
+        state.add_reported_gaps(report.store.gaps, round);
+        state.assumed.extend(report.store.assumed);
+        for notice in report.store.notices {
+            self.notices.entry(notice).or_default().insert(node);
+        }
+    }
+
+    /// Adds a notice for each of `nodes` whose clock was measured beyond the bound, unless it has reported that itself.
+    pub fn check_clock_offsets(&mut self, nodes: impl Iterator<Item = NodeIndex>) {
+        let config = &self.session.agent.config;
+        for node in nodes {
+            let offset = self.nodes[node as usize].clock_offset.as_ref();
+            let offset = offset.map_or(0, |offset| 0.min(offset.high).max(offset.low));
+            let is_known = |(notice, nodes): (&String, &BTreeSet<_>)| {
+                notice.starts_with("clock is ") && nodes.contains(&node)
+            };
+            if offset.saturating_abs() > config.clock_skew && !self.notices.iter().any(is_known) {
+                let offset_ms = offset / 1_000;
+                let bound_ms = config.clock_skew / 1_000;
+                let coordinator = &config.node;
+                let notice = format!(
+                    "clock is {offset_ms:+} ms from that of {coordinator}, beyond the {bound_ms} ms bound"
+                );
+                self.notices.entry(notice).or_default().insert(node);
+            }
+        }
+    }
+
+    /// Records that `nodes` still answer, but that some of their data is not in the result.
+    pub fn add_gaps(
+        &mut self,
+        nodes: impl Iterator<Item = NodeIndex>,
+        reason: GapReason,
+        round: Round,
+    ) {
+        let gap = Gap {
+            round: Some(round),
+            ..build_gap(self.get_bounded_window(), reason)
+        };
+        for node in nodes {
+            let gaps = &mut self.nodes[node as usize].gaps;
+            gaps.extend((!gaps.contains(&gap)).then(|| gap.clone()));
+        }
+    }
+
+    /// A time in the window before which no node has logs. Only in a window without a start does every stream report
+    /// where it begins.
+    pub fn get_oldest_log_time(&self) -> Micros {
+        let since = self.session.get_request().window.since;
+        let gaps = self.nodes.iter().flat_map(|state| &state.gaps);
+        let starts = gaps
+            .filter(|gap| is_retention_gap(gap))
+            .map(|gap| gap.window.until);
+        match since {
+            Micros::MIN => starts.min().unwrap_or(0),
+            _ => since,
+        }
+    }
+
+    pub fn move_since(&mut self, since: Micros) {
+        self.covered_since = since;
+    }
+
+    fn is_whole_window_searched(&self) -> bool {
+        self.covered_since == self.session.get_request().window.since
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_whole_window_searched() && self.are_all_nodes_complete()
+    }
+
+    pub fn are_all_nodes_complete(&self) -> bool {
+        self.nodes.iter().all(NodeState::is_complete)
+    }
+
+    /// Whether a join that starts now lacks any tuples, so that it can prove no absence.
+    pub fn has_tuple_gaps(&self) -> bool {
+        self.nodes
+            .iter()
+            .any(|state| !state.has_no_tuples && !state.is_complete())
+    }
+
+    /// Whether every loss and gap came after the matches were counted, or is on a node that can have none.
+    pub fn is_count_covered(&self) -> bool {
+        let is_resumed = self.session.query.resume.is_some();
+        let is_covered = |state: &NodeState| {
+            state
+                .loss
+                .is_none_or(|(_, round)| round == Some(Round::Fetch) && !is_resumed)
+                && state.frontier.is_none()
+                && state
+                    .gaps
+                    .iter()
+                    .all(|gap| is_retention_gap(gap) || gap.round == Some(Round::Fetch))
+        };
+        self.is_whole_window_searched()
+            && self
+                .nodes
+                .iter()
+                .all(|state| state.has_no_tuples || is_covered(state))
+    }
+
+    /// The deadline or budget that cut some node's work.
+    pub fn find_cut(&self) -> Option<GapReason> {
+        let mut reasons = self.nodes.iter().flat_map(NodeState::list_reasons);
+        reasons.find(|reason| matches!(reason, GapReason::Deadline | GapReason::Budget))
+    }
+
+    pub fn list_notices(&self) -> Vec<String> {
+        let format_notice = |(notice, nodes): (&String, &BTreeSet<NodeIndex>)| {
+            let name = nodes
+                .iter()
+                .map(|&node| self.session.get_nodes()[node as usize].name.as_str())
+                .min();
+            match nodes.len() {
+                1 => format!("{}: {notice}", name.unwrap_or_default()),
+                count => format!(
+                    "{} and {} more: {notice}",
+                    name.unwrap_or_default(),
+                    count - 1
+                ),
+            }
+        };
+        let mut notices: Vec<_> = self
+            .notices
+            .iter()
+            .take(MAX_NOTICES)
+            .map(format_notice)
+            .collect();
+        if self.notices.len() > MAX_NOTICES {
+            notices.push(format!(
+                "{} more notices are not shown",
+                self.notices.len() - MAX_NOTICES
+            ));
+        }
+        notices
+    }
+
+    fn get_bounded_window(&self) -> Window {
+        bound_window(
+            self.session.get_request().window,
+            self.session.start.parameters.started,
+        )
+    }
+
+    pub fn build_coverage(&self) -> Coverage {
+        let request = self.session.get_request();
+        let has_timelines = matches!(
+            request.operation,
+            Operation::Traces { .. } | Operation::Trace { .. }
+        );
+        let nodes = self.session.get_nodes().iter().zip(&self.nodes);
+        Coverage {
+            window: request.window,
+            timeline_window: has_timelines.then(|| get_timeline_window(request)),
+            nodes: nodes
+                .map(|(node, state)| self.build_node_coverage(node, state))
+                .collect(),
+        }
+    }
+
+    fn build_node_coverage(&self, node: &Node, state: &NodeState) -> NodeCoverage {
+        let range = self.get_range(state);
+        let gaps = self.list_gaps(node, state, range);
+        let reason = gaps
+            .iter()
+            .find(|gap| !is_retention_gap(gap))
+            .map(|gap| gap.reason);
+        let status = match (state.loss, reason) {
+            _ if state.is_excluded => NodeStatus::Excluded,
+            _ if state.is_pending() => NodeStatus::Pending,
+            (Some((_, None)), _) => NodeStatus::Missing,
+            (_, Some(_)) => NodeStatus::Partial,
+            (_, None) => NodeStatus::Complete,
+        };
+        let is_lost = state.loss.is_some() && node.retired.is_none();
+        NodeCoverage {
+            node: node.name.clone(),
+            status,
+            reason: reason.or(node.retired.map(|_| GapReason::Retired)),
+            ranges: Vec::from_iter(range),
+            gaps,
+            services: Vec::new(),
+            assumed: state.assumed.iter().cloned().collect(),
+            last_seen: is_lost
+                .then(|| self.session.agent.membership.get_last_seen(&node.name))
+                .flatten(),
+        }
+    }
+
+    /// The part of the window that the count includes.
+    fn get_range(&self, state: &NodeState) -> Option<Window> {
+        let window = Window {
+            since: self
+                .covered_since
+                .max(state.frontier.map_or(Micros::MIN, |frontier| frontier.0)),
+            until: self.session.get_request().window.until,
+        };
+        // The records from the first coordinator stand for an earlier snapshot.
+        let resume = self.session.query.resume.as_ref();
+        let first_start = resume.map_or(Micros::MAX, |resume| resume.started);
+        Some(bound_window(window, state.snapshot_time?.min(first_start)))
+    }
+
+    fn list_gaps(&self, node: &Node, state: &NodeState, range: Option<Window>) -> Vec<Gap> {
+        let window = self.session.get_request().window;
+        let mut gaps = Vec::new();
+        if let Some((reason, round)) = state.loss {
+            let lifetime = if reason == GapReason::Retired {
+                get_lifetime(node)
+            } else {
+                Window::ALL
+            };
+            let whole = range.unwrap_or(self.get_bounded_window());
+            let gap = build_gap(find_overlap(whole, lifetime).unwrap_or(whole), reason);
+            gaps.push(Gap { round, ..gap });
+        }
+        if let Some(range) = range {
+            let mut until = range.since;
+            if let Some((frontier, reason)) = state
+                .frontier
+                .filter(|frontier| frontier.0 > self.covered_since)
+            {
+                let since = match self.is_whole_window_searched() {
+                    true => self.session.leaf.get_searched_window().since,
+                    false => self.covered_since,
+                };
+                gaps.push(build_gap(
+                    Window {
+                        since,
+                        until: frontier,
+                    },
+                    reason,
+                ));
+                until = self.covered_since;
+            }
+            if !self.is_whole_window_searched() {
+                gaps.push(build_gap(Window { until, ..window }, GapReason::Budget));
+            }
+        }
+        gaps.extend(
+            state
+                .gaps
+                .iter()
+                .filter_map(|gap| clip_retention_gap(gap, window)),
+        );
+        gaps
+    }
+}
+
+impl NodeState {
+    /// Each reply repeats the node's gaps, which may have grown. One entry is kept per reason, path and round.
+    fn add_reported_gaps(&mut self, gaps: Vec<Gap>, round: Option<Round>) {
+        let get_key = |gap: &Gap| (gap.reason, gap.path.clone());
+        let latest_indexes: HashMap<_, usize> = self.gaps.iter().map(get_key).zip(0..).collect();
+        for gap in gaps {
+            match latest_indexes
+                .get(&get_key(&gap))
+                .map(|&index| &mut self.gaps[index])
+            {
+                Some(known) if known.window == gap.window => {}
+                Some(known) if known.round == round => {
+                    known.window.since = known.window.since.min(gap.window.since);
+                    known.window.until = known.window.until.max(gap.window.until);
+                }
+                _ => self.gaps.push(Gap { round, ..gap }),
+            }
+        }
+    }
+
+    fn list_reasons(&self) -> impl Iterator<Item = GapReason> {
+        let loss = self.loss.map(|loss| loss.0);
+        let frontier = self.frontier.map(|frontier| frontier.1);
+        loss.into_iter()
+            .chain(frontier)
+            .chain(self.gaps.iter().map(|gap| gap.reason))
+    }
+
+    fn is_complete(&self) -> bool {
+        self.list_reasons()
+            .all(|reason| reason == GapReason::BeforeOldestLog)
+    }
+
+    fn is_pending(&self) -> bool {
+        self.list_reasons()
+            .any(|reason| reason == GapReason::Pending)
+    }
+}
+
+pub(super) fn build_refused_coverage(
+    inventory: &Inventory,
+    window: Window,
+    now: Micros,
+) -> Coverage {
+    let build_node = |node: &Node| NodeCoverage {
+        services: Vec::new(),
+        assumed: Vec::new(),
+        last_seen: None,
+        node: node.name.clone(),
+        status: NodeStatus::Missing,
+        reason: Some(GapReason::Overloaded),
+        ranges: Vec::new(),
+        gaps: vec![build_gap(bound_window(window, now), GapReason::Overloaded)],
+    };
+    Coverage {
+        window,
+        timeline_window: None,
+        nodes: inventory.nodes.iter().map(build_node).collect(),
+    }
+}
+
+fn build_gap(window: Window, reason: GapReason) -> Gap {
+    Gap {
+        window,
+        reason,
+        path: None,
+        round: None,
+        detail: None,
+    }
+}
+
+fn is_retention_gap(gap: &Gap) -> bool {
+    gap.reason == GapReason::BeforeOldestLog
+}
+
+/// Clips a `BeforeOldestLog` gap to `window`, and leaves other gaps as they are.
+fn clip_retention_gap(gap: &Gap, window: Window) -> Option<Gap> {
+    let window = if is_retention_gap(gap) {
+        find_overlap(gap.window, window)?
+    } else {
+        gap.window
+    };
+    Some(Gap {
+        window,
+        ..gap.clone()
+    })
+}
+
+/// Ends `window` at `now` if it has no upper bound.
+fn bound_window(window: Window, now: Micros) -> Window {
+    Window {
+        until: if window.until == Micros::MAX {
+            now.max(window.since)
+        } else {
+            window.until
+        },
+        ..window
+    }
+}
+
+fn find_overlap(first: Window, second: Window) -> Option<Window> {
+    Some(first.intersect(second)).filter(|window| window.since < window.until)
+}
+
+fn get_lifetime(node: &Node) -> Window {
+    Window {
+        since: node.oldest_log.unwrap_or(Micros::MIN),
+        until: node.retired.unwrap_or(Micros::MAX),
+    }
+}

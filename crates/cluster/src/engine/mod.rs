@@ -1,0 +1,21 @@
+//! The coordinator of one query.
+//!
+//! The `planner` makes a `plan`, and the `executor` runs it once per revision. Each such `pass` makes its rounds with
+//! the code of one of the `stages`, and records in a `manifest` which range of each node it stands for. The `cut` rule
+//! says how long a round waits for a node. All passes share one table of `calls`, so a pass asks only for the replies
+//! that no earlier one has asked for.
+
+mod budget;
+mod calls;
+mod cut;
+mod executor;
+mod manifest;
+mod owners;
+mod pass;
+mod plan;
+mod planner;
+mod rounds;
+mod stages;
+mod usage;
+
+pub(crate) use executor::{build_refusal, run_query};

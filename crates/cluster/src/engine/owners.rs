@@ -1,0 +1,153 @@
+//! A round on owners, each of which pulls one hash partition from the senders.
+
+use super::cut::CutRule;
+use super::pass::Pass;
+use crate::fanout::Updates;
+use crate::leaf::{OwnerOutput, Senders};
+use crate::liveness::timeouts::{MAX_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
+use crate::operators::{Operator, encode_task};
+use crate::protocol::{Liveness, NodeIndex, Usage, decode};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use insitu_model::coverage::GapReason;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::pin::pin;
+use tokio::time::{Instant, sleep};
+
+/// The manifest has changed during a round on owners, so its results do not all stand for the same ranges.
+pub(super) struct ManifestChanged;
+
+impl Pass<'_> {
+    /// `arguments` are those of the operator that the owners pull with.
+    pub fn build_senders(
+        &self,
+        arguments: impl IntoIterator<Item = (NodeIndex, impl Serialize)>,
+    ) -> Senders {
+        Senders {
+            targets: self.build_targets(arguments),
+            ineligible_nodes: self.calls.tree.list_ineligible_nodes(),
+        }
+    }
+
+    /// Runs each of `operators`, which pull from `senders`, on an owner. The results are in any order.
+    pub async fn gather_from_owners<T, O>(
+        &mut self,
+        operators: Vec<O>,
+        senders: &Senders,
+    ) -> Result<Vec<Result<T, GapReason>>, ManifestChanged>
+    where
+        T: DeserializeOwned,
+        O: Operator<Argument = (), Output = OwnerOutput<T>>,
+    {
+        let started = Instant::now();
+        let had_gaps = self.manifest.has_tuple_gaps();
+        let number = self.calls.take_call_number();
+        let call_owner = |(index, operator): (usize, &O)| {
+            let candidates = self.list_owner_candidates(index, operators.len());
+            receive_output::<T>(
+                self.calls
+                    .call_owner(number, encode_task(operator), candidates),
+            )
+        };
+        let mut replies = FuturesUnordered::from_iter(operators.iter().enumerate().map(call_owner));
+        let context = self.context;
+        let mut end = pin!(context.wait_until_overdue());
+        let mut results = Vec::new();
+        let mut last_probe = started;
+        let mut is_unchanged = true;
+        while is_unchanged && !replies.is_empty() {
+            // Only the owners see the senders, so the coordinator finds a silent one by its probes.
+            if last_probe.elapsed() >= PROBE_PERIOD.max(started.elapsed() / 2) {
+                self.probe_idle_nodes();
+                last_probe = Instant::now();
+            }
+            tokio::select! {
+                biased;
+                Some((output, usage)) = replies.next() => {
+                    self.calls.usage.add_usage(O::ROUND, usage);
+                    results.push(output.and_then(|output| self.accept_owner_output::<T, O>(output)));
+                }
+                () = &mut end => {
+                    results.push(Err(GapReason::Deadline));
+                    break;
+                }
+                _ = self.calls.receive_update() => {}
+                () = sleep(MAX_POLL_PERIOD / 4) => {}
+            }
+            context.report_progress(
+                O::ROUND,
+                senders.targets.len(),
+                senders.targets.iter().map(|target| target.node),
+            );
+            for target in &senders.targets {
+                if !self.is_sender_awaited(target.node) {
+                    self.remove_node(target.node);
+                    is_unchanged = false;
+                }
+            }
+        }
+        self.calls.usage.add_elapsed(O::ROUND, started.elapsed());
+        match is_unchanged && self.manifest.has_tuple_gaps() == had_gaps {
+            true => Ok(results),
+            false => Err(ManifestChanged),
+        }
+    }
+
+    fn accept_owner_output<T, O: Operator>(
+        &mut self,
+        output: OwnerOutput<T>,
+    ) -> Result<T, GapReason> {
+        self.calls.usage.add_usage(O::ROUND, output.usage);
+        for (node, reason) in output.lost {
+            if self.manifest.is_live(node) {
+                self.calls.add_loss(node, reason);
+            }
+        }
+        for (node, report) in output.reports {
+            self.manifest.add_later_report(node, report, O::ROUND);
+        }
+        output.result.ok_or(GapReason::Failed)
+    }
+
+    /// Starting again costs the whole shuffle, so even an early revision gives a silent sender a round's time.
+    fn is_sender_awaited(&self, node: NodeIndex) -> bool {
+        let is_awaited = self
+            .calls
+            .get_wait(node, false)
+            .is_none_or(|wait| match wait.liveness {
+                Liveness::Responsive => true,
+                Liveness::Silent => self.rule == CutRule::Complete || wait.duration < ROUND_TIMEOUT,
+                Liveness::Stalled => false,
+            });
+        is_awaited && self.calls.get_loss(node).is_none()
+    }
+
+    /// Owners are spaced evenly over the live nodes, and so over the grid's layers, from a start that varies by query.
+    fn list_owner_candidates(&self, index: usize, owner_count: usize) -> Vec<NodeIndex> {
+        let mut nodes = self.manifest.list_live_nodes();
+        let first = self.session.query.id as u32 as usize + index * nodes.len() / owner_count;
+        let distance = first.checked_rem(nodes.len()).unwrap_or(0);
+        nodes.rotate_left(distance);
+        nodes
+            .into_iter()
+            .take_while(|&node| node != self.session.own_node)
+            .collect()
+    }
+}
+
+async fn receive_output<T: DeserializeOwned>(
+    mut updates: Updates,
+) -> (Result<OwnerOutput<T>, GapReason>, Usage) {
+    let mut usage = Usage::default();
+    while let Some(update) = updates.next().await {
+        usage.add(update.usage);
+        if let Some(block) = update.block {
+            return (decode(&block.output).map_err(GapReason::from), usage);
+        }
+        if let Some(&(_, reason)) = update.lost.first() {
+            return (Err(reason), usage);
+        }
+    }
+    (Err(GapReason::Failed), usage)
+}

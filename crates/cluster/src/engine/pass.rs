@@ -1,0 +1,325 @@
+//! One run of a plan, which gives one revision: its state, its records and its summary.
+
+use super::calls::Calls;
+use super::cut::CutRule;
+use super::manifest::Manifest;
+use super::plan::{Decision, Plan};
+use crate::agent::admission::Reservation;
+use crate::agent::session::Session;
+use crate::liveness::timeouts::LATE_ROUND_TIMEOUT;
+use crate::protocol::{Cursor, Frame, NodeIndex, Outgoing, ToClient};
+use crate::runtime::{run_until, to_duration};
+use crate::timelines::TimelinePage;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::record::{self, Count, Progress, Record, Status, Summary};
+use insitu_model::request::Request;
+use insitu_query::Micros;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
+const MAX_NAMED_PENDING_NODES: usize = 5;
+/// Records leave in messages of at most this many, so that the client decodes one while the next is encoded.
+const RECORDS_PER_MESSAGE: usize = 500;
+const QUERIES_WITH_FULL_PAGES: usize = 3;
+
+/// What all passes of a query share.
+pub(super) struct Context<'a> {
+    pub session: &'a Arc<Session>,
+    pub plan: &'a Plan,
+    pub started: Instant,
+    output: &'a mpsc::Sender<Outgoing>,
+    interrupt: CancellationToken,
+    /// An export has none, since each node's stall timeout bounds its time without progress.
+    deadline: Option<Instant>,
+    last_progress: Mutex<Instant>,
+    first_page_divisor: usize,
+}
+
+pub(super) struct Pass<'a> {
+    pub context: &'a Context<'a>,
+    pub session: &'a Arc<Session>,
+    pub request: &'a Request,
+    pub calls: &'a mut Calls,
+    pub rule: CutRule,
+    pub manifest: Manifest,
+    pub summary: SummaryDraft,
+    pub has_first_round: bool,
+    /// The number of lost nodes that the client knows of.
+    announced_loss_count: usize,
+}
+
+/// The stage's share of the summary.
+#[derive(Default)]
+pub(super) struct SummaryDraft {
+    pub count: Count,
+    pub returned_count: u64,
+    pub step_counts: Vec<u64>,
+    pub first_seen: Option<Micros>,
+    pub notices: Vec<String>,
+    /// Why the result is truncated.
+    pub truncation: Option<String>,
+    pub decisions: Vec<Decision>,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(
+        session: &'a Arc<Session>,
+        plan: &'a Plan,
+        output: &'a mpsc::Sender<Outgoing>,
+        started: Instant,
+    ) -> Self {
+        let options = &session.get_request().options;
+        Context {
+            session,
+            plan,
+            started,
+            output,
+            interrupt: session.interrupt.clone().unwrap_or_default(),
+            deadline: options
+                .limit
+                .map(|_| started + to_duration(options.timeout)),
+            last_progress: Mutex::new(started),
+            first_page_divisor: count_page_divisor(session),
+        }
+    }
+
+    /// Whether the query has reached its deadline or was interrupted.
+    pub fn is_due(&self) -> bool {
+        self.interrupt.is_cancelled()
+            || self
+                .deadline
+                .is_some_and(|deadline| deadline <= Instant::now())
+    }
+
+    pub async fn wait_until_due(&self) {
+        match self.deadline {
+            Some(deadline) => {
+                _ = run_until(self.interrupt.cancelled(), sleep_until(deadline)).await
+            }
+            None => self.interrupt.cancelled().await,
+        }
+    }
+
+    /// Returns when a round after the first one must end.
+    pub async fn wait_until_overdue(&self) {
+        self.wait_until_due().await;
+        sleep(LATE_ROUND_TIMEOUT).await;
+    }
+
+    /// Waits while the client is behind.
+    pub async fn send(&self, message: ToClient) {
+        self.output.send(Outgoing::Message(message)).await.ok();
+    }
+
+    /// Returns once everything before has been written to the client's channel.
+    pub async fn flush(&self) {
+        self.send(ToClient::Heartbeat).await;
+        self.output.reserve().await.ok();
+    }
+
+    /// Tells the client which of `node_count` nodes the query waits for, unless it has done so lately.
+    pub fn report_progress(
+        &self,
+        round: Round,
+        node_count: usize,
+        waiting_for: impl Iterator<Item = NodeIndex>,
+    ) {
+        let mut last_progress = self.last_progress.lock();
+        if last_progress.elapsed() < PROGRESS_PERIOD {
+            return;
+        }
+        *last_progress = Instant::now();
+        let nodes = Vec::from_iter(waiting_for);
+        let get_name = |&node: &NodeIndex| self.session.get_nodes()[node as usize].name.clone();
+        let progress = Progress {
+            round,
+            finished_node_count: node_count.saturating_sub(nodes.len()) as u32,
+            node_count: node_count as u32,
+            waiting_for: nodes
+                .iter()
+                .take(MAX_NAMED_PENDING_NODES)
+                .map(get_name)
+                .collect(),
+        };
+        self.output
+            .try_send(Outgoing::Message(ToClient::Progress(progress)))
+            .ok();
+    }
+}
+
+fn count_page_divisor(session: &Session) -> usize {
+    let sessions = session.agent.sessions.list_sessions();
+    let coordinated = sessions
+        .iter()
+        .filter(|session| session.interrupt.is_some());
+    coordinated.count().div_ceil(QUERIES_WITH_FULL_PAGES).max(1)
+}
+
+impl<'a> Pass<'a> {
+    pub fn new(context: &'a Context<'a>, calls: &'a mut Calls, rule: CutRule) -> Pass<'a> {
+        let session = context.session;
+        let resume = session.query.resume.as_deref();
+        let mut pass = Pass {
+            context,
+            session,
+            request: session.get_request(),
+            calls,
+            rule,
+            manifest: Manifest::new(session, &context.plan.scopes),
+            summary: SummaryDraft::default(),
+            has_first_round: false,
+            announced_loss_count: 0,
+        };
+        pass.set_total(0);
+        pass.summary.returned_count = resume.map_or(0, |resume| resume.returned_count);
+        pass
+    }
+
+    pub fn reserve_memory(
+        &self,
+        byte_count: u64,
+    ) -> impl Future<Output = Result<Reservation, GapReason>> + use<'a> {
+        let context = self.context;
+        async move {
+            let reserve = context.session.reserve_memory(byte_count);
+            run_until(reserve, context.wait_until_overdue())
+                .await
+                .unwrap_or(Err(GapReason::Deadline))
+        }
+    }
+
+    /// A query's usual page sizes are divided by this, which bounds the pages of all queries on this node. It is the
+    /// same in every pass, so that their requests are equal.
+    pub fn get_page_divisor(&self) -> usize {
+        match self.context.plan.has_revisions {
+            true => self.context.first_page_divisor,
+            false => count_page_divisor(self.session),
+        }
+    }
+
+    /// Whether another page of results may be started. If not, the result is marked truncated.
+    pub fn may_start_page(&mut self) -> bool {
+        let is_due = self.context.is_due();
+        if is_due {
+            self.truncate_for(GapReason::Deadline);
+        }
+        !is_due
+    }
+
+    pub fn truncate_for(&mut self, reason: GapReason) {
+        self.truncate(match reason {
+            GapReason::Deadline if self.context.interrupt.is_cancelled() => {
+                "the query was interrupted"
+            }
+            GapReason::Deadline => "the query reached its timeout",
+            GapReason::Budget => "an agent reached its memory budget",
+            _ => "a part of the work failed on every agent that was tried",
+        });
+    }
+
+    pub fn truncate(&mut self, reason: impl Into<String>) {
+        self.summary.truncation.get_or_insert(reason.into());
+    }
+
+    pub fn set_total(&mut self, total: u64) {
+        self.summary.count = Count {
+            total,
+            certain: total,
+            exact: true,
+            ..Count::default()
+        };
+    }
+
+    /// The last record that the client has from an earlier coordinator.
+    pub fn get_cursor(&self) -> Option<&'a Cursor> {
+        self.session
+            .query
+            .resume
+            .as_ref()
+            .map(|resume| &resume.cursor)
+    }
+
+    /// The number of results that the limit still allows.
+    pub fn get_remaining_count(&self) -> u64 {
+        let limit = self.request.options.limit.unwrap_or(u64::MAX);
+        limit.saturating_sub(self.summary.returned_count)
+    }
+
+    /// Waits while the client is behind.
+    pub async fn emit(&mut self, records: impl IntoIterator<Item = Record>) {
+        self.announce_losses().await;
+        let mut records = records.into_iter().peekable();
+        while records.peek().is_some() {
+            let part = Vec::from_iter(records.by_ref().take(RECORDS_PER_MESSAGE));
+            let is_context =
+                |record: &&Record| matches!(record, Record::Line(line) if line.is_context);
+            self.summary.returned_count +=
+                part.iter().filter(|record| !is_context(record)).count() as u64;
+            self.context.send(ToClient::Records(part)).await;
+        }
+    }
+
+    /// Like [`Pass::emit`], for traces whose records the client builds from `frames`.
+    pub async fn emit_timelines(&mut self, page: TimelinePage, frames: Vec<Frame>) {
+        self.announce_losses().await;
+        self.summary.returned_count += page.max_count.min(page.winners.len() as u64);
+        self.context
+            .output
+            .send(Outgoing::Frames(frames))
+            .await
+            .ok();
+        self.context.send(ToClient::Timelines(Box::new(page))).await;
+    }
+
+    /// A client that resumes on another coordinator must know which nodes its records lack.
+    async fn announce_losses(&mut self) {
+        let losses = self.manifest.list_losses();
+        let is_new =
+            std::mem::replace(&mut self.announced_loss_count, losses.len()) != losses.len();
+        if is_new && !self.context.plan.has_revisions {
+            self.context.send(ToClient::Lost(losses)).await;
+        }
+    }
+
+    pub fn into_summary(mut self, revision: u32) -> Summary {
+        if let Some(reason) = self.manifest.find_cut() {
+            self.truncate_for(reason);
+        }
+        let draft = self.summary;
+        let status = match draft.truncation {
+            Some(_) => Status::Truncated,
+            None if self.manifest.is_complete() => Status::Complete,
+            None => Status::Partial,
+        };
+        let plan = self.request.options.explain.then(|| record::Plan {
+            description: self.context.plan.stage.describe(&draft.decisions),
+            rounds: self.calls.usage.list_round_stats(),
+        });
+        Summary {
+            revision,
+            is_final: self.manifest.list_pending_nodes().is_empty(),
+            status,
+            reason: draft.truncation,
+            retry_after_ms: None,
+            count: Count {
+                exact: draft.count.exact && self.manifest.is_count_covered(),
+                ..draft.count
+            },
+            returned: draft.returned_count,
+            notices: [draft.notices, self.manifest.list_notices()].concat(),
+            step_counts: draft.step_counts,
+            first_seen: draft.first_seen,
+            coverage: self.manifest.build_coverage(),
+            stats: self
+                .calls
+                .usage
+                .get_total_stats(self.context.started.elapsed()),
+            plan,
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! What a query does, as data.
+
+use crate::protocol::NodeIndex;
+use insitu_model::aggregate::AggregateSpec;
+use insitu_model::record::LineKey;
+use insitu_model::request::SemiJoin;
+use insitu_query::pattern::StepMask;
+use std::fmt;
+
+/// What is decided before the first round. It is the same for every pass.
+#[derive(Debug, PartialEq)]
+pub(super) struct Plan {
+    pub stage: Stage,
+    /// By node.
+    pub scopes: Vec<NodeScope>,
+    pub has_revisions: bool,
+}
+
+/// The rounds of one pass.
+#[derive(Debug, PartialEq)]
+pub(super) enum Stage {
+    SearchLines { context: u32 },
+    ReadContext { key: LineKey, context: u32 },
+    AggregateLines { aggregate: AggregateSpec },
+    MatchTraces { aggregate: Option<AggregateSpec> },
+    LookUpTrace { trace_id: String },
+    ReportStatus,
+    ListQueries { cancelled_id: Option<u64> },
+}
+
+/// What a node can contribute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum NodeScope {
+    Searched,
+    /// Every step rules it out, so its gaps affect neither the count nor certainty.
+    TimelinesOnly,
+    /// Its labels rule it out. It is still asked, since a line's own field overrides a label.
+    ExcludedUnlessMatched,
+    /// It is not asked.
+    Excluded,
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) struct SemiJoinPlan {
+    pub kind: SemiJoin,
+    /// The steps whose trace IDs make the filter.
+    pub source_steps: StepMask,
+    /// The nodes that have yet to send tuples of those steps.
+    pub sources: Vec<NodeIndex>,
+    /// The nodes that get the filter.
+    pub targets: Vec<NodeIndex>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Shuffle {
+    pub owner_count: u32,
+    /// The hash ranges that are joined one after another, each by all owners.
+    pub pass_count: u32,
+}
+
+/// What a pass has decided from its counts. `--explain` prints these.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Decision {
+    Count {
+        tuple_count: u64,
+        node_count: usize,
+    },
+    NoJoin,
+    SemiJoin {
+        kind: SemiJoin,
+        filter_bytes: usize,
+        node_count: usize,
+        remaining_count: u64,
+    },
+    /// `None` makes the coordinator the only owner.
+    Join(Option<Shuffle>),
+}
+
+impl Stage {
+    /// The text of `--explain` after a pass that made `decisions`.
+    pub fn describe(&self, decisions: &[Decision]) -> String {
+        match self {
+            Stage::SearchLines { .. } => {
+                "nodes count matches and send their newest keys; only those lines are read".into()
+            }
+            Stage::AggregateLines { .. } => {
+                "each node aggregates its events, and relays merge the groups".into()
+            }
+            Stage::LookUpTrace { .. } => "every node looks the trace's fingerprint up".into(),
+            _ => Vec::from_iter(decisions.iter().map(Decision::to_string)).join("; "),
+        }
+    }
+}
+
+impl fmt::Display for Decision {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Decision::Count {
+                tuple_count,
+                node_count,
+            } => write!(formatter, "{tuple_count} tuples on {node_count} nodes"),
+            Decision::NoJoin => write!(formatter, "a required step has none, so there is no join"),
+            Decision::SemiJoin {
+                kind,
+                filter_bytes,
+                node_count,
+                remaining_count,
+            } => {
+                let kind = match kind {
+                    SemiJoin::Bloom => "Bloom filter",
+                    SemiJoin::SortedSet | SemiJoin::Off => "sorted ID set",
+                };
+                write!(
+                    formatter,
+                    "semi-join: a {kind} of {filter_bytes} bytes to {node_count} nodes leaves {remaining_count}"
+                )
+            }
+            Decision::Join(None) => write!(formatter, "one owner, the coordinator"),
+            Decision::Join(Some(Shuffle {
+                owner_count,
+                pass_count,
+            })) => {
+                write!(
+                    formatter,
+                    "hash partitions on {owner_count} owners, passes: {pass_count}"
+                )
+            }
+        }
+    }
+}

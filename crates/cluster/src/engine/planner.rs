@@ -1,0 +1,288 @@
+//! Makes a query's plan, and its later decisions from exact tuple counts. No I/O. `journal/join-plans.md` has the
+//! measurements behind the thresholds.
+
+use super::plan::{NodeScope, Plan, SemiJoinPlan, Shuffle, Stage};
+use crate::leaf::ENCODED_TUPLE_BYTES;
+use crate::operators::select_tuples::NodeTuples;
+use crate::protocol::NodeIndex;
+use crate::statement::{Statement, has_revisions};
+use insitu_model::request::{Operation, PlanOverrides, Request, SemiJoin};
+use insitu_query::filter::{Predicate, Target};
+use insitu_query::pattern::StepMask;
+use insitu_trust::Node;
+
+/// A node with this many tuples sends them with its count, which saves the flagship's source step a round.
+const MIN_INLINE_TUPLES: u64 = 2_048;
+/// Up to this many tuples, the coordinator joins them all.
+const MAX_COORDINATOR_TUPLES: u64 = 250_000;
+/// Owners are added at this rate up to [`USUAL_MAX_OWNERS`], for their CPUs.
+const MIN_OWNER_TUPLES: u64 = 64_000;
+/// Each owner calls every sender, so beyond this many they are only added to bound their bytes.
+const USUAL_MAX_OWNERS: u64 = 48;
+const USUAL_OWNER_TUPLES: u64 = 250_000;
+/// With more, a one-core sender answers its polls too late, and the hedges make it scan again and again.
+const MAX_PLANNED_OWNERS: u64 = 64;
+const MAX_OWNERS: u64 = 256;
+/// What one pass may hold on an owner, and on a sender.
+const MAX_OWNER_TUPLES: u64 = 1_500_000;
+const MAX_SENDER_TUPLES: u64 = 3_000_000;
+/// The coordinator builds the filter, so it must receive the source steps' tuples.
+const MAX_SOURCE_TUPLES: u64 = 250_000;
+/// Fewer tuples cross a network in less time than an extra call for the source's takes.
+const MIN_TUPLES_FOR_SOURCE_CALL: u64 = 40_000;
+const FILTER_BYTES_PER_ID: f64 = 1.2;
+/// A filter must be this much smaller than a node's other tuples, which pays if at most a fifth of them pass.
+const MIN_SAVING_FACTOR: f64 = 1.25;
+
+pub(super) fn plan_query(request: &Request, statement: &Statement, nodes: &[Node]) -> Plan {
+    let stage = match request.operation.clone() {
+        Operation::Search { context, .. } => Stage::SearchLines { context },
+        Operation::Context { key, count } => Stage::ReadContext {
+            key,
+            context: count,
+        },
+        Operation::Traces { aggregate, .. } => Stage::MatchTraces { aggregate },
+        Operation::Trace { trace_id } => Stage::LookUpTrace { trace_id },
+        Operation::Stats { aggregate, .. } => Stage::AggregateLines { aggregate },
+        Operation::Status => Stage::ReportStatus,
+        Operation::ListQueries => Stage::ListQueries { cancelled_id: None },
+        Operation::Cancel { query_id } => Stage::ListQueries {
+            cancelled_id: Some(query_id),
+        },
+    };
+    let get_scope = |node: &Node| match &stage {
+        Stage::ReadContext { key, .. } if key.node != node.name => NodeScope::Excluded,
+        Stage::MatchTraces { .. } if is_ruled_out(statement, node, false) => {
+            NodeScope::TimelinesOnly
+        }
+        Stage::SearchLines { .. } | Stage::AggregateLines { .. }
+            if is_ruled_out(statement, node, true) =>
+        {
+            match is_ruled_out(statement, node, false) {
+                true => NodeScope::Excluded,
+                false => NodeScope::ExcludedUnlessMatched,
+            }
+        }
+        _ => NodeScope::Searched,
+    };
+    Plan {
+        scopes: nodes.iter().map(get_scope).collect(),
+        has_revisions: has_revisions(request),
+        stage,
+    }
+}
+
+/// Whether no filter of `statement` can match on `node`, by its name and, with `uses_labels`, by its labels.
+fn is_ruled_out(statement: &Statement, node: &Node, uses_labels: bool) -> bool {
+    let mut decide = |Predicate { target, test }: &Predicate| match target {
+        Target::Node => Some(test.matches(node.name.as_bytes())),
+        Target::Named(name) if uses_labels => node
+            .labels
+            .get(name)
+            .map(|value| test.matches(value.as_bytes())),
+        _ => None,
+    };
+    statement
+        .list_filters()
+        .iter()
+        .all(|filter| filter.evaluate(&mut decide) == Some(false))
+}
+
+/// The tuples that one of `node_count` nodes may send with its count, and those that one of `relay_count` relays may
+/// forward.
+pub(super) fn plan_inline_tuples(
+    overrides: &PlanOverrides,
+    node_count: usize,
+    relay_count: u32,
+) -> (u64, u64) {
+    if overrides.owner_count.is_some_and(|count| count > 1)
+        || get_forced_filter(overrides).is_some()
+    {
+        return (0, 0);
+    }
+    let node_limit = MIN_INLINE_TUPLES.max(MAX_COORDINATOR_TUPLES / node_count.max(1) as u64);
+    (
+        node_limit,
+        node_limit.max(MAX_COORDINATOR_TUPLES / u64::from(relay_count)),
+    )
+}
+
+/// Sends the IDs of the `source_count` tuples of `source_steps` to the nodes where that saves more bytes than it costs.
+pub(super) fn plan_semi_join(
+    overrides: &PlanOverrides,
+    selections: &[&NodeTuples],
+    source_steps: StepMask,
+    source_count: u64,
+) -> Option<SemiJoinPlan> {
+    let total = selections.iter().map(|tuples| tuples.tuple_count).sum();
+    let list_nodes = |is_included: &dyn Fn(&NodeTuples) -> bool| -> Vec<NodeIndex> {
+        let remote = selections.iter().filter(|tuples| !tuples.is_inline);
+        remote
+            .filter(|tuples| is_included(tuples))
+            .map(|tuples| tuples.node)
+            .collect()
+    };
+    let sources = list_nodes(&|tuples| tuples.count_step_tuples(source_steps) > 0);
+    let source = Source {
+        tuple_count: source_count,
+        is_inline: sources.is_empty(),
+    };
+    let targets = list_nodes(&|tuples| {
+        let other_count = tuples
+            .count_step_tuples(!source_steps)
+            .min(tuples.tuple_count);
+        is_filter_worthwhile(overrides, total, &source, other_count)
+    });
+    (!targets.is_empty()).then(|| SemiJoinPlan {
+        kind: choose_filter_kind(overrides, &source, total, targets.len()),
+        source_steps,
+        sources,
+        targets,
+    })
+}
+
+fn get_forced_filter(overrides: &PlanOverrides) -> Option<SemiJoin> {
+    overrides.semi_join.filter(|&kind| kind != SemiJoin::Off)
+}
+
+/// The tuples of the steps that a semi-join would start from.
+struct Source {
+    tuple_count: u64,
+    /// The coordinator has them all, so the filter costs no extra call.
+    is_inline: bool,
+}
+
+/// Whether a node with `other_tuple_count` tuples outside the source steps should get the filter.
+fn is_filter_worthwhile(
+    overrides: &PlanOverrides,
+    total_tuple_count: u64,
+    source: &Source,
+    other_tuple_count: u64,
+) -> bool {
+    let filter_bytes = source.tuple_count as f64 * FILTER_BYTES_PER_ID;
+    match overrides.semi_join {
+        Some(kind) => kind != SemiJoin::Off && other_tuple_count > 0,
+        None => {
+            (source.is_inline || total_tuple_count > MIN_TUPLES_FOR_SOURCE_CALL)
+                && source.tuple_count <= MAX_SOURCE_TUPLES.min(total_tuple_count / 4)
+                && (other_tuple_count * ENCODED_TUPLE_BYTES) as f64
+                    >= MIN_SAVING_FACTOR * filter_bytes
+        }
+    }
+}
+
+/// A Bloom filter is faster to build and to probe. A sorted set is smaller and has fewer false positives.
+/// The figures are the differences in `journal/id-filter.md`.
+fn choose_filter_kind(
+    overrides: &PlanOverrides,
+    source: &Source,
+    total_tuple_count: u64,
+    target_count: usize,
+) -> SemiJoin {
+    const NANOS_PER_BYTE: f64 = 10.0;
+    const SAVED_NANOS_PER_ID: f64 = 20.0;
+    const SAVED_NANOS_PER_PROBE: f64 = 9.0;
+    const EXTRA_BYTES_PER_ID: f64 = 0.3;
+    const EXTRA_BYTES_PER_PROBE: f64 = 0.006 * ENCODED_TUPLE_BYTES as f64;
+    let (ids, probes, targets) = (
+        source.tuple_count as f64,
+        total_tuple_count as f64,
+        target_count as f64,
+    );
+    let saved_nanos = ids * SAVED_NANOS_PER_ID + probes / targets * SAVED_NANOS_PER_PROBE;
+    let extra_bytes = ids * targets * EXTRA_BYTES_PER_ID + probes * EXTRA_BYTES_PER_PROBE;
+    let is_bloom_faster = saved_nanos > extra_bytes * NANOS_PER_BYTE;
+    get_forced_filter(overrides).unwrap_or(if is_bloom_faster {
+        SemiJoin::Bloom
+    } else {
+        SemiJoin::SortedSet
+    })
+}
+
+/// `None` makes the coordinator the only owner.
+pub(super) fn plan_shuffle(
+    overrides: &PlanOverrides,
+    tuple_counts: &[u64],
+    node_count: usize,
+) -> Option<Shuffle> {
+    let total: u64 = tuple_counts.iter().sum();
+    let owner_count = match overrides.owner_count {
+        Some(0 | 1) => return None,
+        Some(count) => u64::from(count),
+        None if total <= MAX_COORDINATOR_TUPLES => return None,
+        None => {
+            let count = total
+                .div_ceil(MIN_OWNER_TUPLES)
+                .min(USUAL_MAX_OWNERS)
+                .max(total.div_ceil(USUAL_OWNER_TUPLES));
+            count.min(node_count.max(1) as u64).min(MAX_PLANNED_OWNERS)
+        }
+    };
+    let owner_count = owner_count.min(MAX_OWNERS);
+    let sender_passes = tuple_counts.iter().max()?.div_ceil(MAX_SENDER_TUPLES);
+    let pass_count = total
+        .div_ceil(owner_count * MAX_OWNER_TUPLES)
+        .max(sender_passes)
+        .max(1);
+    Some(Shuffle {
+        owner_count: owner_count as u32,
+        pass_count: pass_count as u32,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn plan(tuple_counts: &[u64], node_count: usize) -> Option<(u32, u32)> {
+        let shuffle = plan_shuffle(&PlanOverrides::default(), tuple_counts, node_count)?;
+        Some((shuffle.owner_count, shuffle.pass_count))
+    }
+
+    #[test]
+    fn owners_and_passes_follow_the_counts() {
+        assert_eq!(plan(&[4_000; 30], 1_000), None);
+        assert_eq!(plan(&[900_000; 8], 8), Some((8, 1)));
+        assert_eq!(plan(&[10_000; 1_000], 1_000), Some((48, 1)));
+        assert_eq!(plan(&[100_000; 1_000], 1_000), Some((64, 2)));
+        assert_eq!(plan(&[20_000_000], 1_000), Some((64, 7)));
+        assert_eq!(plan(&[6_000_000], 1), Some((1, 4)));
+    }
+
+    #[test]
+    fn bloom_filter_goes_to_few_nodes_and_sorted_set_to_many() {
+        let choose = |tuple_count, total, target_count| {
+            choose_filter_kind(
+                &PlanOverrides::default(),
+                &Source {
+                    tuple_count,
+                    is_inline: false,
+                },
+                total,
+                target_count,
+            )
+        };
+        assert_eq!(choose(20_000, 130_000, 2), SemiJoin::Bloom);
+        assert_eq!(choose(20_000, 130_000, 30), SemiJoin::SortedSet);
+        assert_eq!(choose(2_000, 5_000_000, 100), SemiJoin::SortedSet);
+    }
+
+    #[test]
+    fn filter_goes_only_where_it_saves_bytes() {
+        let is_worthwhile = |total, tuple_count, other| {
+            is_filter_worthwhile(
+                &PlanOverrides::default(),
+                total,
+                &Source {
+                    tuple_count,
+                    is_inline: false,
+                },
+                other,
+            )
+        };
+        assert!(is_worthwhile(5_000_000, 2_000, 5_000));
+        assert!(!is_worthwhile(5_000_000, 2_000, 100));
+        assert!(!is_worthwhile(30_000, 2_000, 5_000));
+        assert!(!is_worthwhile(10_000_000, 5_000_000, 5_000));
+    }
+}

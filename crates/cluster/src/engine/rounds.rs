@@ -1,0 +1,308 @@
+//! One round of a pass: gets an operator's reply from each of some nodes, or removes the node from the manifest.
+
+use super::cut::{CutRule, RoundWait};
+use super::pass::Pass;
+use crate::fanout::Merger;
+use crate::liveness::timeouts::{MIN_POLL_PERIOD, PROBE_PERIOD};
+use crate::operators::probe::Probe;
+use crate::operators::{Operator, Reply, ReplyMerger, encode_task};
+use crate::protocol::{Block, CallMode, Liveness, NodeIndex, Target, Task, encode};
+use insitu_model::coverage::{GapReason, Round};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::pin::pin;
+use tokio::time::{Instant, sleep};
+
+/// What a round asks, apart from its targets.
+struct RoundRequest {
+    round: Round,
+    mode: CallMode,
+    task: Task,
+}
+
+impl Pass<'_> {
+    /// The first round of a scan, on all nodes. A node that has not finished may contribute its newest range, which is
+    /// then its range for the rest of the pass.
+    pub async fn scan<O: Operator<Argument = ()>>(&mut self, operator: O) -> Reply<O::Output> {
+        self.has_first_round = true;
+        let mut request = RoundRequest {
+            round: Round::Count,
+            mode: CallMode::First,
+            task: encode_task(&operator),
+        };
+        let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
+        let targets = Vec::from_iter(self.manifest.list_live_nodes().into_iter().map(Target::new));
+        let target_count = targets.len();
+        let unanswered = self.collect_replies(&request, targets, &mut merger).await;
+        let is_last = self.rule == CutRule::Complete;
+        // A few slow nodes would also delay the later rounds of an early revision.
+        let has_previews = self.rule != CutRule::Prompt || unanswered.len() * 2 > target_count;
+        let (previewed, mut unanswered): (Vec<_>, Vec<_>) =
+            unanswered.into_iter().partition(|&node| {
+                self.calls.clear_news(node);
+                let wait = self.calls.get_wait(node, true).filter(|_| has_previews);
+                wait.is_some_and(|wait| {
+                    wait.has_frontier || (is_last && wait.liveness == Liveness::Responsive)
+                })
+            });
+        request.mode = if is_last {
+            CallMode::LastPreview
+        } else {
+            CallMode::Preview
+        };
+        let targets = previewed.into_iter().map(Target::new).collect();
+        unanswered.extend(self.collect_replies(&request, targets, &mut merger).await);
+        for node in unanswered {
+            self.manifest.remove_node(node, self.get_gap_reason(node));
+        }
+        merger.reply
+    }
+
+    /// [`Pass::gather`] from all nodes of the manifest.
+    pub async fn gather_from_all<O: Operator<Argument = ()>>(
+        &mut self,
+        operator: O,
+    ) -> Reply<O::Output> {
+        let nodes = self.manifest.list_live_nodes();
+        self.gather(operator, nodes.into_iter().map(|node| (node, ())))
+            .await
+    }
+
+    /// The merged replies of those nodes of `arguments` that are in the manifest, each on its range. A node that gives
+    /// none leaves the manifest.
+    pub async fn gather<O: Operator>(
+        &mut self,
+        operator: O,
+        arguments: impl IntoIterator<Item = (NodeIndex, O::Argument)>,
+    ) -> Reply<O::Output> {
+        let is_first = !std::mem::replace(&mut self.has_first_round, true);
+        let request = RoundRequest {
+            round: O::ROUND,
+            mode: if is_first {
+                CallMode::First
+            } else {
+                CallMode::Later
+            },
+            task: encode_task(&operator),
+        };
+        let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
+        let targets = self.build_targets(arguments);
+        for node in self.collect_replies(&request, targets, &mut merger).await {
+            self.remove_node(node);
+        }
+        merger.reply
+    }
+
+    /// Leaves out the nodes that are not in the manifest.
+    pub fn build_targets(
+        &self,
+        arguments: impl IntoIterator<Item = (NodeIndex, impl Serialize)>,
+    ) -> Vec<Target> {
+        let live = arguments
+            .into_iter()
+            .filter(|(node, _)| self.manifest.is_live(*node));
+        let build_target = |(node, argument)| Target {
+            node,
+            frontier: self.manifest.get_frontier(node),
+            argument: encode(&argument),
+        };
+        live.map(build_target).collect()
+    }
+
+    /// Removes a node that has not answered from the rest of the pass, so that timeouts do not add up.
+    pub(super) fn remove_node(&mut self, node: NodeIndex) {
+        self.calls.clear_news(node);
+        self.manifest.remove_node(node, self.get_gap_reason(node));
+    }
+
+    fn get_gap_reason(&self, node: NodeIndex) -> GapReason {
+        let wait = self.calls.get_wait(node, true);
+        match self.calls.get_loss(node) {
+            Some(reason) => reason,
+            None if wait.is_some_and(|wait| wait.liveness == Liveness::Stalled) => {
+                GapReason::Stalled
+            }
+            None => self.get_unfinished_reason(),
+        }
+    }
+
+    /// The reason for a range that a node is still working on.
+    fn get_unfinished_reason(&self) -> GapReason {
+        match self.rule {
+            CutRule::Complete => GapReason::Deadline,
+            CutRule::Prompt | CutRule::Responsive => GapReason::Pending,
+        }
+    }
+
+    /// Adds the replies of `targets` to `merger`, until the cut. Returns the nodes that gave none.
+    async fn collect_replies(
+        &mut self,
+        request: &RoundRequest,
+        targets: Vec<Target>,
+        merger: &mut dyn Merger,
+    ) -> Vec<NodeIndex> {
+        if targets.is_empty() {
+            return Vec::new();
+        }
+        let started = Instant::now();
+        let target_count = targets.len();
+        let is_first = request.mode == CallMode::First;
+        let mut unanswered =
+            BTreeMap::from_iter(targets.into_iter().map(|target| (target.node, target)));
+        for block in self
+            .calls
+            .take_answered(request.mode, &request.task, &mut unanswered)
+        {
+            self.accept_block(request, block, merger);
+        }
+        // The call that each node's reply is expected from.
+        let mut expected = BTreeMap::new();
+        let get_round_wait = |unanswered_count: usize| RoundWait {
+            is_first,
+            is_half_answered: 2 * unanswered_count <= target_count,
+        };
+        self.request_replies(
+            request,
+            unanswered.values(),
+            get_round_wait(unanswered.len()),
+            &mut expected,
+        );
+        let context = self.context;
+        let mut end = pin!(async {
+            match is_first {
+                true => context.wait_until_due().await,
+                false => context.wait_until_overdue().await,
+            }
+        });
+        let mut last_probe = started;
+        loop {
+            let round_wait = get_round_wait(unanswered.len());
+            if self.list_awaited(&expected, round_wait).next().is_none() {
+                break;
+            }
+            context.report_progress(
+                request.round,
+                target_count,
+                self.list_awaited(&expected, round_wait),
+            );
+            if self.rule == CutRule::Complete
+                && last_probe.elapsed() >= PROBE_PERIOD
+                && self
+                    .list_awaited(&expected, round_wait)
+                    .any(|node| self.calls.is_silent(node))
+            {
+                self.probe_idle_nodes();
+                last_probe = Instant::now();
+            }
+            let reply = tokio::select! {
+                biased;
+                () = &mut end => break,
+                reply = self.calls.receive_update() => reply,
+                () = sleep(MIN_POLL_PERIOD) => None,
+            };
+            let Some((number, block)) = reply else {
+                continue;
+            };
+            let is_expected = |node: &&NodeIndex| expected.get(node) == Some(&number);
+            let nodes = Vec::from_iter(block.nodes.iter().filter(is_expected));
+            if nodes.len() == block.nodes.len() {
+                for node in nodes {
+                    expected.remove(node);
+                    unanswered.remove(node);
+                }
+                self.accept_block(request, block, merger);
+            } else {
+                // A relay has merged their replies to an earlier pass with one that is not valid in this pass.
+                let targets = nodes.into_iter().map(|node| &unanswered[node]);
+                self.request_replies(request, targets, round_wait, &mut expected);
+            }
+        }
+        self.calls
+            .usage
+            .add_elapsed(request.round, started.elapsed());
+        unanswered.into_keys().collect()
+    }
+
+    /// The nodes that the round still waits for. `expected` has the number of each one's call.
+    fn list_awaited(
+        &self,
+        expected: &BTreeMap<NodeIndex, u32>,
+        round: RoundWait,
+    ) -> impl Iterator<Item = NodeIndex> {
+        let outstanding = expected
+            .iter()
+            .filter(|&(&node, &number)| self.calls.is_outstanding(node, number));
+        outstanding
+            .map(|entry| *entry.0)
+            .filter(move |&node| self.is_awaited(node, round))
+    }
+
+    fn is_awaited(&self, node: NodeIndex, round: RoundWait) -> bool {
+        let wait = self.calls.get_wait(node, round.is_first);
+        self.calls.get_loss(node).is_none()
+            && wait.is_none_or(|wait| self.rule.is_awaited(wait, round))
+    }
+
+    /// Calls those of `targets` that do not owe this reply yet, and that the round would wait for.
+    fn request_replies<'t>(
+        &mut self,
+        request: &RoundRequest,
+        targets: impl Iterator<Item = &'t Target>,
+        round_wait: RoundWait,
+        expected: &mut BTreeMap<NodeIndex, u32>,
+    ) {
+        let mut new_targets = Vec::new();
+        for target in targets {
+            if let Some(number) = self
+                .calls
+                .find_outstanding(request.mode, &request.task, target)
+            {
+                expected.insert(target.node, number);
+            } else if self.is_awaited(target.node, round_wait) {
+                new_targets.push(target.clone());
+            }
+        }
+        if !new_targets.is_empty() {
+            new_targets.sort_by_key(|target| target.node);
+            let nodes = Vec::from_iter(new_targets.iter().map(|target| target.node));
+            let number = self.calls.start_call(
+                request.round,
+                request.mode,
+                request.task.clone(),
+                new_targets,
+            );
+            expected.extend(nodes.into_iter().map(|node| (node, number)));
+        }
+    }
+
+    fn accept_block(&mut self, request: &RoundRequest, block: Block, merger: &mut dyn Merger) {
+        if merger.add_reply(&block.output, block.frames).is_err() {
+            for node in block.nodes {
+                self.manifest.remove_node(node, GapReason::Version);
+            }
+            return;
+        }
+        for (node, report) in block.reports {
+            match request.mode {
+                CallMode::Later => self.manifest.add_later_report(node, report, request.round),
+                _ => self
+                    .manifest
+                    .add_first_report(node, report, self.get_unfinished_reason()),
+            }
+        }
+    }
+
+    /// Nodes tend to stall together. This starts the stall timeout of those that have fallen silent since their last
+    /// reply, so that the next round does not wait for a whole one again.
+    pub(super) fn probe_idle_nodes(&mut self) {
+        let is_idle = |&node: &NodeIndex| {
+            self.calls.get_loss(node).is_none() && self.calls.get_wait(node, true).is_none()
+        };
+        let nodes = self.manifest.list_live_nodes().into_iter().filter(is_idle);
+        let targets = Vec::from_iter(nodes.map(Target::new));
+        if !targets.is_empty() {
+            self.calls
+                .start_call(Probe::ROUND, CallMode::Later, encode_task(&Probe), targets);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! `insitu stats`, and the rows of any aggregate.
+
+use super::lines::accept_line_counts;
+use crate::engine::pass::Pass;
+use crate::operators::aggregate::AggregateLines;
+use crate::runtime::{JobKind, run_blocking};
+use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::record::Record;
+
+pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
+    let groups = pass.scan(AggregateLines).await.output;
+    accept_line_counts(pass, &groups.counts);
+    pass.summary.first_seen = groups.aggregate.get_first_time();
+    emit_rows(pass, groups.aggregate, spec).await;
+}
+
+pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &AggregateSpec) {
+    if aggregate.is_capped() {
+        let count_error = aggregate.get_count_error();
+        pass.truncate(format!(
+            "too many groups: small ones are left out, and a count may be {count_error} too low"
+        ));
+    }
+    let spec = spec.clone();
+    let coverage = pass.manifest.build_coverage();
+    let build_rows = move || {
+        Vec::from_iter(
+            aggregate
+                .into_rows(&spec, &coverage)
+                .into_iter()
+                .map(Record::Row),
+        )
+    };
+    match run_blocking(&*pass.session.agent.runtime, JobKind::Compute, build_rows).await {
+        Ok(rows) => pass.emit(rows).await,
+        Err(reason) => pass.truncate_for(reason),
+    }
+}

@@ -1,0 +1,26 @@
+//! The rounds of each kind of query. A stage runs once per pass, and keeps nothing from one to the next.
+
+mod administration;
+mod aggregates;
+mod line_merger;
+mod lines;
+mod selections;
+mod timelines;
+mod traces;
+
+use super::pass::Pass;
+use super::plan::Stage;
+
+pub(super) async fn run_stage(pass: &mut Pass<'_>, stage: &Stage) {
+    match stage {
+        Stage::SearchLines { context } => lines::search_lines(pass, *context).await,
+        Stage::ReadContext { key, context } => lines::read_context(pass, key, *context).await,
+        Stage::AggregateLines { aggregate } => aggregates::aggregate_lines(pass, aggregate).await,
+        Stage::MatchTraces { aggregate } => traces::match_traces(pass, aggregate.as_ref()).await,
+        Stage::LookUpTrace { trace_id } => timelines::look_up_trace(pass, trace_id).await,
+        Stage::ReportStatus => administration::report_status(pass).await,
+        Stage::ListQueries { cancelled_id } => {
+            administration::list_queries(pass, *cancelled_id).await
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! The fetch round: collects the winners' lines from every node within a byte budget, and forwards them.
+
+use crate::engine::pass::Pass;
+use crate::leaf::TraceSet;
+use crate::operators::Reply;
+use crate::operators::fetch_step_events::FetchStepEvents;
+use crate::operators::fetch_traces::{FetchTraces, FetchedLines};
+use crate::operators::measure_traces::MeasureTraces;
+use crate::operators::sample_trace::SampleTrace;
+use crate::protocol::{Cursor, NodeIndex};
+use crate::runtime::{JobKind, run_blocking};
+use crate::timelines::{Matcher, SampledMatch, TimelinePage, TraceSize};
+use insitu_join::{Clocks, Verdict, Winner, find_match};
+use insitu_model::request::Operation;
+use insitu_query::time::Window;
+use insitu_query::{Micros, fingerprint_trace_id};
+use std::cmp::Reverse;
+
+const FIRST_PAGE_TRACES: usize = 128;
+/// Every node receives a page's fingerprints, so this bounds the page's traces times the nodes.
+const MAX_PAGE_FINGERPRINTS: usize = 1 << 20;
+const MAX_PAGE_TRACES: usize = 512;
+const PAGE_BYTES: u64 = 24 << 20;
+/// A page of one trace may be this large, which holds the default of 100,000 usual events.
+const MAX_TRACE_BYTES: u64 = 80 << 20;
+/// More traces with one match time are ordered by fingerprint instead of ID.
+const MAX_TIED_TRACES: usize = 20_000;
+
+/// The matcher of the manifest as it is now, with the clocks of `nodes`, or else of all.
+pub(super) fn build_matcher(
+    pass: &Pass<'_>,
+    since: Micros,
+    nodes: Option<&[NodeIndex]>,
+) -> Matcher {
+    let options = &pass.request.options;
+    Matcher {
+        window: Window {
+            since,
+            until: pass.request.window.until,
+        },
+        settled_until: pass
+            .session
+            .start
+            .parameters
+            .started
+            .saturating_sub(options.settle),
+        has_gaps: pass.manifest.has_tuple_gaps(),
+        clocks: Clocks {
+            skew: options
+                .clock_skew
+                .unwrap_or(pass.session.agent.config.clock_skew),
+            offsets: pass.manifest.list_clock_offsets(nodes),
+        },
+    }
+}
+
+pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
+    let fingerprint =
+        fingerprint_trace_id(pass.session.inventory.fingerprint_seed, trace_id.as_bytes());
+    if fingerprint.is_none() {
+        pass.summary.notices.push(format!(
+            "{trace_id:?} means \"no trace\", so no event has it as its ID"
+        ));
+    }
+    let winners = Vec::from_iter(fingerprint.map(|fingerprint| Winner {
+        match_time: Micros::MIN,
+        fingerprint,
+        verdict: Verdict::Certain,
+    }));
+    let matcher = build_matcher(pass, pass.request.window.since, None);
+    Fetch {
+        pass,
+        matcher: &matcher,
+    }
+    .emit_page(&winners, false)
+    .await;
+}
+
+/// Emits the timelines of `winners`, which are newest first, up to the limit. Returns whether it did so in time.
+pub(super) async fn emit_winners(
+    pass: &mut Pass<'_>,
+    mut winners: &[Winner],
+    matcher: &Matcher,
+) -> bool {
+    let max_length = (MAX_PAGE_FINGERPRINTS / pass.session.get_nodes().len())
+        .clamp(FIRST_PAGE_TRACES, MAX_PAGE_TRACES);
+    let mut page_length = FIRST_PAGE_TRACES;
+    while !winners.is_empty() && pass.get_remaining_count() > 0 {
+        let length = page_length
+            .min(winners.len())
+            .min(pass.get_remaining_count() as usize);
+        let tied_length =
+            winners.partition_point(|winner| winner.match_time >= winners[length - 1].match_time);
+        if tied_length > length + MAX_TIED_TRACES {
+            let notices = &mut pass.summary.notices;
+            notices.push(format!(
+                "over {MAX_TIED_TRACES} traces have the same match time, and are not ordered by ID"
+            ));
+            notices.dedup();
+        }
+        let page;
+        (page, winners) = winners.split_at(tied_length.min(length + MAX_TIED_TRACES));
+        let ties_with_cursor = matches!(pass.get_cursor(), Some(Cursor::Trace { match_time, .. }) if *match_time == page[0].match_time);
+        // Few ties are cheaper to fetch than to order first.
+        let needs_ids = ties_with_cursor || page.len() > length + length / 4 + 1;
+        if !(Fetch { pass, matcher }).emit_page(page, needs_ids).await
+            || (!winners.is_empty() && pass.get_remaining_count() > 0 && !pass.may_start_page())
+        {
+            return false;
+        }
+        page_length = (page_length * 2)
+            .min(max_length / pass.get_page_divisor())
+            .max(FIRST_PAGE_TRACES);
+    }
+    true
+}
+
+struct Fetch<'f, 'a> {
+    pass: &'f mut Pass<'a>,
+    matcher: &'f Matcher,
+}
+
+impl Fetch<'_, '_> {
+    /// Usually one round returns all lines. Otherwise one returns each trace's ID and size, and the lines follow in as
+    /// many rounds as the budget needs.
+    async fn emit_page(&mut self, page: &[Winner], needs_ids: bool) -> bool {
+        let page_bytes = PAGE_BYTES / self.pass.get_page_divisor() as u64;
+        if !needs_ids {
+            let fan_in = u64::from(self.pass.session.grid.get_fan_in());
+            let reply = self
+                .fetch_lines(page, page_bytes, (2 * page_bytes / fan_in).min(page_bytes))
+                .await;
+            if !reply.output.is_oversized {
+                self.forward_lines(page, reply, None).await;
+                return true;
+            }
+        }
+        let sized = self.measure_page(page).await;
+        let max_events = u64::from(self.pass.request.options.max_timeline_events);
+        let mut rest = &sized[..];
+        while let Some((first, first_size)) = rest.first() {
+            let mut byte_count = 0;
+            let mut winners = Vec::new();
+            for (winner, size) in rest {
+                if size.event_count > max_events || byte_count + size.byte_count > page_bytes {
+                    break;
+                }
+                byte_count += size.byte_count;
+                winners.push(*winner);
+            }
+            match winners.is_empty() {
+                true => self.emit_large_trace(*first, first_size).await,
+                false => self.emit_sized_page(&winners, byte_count).await,
+            }
+            rest = &rest[winners.len().max(1)..];
+            if !rest.is_empty() && !self.pass.may_start_page() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// The winners of `page` that the result has, in its order.
+    async fn measure_page(&mut self, page: &[Winner]) -> Vec<(Winner, TraceSize)> {
+        let mut sizes = self
+            .pass
+            .gather_from_all(MeasureTraces(self.build_trace_set(page)))
+            .await
+            .output;
+        let take_size = |winner: &Winner| {
+            (
+                *winner,
+                sizes.remove(&winner.fingerprint).unwrap_or_default(),
+            )
+        };
+        let mut sized = Vec::from_iter(page.iter().map(take_size));
+        sized.sort_by_cached_key(|(winner, size)| {
+            Reverse((winner.match_time, size.trace_id.clone()))
+        });
+        if let Some(Cursor::Trace {
+            match_time,
+            trace_id,
+        }) = self.pass.get_cursor()
+        {
+            sized.retain(|(winner, size)| {
+                (winner.match_time, &size.trace_id) < (*match_time, trace_id)
+            });
+        }
+        sized.truncate(self.pass.get_remaining_count().max(1) as usize);
+        sized
+    }
+
+    async fn emit_sized_page(&mut self, page: &[Winner], byte_count: u64) {
+        let _reservation = match self.pass.reserve_memory(byte_count).await {
+            Ok(reservation) => reservation,
+            Err(reason) => return self.pass.truncate_for(reason),
+        };
+        let reply = self.fetch_lines(page, u64::MAX, u64::MAX).await;
+        self.forward_lines(page, reply, None).await;
+    }
+
+    async fn emit_large_trace(&mut self, winner: Winner, size: &TraceSize) {
+        let event_fraction =
+            f64::from(self.pass.request.options.max_timeline_events) / size.event_count as f64;
+        let fraction = event_fraction.min(MAX_TRACE_BYTES as f64 / size.byte_count as f64);
+        if fraction >= 1.0 {
+            return self.emit_sized_page(&[winner], size.byte_count).await;
+        }
+        let _reservation = match self
+            .pass
+            .reserve_memory((size.byte_count as f64 * fraction) as u64)
+            .await
+        {
+            Ok(reservation) => reservation,
+            Err(reason) => return self.pass.truncate_for(reason),
+        };
+        let sample = self.find_sampled_match(winner).await;
+        let operator = SampleTrace {
+            trace: self.build_trace_set(&[winner]),
+            fraction,
+            required: sample
+                .events
+                .iter()
+                .map(|event| (event.node, event.stream, event.position))
+                .collect(),
+        };
+        let reply = self.pass.gather_from_all(operator).await;
+        self.forward_lines(&[winner], reply, Some(sample)).await;
+    }
+
+    async fn find_sampled_match(&mut self, winner: Winner) -> SampledMatch {
+        let session = self.pass.session;
+        if session.leaf.statement.get_pattern().is_none() {
+            return SampledMatch::default();
+        }
+        let events = self
+            .pass
+            .gather_from_all(FetchStepEvents(self.build_trace_set(&[winner])))
+            .await
+            .output;
+        let leaf = session.leaf.clone();
+        let matcher = self.matcher.clone();
+        let find = move || {
+            let mut found =
+                find_match(matcher.get_context(leaf.statement.get_pattern()?), &events)?;
+            let matched_events = found.events.iter().map(|&index| events[index]).collect();
+            found.events = (0..found.events.len()).collect();
+            Some(SampledMatch {
+                events: matched_events,
+                found: Some(found),
+            })
+        };
+        let result = run_blocking(&*session.agent.runtime, JobKind::Compute, find).await;
+        result.ok().flatten().unwrap_or_default()
+    }
+
+    fn build_trace_set(&self, winners: &[Winner]) -> TraceSet {
+        TraceSet::new(
+            winners.iter().map(|winner| winner.fingerprint),
+            self.matcher.window.since,
+        )
+    }
+
+    async fn fetch_lines(
+        &mut self,
+        winners: &[Winner],
+        max_bytes: u64,
+        max_branch_bytes: u64,
+    ) -> Reply<FetchedLines> {
+        let operator = FetchTraces {
+            traces: self.build_trace_set(winners),
+            max_bytes,
+            max_branch_bytes,
+        };
+        self.pass.gather_from_all(operator).await
+    }
+
+    async fn forward_lines(
+        &mut self,
+        winners: &[Winner],
+        reply: Reply<FetchedLines>,
+        sample: Option<SampledMatch>,
+    ) {
+        let pass = &mut *self.pass;
+        let mut matcher = self.matcher.clone();
+        if let Operation::Trace { .. } = pass.request.operation {
+            // A lookup learns the clocks only with its lines.
+            matcher.clocks.offsets = pass.manifest.list_clock_offsets(None);
+            pass.set_total(u64::from(reply.output.extent.is_some()));
+            let margin = pass.request.options.margin;
+            if let Some(extent) = reply.output.extent {
+                pass.manifest
+                    .exclude_retired_outside(extent.widen(margin, margin));
+            }
+        }
+        let page = TimelinePage {
+            winners: winners.to_vec(),
+            matcher,
+            is_whole: pass.manifest.are_all_nodes_complete(),
+            sample,
+            cursor: pass.get_cursor().cloned(),
+            max_count: pass.get_remaining_count(),
+        };
+        pass.emit_timelines(page, reply.frames).await;
+    }
+}

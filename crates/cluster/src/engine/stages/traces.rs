@@ -1,0 +1,225 @@
+//! A pattern query: its join, and the pages of its winners.
+
+use super::aggregates::emit_rows;
+use super::selections::{Selections, select_within_budget};
+use super::timelines::{build_matcher, emit_winners};
+use crate::engine::owners::ManifestChanged;
+use crate::engine::pass::Pass;
+use crate::engine::plan::{Decision, Shuffle};
+use crate::engine::planner::plan_shuffle;
+use crate::leaf::ENCODED_TUPLE_BYTES;
+use crate::operators::join_partition::{
+    Join, JoinPartition, MAX_TIED_WINNERS, get_join_memory, join_batches,
+};
+use crate::operators::read_partition::{ReadPartition, SelectedTuples};
+use crate::operators::read_tuples::ReadTuples;
+use crate::protocol::Cursor;
+use insitu_join::JoinResult;
+use insitu_model::aggregate::AggregateSpec;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_query::Micros;
+use insitu_query::pattern::StepMask;
+use tokio::time::Instant;
+
+/// The winners that all owners together return from one join. An export joins again for each such page.
+const WINNERS_PER_JOIN: u64 = 200_000;
+
+/// The result of one join. Only the winners down to `min_match_time` are all known.
+#[derive(Default)]
+struct JoinPage {
+    result: JoinResult,
+    min_match_time: Option<Micros>,
+}
+
+/// The winners of one join, without those of earlier pages.
+#[derive(Clone, Copy)]
+struct PageBounds {
+    /// For each partition.
+    limit: u64,
+    max_match_time: Micros,
+}
+
+impl JoinPage {
+    fn add_partition(&mut self, result: JoinResult, limit: u64) {
+        if result.winners.len() as u64 >= limit {
+            let last_time = result.winners.last().map(|winner| winner.match_time);
+            self.min_match_time = self.min_match_time.max(last_time);
+        }
+        self.result.merge(result, usize::MAX);
+        self.result
+            .winners
+            .retain(|winner| Some(winner.match_time) >= self.min_match_time);
+    }
+}
+
+pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&AggregateSpec>) {
+    let Some(pattern) = pass.session.leaf.statement.get_pattern() else {
+        return;
+    };
+    let mut selections = select_within_budget(pass, pattern).await;
+    let max_match_time = match pass.get_cursor() {
+        Some(Cursor::Trace { match_time, .. }) => *match_time,
+        _ => Micros::MAX,
+    };
+    let mut page = join_tuples(pass, &mut selections, max_match_time).await;
+    // The count and each match's certainty stand for the manifest at this point, whatever the fetch loses.
+    let mut matcher = build_matcher(pass, selections.since, None);
+    pass.manifest.freeze_count();
+    pass.manifest
+        .check_clock_offsets(selections.by_node.keys().copied());
+    pass.summary.step_counts = selections.count_steps(pattern);
+    pass.summary.count = page.result.get_count(!matcher.has_gaps);
+    pass.summary.first_seen = page.result.first_match_time;
+    let aggregate_result = std::mem::take(&mut page.result.aggregate);
+    let undecided_count = page.result.undecided_count;
+    while emit_winners(pass, &page.result.winners, &matcher).await
+        && pass.get_remaining_count() > 0
+        && let Some(previous_min) = page.min_match_time
+        && pass.may_start_page()
+    {
+        page = join_tuples(pass, &mut selections, previous_min.saturating_sub(1)).await;
+        matcher.has_gaps = pass.manifest.has_tuple_gaps();
+    }
+    if undecided_count > 0 {
+        pass.truncate(format!(
+            "{undecided_count} traces have too many events to test every combination, and count as possible"
+        ));
+    }
+    if let Some(spec) = aggregate {
+        let trace_count = pass.summary.returned_count;
+        emit_rows(pass, aggregate_result, spec).await;
+        pass.summary.returned_count = trace_count;
+    }
+}
+
+async fn join_tuples(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    max_match_time: Micros,
+) -> JoinPage {
+    let (results, bounds) = loop {
+        selections.retain_counted(&pass.manifest);
+        if selections.by_node.is_empty() {
+            return JoinPage::default();
+        }
+        let tuple_counts =
+            Vec::from_iter(selections.by_node.values().map(|tuples| tuples.tuple_count));
+        let node_count = pass.manifest.list_live_nodes().len();
+        let shuffle = plan_shuffle(&pass.request.options.plan, &tuple_counts, node_count);
+        pass.summary
+            .decisions
+            .retain(|decision| !matches!(decision, Decision::Join(_)));
+        pass.summary.decisions.push(Decision::Join(shuffle));
+        let partition_count = shuffle.map_or(1, |shuffle| shuffle.owner_count * shuffle.pass_count);
+        let max_limit =
+            WINNERS_PER_JOIN.div_ceil(u64::from(partition_count) * pass.get_page_divisor() as u64);
+        let bounds = PageBounds {
+            limit: pass.get_remaining_count().min(max_limit),
+            max_match_time,
+        };
+        let Some(shuffle) = shuffle else {
+            break (
+                vec![join_on_coordinator(pass, selections, bounds).await],
+                bounds,
+            );
+        };
+        if let Ok(results) = join_on_owners(pass, selections, bounds, shuffle).await {
+            break (results, bounds);
+        }
+    };
+    let mut page = JoinPage::default();
+    for result in results {
+        match result {
+            Ok(result) => {
+                if result.winners.len() >= bounds.limit as usize + MAX_TIED_WINNERS {
+                    pass.truncate("too many traces have the same match time to list them all");
+                }
+                page.add_partition(result, bounds.limit);
+            }
+            Err(reason) => {
+                pass.manifest
+                    .add_gaps(selections.by_node.keys().copied(), reason, Round::Join);
+                pass.truncate_for(reason);
+            }
+        }
+    }
+    page
+}
+
+fn build_join(pass: &Pass<'_>, selections: &Selections, bounds: PageBounds) -> Join {
+    let nodes = Vec::from_iter(selections.by_node.keys().copied());
+    Join {
+        matcher: build_matcher(pass, selections.since, Some(&nodes)),
+        limit: bounds.limit,
+        max_match_time: bounds.max_match_time,
+    }
+}
+
+async fn join_on_coordinator(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    bounds: PageBounds,
+) -> Result<JoinResult, GapReason> {
+    let memory = get_join_memory(selections.count_tuples() * ENCODED_TUPLE_BYTES);
+    let _reservation = pass.reserve_memory(memory).await?;
+    let remote = selections
+        .by_node
+        .values()
+        .filter(|tuples| !tuples.is_inline);
+    let senders = selections.list_keys(&Vec::from_iter(remote.map(|tuples| tuples.node)));
+    let mut batches = pass
+        .gather(
+            ReadTuples {
+                steps: StepMask::MAX,
+            },
+            senders,
+        )
+        .await
+        .frames;
+    selections.retain_counted(&pass.manifest);
+    batches.extend(selections.batches.iter().cloned());
+    let started = Instant::now();
+    let result = join_batches(pass.session, build_join(pass, selections, bounds), batches).await;
+    pass.calls.usage.add_elapsed(Round::Join, started.elapsed());
+    result
+}
+
+/// Returns the result of each partition.
+async fn join_on_owners(
+    pass: &mut Pass<'_>,
+    selections: &Selections,
+    bounds: PageBounds,
+    shuffle: Shuffle,
+) -> Result<Vec<Result<JoinResult, GapReason>>, ManifestChanged> {
+    let senders = pass.build_senders(selections.by_node.values().map(|tuples| {
+        let selected = SelectedTuples {
+            key: tuples.key,
+            tuple_count: tuples.tuple_count,
+        };
+        (tuples.node, selected)
+    }));
+    let join = build_join(pass, selections, bounds);
+    let count = shuffle.pass_count * shuffle.owner_count;
+    let build_operator = |index| JoinPartition {
+        partition: ReadPartition {
+            index,
+            count,
+            count_per_pass: shuffle.owner_count,
+        },
+        senders: senders.clone(),
+        expected_bytes: selections.count_tuples() * ENCODED_TUPLE_BYTES / u64::from(count),
+        join: join.clone(),
+    };
+    let mut results = Vec::new();
+    for first_index in (0..count).step_by(shuffle.owner_count as usize) {
+        if first_index > 0 && !pass.may_start_page() {
+            results.push(Err(GapReason::Deadline));
+            break;
+        }
+        let operators = (first_index..first_index + shuffle.owner_count)
+            .map(build_operator)
+            .collect();
+        results.extend(pass.gather_from_owners(operators, &senders).await?);
+    }
+    Ok(results)
+}

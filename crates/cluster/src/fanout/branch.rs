@@ -1,0 +1,193 @@
+//! One branch of a call: a leaf, whose logs no other node has, or a role that other nodes can take.
+
+use super::link::call_route;
+use super::{Route, Tree, Updates};
+use crate::liveness::timeouts::{OWNER_HEDGE_DELAY, RELAY_HEDGE_DELAY};
+use crate::liveness::{Contact, Detector, Observation, Race, Signal};
+use crate::protocol::{Call, Liveness, NodeIndex, Update};
+use futures::{StreamExt, stream};
+use insitu_model::coverage::GapReason;
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The other nodes that are given a role, before this node takes it.
+const MAX_REMOTE_ATTEMPTS: u32 = 3;
+
+/// Calls the only target of `call`, and reports the worse of its network's liveness and its own report on its disk.
+pub(super) fn call_leaf(
+    tree: &Arc<Tree>,
+    route: Route,
+    call: Call,
+    contact: &Arc<Contact>,
+) -> Updates {
+    let node = route.node;
+    let host = tree.host.clone();
+    let contact = contact.clone();
+    let round_trip = host.get_peers().get_round_trip(route.get_first_hop());
+    let mut detector = Detector::new(host.get_stall_timeout(), round_trip);
+    let mut disk_liveness = Liveness::Responsive;
+    let convert_signal = move |signal| {
+        let mut observation = Observation::default();
+        let mut update = None;
+        match signal {
+            Signal::Message(Err(reason)) => return Some(Update::from_lost([node], reason)),
+            Signal::Message(Ok(message)) => update = Some(message),
+            Signal::Heartbeat => {}
+            Signal::Silence(silence) => {
+                observation = Observation {
+                    silence,
+                    known_silence: host.get_peers().get_silence(node),
+                    is_confirmed: contact.is_confirmed(),
+                };
+            }
+        }
+        if let Some(&(_, liveness)) = update
+            .as_ref()
+            .and_then(|update: &Update| update.liveness.last())
+        {
+            disk_liveness = liveness;
+        }
+        if let Some(liveness) = detector.observe(observation) {
+            if liveness != Liveness::Responsive {
+                host.get_peers()
+                    .add_silence(node, detector.get_confirmed_silence());
+            }
+            let change = (node, liveness.max(disk_liveness));
+            update.get_or_insert_default().liveness.push(change);
+        }
+        update
+    };
+    let signals = call_route(tree, route, call);
+    signals.map(convert_signal).filter_map(ready).boxed()
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    /// Calls the targets, which are its peers.
+    Relay,
+    /// Is itself the only target.
+    Owner,
+}
+
+/// The first attempt to deliver an update continues alone, and a later hedge asks only for the outstanding targets. So
+/// no target is accounted for twice.
+struct HedgedRole {
+    tree: Arc<Tree>,
+    contact: Arc<Contact>,
+    role: Role,
+    candidates: Box<dyn Iterator<Item = NodeIndex> + Send>,
+    /// With the outstanding targets.
+    call: Call,
+    /// The key is `None` where this node has taken the role.
+    race: Race<Option<Route>, Result<Update, GapReason>>,
+    remote_attempt_count: u32,
+    /// The attempt that delivered the last update.
+    leader: Option<Option<Route>>,
+}
+
+/// Gives `role` to one of `candidates` after another, while all that have it are silent.
+pub(super) fn call_role(
+    tree: &Arc<Tree>,
+    role: Role,
+    candidates: Box<dyn Iterator<Item = NodeIndex> + Send>,
+    call: Call,
+    contact: &Arc<Contact>,
+) -> Updates {
+    let hedged = HedgedRole {
+        tree: tree.clone(),
+        contact: contact.clone(),
+        role,
+        candidates,
+        call,
+        race: Race::new(),
+        remote_attempt_count: 0,
+        leader: None,
+    };
+    stream::unfold(hedged, async |mut hedged| {
+        Some((hedged.receive_update().await?, hedged))
+    })
+    .boxed()
+}
+
+impl HedgedRole {
+    async fn receive_update(&mut self) -> Option<Update> {
+        while !self.call.targets.is_empty() {
+            if self.race.is_hedge_due() {
+                self.start_attempt();
+            }
+            match self.race.receive_signal().await {
+                (_, Some(Signal::Silence(_))) => {}
+                (index, Some(Signal::Heartbeat)) => _ = self.race.end_later_attempts(index),
+                (index, Some(Signal::Message(Ok(update)))) => {
+                    return Some(self.accept_update(index, update));
+                }
+                (index, Some(Signal::Message(Err(_))) | None) => {
+                    let route = self.race.attempts.remove(index).key?;
+                    self.tree.add_ineligible_node(route.node);
+                }
+            }
+        }
+        None
+    }
+
+    fn start_attempt(&mut self) {
+        let tree = &self.tree;
+        let peers = tree.host.get_peers();
+        if let Some(silent) = self.race.attempts.last() {
+            tree.host.count_hedge();
+            let direct_route = silent.key.filter(|route| route.forwarder.is_none());
+            if let Some(route) = direct_route.filter(|_| self.contact.is_confirmed()) {
+                peers.add_silence(route.node, silent.hedge_delay);
+            }
+        }
+        let route = match self.remote_attempt_count < MAX_REMOTE_ATTEMPTS {
+            true => self.candidates.find_map(|node| tree.find_route(node)),
+            false => None,
+        };
+        let mut call = self.call.clone();
+        let Some(route) = route else {
+            let updates = tree.call_directly(call, &self.contact);
+            let signals = updates.map(|update| Signal::Message(Ok(update)));
+            return self
+                .race
+                .start_attempt(None, Duration::MAX, signals.boxed());
+        };
+        let hedge_delay = match self.role {
+            // Each further silent relay makes it more likely that this node or the network is slow.
+            Role::Relay => RELAY_HEDGE_DELAY * (1 << self.remote_attempt_count),
+            Role::Owner => {
+                call.targets[0].node = route.node;
+                OWNER_HEDGE_DELAY
+            }
+        };
+        self.remote_attempt_count += 1;
+        let hop_count = 1 + u32::from(route.forwarder.is_some());
+        let round_trip = peers.get_round_trip(route.get_first_hop()) * hop_count;
+        let signals = call_route(tree, route, call);
+        self.race
+            .start_attempt(Some(route), hedge_delay + round_trip, signals);
+    }
+
+    fn accept_update(&mut self, index: usize, mut update: Update) -> Update {
+        for route in self.race.end_other_attempts(index).into_iter().flatten() {
+            if index > 0 {
+                self.tree.add_ineligible_node(route.node);
+            }
+        }
+        let key = self.race.attempts[0].key;
+        let targets = &mut self.call.targets;
+        if self.leader.replace(key).is_some_and(|leader| leader != key) && self.role == Role::Relay
+        {
+            // The new relay reports only its own changes of liveness.
+            let resets = targets
+                .iter()
+                .map(|target| (target.node, Liveness::Responsive));
+            update.liveness.splice(..0, resets);
+        }
+        for node in update.list_finished_nodes() {
+            targets.retain(|target| self.role == Role::Relay && target.node != node);
+        }
+        update
+    }
+}

@@ -1,0 +1,241 @@
+//! Runs one call on this node's own logs, and reports meanwhile whether its disk makes progress.
+
+use super::Leaf;
+use super::store_calls::StoreWatch;
+use crate::agent::admission::Reservation;
+use crate::agent::session::Session;
+use crate::agent::sessions::Activity;
+use crate::fanout::Updates;
+use crate::liveness::timeouts::MIN_POLL_PERIOD;
+use crate::liveness::{Contact, Detector, Ticker};
+use crate::operators::{Operator, Reply, decode_task};
+use crate::protocol::{Block, Call, CallMode, Frame, Liveness, Update};
+use futures::future::{BoxFuture, ready};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use insitu_model::coverage::GapReason;
+use insitu_model::store::SnapshotReport;
+use insitu_query::Micros;
+use insitu_query::time::Window;
+use serde::Serialize;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+/// What the node half of an operator works with.
+#[derive(Clone)]
+pub(crate) struct NodeCall {
+    pub session: Arc<Session>,
+    pub number: u32,
+    pub(super) mode: CallMode,
+    /// The node ignores its events outside it.
+    range: Window,
+    pub(super) contact: Arc<Contact>,
+    notifications: UnboundedSender<Notification>,
+}
+
+enum Notification {
+    Frame(Frame),
+    Advanced,
+    Reservation(Reservation),
+}
+
+pub(crate) enum LocalEvent {
+    /// It belongs to the block that follows, and counts only if one does.
+    Frame(Frame),
+    Update(Box<Update>),
+}
+
+impl NodeCall {
+    /// The block of an operator that reads no log.
+    pub fn build_block(&self, output: impl Serialize) -> Block {
+        let report = SnapshotReport {
+            snapshot_time: self.session.agent.runtime.get_time(),
+            ..SnapshotReport::default()
+        };
+        self.session
+            .leaf
+            .build_block(self.mode, &output.into(), report)
+    }
+
+    /// Runs `read` on a blocking thread with the call's range, and adds what the store could not cover.
+    pub async fn read_store<O: Operator>(
+        &self,
+        operator: O,
+        read: impl FnOnce(&O, &Leaf, Window) -> Result<Reply<O::Output>, GapReason> + Send + 'static,
+    ) -> Result<Block, GapReason> {
+        let mode = self.mode;
+        let range = self.range;
+        let read_block = move |leaf: &Leaf| {
+            let reply = read(&operator, leaf, range)?;
+            leaf.check_cancellation()?;
+            let report = leaf
+                .get_snapshot()
+                .get_report(operator.get_window(leaf).intersect(range));
+            Ok(leaf.build_block(mode, &reply, report))
+        };
+        self.session.leaf.call_store(read_block).await
+    }
+
+    /// Adds `frame` to the reply, and lets it leave before the rest.
+    pub fn add_early_frame(&self, frame: Frame) {
+        self.notifications.send(Notification::Frame(frame)).ok();
+    }
+
+    /// Reserves up to `byte_count` until the reply has been sent.
+    pub async fn reserve_reply_memory(&self, byte_count: u64) -> Result<(), GapReason> {
+        let budget = &self.session.agent.budgets.reply_memory;
+        let reservation = budget
+            .reserve_at_most(self.session.get_rank(), byte_count)
+            .await?;
+        self.notifications
+            .send(Notification::Reservation(reservation))
+            .ok();
+        Ok(())
+    }
+
+    /// See [`Update::advanced`].
+    pub(super) fn announce_advance(&self) {
+        self.notifications.send(Notification::Advanced).ok();
+    }
+}
+
+struct RunningCall {
+    session: Arc<Session>,
+    /// `None` once it has completed.
+    result: Option<BoxFuture<'static, Result<Block, GapReason>>>,
+    notifications: UnboundedReceiver<Notification>,
+    /// The frames that do not leave before the block.
+    frames: Vec<Frame>,
+    has_early_frames: bool,
+    reservations: Vec<Reservation>,
+    store_watch: StoreWatch,
+    ticker: Ticker,
+    detector: Detector,
+    _activity: Activity,
+}
+
+/// Runs `call`, whose only target is this node. `contact` follows the caller.
+pub(crate) fn run_call(session: Arc<Session>, call: Call, contact: Arc<Contact>) -> Updates {
+    let get_update = |event| match event {
+        LocalEvent::Update(update) => ready(Some(*update)),
+        LocalEvent::Frame(_) => ready(None),
+    };
+    start_call(session, call, contact, false)
+        .filter_map(get_update)
+        .boxed()
+}
+
+/// Like [`run_call`], but large frames come ahead of their block.
+pub(crate) fn run_call_with_early_frames(
+    session: Arc<Session>,
+    call: Call,
+    contact: Arc<Contact>,
+) -> BoxStream<'static, LocalEvent> {
+    start_call(session, call, contact, true)
+}
+
+fn start_call(
+    session: Arc<Session>,
+    mut call: Call,
+    contact: Arc<Contact>,
+    has_early_frames: bool,
+) -> BoxStream<'static, LocalEvent> {
+    let (sender, notifications) = unbounded_channel();
+    let call_session = session.clone();
+    let result = async move {
+        let target = call.targets.pop().ok_or(GapReason::Failed)?;
+        let node_call = NodeCall {
+            session: call_session,
+            number: call.number,
+            mode: call.mode,
+            range: Window {
+                since: target.frontier.unwrap_or(Micros::MIN),
+                until: Micros::MAX,
+            },
+            contact,
+            notifications: sender,
+        };
+        let operator = decode_task(&call.task)?;
+        operator.start(node_call, target.argument).await
+    };
+    let running = RunningCall {
+        result: Some(result.boxed()),
+        notifications,
+        frames: Vec::new(),
+        has_early_frames,
+        reservations: Vec::new(),
+        store_watch: session.agent.store_calls.watch(session.leaf.work.clone()),
+        ticker: Ticker::new(MIN_POLL_PERIOD),
+        detector: Detector::new(session.stall_timeout, Duration::ZERO),
+        _activity: Activity::new(&session),
+        session,
+    };
+    stream::unfold(running, async |mut running| {
+        Some((running.receive_event().await?, running))
+    })
+    .boxed()
+}
+
+impl RunningCall {
+    async fn receive_event(&mut self) -> Option<LocalEvent> {
+        loop {
+            let result = self.result.as_mut()?;
+            let update = tokio::select! {
+                biased;
+                Some(notification) = self.notifications.recv() => match notification {
+                    Notification::Frame(frame) if self.has_early_frames && frame.is_separate() => {
+                        return Some(LocalEvent::Frame(frame));
+                    }
+                    notification => self.accept_notification(notification),
+                },
+                result = result => Some(self.finish(result)),
+                elapsed = self.ticker.tick() => self.observe_store(elapsed),
+            };
+            if let Some(update) = update {
+                return Some(LocalEvent::Update(Box::new(update)));
+            }
+        }
+    }
+
+    fn accept_notification(&mut self, notification: Notification) -> Option<Update> {
+        match notification {
+            Notification::Frame(frame) => self.frames.push(frame),
+            Notification::Reservation(reservation) => self.reservations.push(reservation),
+            Notification::Advanced => {
+                return Some(Update {
+                    advanced: vec![self.session.own_node],
+                    ..Update::default()
+                });
+            }
+        }
+        None
+    }
+
+    fn observe_store(&mut self, elapsed: Duration) -> Option<Update> {
+        let observation = self.store_watch.observe(elapsed);
+        self.ticker.adapt_to_silence(observation.silence);
+        let liveness = self.detector.observe(observation)?;
+        if liveness == Liveness::Stalled {
+            self.store_watch.mark_hung(observation);
+            let metrics = &self.session.agent.config.metrics;
+            metrics.stalled_store_call_count.fetch_add(1, Relaxed);
+        }
+        Some(Update::from_liveness(self.session.own_node, liveness))
+    }
+
+    fn finish(&mut self, result: Result<Block, GapReason>) -> Update {
+        self.result = None;
+        while let Ok(notification) = self.notifications.try_recv() {
+            self.accept_notification(notification);
+        }
+        let mut update = Update::default();
+        match result {
+            Ok(block) => update.block.insert(block).frames.append(&mut self.frames),
+            Err(reason) => update.lost.push((self.session.own_node, reason)),
+        }
+        update.usage = self.session.leaf.take_usage();
+        update
+    }
+}

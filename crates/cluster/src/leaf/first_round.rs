@@ -1,0 +1,204 @@
+//! Runs a query's first scan in slices, newest first. Hedges share it, and a preview returns what it has finished.
+
+use super::slicer::{Slicer, Slicing};
+use super::{Leaf, NodeCall};
+use crate::agent::admission::Rank;
+use crate::operators::{Operator, Reply, ReplyMerger};
+use crate::protocol::{Block, CallMode};
+use crate::runtime::{run_with, to_duration};
+use insitu_model::coverage::GapReason;
+use insitu_query::Micros;
+use insitu_query::time::Window;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+/// A scan returns its permit after this long, so that long scans cannot keep short ones waiting.
+const MAX_PERMIT_DURATION: Duration = Duration::from_millis(50);
+
+/// Reads the events in a range.
+type Read<O> = fn(&O, &Leaf, Window) -> Result<Reply<<O as Operator>::Output>, GapReason>;
+
+#[derive(Default)]
+pub(super) struct FirstRound {
+    state: watch::Sender<ScanState>,
+    /// No further slice starts once it is set.
+    is_stopped: AtomicBool,
+}
+
+#[derive(Default)]
+struct ScanState {
+    /// The reply for the finished range, or the error that ended the scan.
+    latest: Option<Result<Block, GapReason>>,
+    is_done: bool,
+}
+
+struct Scan<O: Operator> {
+    operator: O,
+    read: Read<O>,
+    slicing: Slicing,
+    merger: ReplyMerger<O>,
+    /// `None` until the snapshot is open.
+    slicer: Option<Slicer>,
+    deadline: Option<Instant>,
+}
+
+impl NodeCall {
+    /// Like [`NodeCall::read_store`], for an operator that can be a query's first round.
+    pub async fn scan<O: Operator>(
+        &self,
+        operator: O,
+        slicing: Slicing,
+        read: Read<O>,
+    ) -> Result<Block, GapReason> {
+        let first_round = match self.mode {
+            CallMode::Later => return self.read_store(operator, read).await,
+            CallMode::First => self.join_first_round(operator, slicing, read),
+            CallMode::Preview | CallMode::LastPreview => {
+                let first_round = self
+                    .session
+                    .leaf
+                    .first_round
+                    .get()
+                    .ok_or(GapReason::Deadline)?;
+                first_round
+                    .is_stopped
+                    .fetch_or(self.mode == CallMode::LastPreview, Relaxed);
+                let latest = first_round.state.borrow().latest.clone();
+                return latest.unwrap_or(Err(GapReason::Deadline));
+            }
+        };
+        let mut receiver = first_round.state.subscribe();
+        loop {
+            match &*receiver.borrow_and_update() {
+                ScanState { latest: None, .. } => {}
+                ScanState {
+                    latest: Some(result),
+                    is_done: true,
+                } => return result.clone(),
+                ScanState { .. } => self.announce_advance(),
+            }
+            receiver.changed().await.map_err(|_| GapReason::Failed)?;
+        }
+    }
+
+    fn join_first_round<O: Operator>(
+        &self,
+        operator: O,
+        slicing: Slicing,
+        read: Read<O>,
+    ) -> Arc<FirstRound> {
+        let session = &self.session;
+        let start_scan = || {
+            let options = &session.get_request().options;
+            let scan = Scan {
+                merger: ReplyMerger::new(operator.clone(), session.inventory.clone()),
+                operator,
+                read,
+                slicing,
+                slicer: None,
+                deadline: options
+                    .limit
+                    .map(|_| Instant::now() + to_duration(options.timeout)),
+            };
+            let first_round = Arc::<FirstRound>::default();
+            session.agent.spawn(run_scan(
+                scan,
+                session.leaf.clone(),
+                session.get_rank(),
+                first_round.clone(),
+            ));
+            first_round
+        };
+        session.leaf.first_round.get_or_init(start_scan).clone()
+    }
+}
+
+async fn run_scan<O: Operator>(
+    scan: Scan<O>,
+    leaf: Arc<Leaf>,
+    rank: Rank,
+    first_round: Arc<FirstRound>,
+) {
+    let scan_all = async {
+        let permit = leaf.agent.budgets.scans.reserve(rank, 1).await?;
+        let release_permit = async {
+            sleep(MAX_PERMIT_DURATION).await;
+            drop(permit);
+        };
+        run_with(scan.read_slices(&leaf, &first_round), release_permit).await
+    };
+    if let Some(result) = scan_all.await.transpose() {
+        first_round.state.send_replace(ScanState {
+            latest: Some(result),
+            is_done: true,
+        });
+    }
+}
+
+impl<O: Operator> Scan<O> {
+    /// The block of the whole range, or `None` if the scan is stopped before.
+    async fn read_slices(
+        mut self,
+        leaf: &Arc<Leaf>,
+        first_round: &FirstRound,
+    ) -> Result<Option<Block>, GapReason> {
+        while !first_round.is_stopped.load(Relaxed) {
+            leaf.check_cancellation()?;
+            let started = Instant::now();
+            let block;
+            (self, block) = leaf
+                .call_store(move |leaf| self.read_slice(leaf).map(|block| (self, block)))
+                .await?;
+            let Some(slicer) = self
+                .slicer
+                .as_mut()
+                .filter(|slicer| slicer.get_frontier().is_some())
+            else {
+                return Ok(Some(block));
+            };
+            let time_left = self.deadline.map(|deadline| deadline - Instant::now());
+            let is_long = slicer.advance(started.elapsed(), time_left);
+            first_round.state.send_if_modified(|state| {
+                state.latest = Some(Ok(block));
+                is_long
+            });
+        }
+        Ok(None)
+    }
+
+    /// Returns the block of all slices so far.
+    fn read_slice(&mut self, leaf: &Leaf) -> Result<Block, GapReason> {
+        let snapshot = leaf.get_snapshot();
+        let window = self.operator.get_window(leaf);
+        let slicer = self.slicer.get_or_insert_with(|| {
+            let extents = snapshot.list_extents(window);
+            let past = Window {
+                since: Micros::MIN,
+                until: leaf.start.parameters.started,
+            };
+            Slicer::new(
+                self.slicing,
+                &extents,
+                leaf.statement.has_regex(),
+                leaf.request.window.intersect(past),
+            )
+        });
+        let reply = (self.read)(&self.operator, leaf, slicer.get_range())?;
+        leaf.check_cancellation()?;
+        if self.slicing == Slicing::Growing {
+            self.merger.reply = Reply::default();
+        }
+        self.merger.add_decoded(reply);
+        let frontier = slicer.get_frontier();
+        let since = window.since.max(frontier.unwrap_or(Micros::MIN));
+        let report = snapshot.get_report(Window { since, ..window });
+        let mut block = leaf.build_block(CallMode::First, &self.merger.reply, report);
+        for (_, report) in &mut block.reports {
+            report.frontier = frontier;
+        }
+        Ok(block)
+    }
+}

@@ -1,0 +1,81 @@
+//! An owner pulls its partition through a tree of its own.
+//!
+//! The tree's relays are the owner's layer, so different owners load different relays. That is the two-hop shuffle.
+
+use super::NodeCall;
+use crate::fanout::{Merger, Tree};
+use crate::operators::{Operator, Reply, ReplyMerger, encode_task};
+use crate::protocol::{Call, CallMode, LeafReport, Liveness, NodeIndex, Target, Usage};
+use futures::StreamExt;
+use insitu_model::coverage::GapReason;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Senders {
+    /// Their arguments are those of the operator that the owner pulls with.
+    pub targets: Vec<Target>,
+    /// The nodes that must not become relays.
+    pub ineligible_nodes: Vec<NodeIndex>,
+}
+
+/// The output of an operator that runs on an owner.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct OwnerOutput<T> {
+    /// `None` if a sender is lost. The coordinator then starts again without it, since all partitions must stand for
+    /// the same nodes.
+    pub result: Option<T>,
+    pub lost: Vec<(NodeIndex, GapReason)>,
+    pub reports: Vec<(NodeIndex, LeafReport)>,
+    pub usage: Usage,
+}
+
+impl NodeCall {
+    /// Has `senders` run `operator`. Returns at the first one that is lost or stalled. The caller sets `result`.
+    pub async fn pull<O: Operator, T: Default>(
+        &self,
+        operator: O,
+        senders: Senders,
+    ) -> (Reply<O::Output>, OwnerOutput<T>) {
+        let session = &self.session;
+        let is_direct = session.get_request().options.plan.direct_shuffle;
+        let tree = Tree::new(
+            session.clone(),
+            is_direct.unwrap_or(session.grid.is_fully_connected()),
+        );
+        for node in senders.ineligible_nodes {
+            tree.add_ineligible_node(node);
+        }
+        let call = Call {
+            number: self.number,
+            mode: CallMode::Later,
+            task: encode_task(&operator),
+            targets: senders.targets,
+        };
+        let mut merger = ReplyMerger::new(operator, session.inventory.clone());
+        let mut output = OwnerOutput::default();
+        let mut updates = tree.call(call, &self.contact);
+        while output.lost.is_empty()
+            && let Some(update) = updates.next().await
+        {
+            let stalled = update
+                .liveness
+                .iter()
+                .filter(|change| change.1 == Liveness::Stalled);
+            output
+                .lost
+                .extend(stalled.map(|change| (change.0, GapReason::Stalled)));
+            output.lost.extend(update.lost);
+            output.usage.add(update.usage);
+            if let Some(block) = update.block {
+                if merger.add_reply(&block.output, block.frames).is_err() {
+                    output
+                        .lost
+                        .extend(block.nodes.iter().map(|&node| (node, GapReason::Version)));
+                }
+                output.reports.extend(block.reports);
+            }
+        }
+        output.usage.sum_received_bytes();
+        (merger.reply, output)
+    }
+}

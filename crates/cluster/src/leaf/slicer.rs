@@ -1,0 +1,212 @@
+//! Chooses the time slices of a scan, from where the node's bytes lie and from how fast the last slice was. No I/O.
+
+use crate::liveness::timeouts::ROUND_TIMEOUT;
+use insitu_model::store::Extent;
+use insitu_query::Micros;
+use insitu_query::time::Window;
+use std::time::Duration;
+
+/// Costs are in bytes that must be read from the log. The first slice takes about a quarter of a second on a cold disk.
+const FIRST_SLICE_COST: f64 = 32e6;
+/// An hour of a busy host's indexed log, even with a margin of another hour, is one slice.
+const COST_PER_INDEXED_BYTE: f64 = 1.0 / 80.0;
+/// A slice takes the rest too, unless that makes it more than this many times as large.
+const MAX_LAST_SLICE_FACTOR: f64 = 1.5;
+const MIN_SLICE_DURATION: Duration = Duration::from_millis(200);
+const MAX_SLICE_DURATION: Duration = Duration::from_millis(500);
+/// Limits the harm of a slice that was fast by chance.
+const MAX_GROWTH_FACTOR: f64 = 64.0;
+/// With [`Slicing::Growing`], this bounds the repeated work to a seventh of the whole.
+const USUAL_GROWTH_FACTOR: f64 = 8.0;
+const MIN_GROWTH_FACTOR: f64 = 1.25;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Slicing {
+    /// Each slice ends where the last one began, and their outputs merge like those of two nodes.
+    Disjoint,
+    /// Each slice includes the last one, and its output replaces the last one's. Tuples need this, since their order
+    /// in a stream is defined only within one read.
+    Growing,
+}
+
+pub(super) struct Slicer {
+    slicing: Slicing,
+    /// Each extent's window and cost.
+    extents: Vec<(Window, f64)>,
+    /// Contains every frontier.
+    window: Window,
+    /// The start of the current slice, or `None` if that is the last one.
+    frontier: Option<Micros>,
+    /// The start of the previous slice.
+    previous_frontier: Micros,
+    elapsed: Duration,
+}
+
+impl Slicer {
+    /// With `has_regex`, the index is not expected to save any reads.
+    pub fn new(slicing: Slicing, extents: &[Extent], has_regex: bool, window: Window) -> Slicer {
+        let get_cost = |extent: &Extent| match extent.is_indexed && !has_regex {
+            true => extent.byte_count as f64 * COST_PER_INDEXED_BYTE,
+            false => extent.byte_count as f64,
+        };
+        let mut slicer = Slicer {
+            slicing,
+            extents: extents
+                .iter()
+                .map(|extent| (extent.window, get_cost(extent)))
+                .collect(),
+            window,
+            frontier: None,
+            previous_frontier: Micros::MAX,
+            elapsed: Duration::ZERO,
+        };
+        slicer.frontier = slicer.find_frontier(0.0, FIRST_SLICE_COST);
+        slicer
+    }
+
+    pub fn get_frontier(&self) -> Option<Micros> {
+        self.frontier
+    }
+
+    /// The range of the current slice.
+    pub fn get_range(&self) -> Window {
+        Window {
+            since: self.frontier.unwrap_or(Micros::MIN),
+            until: match self.slicing {
+                Slicing::Disjoint => self.previous_frontier,
+                Slicing::Growing => Micros::MAX,
+            },
+        }
+    }
+
+    /// Moves on from a slice that took `duration` and was not the last. `time_left` runs until the query's deadline.
+    /// Returns whether the whole scan is expected to outlast a round of an early revision.
+    pub fn advance(&mut self, duration: Duration, time_left: Option<Duration>) -> bool {
+        let range = self.get_range();
+        let finished_cost = self.sum_costs(range.since);
+        let slice_cost = (finished_cost - self.sum_costs(range.until)).max(1.0);
+        let cost_per_second = slice_cost / duration.as_secs_f64().max(1e-6);
+        self.elapsed += duration;
+        self.previous_frontier = range.since;
+        let usual_duration = (self.elapsed / 2).clamp(MIN_SLICE_DURATION, MAX_SLICE_DURATION);
+        let usual_cost =
+            (cost_per_second * usual_duration.as_secs_f64()).min(slice_cost * MAX_GROWTH_FACTOR);
+        let (kept_cost, next_cost) = match self.slicing {
+            Slicing::Disjoint => (finished_cost, usual_cost.max(FIRST_SLICE_COST / 4.0)),
+            Slicing::Growing => {
+                let affordable_cost =
+                    time_left.map_or(f64::MAX, |time| cost_per_second * time.as_secs_f64() / 2.0);
+                let max_cost =
+                    usual_cost.max(slice_cost * USUAL_GROWTH_FACTOR) * MAX_LAST_SLICE_FACTOR;
+                let mut cost = self.sum_costs(Micros::MIN);
+                while cost > max_cost {
+                    cost /= USUAL_GROWTH_FACTOR;
+                }
+                (
+                    0.0,
+                    cost.min(affordable_cost)
+                        .max(slice_cost * MIN_GROWTH_FACTOR),
+                )
+            }
+        };
+        self.frontier = self.find_frontier(kept_cost, next_cost);
+        let remaining_seconds = (self.sum_costs(Micros::MIN) - kept_cost) / cost_per_second;
+        self.elapsed.as_secs_f64() + remaining_seconds > ROUND_TIMEOUT.as_secs_f64()
+    }
+
+    /// The cost of the events from `since` on, if each extent's are spread evenly over its window.
+    fn sum_costs(&self, since: Micros) -> f64 {
+        let get_cost = |(window, cost): &(Window, f64)| {
+            let length = (window.until as f64 - window.since as f64).max(1.0);
+            cost * ((window.until as f64 - since as f64) / length).clamp(0.0, 1.0)
+        };
+        self.extents.iter().map(get_cost).sum()
+    }
+
+    /// The latest time before the previous frontier from which on the cost is `kept_cost + slice_cost`.
+    fn find_frontier(&self, kept_cost: f64, slice_cost: f64) -> Option<Micros> {
+        if self.sum_costs(Micros::MIN) <= kept_cost + slice_cost * MAX_LAST_SLICE_FACTOR {
+            return None;
+        }
+        let mut low = self.window.since;
+        let mut high = self.window.until.min(self.previous_frontier);
+        while high.saturating_sub(low) > 1 {
+            let middle = low.midpoint(high);
+            match self.sum_costs(middle) >= kept_cost + slice_cost {
+                true => low = middle,
+                false => high = middle,
+            }
+        }
+        (low > self.window.since).then_some(low)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use insitu_query::time::HOUR;
+
+    const BYTES_PER_HOUR: f64 = 1.7e9;
+
+    /// The ranges of a scan of `hour_count` hours that reads `bytes_per_second`.
+    fn list_ranges(
+        slicing: Slicing,
+        hour_count: i64,
+        has_regex: bool,
+        bytes_per_second: f64,
+    ) -> Vec<Window> {
+        let window = Window {
+            since: 0,
+            until: hour_count * HOUR,
+        };
+        let extent = Extent {
+            window,
+            byte_count: (hour_count as f64 * BYTES_PER_HOUR) as u64,
+            is_indexed: true,
+        };
+        let mut slicer = Slicer::new(slicing, &[extent], has_regex, window);
+        let mut ranges = vec![slicer.get_range().intersect(window)];
+        while slicer.get_frontier().is_some() {
+            let seconds = count_bytes(&ranges[ranges.len() - 1..]) / bytes_per_second;
+            slicer.advance(Duration::from_secs_f64(seconds), None);
+            ranges.push(slicer.get_range().intersect(window));
+        }
+        ranges
+    }
+
+    fn count_bytes(ranges: &[Window]) -> f64 {
+        let length: i64 = ranges.iter().map(|range| range.until - range.since).sum();
+        length as f64 / HOUR as f64 * BYTES_PER_HOUR
+    }
+
+    #[test]
+    fn two_indexed_hours_are_one_slice() {
+        assert_eq!(list_ranges(Slicing::Growing, 2, false, 1e12).len(), 1);
+    }
+
+    #[test]
+    fn disjoint_slices_are_short_and_cover_the_window_once() {
+        let ranges = list_ranges(Slicing::Disjoint, 24, true, 125e6);
+        assert!(
+            ranges
+                .array_windows()
+                .all(|[newer, older]| newer.since == older.until)
+        );
+        assert_eq!(
+            (ranges[0].until, ranges[ranges.len() - 1].since),
+            (24 * HOUR, 0)
+        );
+        assert!(ranges.chunks(1).all(|range| count_bytes(range) < 125e6));
+    }
+
+    #[test]
+    fn growing_slices_repeat_a_seventh_of_the_scan() {
+        for hour_count in [1, 5, 24, 168] {
+            let ranges = list_ranges(Slicing::Growing, hour_count, true, 125e6);
+            assert!(
+                ranges.len() > 1
+                    && count_bytes(&ranges) < 1.17 * hour_count as f64 * BYTES_PER_HOUR
+            );
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The failure detector: a state machine without a clock or I/O, for a node's network and for its disk.
+
+use super::timeouts::{CONTACT_TIMEOUT, SILENCE_TIMEOUT, SUSPECT_TIMEOUT};
+use crate::protocol::Liveness;
+use parking_lot::Mutex;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Follows one node during one call.
+pub(crate) struct Detector {
+    stall_timeout: Duration,
+    round_trip: Duration,
+    silence: Duration,
+    /// The part of `silence` during which the observer was in contact with its own caller.
+    confirmed_silence: Duration,
+    liveness: Liveness,
+}
+
+/// The state of a silence. The default is a sign of life.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Observation {
+    /// The time since the call or the oldest unanswered poll, or since the disk last made progress.
+    pub silence: Duration,
+    /// The longest silence that other calls have seen since the node's last sign of life.
+    pub known_silence: Duration,
+    /// Whether the observer's own network is known to work. If not, it blames nobody.
+    pub is_confirmed: bool,
+}
+
+impl Detector {
+    pub fn new(stall_timeout: Duration, round_trip: Duration) -> Detector {
+        Detector {
+            stall_timeout,
+            round_trip,
+            silence: Duration::ZERO,
+            confirmed_silence: Duration::ZERO,
+            liveness: Liveness::Responsive,
+        }
+    }
+
+    /// Returns the liveness if it has changed.
+    pub fn observe(&mut self, observation: Observation) -> Option<Liveness> {
+        match observation.silence.checked_sub(self.silence) {
+            Some(elapsed) if observation.is_confirmed => self.confirmed_silence += elapsed,
+            Some(_) => {}
+            None => self.confirmed_silence = Duration::ZERO,
+        }
+        self.silence = observation.silence;
+        let known_silence = match self.confirmed_silence >= SUSPECT_TIMEOUT + self.round_trip {
+            true => observation.known_silence,
+            false => Duration::ZERO,
+        };
+        let liveness = if self.confirmed_silence.max(known_silence) >= self.stall_timeout {
+            Liveness::Stalled
+        } else if self.silence.max(known_silence) >= SILENCE_TIMEOUT + self.round_trip {
+            Liveness::Silent
+        } else {
+            Liveness::Responsive
+        };
+        (std::mem::replace(&mut self.liveness, liveness) != liveness).then_some(liveness)
+    }
+
+    /// What other calls may take as [`Observation::known_silence`].
+    pub fn get_confirmed_silence(&self) -> Duration {
+        self.confirmed_silence
+    }
+}
+
+/// When an agent last had a call or a poll from its caller.
+pub(crate) struct Contact(Mutex<Instant>);
+
+impl Contact {
+    pub fn new() -> Contact {
+        Contact(Mutex::new(Instant::now()))
+    }
+
+    pub fn renew(&self) {
+        *self.0.lock() = Instant::now();
+    }
+
+    /// See [`Observation::is_confirmed`].
+    pub fn is_confirmed(&self) -> bool {
+        self.0.lock().elapsed() <= CONTACT_TIMEOUT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each change within one second of silence, with its time in milliseconds.
+    fn list_changes(
+        detector: &mut Detector,
+        known_silence_ms: u64,
+        confirmed_until_ms: u64,
+    ) -> Vec<(u64, Liveness)> {
+        let observe = |silence_ms| {
+            let change = detector.observe(Observation {
+                silence: Duration::from_millis(silence_ms),
+                known_silence: Duration::from_millis(known_silence_ms),
+                is_confirmed: silence_ms <= confirmed_until_ms,
+            });
+            Some((silence_ms, change?))
+        };
+        (0..1_000).step_by(10).filter_map(observe).collect()
+    }
+
+    fn create_detector(round_trip_ms: u64) -> Detector {
+        Detector::new(
+            Duration::from_millis(700),
+            Duration::from_millis(round_trip_ms),
+        )
+    }
+
+    #[test]
+    fn sign_of_life_restarts_both_timeouts() {
+        let mut detector = create_detector(30);
+        let expected = [(80, Liveness::Silent), (700, Liveness::Stalled)];
+        assert_eq!(list_changes(&mut detector, 0, 1_000), expected);
+        assert_eq!(
+            detector.observe(Observation::default()),
+            Some(Liveness::Responsive)
+        );
+        assert_eq!(list_changes(&mut detector, 0, 1_000), expected);
+    }
+
+    #[test]
+    fn node_that_has_stalled_before_gets_only_the_suspect_timeout() {
+        assert_eq!(
+            list_changes(&mut create_detector(0), 700, 1_000),
+            [(20, Liveness::Stalled)]
+        );
+    }
+
+    #[test]
+    fn observer_that_is_cut_off_finds_no_node_stalled() {
+        assert_eq!(
+            list_changes(&mut create_detector(0), 0, 250),
+            [(50, Liveness::Silent)]
+        );
+    }
+}

@@ -1,0 +1,181 @@
+//! What one agent remembers of other nodes from one query to the next.
+//!
+//! A *suspect* is a grid peer that has left a poll or a ping unanswered. It gets no role, a call waits for it only
+//! briefly, and it is pinged until it answers. A *slow* node answered a recent query much later than the others. It
+//! gets no role, and a first revision does not wait for it.
+
+use super::timeouts::{MAX_ROUND_TRIP, SLOW_NODE_EXPIRY};
+use crate::config::Metrics;
+use crate::protocol::{End, NodeIndex};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+pub(crate) struct Peers {
+    states: Mutex<BTreeMap<NodeIndex, PeerState>>,
+    /// When each node was last reported as slow, or as stalled if it is not a peer.
+    slow_nodes: Mutex<BTreeMap<NodeIndex, Instant>>,
+    metrics: Arc<Metrics>,
+}
+
+#[derive(Default)]
+struct PeerState {
+    /// Zero unless the peer is a suspect.
+    silence: Duration,
+    /// Of the latest pings.
+    round_trip: Option<Duration>,
+    /// Makes the peer's ping task ping now.
+    wakeup: Arc<Notify>,
+}
+
+impl Peers {
+    pub fn new(metrics: Arc<Metrics>) -> Peers {
+        Peers {
+            states: Mutex::default(),
+            slow_nodes: Mutex::default(),
+            metrics,
+        }
+    }
+
+    /// Removes the peers for which `is_kept` is false, and ends their ping tasks.
+    pub fn retain_peers(&self, is_kept: impl Fn(&NodeIndex) -> bool) {
+        let mut states = self.states.lock();
+        for (_, state) in states.extract_if(.., |node, _| !is_kept(node)) {
+            state.wakeup.notify_one();
+        }
+        self.update_metrics(&states);
+    }
+
+    /// Returns those of `peers` that are new, each with the handle that identifies and wakes its ping task.
+    pub fn add_peers(&self, peers: Vec<NodeIndex>) -> Vec<(NodeIndex, Arc<Notify>)> {
+        let mut states = self.states.lock();
+        let added: Vec<_> = peers
+            .into_iter()
+            .filter(|node| !states.contains_key(node))
+            .collect();
+        added
+            .into_iter()
+            .map(|node| (node, states.entry(node).or_default().wakeup.clone()))
+            .collect()
+    }
+
+    pub fn is_current(&self, node: NodeIndex, wakeup: &Arc<Notify>) -> bool {
+        self.states
+            .lock()
+            .get(&node)
+            .is_some_and(|state| Arc::ptr_eq(&state.wakeup, wakeup))
+    }
+
+    /// Learns from the end of a query with `stall_timeout`.
+    pub fn record_end(&self, end: &End, stall_timeout: Duration) {
+        for &node in &end.stalled {
+            self.add_silence(node, stall_timeout);
+        }
+        let states = self.states.lock();
+        let mut slow_nodes = self.slow_nodes.lock();
+        // Only a ping can clear a suspect, so a stalled node that is not a peer counts as slow.
+        let remote_stalled = end.stalled.iter().filter(|node| !states.contains_key(node));
+        slow_nodes.extend(
+            remote_stalled
+                .chain(&end.slow)
+                .map(|&node| (node, Instant::now())),
+        );
+        for node in &end.recovered {
+            slow_nodes.remove(node);
+        }
+    }
+
+    /// A `sample` can at most double the estimate, since one pause of either node would otherwise delay all hedges.
+    pub fn add_round_trip(&self, node: NodeIndex, sample: Duration) {
+        if let Some(state) = self.states.lock().get_mut(&node) {
+            let max_round_trip = state.round_trip.map_or(MAX_ROUND_TRIP, |known| {
+                MAX_ROUND_TRIP.min(2 * known + Duration::from_millis(10))
+            });
+            state.round_trip = Some(sample.min(max_round_trip));
+        }
+    }
+
+    /// Zero unless `node` is a peer that has answered a ping.
+    pub fn get_round_trip(&self, node: NodeIndex) -> Duration {
+        let states = self.states.lock();
+        let round_trip = states.get(&node).and_then(|state| state.round_trip);
+        round_trip.unwrap_or_default()
+    }
+
+    /// Records that `node` has been silent for at least `silence`, if it is a peer.
+    pub fn add_silence(&self, node: NodeIndex, silence: Duration) {
+        let mut states = self.states.lock();
+        let Some(state) = states.get_mut(&node) else {
+            return;
+        };
+        let previous_silence = state.silence;
+        state.silence = previous_silence.max(silence);
+        if previous_silence.is_zero() {
+            state.wakeup.notify_one();
+            self.update_metrics(&states);
+        }
+    }
+
+    pub fn clear_suspect(&self, node: NodeIndex) {
+        let mut states = self.states.lock();
+        if states
+            .get_mut(&node)
+            .is_some_and(|state| !std::mem::take(&mut state.silence).is_zero())
+        {
+            self.update_metrics(&states);
+        }
+    }
+
+    pub fn request_all_pings(&self) {
+        self.states
+            .lock()
+            .values()
+            .for_each(|state| state.wakeup.notify_one());
+    }
+
+    /// Call when `node` has been heard from.
+    pub fn request_ping(&self, node: NodeIndex) {
+        self.clear_suspect(node);
+        if let Some(state) = self.states.lock().get(&node) {
+            state.wakeup.notify_one();
+        }
+    }
+
+    /// How long `node` is known to have been silent. Zero unless it is a suspect.
+    pub fn get_silence(&self, node: NodeIndex) -> Duration {
+        self.states
+            .lock()
+            .get(&node)
+            .map_or(Duration::ZERO, |state| state.silence)
+    }
+
+    pub fn is_suspect(&self, node: NodeIndex) -> bool {
+        !self.get_silence(node).is_zero()
+    }
+
+    pub fn is_slow(&self, node: NodeIndex) -> bool {
+        let slow_nodes = self.slow_nodes.lock();
+        slow_nodes
+            .get(&node)
+            .is_some_and(|time| time.elapsed() < SLOW_NODE_EXPIRY)
+    }
+
+    /// Whether `node` may become a relay, a forwarder or an owner.
+    pub fn is_eligible(&self, node: NodeIndex) -> bool {
+        !self.is_suspect(node) && !self.is_slow(node)
+    }
+
+    fn update_metrics(&self, states: &BTreeMap<NodeIndex, PeerState>) {
+        let suspect_count = states
+            .values()
+            .filter(|state| !state.silence.is_zero())
+            .count();
+        self.metrics
+            .suspect_count
+            .store(suspect_count as u64, Relaxed);
+    }
+}

@@ -1,0 +1,55 @@
+//! Every duration that decides how long a query waits for a node, except the query's own `stall_timeout` and
+//! `timeout`. `journal/revisions.md` has the measurements behind them.
+//!
+//! A *silence* counts from the call or from the oldest unanswered poll. The peer's measured round trip is added to
+//! each limit on a silence.
+
+use std::time::Duration;
+
+const fn from_millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A call that takes less time costs no poll. The period then grows with the call's age.
+pub const MIN_POLL_PERIOD: Duration = from_millis(10);
+pub const MAX_POLL_PERIOD: Duration = from_millis(100);
+/// Without a poll for this long, an agent may itself be cut off, and finds no node stalled.
+pub const CONTACT_TIMEOUT: Duration = from_millis(250);
+/// A longer ping measures a pause, not the network.
+pub const MAX_ROUND_TRIP: Duration = from_millis(400);
+
+/// The silence that makes a node, or its disk, `Silent`.
+pub const SILENCE_TIMEOUT: Duration = from_millis(50);
+/// How long a suspect or a slow node has to show that it has recovered.
+pub const SUSPECT_TIMEOUT: Duration = from_millis(20);
+/// The least `stall_timeout`.
+pub const MIN_STALL_TIMEOUT: Duration = from_millis(20);
+
+/// The silence of a connection attempt after which the client dials another coordinator.
+pub const CONNECT_HEDGE_DELAY: Duration = from_millis(20);
+/// The silence after which another node gets the same role.
+pub const COORDINATOR_HEDGE_DELAY: Duration = from_millis(50);
+pub const RELAY_HEDGE_DELAY: Duration = from_millis(35);
+/// Longer, since each further owner of a partition makes every sender scan again.
+pub const OWNER_HEDGE_DELAY: Duration = from_millis(150);
+/// A hedge repeats work, so its delay grows with the time that was spent, up to this.
+pub const MAX_HEDGE_DELAY: Duration = from_millis(700);
+
+/// A relay holds a reply this long for those of its other nodes. The time grows with the call's age.
+pub const MIN_HOLD_DURATION: Duration = from_millis(10);
+pub const MAX_HOLD_DURATION: Duration = from_millis(100);
+
+/// How long a round of an early revision waits for a responsive node.
+pub const ROUND_TIMEOUT: Duration = from_millis(300);
+/// Until the query is this old, a late reply starts the next revision at once.
+pub const EARLY_REVISION_PERIOD: Duration = from_millis(700);
+/// The longest time between a late reply and the revision that includes it.
+pub const MAX_REVISION_DELAY: Duration = Duration::from_secs(10);
+/// After the deadline or an interrupt, each remaining round gets this long.
+pub const LATE_ROUND_TIMEOUT: Duration = from_millis(500);
+/// Once a query has waited this long for a silent node or for its owners, it probes the other nodes, and repeats that.
+pub const PROBE_PERIOD: Duration = from_millis(120);
+
+/// A node is slow if its first replies of a query's rounds took this long together, and those of most nodes did not.
+pub const SLOW_NODE_DURATION: Duration = from_millis(250);
+pub const SLOW_NODE_EXPIRY: Duration = Duration::from_secs(30);

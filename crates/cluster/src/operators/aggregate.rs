@@ -1,0 +1,58 @@
+//! Groups the matching events of `insitu stats`.
+
+use super::count_lines::LineCounts;
+use super::{Operator, Reply};
+use crate::leaf::{Leaf, NodeCall, Slicing, narrow_window};
+use crate::protocol::Block;
+use insitu_model::aggregate::Aggregate;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::request::Operation;
+use insitu_query::time::Window;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct AggregateLines;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Groups {
+    pub counts: LineCounts,
+    pub aggregate: Aggregate,
+}
+
+impl Operator for AggregateLines {
+    const TAG: u32 = 4;
+    const ROUND: Round = Round::Count;
+    type Argument = ();
+    type Output = Groups;
+
+    fn is_allowed(&self, (): &(), operation: &Operation, _: &Inventory) -> bool {
+        matches!(operation, Operation::Stats { .. })
+    }
+
+    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        call.scan(self, Slicing::Disjoint, aggregate_lines).await
+    }
+
+    fn merge(&self, reply: &mut Reply<Groups>, other: Groups, _: &[Node]) {
+        reply.output.counts.merge(other.counts);
+        reply.output.aggregate.merge(other.aggregate);
+    }
+}
+
+fn aggregate_lines(
+    _: &AggregateLines,
+    leaf: &Leaf,
+    range: Window,
+) -> Result<Reply<Groups>, GapReason> {
+    let filter = leaf.statement.get_filter().ok_or(GapReason::Failed)?;
+    let spec = leaf
+        .request
+        .operation
+        .get_aggregate()
+        .ok_or(GapReason::Failed)?;
+    let window = narrow_window(leaf.request.window, range);
+    let aggregate = leaf.get_snapshot().aggregate(filter, window, spec);
+    let counts = LineCounts::new(leaf.node, aggregate.get_total());
+    Ok(Groups { counts, aggregate }.into())
+}

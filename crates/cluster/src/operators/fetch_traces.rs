@@ -1,0 +1,108 @@
+//! Reads the lines of the traces that qualified. They travel in text frames, which only the client decodes.
+
+use super::{Operator, Reply};
+use crate::leaf::{Leaf, NodeCall, TraceSet};
+use crate::protocol::Block;
+use crate::timelines::{LineWriter, measure_line};
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::request::Operation;
+use insitu_query::time::Window;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+use std::ops::ControlFlow;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FetchTraces {
+    pub traces: TraceSet,
+    /// The limit on the lines of all targets together, by [`measure_line`].
+    pub max_bytes: u64,
+    /// The limit on those of one node or one relay.
+    pub max_branch_bytes: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct FetchedLines {
+    /// By [`measure_line`].
+    pub byte_count: u64,
+    /// The lines exceed a limit, so the frames lack some.
+    pub is_oversized: bool,
+    /// Contains the times of all lines. `None` without any.
+    pub extent: Option<Window>,
+}
+
+impl FetchedLines {
+    pub(super) fn add_extent(&mut self, extent: Window) {
+        self.extent = Some(self.extent.map_or(extent, |known| known.unite(extent)));
+    }
+
+    pub(super) fn merge(&mut self, other: FetchedLines) {
+        self.byte_count = self.byte_count.saturating_add(other.byte_count);
+        self.is_oversized |= other.is_oversized;
+        other
+            .extent
+            .into_iter()
+            .for_each(|extent| self.add_extent(extent));
+    }
+}
+
+impl Operator for FetchTraces {
+    const TAG: u32 = 12;
+    const ROUND: Round = Round::Fetch;
+    type Argument = ();
+    type Output = FetchedLines;
+
+    fn is_allowed(&self, (): &(), operation: &Operation, inventory: &Inventory) -> bool {
+        self.traces.is_allowed(operation, inventory)
+    }
+
+    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        call.read_store(self, fetch_lines).await
+    }
+
+    fn merge(&self, reply: &mut Reply<FetchedLines>, other: FetchedLines, _: &[Node]) {
+        reply.output.merge(other);
+        limit_lines(reply, self.max_bytes);
+    }
+
+    fn reduce(&self, reply: &mut Reply<FetchedLines>) {
+        limit_lines(reply, self.max_branch_bytes);
+    }
+
+    fn get_window(&self, leaf: &Leaf) -> Window {
+        leaf.get_timeline_window()
+    }
+}
+
+fn limit_lines(reply: &mut Reply<FetchedLines>, max_bytes: u64) {
+    reply.output.is_oversized |= reply.output.byte_count > max_bytes;
+    if reply.output.is_oversized {
+        reply.frames.clear();
+    }
+}
+
+fn fetch_lines(
+    operator: &FetchTraces,
+    leaf: &Leaf,
+    range: Window,
+) -> Result<Reply<FetchedLines>, GapReason> {
+    let max_bytes = operator.max_branch_bytes;
+    let initial = (FetchedLines::default(), LineWriter::new(leaf.node));
+    let (output, writer) = leaf.fold_trace_lines(
+        &operator.traces,
+        range,
+        initial,
+        |(output, writer), fingerprint, line| {
+            output.byte_count += measure_line(&line);
+            if output.byte_count > max_bytes {
+                return ControlFlow::Break(());
+            }
+            output.add_extent(Window::at(line.key.time));
+            writer.add_line(fingerprint, &line);
+            ControlFlow::Continue(())
+        },
+    );
+    let frames = writer.into_frames();
+    let mut reply = Reply { output, frames };
+    limit_lines(&mut reply, max_bytes);
+    Ok(reply)
+}

@@ -1,0 +1,45 @@
+//! Each node's row of `insitu status`.
+
+use super::{Operator, Reply};
+use crate::leaf::NodeCall;
+use crate::protocol::{Block, NodeIndex};
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::record::NodeHealth;
+use insitu_model::request::Operation;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct GetStatus;
+
+impl Operator for GetStatus {
+    const TAG: u32 = 2;
+    const ROUND: Round = Round::Count;
+    type Argument = ();
+    type Output = Vec<(NodeIndex, NodeHealth)>;
+
+    fn is_allowed(&self, (): &(), operation: &Operation, _: &Inventory) -> bool {
+        *operation == Operation::Status
+    }
+
+    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        let session = &call.session;
+        let store = session.agent.store.clone();
+        let clock_offset = session.start.clock_offset.as_ref();
+        let health = NodeHealth {
+            version: env!("CARGO_PKG_VERSION").into(),
+            inventory_serial: session.inventory.serial,
+            certificate_expiry: session.agent.verifier.get_certificate_expiry(),
+            clock_offset: clock_offset.map(|offset| offset.low.midpoint(offset.high)),
+            store: session
+                .leaf
+                .call_store(move |_| Ok(store.get_status()))
+                .await?,
+        };
+        Ok(call.build_block(vec![(session.own_node, health)]))
+    }
+
+    fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, _: &[Node]) {
+        reply.output.extend(other);
+    }
+}

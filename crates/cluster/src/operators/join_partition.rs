@@ -1,0 +1,123 @@
+//! Makes the target the owner of a hash partition: it pulls that partition's tuples, and joins them.
+
+use super::read_partition::ReadPartition;
+use super::{Operator, Reply};
+use crate::agent::session::Session;
+use crate::leaf::{NodeCall, OwnerOutput, Senders};
+use crate::protocol::{Block, Frame};
+use crate::runtime::{JobKind, run_blocking};
+use crate::timelines::Matcher;
+use insitu_join::{JoinRequest, JoinResult, count_useful_threads, join_passes};
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::request::Operation;
+use insitu_query::Micros;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+/// The winners beyond a join's limit that are kept because they tie with the last one.
+pub(crate) const MAX_TIED_WINNERS: usize = 100_000;
+/// The join decodes a bounded share of its input at a time.
+const MAX_DECODED_BYTES: u64 = 40 << 20;
+const DECODED_BYTES_PER_ENCODED_BYTE: u64 = 3;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct JoinPartition {
+    pub partition: ReadPartition,
+    pub senders: Senders,
+    /// The encoded size of the partition.
+    pub expected_bytes: u64,
+    pub join: Join,
+}
+
+/// What all partitions of one join share.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Join {
+    pub matcher: Matcher,
+    /// The number of winners.
+    pub limit: u64,
+    /// Newer matches are counted, but are no winners.
+    pub max_match_time: Micros,
+}
+
+impl Operator for JoinPartition {
+    const TAG: u32 = 11;
+    const ROUND: Round = Round::Join;
+    type Argument = ();
+    type Output = OwnerOutput<JoinResult>;
+
+    fn is_allowed(&self, (): &(), operation: &Operation, _: &Inventory) -> bool {
+        matches!(operation, Operation::Traces { .. })
+    }
+
+    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        let session = &call.session;
+        let _reservation = session
+            .reserve_memory(get_join_memory(self.expected_bytes))
+            .await?;
+        let (reply, mut output) = call.pull(self.partition, self.senders).await;
+        if output.lost.is_empty() {
+            output.result = Some(join_batches(session, self.join, reply.frames).await?);
+        }
+        Ok(call.build_block(output))
+    }
+
+    /// A call has one owner.
+    fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, _: &[Node]) {
+        reply.output = other;
+    }
+}
+
+pub(crate) fn get_join_memory(encoded_bytes: u64) -> u64 {
+    let decoded_bytes = encoded_bytes.saturating_mul(DECODED_BYTES_PER_ENCODED_BYTE);
+    encoded_bytes.saturating_add(decoded_bytes.min(MAX_DECODED_BYTES))
+}
+
+/// Joins `batches` on this node's threads.
+pub(crate) async fn join_batches(
+    session: &Session,
+    join: Join,
+    batches: Vec<Frame>,
+) -> Result<JoinResult, GapReason> {
+    let thread_count = count_useful_threads(&borrow_batches(&batches))
+        .min(session.agent.config.join_thread_count)
+        .max(1);
+    let leaf = session.leaf.clone();
+    let limit = join.limit as usize;
+    let next_pass = AtomicUsize::new(0);
+    let join_share = Arc::new(move || {
+        let request = JoinRequest {
+            context: join.matcher.get_context(leaf.statement.get_pattern()?),
+            limit,
+            max_match_time: join.max_match_time,
+            aggregate: leaf.request.operation.get_aggregate(),
+            work: &leaf.work,
+        };
+        let result = join_passes(&request, &borrow_batches(&batches), &next_pass).ok()?;
+        leaf.check_cancellation().ok().map(|()| result)
+    });
+    let jobs: Vec<_> = std::iter::repeat_n(join_share, thread_count)
+        .map(|join_share| {
+            run_blocking(&*session.agent.runtime, JobKind::Compute, move || {
+                join_share()
+            })
+        })
+        .collect();
+    let mut result = JoinResult::default();
+    for job in jobs {
+        result.merge(job.await?.ok_or(GapReason::Failed)?, limit);
+        result
+            .winners
+            .truncate(limit.saturating_add(MAX_TIED_WINNERS));
+    }
+    Ok(result)
+}
+
+/// Each batch of tuples with its node, as `insitu_join` takes them.
+pub(crate) fn borrow_batches(batches: &[Frame]) -> Vec<(u32, &[u8])> {
+    batches
+        .iter()
+        .map(|batch| (batch.header.node, &batch.bytes[..]))
+        .collect()
+}

@@ -1,0 +1,62 @@
+//! Lists the other queries that each node coordinates, or cancels one.
+
+use super::{Operator, Reply};
+use crate::leaf::NodeCall;
+use crate::protocol::Block;
+use crate::statement::describe_operation;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::record::RunningQuery;
+use insitu_model::request::Operation;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ListQueries {
+    /// If set, only this query is listed, and it is interrupted.
+    pub cancelled_id: Option<u64>,
+}
+
+impl Operator for ListQueries {
+    const TAG: u32 = 3;
+    const ROUND: Round = Round::Count;
+    type Argument = ();
+    type Output = Vec<RunningQuery>;
+
+    fn is_allowed(&self, (): &(), operation: &Operation, _: &Inventory) -> bool {
+        match self.cancelled_id {
+            Some(query_id) => *operation == Operation::Cancel { query_id },
+            None => *operation == Operation::ListQueries,
+        }
+    }
+
+    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        let agent = &call.session.agent;
+        let mut queries = Vec::new();
+        for other in agent.sessions.list_sessions() {
+            let query_id = other.query.id;
+            let Some(interrupt) = &other.interrupt else {
+                continue;
+            };
+            if query_id == call.session.query.id
+                || self.cancelled_id.is_some_and(|id| id != query_id)
+            {
+                continue;
+            }
+            if self.cancelled_id.is_some() {
+                interrupt.cancel();
+            }
+            queries.push(RunningQuery {
+                query_id,
+                user: other.user.clone(),
+                coordinator: agent.config.node.clone(),
+                started: other.start.parameters.started,
+                text: describe_operation(&other.get_request().operation),
+            });
+        }
+        Ok(call.build_block(queries))
+    }
+
+    fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, _: &[Node]) {
+        reply.output.extend(other);
+    }
+}

@@ -1,0 +1,61 @@
+//! Finds each trace's ID and size, for traces that do not fit one fetch or that tie in their match time.
+
+use super::{Operator, Reply};
+use crate::leaf::{Leaf, NodeCall, TraceSet};
+use crate::protocol::Block;
+use crate::timelines::TraceSize;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::request::Operation;
+use insitu_query::time::Window;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct MeasureTraces(pub TraceSet);
+
+impl Operator for MeasureTraces {
+    const TAG: u32 = 13;
+    const ROUND: Round = Round::Fetch;
+    type Argument = ();
+    /// By fingerprint.
+    type Output = BTreeMap<u64, TraceSize>;
+
+    fn is_allowed(&self, (): &(), operation: &Operation, inventory: &Inventory) -> bool {
+        self.0.is_allowed(operation, inventory)
+    }
+
+    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        call.read_store(self, |operator, leaf, range| {
+            Ok(measure_traces(leaf, &operator.0, range).into())
+        })
+        .await
+    }
+
+    fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, _: &[Node]) {
+        for (fingerprint, size) in other {
+            reply.output.entry(fingerprint).or_default().merge(&size);
+        }
+    }
+
+    fn get_window(&self, leaf: &Leaf) -> Window {
+        leaf.get_timeline_window()
+    }
+}
+
+pub(super) fn measure_traces(
+    leaf: &Leaf,
+    traces: &TraceSet,
+    range: Window,
+) -> BTreeMap<u64, TraceSize> {
+    leaf.fold_trace_lines(
+        traces,
+        range,
+        BTreeMap::<u64, TraceSize>::new(),
+        |sizes, fingerprint, line| {
+            sizes.entry(fingerprint).or_default().add_line(&line);
+            ControlFlow::Continue(())
+        },
+    )
+}

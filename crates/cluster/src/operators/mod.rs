@@ -1,0 +1,203 @@
+//! What one call can ask of the nodes. Each file has one operator: its request, its authorization, its node half, its
+//! output, and how two outputs merge.
+//!
+//! To add one, implement [`Operator`] with a new tag, and list it in [`decode_task`].
+
+pub(crate) mod aggregate;
+pub(crate) mod count_lines;
+pub(crate) mod fetch_step_events;
+pub(crate) mod fetch_traces;
+pub(crate) mod find_lines;
+pub(crate) mod get_status;
+pub(crate) mod join_partition;
+pub(crate) mod list_queries;
+pub(crate) mod measure_traces;
+pub(crate) mod probe;
+pub(crate) mod read_lines;
+pub(crate) mod read_partition;
+pub(crate) mod read_tuples;
+pub(crate) mod sample_trace;
+pub(crate) mod select_tuples;
+
+use crate::fanout::Merger;
+use crate::leaf::{Leaf, NodeCall};
+use crate::protocol::{Block, Frame, Task, WireError, decode, encode};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::request::Operation;
+use insitu_query::time::Window;
+use insitu_trust::{Inventory, Node};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::sync::Arc;
+
+/// The value is the part of a request that all targets share.
+pub(crate) trait Operator:
+    Serialize + DeserializeOwned + Clone + Send + Sync + 'static
+{
+    /// Identifies the operator on the wire.
+    const TAG: u32;
+    /// Labels its usage in `--explain`.
+    const ROUND: Round;
+    /// The part of a request that is for one target.
+    type Argument: Serialize + DeserializeOwned + Send + 'static;
+    /// The default is the output of no node.
+    type Output: Serialize + DeserializeOwned + Default + Send + 'static;
+
+    /// Whether the request reveals no more than the user's signed `operation` does.
+    fn is_allowed(
+        &self,
+        argument: &Self::Argument,
+        operation: &Operation,
+        inventory: &Inventory,
+    ) -> bool;
+
+    /// The node half. It depends only on the request, the call's range and the snapshot, so its reply may be cached.
+    fn run(
+        self,
+        call: NodeCall,
+        argument: Self::Argument,
+    ) -> impl Future<Output = Result<Block, GapReason>> + Send;
+
+    /// Adds the output of other nodes to `reply`, which already has their frames. The order must not matter.
+    fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, nodes: &[Node]);
+
+    /// Lets a relay shrink a merged `reply` before it sends it.
+    fn reduce(&self, _reply: &mut Reply<Self::Output>) {}
+
+    /// The range whose gaps affect the reply.
+    fn get_window(&self, leaf: &Leaf) -> Window {
+        leaf.get_searched_window()
+    }
+}
+
+/// The decoded content of a block.
+#[derive(Default)]
+pub(crate) struct Reply<Output> {
+    pub output: Output,
+    pub frames: Vec<Frame>,
+}
+
+impl<Output> From<Output> for Reply<Output> {
+    fn from(output: Output) -> Self {
+        Reply {
+            output,
+            frames: Vec::new(),
+        }
+    }
+}
+
+pub(crate) fn encode_task<O: Operator>(operator: &O) -> Task {
+    Task {
+        tag: O::TAG,
+        parameters: encode(operator),
+    }
+}
+
+pub(crate) fn decode_task(task: &Task) -> Result<Box<dyn AnyOperator>, WireError> {
+    macro_rules! decode_one_of {
+        ($($operator:ty),* $(,)?) => {
+            // Two operators with one tag are an unreachable pattern, which the lints reject.
+            match task.tag {
+                $(<$operator>::TAG => Ok(Box::new(decode::<$operator>(&task.parameters)?)),)*
+                _ => Err(WireError::Malformed),
+            }
+        };
+    }
+    decode_one_of!(
+        aggregate::AggregateLines,
+        count_lines::CountLines,
+        fetch_step_events::FetchStepEvents,
+        fetch_traces::FetchTraces,
+        find_lines::FindLines,
+        get_status::GetStatus,
+        join_partition::JoinPartition,
+        list_queries::ListQueries,
+        measure_traces::MeasureTraces,
+        probe::Probe,
+        read_lines::ReadLines,
+        read_partition::ReadPartition,
+        read_tuples::ReadTuples,
+        sample_trace::SampleTrace,
+        select_tuples::SelectTuples,
+    )
+}
+
+/// An [`Operator`] whose type a callee learns only from the wire.
+pub(crate) trait AnyOperator: Send {
+    /// Checks the authorization, and runs the node half.
+    fn start(
+        self: Box<Self>,
+        call: NodeCall,
+        argument: Bytes,
+    ) -> BoxFuture<'static, Result<Block, GapReason>>;
+
+    fn into_merger(self: Box<Self>, inventory: Arc<Inventory>) -> Box<dyn Merger>;
+}
+
+impl<O: Operator> AnyOperator for O {
+    fn start(
+        self: Box<Self>,
+        call: NodeCall,
+        argument: Bytes,
+    ) -> BoxFuture<'static, Result<Block, GapReason>> {
+        let run = async move {
+            let argument = decode(&argument)?;
+            let session = &call.session;
+            if !self.is_allowed(
+                &argument,
+                &session.get_request().operation,
+                &session.inventory,
+            ) {
+                let cause = format!("operator {} is no part of the signed request", O::TAG);
+                session.agent.record_refusal(&session.user, &cause);
+                return Err(GapReason::Unauthorized);
+            }
+            Operator::run(*self, call, argument).await
+        };
+        run.boxed()
+    }
+
+    fn into_merger(self: Box<Self>, inventory: Arc<Inventory>) -> Box<dyn Merger> {
+        Box::new(ReplyMerger::new(*self, inventory))
+    }
+}
+
+/// Merges the blocks of one operator.
+pub(crate) struct ReplyMerger<O: Operator> {
+    operator: O,
+    inventory: Arc<Inventory>,
+    pub reply: Reply<O::Output>,
+}
+
+impl<O: Operator> ReplyMerger<O> {
+    pub fn new(operator: O, inventory: Arc<Inventory>) -> Self {
+        ReplyMerger {
+            operator,
+            inventory,
+            reply: Reply::default(),
+        }
+    }
+
+    pub fn add_decoded(&mut self, other: Reply<O::Output>) {
+        self.reply.frames.extend(other.frames);
+        self.operator
+            .merge(&mut self.reply, other.output, &self.inventory.nodes);
+    }
+}
+
+impl<O: Operator> Merger for ReplyMerger<O> {
+    fn add_reply(&mut self, output: &[u8], frames: Vec<Frame>) -> Result<(), WireError> {
+        let output = decode(output)?;
+        self.add_decoded(Reply { output, frames });
+        Ok(())
+    }
+
+    fn take_reply(&mut self) -> (Bytes, Vec<Frame>) {
+        let mut reply = std::mem::take(&mut self.reply);
+        self.operator.reduce(&mut reply);
+        (encode(&reply.output), reply.frames)
+    }
+}

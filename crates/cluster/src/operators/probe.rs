@@ -1,0 +1,29 @@
+//! Does nothing, and so finds the nodes that have fallen silent since their last reply.
+
+use super::{Operator, Reply};
+use crate::leaf::NodeCall;
+use crate::protocol::Block;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::request::Operation;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Probe;
+
+impl Operator for Probe {
+    const TAG: u32 = 1;
+    const ROUND: Round = Round::Count;
+    type Argument = ();
+    type Output = ();
+
+    fn is_allowed(&self, (): &(), _: &Operation, _: &Inventory) -> bool {
+        true
+    }
+
+    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        Ok(call.build_block(()))
+    }
+
+    fn merge(&self, _: &mut Reply<()>, (): (), _: &[Node]) {}
+}

@@ -1,0 +1,109 @@
+//! Reads the lines that the coordinator chose by their keys.
+
+use super::find_lines::CompactKey;
+use super::{Operator, Reply};
+use crate::leaf::{Leaf, NodeCall};
+use crate::protocol::Block;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::record::Line;
+use insitu_model::request::Operation;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+
+/// A page up to this size needs no reservation. Only a single line makes a page larger.
+pub(crate) const MAX_PAGE_BYTES: u64 = 4 << 20;
+/// A line is in memory this many times while it is encoded and sent.
+pub(crate) const COPIES_PER_LINE: u64 = 3;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ReadLines {
+    /// The number of neighbours on either side of each line.
+    pub context: u32,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct LineKeys {
+    /// In descending order.
+    pub keys: Vec<CompactKey>,
+    /// The node stops before the key whose lines would exceed this, but reads at least one.
+    pub max_bytes: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Lines {
+    pub lines: Vec<Line>,
+    /// For each node that stopped early, the first key that it did not read.
+    pub unread_keys: Vec<CompactKey>,
+}
+
+impl Operator for ReadLines {
+    const TAG: u32 = 7;
+    const ROUND: Round = Round::Fetch;
+    type Argument = LineKeys;
+    type Output = Lines;
+
+    fn is_allowed(&self, argument: &LineKeys, operation: &Operation, _: &Inventory) -> bool {
+        match operation {
+            Operation::Search { context, .. } => self.context == *context,
+            Operation::Context {
+                key: allowed,
+                count,
+            } => {
+                let is_allowed =
+                    |key: &CompactKey| (key.time, key.id) == (allowed.time, allowed.id);
+                self.context == *count && argument.keys.iter().all(is_allowed)
+            }
+            _ => false,
+        }
+    }
+
+    async fn run(self, call: NodeCall, argument: LineKeys) -> Result<Block, GapReason> {
+        let text_bytes = argument
+            .keys
+            .first()
+            .map_or(0, |key| u64::from(key.text_bytes));
+        if text_bytes > MAX_PAGE_BYTES {
+            call.reserve_reply_memory(text_bytes * COPIES_PER_LINE)
+                .await?;
+        }
+        let inventory = call.session.inventory.clone();
+        let read_page = move |operator: &Self, leaf: &Leaf, _| {
+            let keys = Vec::from_iter(argument.keys.iter().map(|key| key.expand(&inventory.nodes)));
+            let page =
+                leaf.get_snapshot()
+                    .read_line_page(&keys, operator.context, argument.max_bytes);
+            let lines = Lines {
+                lines: page.lines,
+                unread_keys: Vec::from_iter(argument.keys.get(page.key_count).copied()),
+            };
+            Ok(lines.into())
+        };
+        call.read_store(self, read_page).await
+    }
+
+    fn merge(&self, reply: &mut Reply<Lines>, other: Lines, _: &[Node]) {
+        reply.output.lines.extend(other.lines);
+        reply.output.unread_keys.extend(other.unread_keys);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn context_is_limited_to_that_of_the_signed_search() {
+        let search = Operation::Search {
+            filter: "*".into(),
+            context: 2,
+        };
+        let argument = LineKeys {
+            keys: Vec::new(),
+            max_bytes: 1,
+        };
+        let is_allowed =
+            |context| ReadLines { context }.is_allowed(&argument, &search, &Inventory::default());
+        assert!(is_allowed(2));
+        assert!(!is_allowed(u32::MAX));
+    }
+}

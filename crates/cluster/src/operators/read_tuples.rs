@@ -1,0 +1,37 @@
+//! Sends selected tuples to the coordinator, in the frames of the reply.
+
+use super::{Operator, Reply};
+use crate::leaf::{Leaf, NodeCall, SelectionKey};
+use crate::protocol::Block;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::request::Operation;
+use insitu_query::pattern::StepMask;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ReadTuples {
+    /// Only the tuples with one of these steps are sent.
+    pub steps: StepMask,
+}
+
+impl Operator for ReadTuples {
+    const TAG: u32 = 9;
+    const ROUND: Round = Round::Join;
+    type Argument = SelectionKey;
+    type Output = ();
+
+    fn is_allowed(&self, _: &SelectionKey, operation: &Operation, _: &Inventory) -> bool {
+        matches!(operation, Operation::Traces { .. })
+    }
+
+    async fn run(self, call: NodeCall, key: SelectionKey) -> Result<Block, GapReason> {
+        let encode_selection = move |operator: &Self, leaf: &Leaf, range| {
+            let frames = leaf.encode_steps(&*leaf.get_selection(key, range)?, operator.steps);
+            Ok(Reply { output: (), frames })
+        };
+        call.read_store(self, encode_selection).await
+    }
+
+    fn merge(&self, _: &mut Reply<()>, (): (), _: &[Node]) {}
+}

@@ -1,0 +1,109 @@
+//! Reads the oldest lines of a trace that is too large to fetch whole, and those of one match.
+
+use super::fetch_traces::FetchedLines;
+use super::measure_traces::measure_traces;
+use super::{Operator, Reply};
+use crate::leaf::{Leaf, NodeCall, TraceSet};
+use crate::protocol::{Block, NodeIndex};
+use crate::timelines::{LineWriter, measure_line};
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::record::Line;
+use insitu_model::request::Operation;
+use insitu_query::Micros;
+use insitu_query::time::Window;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SampleTrace {
+    pub trace: TraceSet,
+    /// The share of each node's lines to return.
+    pub fraction: f64,
+    /// The (node, stream, position) of the lines that are returned in any case.
+    pub required: BTreeSet<(NodeIndex, u32, u64)>,
+}
+
+struct Sample {
+    output: FetchedLines,
+    required: LineWriter,
+    /// By time, stream and position. Ascending keys leave the tree's nodes half empty, so the lines are boxed.
+    oldest: BTreeMap<(Micros, u32, u64), (u64, Box<Line>)>,
+}
+
+impl Operator for SampleTrace {
+    const TAG: u32 = 15;
+    const ROUND: Round = Round::Fetch;
+    type Argument = ();
+    type Output = FetchedLines;
+
+    fn is_allowed(&self, (): &(), operation: &Operation, inventory: &Inventory) -> bool {
+        self.trace.is_allowed(operation, inventory)
+    }
+
+    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        call.read_store(self, sample_lines).await
+    }
+
+    fn merge(&self, reply: &mut Reply<FetchedLines>, other: FetchedLines, _: &[Node]) {
+        reply.output.merge(other);
+    }
+
+    fn get_window(&self, leaf: &Leaf) -> Window {
+        leaf.get_timeline_window()
+    }
+}
+
+fn sample_lines(
+    operator: &SampleTrace,
+    leaf: &Leaf,
+    range: Window,
+) -> Result<Reply<FetchedLines>, GapReason> {
+    let (_, size) = measure_traces(leaf, &operator.trace, range)
+        .pop_first()
+        .unwrap_or_default();
+    let max_count = (size.event_count as f64 * operator.fraction).ceil() as usize;
+    let max_bytes = 2 * (size.byte_count as f64 * operator.fraction).ceil() as u64;
+    let initial = Sample {
+        output: FetchedLines::default(),
+        required: LineWriter::new(leaf.node),
+        oldest: BTreeMap::new(),
+    };
+    let sample = leaf.fold_trace_lines(
+        &operator.trace,
+        range,
+        initial,
+        |sample, fingerprint, line| {
+            sample.output.add_extent(Window::at(line.key.time));
+            if operator
+                .required
+                .contains(&(leaf.node, line.stream, line.position))
+            {
+                sample.required.add_line(fingerprint, &line);
+                return ControlFlow::Continue(());
+            }
+            let byte_count = &mut sample.output.byte_count;
+            let oldest = &mut sample.oldest;
+            *byte_count += measure_line(&line);
+            oldest.insert(
+                (line.key.time, line.stream, line.position),
+                (fingerprint, Box::new(line)),
+            );
+            while (oldest.len() > max_count || (*byte_count > max_bytes && oldest.len() > 1))
+                && let Some((_, (_, newest))) = oldest.pop_last()
+            {
+                *byte_count -= measure_line(&newest);
+            }
+            ControlFlow::Continue(())
+        },
+    );
+    let mut writer = sample.required;
+    for (fingerprint, line) in sample.oldest.into_values() {
+        writer.add_line(fingerprint, &line);
+    }
+    Ok(Reply {
+        output: sample.output,
+        frames: writer.into_frames(),
+    })
+}

@@ -1,0 +1,137 @@
+//! Selects and counts each node's tuples for the join. With a filter, that is the semi-join.
+
+use super::{Operator, Reply};
+use crate::leaf::{Leaf, NodeCall, SelectionKey, Slicing};
+use crate::protocol::{Block, NodeIndex};
+use bytes::Bytes;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::request::Operation;
+use insitu_query::Micros;
+use insitu_query::pattern::StepMask;
+use insitu_query::time::Window;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SelectTuples {
+    /// Names the selection in later calls.
+    pub key: SelectionKey,
+    pub filter: Option<SemiJoinFilter>,
+    /// A node with at most this many tuples sends them with its reply.
+    pub max_inline_tuples: u64,
+    /// A relay forwards at most this many tuples with its reply.
+    pub max_relayed_tuples: u64,
+}
+
+/// Drops the tuples without one of `source_steps` whose trace is not in `encoded_ids`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SemiJoinFilter {
+    pub source_steps: StepMask,
+    pub encoded_ids: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeTuples {
+    pub node: NodeIndex,
+    pub key: SelectionKey,
+    pub step_counts: Vec<u64>,
+    /// At most this many tuples are selected.
+    pub tuple_count: u64,
+    /// All of them are in the reply's frames.
+    pub is_inline: bool,
+}
+
+impl NodeTuples {
+    /// A tuple counts once for each of `steps` that it has.
+    pub fn count_step_tuples(&self, steps: StepMask) -> u64 {
+        let counts = (0..StepMask::BITS).zip(&self.step_counts);
+        counts
+            .filter(|(step, _)| steps >> step & 1 == 1)
+            .map(|entry| entry.1)
+            .sum()
+    }
+}
+
+impl SelectTuples {
+    /// The tuples of a window that starts at `since`, of which `filter` keeps some.
+    pub fn new(
+        since: Micros,
+        filter: Option<SemiJoinFilter>,
+        max_inline_tuples: u64,
+        max_relayed_tuples: u64,
+    ) -> Self {
+        let hash_filter = |filter: &SemiJoinFilter| {
+            let hasher = foldhash::quality::FixedState::default();
+            std::hash::BuildHasher::hash_one(&hasher, (filter.source_steps, &filter.encoded_ids))
+        };
+        let key = SelectionKey {
+            since,
+            filter_hash: filter.as_ref().map(hash_filter),
+        };
+        SelectTuples {
+            key,
+            filter,
+            max_inline_tuples,
+            max_relayed_tuples,
+        }
+    }
+}
+
+impl Operator for SelectTuples {
+    const TAG: u32 = 8;
+    const ROUND: Round = Round::Join;
+    type Argument = ();
+    /// Only of the nodes that have tuples.
+    type Output = Vec<NodeTuples>;
+
+    fn is_allowed(&self, (): &(), operation: &Operation, _: &Inventory) -> bool {
+        matches!(operation, Operation::Traces { .. })
+    }
+
+    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        call.scan(self, Slicing::Growing, select_tuples).await
+    }
+
+    fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, _: &[Node]) {
+        reply.output.extend(other);
+    }
+
+    /// Keeps the tuples of the nodes with the fewest, which are the likeliest sources of a semi-join.
+    fn reduce(&self, reply: &mut Reply<Self::Output>) {
+        reply.output.sort_by_key(|tuples| tuples.tuple_count);
+        let mut relayed_count = 0;
+        for tuples in reply.output.iter_mut().filter(|tuples| tuples.is_inline) {
+            relayed_count += tuples.tuple_count;
+            if relayed_count > self.max_relayed_tuples {
+                tuples.is_inline = false;
+                reply
+                    .frames
+                    .retain(|frame| frame.header.node != tuples.node);
+            }
+        }
+    }
+}
+
+fn select_tuples(
+    operator: &SelectTuples,
+    leaf: &Leaf,
+    range: Window,
+) -> Result<Reply<Vec<NodeTuples>>, GapReason> {
+    let selection = leaf.select_tuples(operator.key, range, operator.filter.as_ref())?;
+    let mut reply = Reply::<Vec<NodeTuples>>::default();
+    if selection.tuple_count == 0 {
+        return Ok(reply);
+    }
+    let is_inline = selection.tuple_count <= operator.max_inline_tuples && selection.is_held();
+    if is_inline {
+        reply.frames = leaf.encode_steps(&selection, StepMask::MAX);
+    }
+    reply.output.push(NodeTuples {
+        node: leaf.node,
+        key: operator.key,
+        step_counts: selection.step_counts.clone(),
+        tuple_count: selection.tuple_count,
+        is_inline,
+    });
+    Ok(reply)
+}

@@ -1,0 +1,170 @@
+//! A call and its updates. Their operator's own values are opaque bytes, so routing needs no operator.
+
+use super::{Frame, NodeIndex};
+use bytes::Bytes;
+use insitu_join::ClockOffset;
+use insitu_model::coverage::GapReason;
+use insitu_model::store::SnapshotReport;
+use insitu_query::Micros;
+use serde::{Deserialize, Serialize};
+
+/// Asks the callee to have `targets` run `task`. It ends once its updates have accounted for each target.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Call {
+    /// Counts the query's calls from 0, which alone may create a session. A hedged call repeats the number.
+    pub number: u32,
+    pub mode: CallMode,
+    pub task: Task,
+    /// In increasing order of node.
+    pub targets: Vec<Target>,
+}
+
+/// An encoded operator.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Task {
+    pub tag: u32,
+    pub parameters: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum CallMode {
+    /// The first round. A node covers its whole range, and sends a full report.
+    First,
+    /// Asks a node that is still working on the first round for the range that it has finished.
+    Preview,
+    /// Like `Preview`, and the node stops its first round.
+    LastPreview,
+    /// A node covers the range of its target, and reports only gaps and notices.
+    Later,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Target {
+    pub node: NodeIndex,
+    /// The node ignores its events before this time.
+    pub frontier: Option<Micros>,
+    /// The operator's argument for this node.
+    pub argument: Bytes,
+}
+
+/// What has changed about some targets of a call.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Update {
+    pub block: Option<Block>,
+    /// The targets that cannot answer.
+    pub lost: Vec<(NodeIndex, GapReason)>,
+    /// In the order of the changes. A target starts as responsive.
+    pub liveness: Vec<(NodeIndex, Liveness)>,
+    /// The targets that have finished a further part of their range, and expect the rest to take long.
+    pub advanced: Vec<NodeIndex>,
+    pub usage: Usage,
+}
+
+/// The merged reply of `nodes`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Block {
+    pub nodes: Vec<NodeIndex>,
+    pub reports: Vec<(NodeIndex, LeafReport)>,
+    /// The operator's encoded output.
+    pub output: Bytes,
+    pub frames: Vec<Frame>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct LeafReport {
+    pub store: SnapshotReport,
+    /// Set in a preview: the reply stands only for the events from this time on.
+    pub frontier: Option<Micros>,
+    /// The node's clock minus the coordinator's. Only the first round has it.
+    pub clock_offset: Option<ClockOffset>,
+}
+
+/// In increasing order of silence. None is permanent: a node that answers again is responsive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Liveness {
+    #[default]
+    Responsive,
+    /// A revision does not wait for the node.
+    Silent,
+    /// The final revision does not wait for it either.
+    Stalled,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Usage {
+    /// The bytes that nodes received. A node may occur several times.
+    pub received_bytes: Vec<(NodeIndex, u64)>,
+    pub log_bytes_read: u64,
+    pub index_bytes_read: u64,
+}
+
+impl Call {
+    /// The same call for other `targets`.
+    pub fn with_targets(&self, targets: Vec<Target>) -> Call {
+        Call {
+            number: self.number,
+            mode: self.mode,
+            task: self.task.clone(),
+            targets,
+        }
+    }
+}
+
+impl Update {
+    pub fn from_lost(nodes: impl IntoIterator<Item = NodeIndex>, reason: GapReason) -> Update {
+        Update {
+            lost: nodes.into_iter().map(|node| (node, reason)).collect(),
+            ..Update::default()
+        }
+    }
+
+    pub fn from_liveness(node: NodeIndex, liveness: Liveness) -> Update {
+        Update {
+            liveness: vec![(node, liveness)],
+            ..Update::default()
+        }
+    }
+
+    /// The targets that this update accounts for.
+    pub fn list_finished_nodes(&self) -> impl Iterator<Item = NodeIndex> {
+        let answered = self.block.iter().flat_map(|block| &block.nodes);
+        answered.copied().chain(self.lost.iter().map(|loss| loss.0))
+    }
+}
+
+impl Block {
+    /// About the memory that the block holds.
+    pub fn get_size_bytes(&self) -> usize {
+        let frame_bytes: usize = self.frames.iter().map(|frame| frame.bytes.len()).sum();
+        frame_bytes + self.output.len() + size_of_val(&self.reports[..])
+    }
+}
+
+impl Usage {
+    pub fn add(&mut self, other: Usage) {
+        self.received_bytes.extend(other.received_bytes);
+        self.log_bytes_read += other.log_bytes_read;
+        self.index_bytes_read += other.index_bytes_read;
+    }
+
+    /// Leaves one entry per node in `received_bytes`.
+    pub fn sum_received_bytes(&mut self) {
+        self.received_bytes.sort_unstable();
+        self.received_bytes.dedup_by(|next, first| {
+            let is_same_node = next.0 == first.0;
+            first.1 += if is_same_node { next.1 } else { 0 };
+            is_same_node
+        });
+    }
+}
+
+impl Target {
+    /// The whole range of `node`, for an operator without an argument.
+    pub fn new(node: NodeIndex) -> Target {
+        Target {
+            node,
+            frontier: None,
+            argument: Bytes::new(),
+        }
+    }
+}

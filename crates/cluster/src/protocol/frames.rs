@@ -1,0 +1,113 @@
+//! The bulk of a reply, such as tuples and lines, which relays and the coordinator forward without decoding it.
+
+use super::wire::{COMPRESSION_LEVEL, MAX_MESSAGE_BYTES};
+use super::{NodeIndex, WireError, WireReader, WireWriter};
+use bytes::{Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+
+/// Text frames are filled up to this size, plus one record.
+pub(crate) const MAX_TEXT_FRAME_BYTES: usize = 256 << 10;
+/// Less text stays inside its message, so that the next hop can compress it together with that of other nodes.
+const MIN_COMPRESSED_TEXT_BYTES: usize = 32 << 10;
+/// From this size on, a frame is sent by itself, which saves three copies on each hop.
+const MIN_SEPARATE_FRAME_BYTES: usize = 8 << 10;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Frame {
+    pub header: FrameHeader,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct FrameHeader {
+    /// The node that made the frame. Of concatenated text, that is the first part's.
+    pub node: NodeIndex,
+    pub kind: FrameKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum FrameKind {
+    /// Travels unchanged.
+    Binary,
+    /// Whole records, which may be concatenated with those of other frames, and compressed.
+    Text,
+    CompressedText {
+        text_bytes: u32,
+    },
+}
+
+impl Frame {
+    pub fn new(node: NodeIndex, kind: FrameKind, bytes: impl Into<Bytes>) -> Frame {
+        Frame {
+            header: FrameHeader { node, kind },
+            bytes: bytes.into(),
+        }
+    }
+
+    /// Concatenates the small text frames of `frames`. Unless `is_loopback`, it also compresses the larger results.
+    pub fn pack(frames: Vec<Frame>, is_loopback: bool) -> impl Iterator<Item = Frame> {
+        let is_small_text = |frame: &Frame| {
+            frame.header.kind == FrameKind::Text && frame.bytes.len() < MAX_TEXT_FRAME_BYTES
+        };
+        let (small, others): (Vec<_>, Vec<_>) = frames.into_iter().partition(is_small_text);
+        let mut small = small.into_iter().peekable();
+        let concatenated = std::iter::from_fn(move || {
+            let first = small.next()?;
+            if small.peek().is_none() {
+                return Some(first);
+            }
+            let mut text = BytesMut::from(first.bytes);
+            while let Some(next) = small.next_if(|_| text.len() < MAX_TEXT_FRAME_BYTES) {
+                text.extend_from_slice(&next.bytes);
+            }
+            Some(Frame::new(first.header.node, FrameKind::Text, text))
+        });
+        let frames = others.into_iter().chain(concatenated);
+        frames.map(move |frame| if is_loopback { frame } else { frame.compress() })
+    }
+
+    fn compress(self) -> Frame {
+        if self.header.kind != FrameKind::Text || self.bytes.len() < MIN_COMPRESSED_TEXT_BYTES {
+            return self;
+        }
+        let kind = FrameKind::CompressedText {
+            text_bytes: self.bytes.len() as u32,
+        };
+        let bytes = zstd::bulk::compress(&self.bytes, COMPRESSION_LEVEL);
+        Frame::new(self.header.node, kind, bytes.expect("the level is valid"))
+    }
+
+    pub fn into_decompressed(self) -> Result<Bytes, WireError> {
+        let FrameKind::CompressedText { text_bytes } = self.header.kind else {
+            return Ok(self.bytes);
+        };
+        let capacity = MAX_MESSAGE_BYTES.min(text_bytes as usize);
+        let text = zstd::bulk::decompress(&self.bytes, capacity);
+        text.map(Bytes::from).map_err(|_| WireError::Malformed)
+    }
+
+    /// Whether the frame should be sent by itself instead of inside a message.
+    pub fn is_separate(&self) -> bool {
+        match self.header.kind {
+            FrameKind::Binary => self.bytes.len() >= MIN_SEPARATE_FRAME_BYTES,
+            FrameKind::Text => self.bytes.len() >= MIN_COMPRESSED_TEXT_BYTES,
+            FrameKind::CompressedText { .. } => true,
+        }
+    }
+
+    /// Sends the message that `announce` makes of the header, and then the bytes.
+    pub async fn send<Message: Serialize + Sync>(
+        self,
+        writer: &mut WireWriter,
+        announce: fn(FrameHeader) -> Message,
+    ) -> Result<(), WireError> {
+        writer.send(&announce(self.header)).await?;
+        writer.send_frame(self.bytes).await
+    }
+
+    /// Receives the bytes that follow `header`.
+    pub async fn receive(header: FrameHeader, reader: &mut WireReader) -> Result<Frame, WireError> {
+        let bytes = reader.receive_frame().await?;
+        Ok(Frame { header, bytes })
+    }
+}

@@ -1,0 +1,302 @@
+//! Turns the lines of a page's winners into their records, on the client.
+
+use super::lines::{TraceLine, decode_lines};
+use super::{TimelinePage, TraceSize, get_trace_event};
+use crate::protocol::{Cursor, Frame, NodeIndex, WireError};
+use crate::runtime::{JobKind, Runtime, run_blocking};
+use crate::statement::Statement;
+use compact_str::CompactString;
+use foldhash::HashMap;
+use insitu_join::{Match, TraceEvent, Winner, find_match};
+use insitu_model::record::{Certainty, ContentFields, Line, Trace};
+use insitu_model::request::{Operation, Request};
+use insitu_model::timeline::{NodeClock, stitch_timeline};
+use insitu_query::pattern::Pattern;
+use insitu_query::{Micros, normalize_trace_id};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+const MAX_THREADS: usize = 4;
+/// Fewer lines are stitched in less time than it takes to move them to another core's cache and back.
+const MIN_LINES_PER_THREAD: usize = 2_000;
+/// The size of that many compressed lines.
+const MIN_FRAME_BYTES_PER_THREAD: usize = 120 << 10;
+
+struct TimelineBuilder {
+    page: TimelinePage,
+    statement: Arc<Statement>,
+    /// The normalized ID of a lookup.
+    trace_id: Option<Vec<u8>>,
+    max_events: usize,
+    /// Of the nodes that have lines.
+    node_indexes: HashMap<CompactString, NodeIndex>,
+}
+
+/// The records of `page`, one of the result of `request`, in the result's order.
+pub(crate) async fn build_traces(
+    runtime: &dyn Runtime,
+    request: &Request,
+    statement: Arc<Statement>,
+    page: TimelinePage,
+    frames: Vec<Frame>,
+) -> Result<Vec<Trace>, WireError> {
+    let decode_frames = |frames: Vec<Frame>| {
+        let mut lines = Vec::new();
+        let result = frames
+            .into_iter()
+            .try_for_each(|frame| decode_lines(frame, &mut lines));
+        result.map(|()| lines)
+    };
+    let mut builder = TimelineBuilder {
+        page,
+        statement,
+        trace_id: match &request.operation {
+            Operation::Trace { trace_id } => normalize_trace_id(trace_id.as_bytes()),
+            _ => None,
+        },
+        max_events: request.options.max_timeline_events as usize,
+        node_indexes: HashMap::default(),
+    };
+    let shares = split_work(frames, MIN_FRAME_BYTES_PER_THREAD, |frame| {
+        frame.bytes.len()
+    });
+    let mut lines_by_trace: HashMap<u64, Vec<Line>> = HashMap::default();
+    for lines in run_shares(runtime, shares, decode_frames).await? {
+        let mut last_node = None;
+        for TraceLine {
+            fingerprint,
+            node,
+            line,
+        } in lines?
+        {
+            if last_node.replace(node) != Some(node) {
+                builder.node_indexes.insert(line.key.node.clone(), node);
+            }
+            lines_by_trace
+                .entry(u64::from_le_bytes(fingerprint))
+                .or_default()
+                .push(line);
+        }
+    }
+    let take_lines = |winner: &Winner| {
+        (
+            *winner,
+            lines_by_trace
+                .remove(&winner.fingerprint)
+                .unwrap_or_default(),
+        )
+    };
+    let winners = builder.page.winners.iter().map(take_lines).collect();
+    let shares = split_work(winners, MIN_LINES_PER_THREAD, |(_, lines)| lines.len());
+    let builder = Arc::new(builder);
+    let share_builder = builder.clone();
+    let build_share = move |winners: Vec<(Winner, Vec<Line>)>| {
+        let traces = winners
+            .into_iter()
+            .flat_map(|(winner, lines)| share_builder.build_winner(winner, lines));
+        traces.collect::<Vec<_>>()
+    };
+    let mut traces = Vec::from_iter(
+        run_shares(runtime, shares, build_share)
+            .await?
+            .into_iter()
+            .flatten(),
+    );
+    traces.sort_by(|left, right| {
+        (right.match_time, &right.trace_id).cmp(&(left.match_time, &left.trace_id))
+    });
+    if let Some(Cursor::Trace {
+        match_time,
+        trace_id,
+    }) = &builder.page.cursor
+    {
+        traces.retain(|trace| (trace.match_time, &trace.trace_id) < (*match_time, trace_id));
+    }
+    traces.truncate(builder.page.max_count as usize);
+    Ok(traces)
+}
+
+/// Splits `items` into at most [`MAX_THREADS`] shares of about equal size, each of about `min_size` or more.
+fn split_work<T>(items: Vec<T>, min_size: usize, get_size: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let total_size: usize = items.iter().map(&get_size).sum();
+    let share_count = (total_size / min_size).clamp(1, MAX_THREADS);
+    let mut shares = Vec::from_iter((0..share_count).map(|_| Vec::new()));
+    let mut offset = 0;
+    for item in items {
+        let index = offset * share_count / (total_size + 1);
+        offset += get_size(&item);
+        shares[index].push(item);
+    }
+    shares
+}
+
+/// Runs several shares on a thread each, and a single one on this thread.
+async fn run_shares<T: Send + 'static, R: Send + 'static>(
+    runtime: &dyn Runtime,
+    shares: Vec<T>,
+    run_share: impl Fn(T) -> R + Clone + Send + 'static,
+) -> Result<Vec<R>, WireError> {
+    if shares.len() == 1 {
+        return Ok(shares.into_iter().map(run_share).collect());
+    }
+    let start_job = |share| {
+        let run_share = run_share.clone();
+        run_blocking(runtime, JobKind::Compute, move || run_share(share))
+    };
+    let results = futures::future::try_join_all(shares.into_iter().map(start_job));
+    results.await.map_err(|_| WireError::Malformed)
+}
+
+impl TimelineBuilder {
+    /// One trace, unless different IDs share the winner's fingerprint.
+    fn build_winner(&self, winner: Winner, lines: Vec<Line>) -> Vec<Trace> {
+        let mut by_id = group_by_trace_id(lines);
+        let Some(pattern) = self.statement.get_pattern() else {
+            let lines = self
+                .trace_id
+                .as_ref()
+                .and_then(|trace_id| by_id.remove(trace_id));
+            return Vec::from_iter(lines.map(|lines| {
+                let match_time = lines
+                    .iter()
+                    .map(|line| line.key.time)
+                    .max()
+                    .unwrap_or_default();
+                self.build_trace(
+                    Winner {
+                        match_time,
+                        ..winner
+                    },
+                    lines,
+                    None,
+                )
+            }));
+        };
+        if by_id.is_empty() {
+            return vec![self.build_trace(winner, Vec::new(), None)];
+        }
+        let has_collision = by_id.len() > 1;
+        let build_matching_trace = |mut lines: Vec<Line>| {
+            let found = self.find_match(pattern, &lines);
+            let winner = match &found {
+                Some(found) if has_collision => Winner {
+                    match_time: found.match_time,
+                    verdict: found.verdict,
+                    ..winner
+                },
+                None if has_collision => return None,
+                _ => winner,
+            };
+            for &index in found.iter().flat_map(|found| &found.events) {
+                lines[index].is_matched = true;
+            }
+            Some(self.build_trace(winner, lines, found.and_then(|found| found.reason)))
+        };
+        by_id
+            .into_values()
+            .filter_map(build_matching_trace)
+            .collect()
+    }
+
+    fn find_match(&self, pattern: &Pattern, lines: &[Line]) -> Option<Match> {
+        let get_event = |line: &Line| {
+            let node = self.node_indexes.get(&line.key.node);
+            get_trace_event(node.copied().unwrap_or(0), line)
+        };
+        let events: Vec<TraceEvent> = lines.iter().map(get_event).collect();
+        let Some(sample) = &self.page.sample else {
+            return find_match(self.page.matcher.get_context(pattern), &events);
+        };
+        let found = sample.found.clone()?;
+        let indexes: BTreeMap<&TraceEvent, usize> = events.iter().zip(0..).collect();
+        let find_index = |&index: &usize| indexes.get(sample.events.get(index)?).copied();
+        Some(Match {
+            events: found.events.iter().filter_map(find_index).collect(),
+            ..found
+        })
+    }
+
+    fn get_clock(&self, node: &str, time: Micros) -> NodeClock {
+        let clocks = &self.page.matcher.clocks;
+        let index = self.node_indexes.get(node);
+        let offset = index.and_then(|index| clocks.offsets.get(*index as usize)?.as_ref());
+        NodeClock::new(
+            offset.map(|offset| (offset.low, offset.high)),
+            offset.is_some_and(|offset| offset.covers(time)),
+            clocks.skew,
+        )
+    }
+
+    fn build_trace(&self, winner: Winner, mut lines: Vec<Line>, reason: Option<String>) -> Trace {
+        let trace_id = lines.first().and_then(|line| line.content.get_trace_id());
+        let trace_id = trace_id.map_or_else(
+            || format!("unknown-{:016x}", winner.fingerprint),
+            Into::into,
+        );
+        let is_truncated = self.page.sample.is_some() || lines.len() > self.max_events;
+        if lines.len() > self.max_events {
+            lines.sort_by(|left, right| {
+                (right.is_matched, &left.key).cmp(&(left.is_matched, &right.key))
+            });
+            lines.truncate(
+                self.max_events
+                    .max(lines.partition_point(|line| line.is_matched)),
+            );
+        }
+        let certainty = winner.verdict.get_certainty(!self.page.matcher.has_gaps);
+        let reason = (certainty == Certainty::Possible).then(|| {
+            reason.unwrap_or_else(|| {
+                "the events that decide the match could not all be fetched".into()
+            })
+        });
+        let (events, spans) = stitch_timeline(lines, &|node, time| self.get_clock(node, time));
+        Trace {
+            is_whole: self.page.is_whole,
+            trace_id,
+            certainty,
+            reason,
+            match_time: winner.match_time,
+            is_truncated,
+            spans,
+            events,
+        }
+    }
+}
+
+/// By normalized ID. The lines of a group get one spelling of it.
+fn group_by_trace_id(lines: Vec<Line>) -> BTreeMap<Vec<u8>, Vec<Line>> {
+    let normalize = |line: &Line| {
+        line.content
+            .get_trace_id()
+            .and_then(|id| normalize_trace_id(id.as_bytes()))
+            .unwrap_or_default()
+    };
+    if let [first, others @ ..] = &lines[..]
+        && let first_id = first.content.get_trace_id()
+        && others
+            .iter()
+            .all(|line| line.content.get_trace_id() == first_id)
+    {
+        return BTreeMap::from([(normalize(first), lines)]);
+    }
+    let mut groups: BTreeMap<Vec<u8>, Vec<Line>> = BTreeMap::new();
+    for line in lines {
+        groups.entry(normalize(&line)).or_default().push(line);
+    }
+    for lines in groups.values_mut() {
+        let mut size = TraceSize::default();
+        lines.iter().for_each(|line| size.add_line(line));
+        let trace_id = Some(size.trace_id.as_str());
+        for line in lines
+            .iter_mut()
+            .filter(|line| line.content.get_trace_id() != trace_id)
+        {
+            line.content = ContentFields {
+                trace_id,
+                ..line.content.get_fields()
+            }
+            .into();
+        }
+    }
+    groups
+}

@@ -1,0 +1,115 @@
+//! The encoding of a trace's lines in text frames, and their sizes.
+
+use crate::protocol::{Frame, FrameKind, MAX_TEXT_FRAME_BYTES, NodeIndex, WireError};
+use insitu_join::TraceEvent;
+use insitu_model::record::Line;
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+
+/// One record of a text frame.
+#[derive(Deserialize)]
+pub(super) struct TraceLine {
+    pub fingerprint: [u8; 8],
+    pub node: NodeIndex,
+    pub line: Line,
+}
+
+/// Encodes the lines of one node.
+pub(crate) struct LineWriter {
+    node: NodeIndex,
+    frames: Vec<Frame>,
+    text: Vec<u8>,
+}
+
+impl LineWriter {
+    pub fn new(node: NodeIndex) -> LineWriter {
+        LineWriter {
+            node,
+            frames: Vec::new(),
+            text: Vec::new(),
+        }
+    }
+
+    pub fn add_line(&mut self, fingerprint: u64, line: &Line) {
+        let record = (fingerprint.to_le_bytes(), self.node, line);
+        postcard::to_extend(&record, &mut self.text).expect("a line has a known length");
+        if self.text.len() >= MAX_TEXT_FRAME_BYTES {
+            self.finish_frame();
+        }
+    }
+
+    pub fn into_frames(mut self) -> Vec<Frame> {
+        if !self.text.is_empty() {
+            self.finish_frame();
+        }
+        self.frames
+    }
+
+    fn finish_frame(&mut self) {
+        let mut text = std::mem::take(&mut self.text);
+        text.shrink_to_fit();
+        self.frames
+            .push(Frame::new(self.node, FrameKind::Text, text));
+    }
+}
+
+pub(super) fn decode_lines(frame: Frame, lines: &mut Vec<TraceLine>) -> Result<(), WireError> {
+    let text = frame.into_decompressed()?;
+    let mut rest = &text[..];
+    while !rest.is_empty() {
+        let line;
+        (line, rest) = postcard::take_from_bytes(rest).map_err(|_| WireError::Malformed)?;
+        lines.push(line);
+    }
+    Ok(())
+}
+
+/// About the memory that `line` takes.
+pub(crate) fn measure_line(line: &Line) -> u64 {
+    (size_of::<Line>() + line.content.get_size_bytes()) as u64
+}
+
+pub(crate) fn get_trace_event(node: NodeIndex, line: &Line) -> TraceEvent {
+    TraceEvent {
+        time: line.key.time,
+        node,
+        stream: line.stream,
+        position: line.position,
+        steps: line.steps,
+        resolution: line.resolution,
+        is_unpaired: false,
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TraceSize {
+    /// W3C's spelling of the ID, or else the longest, and of those the least, whatever the order of the lines.
+    pub trace_id: String,
+    pub event_count: u64,
+    /// By [`measure_line`].
+    pub byte_count: u64,
+}
+
+impl TraceSize {
+    pub fn add_line(&mut self, line: &Line) {
+        self.add(
+            line.content.get_trace_id().unwrap_or_default(),
+            1,
+            measure_line(line),
+        );
+    }
+
+    pub fn merge(&mut self, other: &TraceSize) {
+        self.add(&other.trace_id, other.event_count, other.byte_count);
+    }
+
+    fn add(&mut self, trace_id: &str, event_count: u64, byte_count: u64) {
+        const W3C_ID_LENGTH: usize = 32;
+        let get_rank = |id: &str| (id.len() != W3C_ID_LENGTH, Reverse(id.len()));
+        if (get_rank(trace_id), trace_id) < (get_rank(&self.trace_id), &self.trace_id) {
+            self.trace_id = trace_id.into();
+        }
+        self.event_count += event_count;
+        self.byte_count += byte_count;
+    }
+}

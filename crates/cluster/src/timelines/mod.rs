@@ -1,0 +1,41 @@
+//! The way of a trace's lines from the nodes to its record.
+//!
+//! A node encodes lines into text frames (`lines`). Relays and the coordinator forward those without decoding them,
+//! and the coordinator adds a [`TimelinePage`]. The client decodes them, and marks and stitches each trace (`builder`).
+
+mod builder;
+mod lines;
+mod matcher;
+
+pub(crate) use builder::build_traces;
+pub(crate) use lines::{LineWriter, TraceSize, get_trace_event, measure_line};
+pub(crate) use matcher::Matcher;
+
+use crate::protocol::Cursor;
+use insitu_join::{Match, TraceEvent, Winner};
+use serde::{Deserialize, Serialize};
+
+/// What the client needs besides the lines, to build the records of some traces.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TimelinePage {
+    /// Newest first. The frames may also hold lines of other traces, which are ignored.
+    pub winners: Vec<Winner>,
+    /// That of the join, with the clocks of all nodes.
+    pub matcher: Matcher,
+    /// See [`insitu_model::record::Trace::is_whole`].
+    pub is_whole: bool,
+    /// Set if the lines are only a sample of one trace's.
+    pub sample: Option<SampledMatch>,
+    /// Only the traces after it are returned.
+    pub cursor: Option<Cursor>,
+    /// Only this many are returned, since `winners` includes the ties of the last one.
+    pub max_count: u64,
+}
+
+/// For a trace that is too large to fetch whole: one match among all its events.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SampledMatch {
+    /// The events that `found` has the indexes of.
+    pub events: Vec<TraceEvent>,
+    pub found: Option<Match>,
+}
