@@ -6,12 +6,13 @@ use crate::agent::{Agent, find_node};
 use crate::client::synchronize_inventory;
 use crate::engine::{build_refusal, run_query};
 use crate::liveness::Contact;
+use crate::liveness::timeouts::MAX_STALL_CREDIT;
 use crate::membership::InventoryVersion;
 use crate::protocol::{
-    Frame, FromClient, NodeIndex, Outgoing, Parameters, Start, ToClient, Wire, WireError,
-    WireReader, WireWriter,
+    ClientHedge, Frame, FromClient, NodeIndex, Outgoing, Parameters, Start, ToClient, Wire,
+    WireError, WireReader, WireWriter,
 };
-use crate::runtime::{run_until, run_with, to_duration};
+use crate::runtime::{run_until, run_with, to_duration, to_micros};
 use crate::statement::{get_timeline_window, is_administrative};
 use bytes::Bytes;
 use insitu_join::ClockOffset;
@@ -33,7 +34,7 @@ pub(crate) async fn serve_client(
     agent: &Arc<Agent>,
     user: &str,
     signed_query: Bytes,
-    silent_coordinators: Vec<String>,
+    hedge: ClientHedge,
     client_inventory: Option<InventoryVersion>,
     mut wire: Wire,
 ) {
@@ -64,7 +65,12 @@ pub(crate) async fn serve_client(
     let request = verified.query.request.clone();
     let inventory = agent.verifier.get_inventory();
     let find_coordinator = |name: &String| find_node(&inventory, name);
-    let silent_nodes = Vec::from_iter(silent_coordinators.iter().filter_map(find_coordinator));
+    let silent_nodes = Vec::from_iter(
+        hedge
+            .silent_coordinators
+            .iter()
+            .filter_map(find_coordinator),
+    );
     let contact = Arc::new(Contact::new());
     let admit_and_run = async {
         // It is dropped with this future, which ends the messages.
@@ -75,6 +81,7 @@ pub(crate) async fn serve_client(
             verified,
             signed_query,
             &silent_nodes,
+            hedge.elapsed,
             interrupt.clone(),
         )
         .await
@@ -129,6 +136,7 @@ async fn start_session(
     verified: VerifiedQuery,
     signed_query: Bytes,
     silent_nodes: &[NodeIndex],
+    elapsed: Micros,
     interrupt: CancellationToken,
 ) -> Result<Attachment, Refusal> {
     let request = &verified.query.request;
@@ -153,16 +161,23 @@ async fn start_session(
     let (inventory, version) = agent.membership.get_inventory();
     let started = agent.runtime.get_time();
     let default_stall_timeout = Micros::try_from(limits.stall_timeout_ms).unwrap_or(Micros::MAX);
+    let mut stall_timeout = request
+        .options
+        .stall_timeout
+        .unwrap_or(default_stall_timeout.saturating_mul(MILLISECOND));
+    // Nodes tend to stall together, so the time lost with a silent coordinator counts towards their timeout.
+    if !silent_nodes.is_empty() && request.options.limit.is_some() {
+        stall_timeout -= elapsed
+            .clamp(0, to_micros(MAX_STALL_CREDIT))
+            .min(stall_timeout / 3);
+    }
     let parameters = Parameters {
         coordinator: find_node(&inventory, &agent.config.node).unwrap_or(NodeIndex::MAX),
         inventory: version,
         node_count: inventory.nodes.len() as u32,
         started,
         user_share,
-        stall_timeout: request
-            .options
-            .stall_timeout
-            .unwrap_or(default_stall_timeout.saturating_mul(MILLISECOND)),
+        stall_timeout,
     };
     let clock_offset = get_offset_window(&verified, started).map(|window| ClockOffset {
         low: 0,

@@ -131,7 +131,7 @@ async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) 
             Peer::User(user),
             Ok(Hello::Query {
                 signed_query,
-                silent_coordinators,
+                hedge,
                 inventory,
             }),
         ) => {
@@ -139,7 +139,7 @@ async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) 
                 &agent,
                 user,
                 signed_query,
-                silent_coordinators,
+                hedge,
                 inventory,
                 wire,
             ))

@@ -10,7 +10,7 @@ use crate::liveness::timeouts::{
     CONNECT_HEDGE_DELAY, COORDINATOR_HEDGE_DELAY, MAX_ROUND_TRIP, MIN_POLL_PERIOD,
 };
 use crate::liveness::{Race, Signal};
-use crate::protocol::{Hello, Query, WireError, encode};
+use crate::protocol::{ClientHedge, Hello, Query, WireError, encode};
 use crate::runtime::{to_duration, to_micros};
 use crate::statement::Statement;
 use crate::timelines::build_traces;
@@ -225,9 +225,12 @@ impl Failover {
             attempts.filter(|attempt| !matches!(attempt.phase, Phase::Connecting { .. }));
         Hello::Query {
             signed_query: client.signer.sign_request(&encode(&query), expiry).into(),
-            silent_coordinators: connected
-                .map(|attempt| client.coordinators[attempt.coordinator_index].0.clone())
-                .collect(),
+            hedge: ClientHedge {
+                silent_coordinators: connected
+                    .map(|attempt| client.coordinators[attempt.coordinator_index].0.clone())
+                    .collect(),
+                elapsed: to_micros(self.started.elapsed()),
+            },
             inventory: client.inventory.as_ref().map(|inventory| inventory.version),
         }
     }

@@ -33,7 +33,7 @@ pub(crate) async fn run_query(
         &session.leaf.statement,
         session.get_nodes(),
     );
-    let context = Context::new(session, &plan, output, started);
+    let context = Context::new(session, &plan, output, contact, started);
     let mut calls = Calls::new(session, contact, plan.has_revisions);
     for &node in silent_nodes {
         calls.tree.add_ineligible_node(node);

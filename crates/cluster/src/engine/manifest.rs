@@ -263,18 +263,13 @@ impl Manifest {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.is_whole_window_searched() && self.are_all_nodes_complete()
-    }
-
-    pub fn are_all_nodes_complete(&self) -> bool {
-        self.nodes.iter().all(NodeState::is_complete)
+        self.is_whole_window_searched() && self.nodes.iter().all(NodeState::is_complete)
     }
 
     /// Whether a join that starts now lacks any tuples, so that it can prove no absence.
     pub fn has_tuple_gaps(&self) -> bool {
-        self.nodes
-            .iter()
-            .any(|state| !state.has_no_tuples && !state.is_complete())
+        let has_gap = |state: &NodeState| !state.has_no_tuples && !state.is_complete();
+        !self.is_whole_window_searched() || self.nodes.iter().any(has_gap)
     }
 
     /// Whether every loss and gap came after the matches were counted, or is on a node that can have none.

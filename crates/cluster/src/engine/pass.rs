@@ -6,6 +6,7 @@ use super::manifest::Manifest;
 use super::plan::{Decision, Plan};
 use crate::agent::admission::Reservation;
 use crate::agent::session::Session;
+use crate::liveness::Contact;
 use crate::liveness::timeouts::LATE_ROUND_TIMEOUT;
 use crate::protocol::{Cursor, Frame, NodeIndex, Outgoing, ToClient};
 use crate::runtime::{run_until, to_duration};
@@ -33,6 +34,7 @@ pub(super) struct Context<'a> {
     pub plan: &'a Plan,
     pub started: Instant,
     output: &'a mpsc::Sender<Outgoing>,
+    contact: &'a Contact,
     interrupt: CancellationToken,
     /// An export has none, since each node's stall timeout bounds its time without progress.
     deadline: Option<Instant>,
@@ -71,6 +73,7 @@ impl<'a> Context<'a> {
         session: &'a Arc<Session>,
         plan: &'a Plan,
         output: &'a mpsc::Sender<Outgoing>,
+        contact: &'a Contact,
         started: Instant,
     ) -> Self {
         let options = &session.get_request().options;
@@ -79,6 +82,7 @@ impl<'a> Context<'a> {
             plan,
             started,
             output,
+            contact,
             interrupt: session.interrupt.clone().unwrap_or_default(),
             deadline: options
                 .limit
@@ -130,7 +134,8 @@ impl<'a> Context<'a> {
         waiting_for: impl Iterator<Item = NodeIndex>,
     ) {
         let mut last_progress = self.last_progress.lock();
-        if last_progress.elapsed() < PROGRESS_PERIOD {
+        // A coordinator that cannot hear its client must look silent to it.
+        if last_progress.elapsed() < PROGRESS_PERIOD || !self.contact.is_confirmed() {
             return;
         }
         *last_progress = Instant::now();

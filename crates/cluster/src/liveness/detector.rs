@@ -1,6 +1,6 @@
 //! The failure detector: a state machine without a clock or I/O, for a node's network and for its disk.
 
-use super::timeouts::{CONTACT_TIMEOUT, SILENCE_TIMEOUT, SUSPECT_TIMEOUT};
+use super::timeouts::{CONTACT_TIMEOUT, MIN_POLL_PERIOD, SILENCE_TIMEOUT, SUSPECT_TIMEOUT};
 use crate::protocol::Liveness;
 use parking_lot::Mutex;
 use std::time::Duration;
@@ -46,10 +46,12 @@ impl Detector {
             None => self.confirmed_silence = Duration::ZERO,
         }
         self.silence = observation.silence;
-        let known_silence = match self.confirmed_silence >= SUSPECT_TIMEOUT + self.round_trip {
-            true => observation.known_silence,
-            false => Duration::ZERO,
-        };
+        let suspect_timeout = SUSPECT_TIMEOUT.max(MIN_POLL_PERIOD + 2 * self.round_trip);
+        let known_silence =
+            match observation.is_confirmed && self.confirmed_silence >= suspect_timeout {
+                true => observation.known_silence,
+                false => Duration::ZERO,
+            };
         let liveness = if self.confirmed_silence.max(known_silence) >= self.stall_timeout {
             Liveness::Stalled
         } else if self.silence.max(known_silence) >= SILENCE_TIMEOUT + self.round_trip {

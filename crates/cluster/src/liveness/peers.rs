@@ -4,7 +4,7 @@
 //! briefly, and it is pinged until it answers. A *slow* node answered a recent query much later than the others. It
 //! gets no role, and a first revision does not wait for it.
 
-use super::timeouts::{MAX_ROUND_TRIP, SLOW_NODE_EXPIRY};
+use super::timeouts::{MAX_ROUND_TRIP, MAX_STALL_CREDIT, SLOW_NODE_EXPIRY};
 use crate::config::Metrics;
 use crate::protocol::{End, NodeIndex};
 use parking_lot::Mutex;
@@ -70,10 +70,10 @@ impl Peers {
             .is_some_and(|state| Arc::ptr_eq(&state.wakeup, wakeup))
     }
 
-    /// Learns from the end of a query with `stall_timeout`.
+    /// Learns from the end of a query with `stall_timeout`, which a credit may have shortened.
     pub fn record_end(&self, end: &End, stall_timeout: Duration) {
         for &node in &end.stalled {
-            self.add_silence(node, stall_timeout);
+            self.add_silence(node, stall_timeout + MAX_STALL_CREDIT);
         }
         let states = self.states.lock();
         let mut slow_nodes = self.slow_nodes.lock();

@@ -22,6 +22,8 @@ pub const MAX_ROUND_TRIP: Duration = from_millis(400);
 pub const SILENCE_TIMEOUT: Duration = from_millis(50);
 /// How long a suspect or a slow node has to show that it has recovered.
 pub const SUSPECT_TIMEOUT: Duration = from_millis(20);
+/// The most by which the wait for a silent coordinator shortens the `stall_timeout` on the next one.
+pub const MAX_STALL_CREDIT: Duration = from_millis(200);
 /// The least `stall_timeout`.
 pub const MIN_STALL_TIMEOUT: Duration = from_millis(20);
 

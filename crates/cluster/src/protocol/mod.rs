@@ -24,16 +24,24 @@ pub(crate) type NodeIndex = u32;
 /// The first message of every channel.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Hello {
-    /// From a user. `silent_coordinators` are the agents that the client has already waited for.
+    /// From a user.
     Query {
         signed_query: Bytes,
-        silent_coordinators: Vec<String>,
+        hedge: ClientHedge,
         /// `None` if the client has only addresses.
         inventory: Option<InventoryVersion>,
     },
     Open(Box<Open>),
     /// [`Ping`] and [`Pong`] follow in turn.
     Pings,
+}
+
+/// What a client has waited for before it turned to this coordinator.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ClientHedge {
+    pub silent_coordinators: Vec<String>,
+    /// The time since the query started.
+    pub elapsed: Micros,
 }
 
 /// What a user signs.

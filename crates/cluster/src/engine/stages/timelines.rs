@@ -296,7 +296,7 @@ impl Fetch<'_, '_> {
         let page = TimelinePage {
             winners: winners.to_vec(),
             matcher,
-            is_whole: pass.manifest.are_all_nodes_complete(),
+            is_whole: pass.manifest.is_complete(),
             sample,
             cursor: pass.get_cursor().cloned(),
             max_count: pass.get_remaining_count(),
