@@ -28,7 +28,7 @@ pub use socket::TrafficCounters;
 
 /// Covers the frames and the messages in them: increase it when either changes incompatibly. Peers with different
 /// versions do not connect.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 
 /// The limit on a message from a node.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
