@@ -4,6 +4,7 @@
 //! and progress and the footer to stderr. Whatever comes from a log or an agent passes through
 //! [`style::escape_text`] before it can reach a terminal.
 
+mod changes;
 mod chart;
 mod console;
 mod folding;
@@ -19,6 +20,8 @@ mod trace_list;
 
 pub use console::{Chunk, Console, finish_output, print_error};
 pub use renderer::Renderer;
+
+use std::io::IsTerminal;
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Format {
@@ -39,12 +42,24 @@ pub struct OutputArguments {
     /// In text output, show one line per trace instead of its timeline
     #[arg(long, conflicts_with = "full")]
     list: bool,
+    /// With --output ndjson, write every revision of the answer, and not only the final one
+    #[arg(long)]
+    revisions: bool,
     /// Whether text output has colors; auto also obeys NO_COLOR
     #[arg(long, value_name = "WHEN", default_value = "auto")]
     color: clap::ColorChoice,
 }
 
 impl OutputArguments {
+    /// People see the first answer at once, and scripts only if they ask for it.
+    pub fn has_revisions(&self) -> bool {
+        match self.output {
+            Format::Text => std::io::stdout().is_terminal(),
+            Format::Ndjson => self.revisions,
+            Format::Raw => false,
+        }
+    }
+
     pub fn has_charts(&self) -> bool {
         self.output == Format::Text && !self.list
     }

@@ -47,6 +47,9 @@ pub async fn run<T: BuildQuery>(arguments: Arguments<T>) -> anyhow::Result<ExitS
     let credential_expiry = setup.credential.identity.expiry;
     let client = setup.create_client()?;
 
+    let options = &mut query.request.options;
+    options.revisions =
+        arguments.output.has_revisions() && query.extension.is_none() && options.limit.is_some();
     let has_default_histogram = arguments.output.has_charts()
         && query.request.options.limit != Some(0)
         && query.add_default_histogram(now.timestamp().as_microsecond());

@@ -4,6 +4,7 @@ use crate::ExitStatus;
 use crate::output::{Console, OutputArguments, Renderer, finish_output};
 use anyhow::Context;
 use insitu_model::ndjson::ResultReader;
+use insitu_model::record::Record;
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::time::Window;
 use jiff::tz::TimeZone;
@@ -30,7 +31,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     };
     let mut reader = ResultReader::new(input);
     let mut exit_status = None;
-    while let Some(result) = reader.read_result().with_context(describe_file)? {
+    let mut results = std::iter::from_fn(|| reader.read_result().transpose()).peekable();
+    while let Some(result) = results.next() {
+        let result = result.with_context(describe_file)?;
+        let is_provisional =
+            matches!(result.records.last(), Some(Record::Summary(summary)) if !summary.is_final);
+        if is_provisional && results.peek().is_some() {
+            continue;
+        }
         let operation = Operation::Search {
             filter: String::new(),
             context: 0,

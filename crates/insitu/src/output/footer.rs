@@ -7,11 +7,11 @@ use super::style::{
 };
 use insitu_model::aggregate::GroupBy;
 use insitu_model::coverage::{Coverage, GapReason, NodeCoverage, NodeStatus};
-use insitu_model::record::{Progress, Status, Summary};
+use insitu_model::record::{Estimate, Progress, Status, Summary};
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
 use insitu_query::syntax::parse_pattern;
-use insitu_query::time::{DAY, HOUR, MILLISECOND, MINUTE, SECOND, get_current_time};
+use insitu_query::time::{DAY, HOUR, MILLISECOND, MINUTE, SECOND, Window, get_current_time};
 use std::cmp::Reverse;
 
 /// The number of nodes that a line names before it counts the rest.
@@ -138,7 +138,8 @@ fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> 
         }
     };
     format!(
-        "{matches}{qualifier}{certainty}, {}, in {elapsed}",
+        "{matches}{qualifier}{certainty}{}, {}, in {elapsed}",
+        describe_estimate(summary),
         describe_window(terminal, &summary.coverage)
     )
 }
@@ -194,13 +195,57 @@ fn describe_failure(node: &NodeCoverage, now: Micros) -> String {
         .map(|path| format!(" {}", escape_text(path)));
     let silence = node.last_seen.map(|time| now.saturating_sub(time));
     let silence = silence.map(|silence| format!(", last seen {} ago", format_age(silence)));
+    let cause = match reason {
+        GapReason::Pending => format!("{:.0}% searched", 100.0 * get_searched_share(node)),
+        _ => format_variant(reason),
+    };
+    let services = node
+        .services
+        .iter()
+        .map(|service| escape_text(service).into_owned());
+    let services = (!node.services.is_empty())
+        .then(|| format!("; has {}", list_names(services, node.services.len())));
     format!(
-        "{} ({}{}{})",
+        "{} ({cause}{}{}{})",
         escape_text(&node.node),
-        format_variant(reason),
         path.unwrap_or_default(),
-        silence.unwrap_or_default()
+        silence.unwrap_or_default(),
+        services.unwrap_or_default()
     )
+}
+
+fn get_searched_share(node: &NodeCoverage) -> f64 {
+    let get_length = |window: &Window| window.until as f64 - window.since.max(0) as f64;
+    let searched: f64 = node.ranges.iter().map(get_length).sum();
+    let remaining: f64 = node.gaps.iter().map(|gap| get_length(&gap.window)).sum();
+    searched / (searched + remaining).max(1.0)
+}
+
+fn describe_estimate(summary: &Summary) -> String {
+    let describe = |estimate: Estimate| {
+        format!(
+            " (an estimated {} in the whole window)",
+            format_count(estimate.value)
+        )
+    };
+    summary.count.estimate.map(describe).unwrap_or_default()
+}
+
+/// The live footer after a revision that is not final.
+pub fn describe_revision(terminal: &Terminal, summary: &Summary) -> String {
+    let text = format!(
+        "{} so far{}, {}",
+        format_count(summary.count.total),
+        describe_estimate(summary),
+        describe_coverage(&summary.coverage)
+    );
+    fit_line(terminal, &text)
+}
+
+/// Fits one line of the terminal, so that it can be erased.
+fn fit_line(terminal: &Terminal, text: &str) -> String {
+    let width = terminal.width.unwrap_or(usize::MAX).saturating_sub(1);
+    terminal.paint(DIM, truncate_text(text, width)).to_string()
 }
 
 /// `age` in its largest whole unit.
@@ -231,7 +276,11 @@ fn describe_coverage(coverage: &Coverage) -> String {
     let now = get_current_time();
     let failed_nodes = coverage.list_failed_nodes().into_iter();
     let (retired, active): (Vec<_>, Vec<_>) = failed_nodes.partition(|node| node.is_retired());
-    for status in [NodeStatus::Missing, NodeStatus::Partial] {
+    for status in [
+        NodeStatus::Missing,
+        NodeStatus::Partial,
+        NodeStatus::Pending,
+    ] {
         let nodes = Vec::from_iter(active.iter().filter(|node| node.status == status));
         if !nodes.is_empty() {
             let names = nodes.iter().map(|node| describe_failure(node, now));
@@ -327,7 +376,6 @@ fn list_awaited_nodes(progress: &Progress) -> String {
     )
 }
 
-/// Fits one line of the terminal, so that it can be erased.
 pub fn describe_progress(terminal: &Terminal, request: &Request, progress: &Progress) -> String {
     let activity = if request.operation == Operation::Status {
         "index".to_owned()
@@ -342,15 +390,7 @@ pub fn describe_progress(terminal: &Terminal, request: &Request, progress: &Prog
     if !progress.waiting_for.is_empty() {
         text += &format!("; waiting for {}", list_awaited_nodes(progress));
     }
-    terminal
-        .paint(
-            DIM,
-            truncate_text(
-                &text,
-                terminal.width.unwrap_or(usize::MAX).saturating_sub(1),
-            ),
-        )
-        .to_string()
+    fit_line(terminal, &text)
 }
 
 /// Reports a change in the nodes that `--follow` cannot reach.

@@ -1,5 +1,7 @@
 //! Sends each record of one result to the module that renders it.
 
+mod revisions;
+
 use super::lines::{LineWriter, MAX_CONTEXT_LINES};
 use super::style::{BOLD, Terminal, escape_lines};
 use super::{
@@ -12,6 +14,7 @@ use insitu_model::record::{Line, NodeReport, Progress, Record, RunningQuery, Sta
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
 use jiff::tz::TimeZone;
+use revisions::RevisionState;
 use std::io::{self, Write};
 
 /// Lines and traces stream, and tables wait for the summary.
@@ -37,6 +40,8 @@ pub struct Renderer {
     queries: Vec<RunningQuery>,
     missing_nodes: Vec<String>,
     status: Option<Status>,
+    /// Set if text output gets revisions.
+    revisions: Option<RevisionState>,
 }
 
 impl Renderer {
@@ -48,6 +53,8 @@ impl Renderer {
             max_timeline_rows: (!arguments.full).then_some(folding::MAX_ROWS),
             is_list: arguments.list,
             line_writer: LineWriter::new(&request),
+            revisions: (request.options.revisions && arguments.output == Format::Text)
+                .then(RevisionState::default),
             request,
             chunk: Chunk::default(),
             terminal: Terminal::detect(io::stdout(), arguments.color, zone.clone()),
@@ -93,52 +100,65 @@ impl Renderer {
 
     pub fn render_batch(&mut self, records: Vec<Record>) -> io::Result<Chunk> {
         self.line_writer.fit_sources(&records);
+        let mut revisions = self.revisions.take();
         for record in records {
             self.chunk.progress = None;
-            match record {
-                Record::Progress(progress) => self.render_progress(&progress),
-                Record::Summary(summary) => self.render_summary(summary)?,
-                record if self.format == Format::Ndjson => {
-                    ndjson::write_record(record, &self.request, None, &mut self.chunk.stdout)?;
-                }
-                Record::Line(line) => self.render_line(line)?,
-                Record::Trace(trace) if self.format == Format::Raw => {
-                    trace
-                        .events
-                        .into_iter()
-                        .try_for_each(|line| self.render_line(line))?;
-                }
-                Record::Trace(trace) if self.is_list => {
-                    let parser = &mut self.line_writer.parser;
-                    trace_list::write_trace_row(
-                        &mut self.chunk.stdout,
-                        &self.terminal,
-                        parser,
-                        &trace,
-                    )?;
-                }
-                Record::Trace(trace) => {
-                    let (output, parser) = (&mut self.chunk.stdout, &mut self.line_writer.parser);
-                    timeline::write_timeline(
-                        output,
-                        &self.terminal,
-                        parser,
-                        &trace,
-                        self.max_timeline_rows,
-                    )?;
-                    self.max_timeline_rows =
-                        self.max_timeline_rows.and(Some(folding::MAX_LISTED_ROWS));
-                }
-                Record::Row(row) => self.rows.push(row),
-                Record::Node(node) => self.nodes.push(node),
-                Record::Query(query) => self.queries.push(query),
+            match &mut revisions {
+                Some(state) => self.render_revised_record(record, state)?,
+                None => self.render_record(record)?,
             }
         }
+        let live_footer = revisions
+            .as_ref()
+            .and_then(|state| state.live_footer.clone());
+        self.chunk.progress = live_footer.or(self.chunk.progress.take());
+        self.revisions = revisions;
         let next = Chunk {
             stdout: Vec::with_capacity(self.chunk.stdout.len()),
             ..Chunk::default()
         };
         Ok(std::mem::replace(&mut self.chunk, next))
+    }
+
+    fn render_record(&mut self, record: Record) -> io::Result<()> {
+        match record {
+            Record::Progress(progress) => self.render_progress(&progress),
+            Record::Summary(summary) => self.render_summary(summary)?,
+            record if self.format == Format::Ndjson => {
+                ndjson::write_record(record, &self.request, None, &mut self.chunk.stdout)?;
+            }
+            Record::Line(line) => self.render_line(line)?,
+            Record::Trace(trace) if self.format == Format::Raw => {
+                trace
+                    .events
+                    .into_iter()
+                    .try_for_each(|line| self.render_line(line))?;
+            }
+            Record::Trace(trace) if self.is_list => {
+                let parser = &mut self.line_writer.parser;
+                trace_list::write_trace_row(
+                    &mut self.chunk.stdout,
+                    &self.terminal,
+                    parser,
+                    &trace,
+                )?;
+            }
+            Record::Trace(trace) => {
+                let (output, parser) = (&mut self.chunk.stdout, &mut self.line_writer.parser);
+                timeline::write_timeline(
+                    output,
+                    &self.terminal,
+                    parser,
+                    &trace,
+                    self.max_timeline_rows,
+                )?;
+                self.max_timeline_rows = self.max_timeline_rows.and(Some(folding::MAX_LISTED_ROWS));
+            }
+            Record::Row(row) => self.rows.push(row),
+            Record::Node(node) => self.nodes.push(node),
+            Record::Query(query) => self.queries.push(query),
+        }
+        Ok(())
     }
 
     fn render_line(&mut self, line: Line) -> io::Result<()> {
@@ -183,22 +203,34 @@ impl Renderer {
     }
 
     fn render_summary(&mut self, summary: Box<Summary>) -> io::Result<()> {
-        self.status = Some(summary.status);
-        let footer = footer::build_footer(&self.error_terminal, &self.request, &summary);
-        if self.format == Format::Ndjson {
-            self.chunk
-                .stderr
-                .extend((summary.status != Status::Complete).then_some(footer));
-            return ndjson::write_record(
-                Record::Summary(summary),
-                &self.request,
-                None,
-                &mut self.chunk.stdout,
-            );
+        if self.format != Format::Ndjson {
+            self.render_tables(&summary)?;
+            self.render_footer(&summary);
+            return Ok(());
         }
+        self.status = Some(summary.status);
+        if summary.is_final && summary.status != Status::Complete {
+            self.chunk.stderr +=
+                &footer::build_footer(&self.error_terminal, &self.request, &summary);
+        }
+        ndjson::write_record(
+            Record::Summary(summary),
+            &self.request,
+            None,
+            &mut self.chunk.stdout,
+        )
+    }
+
+    /// Writes what has waited for the summary.
+    fn render_tables(&mut self, summary: &Summary) -> io::Result<()> {
         self.render_context()?;
-        let tables = self.format_tables(&summary);
+        let tables = self.format_tables(summary);
         self.chunk.stdout.extend(tables.bytes());
+        Ok(())
+    }
+
+    fn render_footer(&mut self, summary: &Summary) {
+        self.status = Some(summary.status);
         let plan = summary
             .plan
             .as_ref()
@@ -209,8 +241,7 @@ impl Renderer {
         } else {
             self.chunk.stderr += &plan;
         }
-        self.chunk.stderr += &footer;
-        Ok(())
+        self.chunk.stderr += &footer::build_footer(&self.error_terminal, &self.request, summary);
     }
 
     fn format_tables(&self, summary: &Summary) -> String {
