@@ -13,7 +13,8 @@ use insitu_query::{Micros, Resolution};
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+
+pub use insitu_scheduler::{Scheduler, Work};
 
 pub trait LogStore: Send + Sync {
     /// Fixes the files and their lengths. Every line on disk before this call is in the snapshot.
@@ -208,17 +209,6 @@ pub struct SnapshotReport {
     pub notices: Vec<String>,
     /// See [`crate::coverage::NodeCoverage::assumed`].
     pub assumed: Vec<String>,
-}
-
-/// Shared between a query and the store that works for it.
-#[derive(Debug, Default)]
-pub struct Work {
-    /// Once set, calls return soon, with answers that must be discarded.
-    pub is_cancelled: AtomicBool,
-    /// Increases after each read or small unit of work, so it stands still when the disk hangs.
-    pub progress: AtomicU64,
-    pub log_bytes_read: AtomicU64,
-    pub index_bytes_read: AtomicU64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -67,6 +67,6 @@ fn create_config(log_directory: &Path, index_directory: &Path) -> StoreConfig {
         sources: vec![source],
         fingerprint_seed: 1,
         index: Some(index),
-        scan_thread_count: 1,
+        scheduler: insitu_storage::Scheduler::new(1, 0).unwrap(),
     }
 }

@@ -2,6 +2,7 @@
 
 use insitu_formats::FormatConfig;
 use insitu_logfiles::SourcePaths;
+use insitu_scheduler::Scheduler;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
@@ -13,8 +14,8 @@ pub struct StoreConfig {
     pub fingerprint_seed: u64,
     /// `None` answers by scanning alone.
     pub index: Option<IndexConfig>,
-    /// The threads that all queries share.
-    pub scan_thread_count: usize,
+    /// Runs the indexer, and the further threads of a call.
+    pub scheduler: Scheduler,
 }
 
 #[derive(Clone, Debug)]

@@ -228,7 +228,7 @@ impl Reader {
     /// Returns 0 only at the end of the generation's own content.
     fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
         while self.inner.step_toward(offset)? {
-            self.work.progress.fetch_add(1, Ordering::Relaxed);
+            self.work.report_progress();
             if self.work.is_cancelled.load(Ordering::Relaxed) {
                 return Err(ReadError::Unreadable("the query was cancelled".to_owned()));
             }
@@ -237,7 +237,7 @@ impl Reader {
         self.work
             .log_bytes_read
             .fetch_add(length as u64, Ordering::Relaxed);
-        self.work.progress.fetch_add(1, Ordering::Relaxed);
+        self.work.report_progress();
         Ok(length)
     }
 
@@ -291,7 +291,7 @@ impl Reader {
             .sum::<u64>() as usize;
         self.shrink_buffer(buffer, 0);
         self.grow_buffer(buffer, length);
-        let report_progress = || _ = self.work.progress.fetch_add(1, Ordering::Relaxed);
+        let report_progress = || self.work.report_progress();
         self.inner
             .read_ranges(ranges, &mut buffer[..length], &report_progress)?;
         self.work

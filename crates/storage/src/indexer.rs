@@ -10,21 +10,23 @@ mod recheck;
 
 use crate::config::{IndexConfig, OpenError};
 use crate::layout::{Layout, SegmentUse};
-use crate::pool::Pool;
 use crate::store::Shared;
 use compaction::Compaction;
 use disk::{Disk, WriteError};
 use foldhash::{HashMap, HashSet};
 use insitu_model::store::{StoreStatus, Work};
+use insitu_scheduler::start_wait;
 use jobs::Jobs;
 use parking_lot::{Condvar, Mutex};
 use recheck::Rechecker;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::thread::JoinHandle;
+use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
+/// The indexer shares the low-priority slots like one more user. No real user's name has a space.
+const INDEXER_USER: &str = "the indexer";
 /// A build holds up to about 30 MB, and an agent may use 256 MB.
 const MAX_THREAD_COUNT: usize = 6;
 /// The time between passes that find only the tails of live files or nothing.
@@ -61,54 +63,40 @@ struct Control {
 
 pub struct IndexerHandle {
     control: Arc<Control>,
-    thread: Option<JoinHandle<()>>,
+    /// Disconnects when the indexer has ended.
+    end: Mutex<Receiver<()>>,
 }
 
 impl IndexerHandle {
     /// Publishes the segments that are on disk before it returns.
-    pub fn start(
-        shared: Arc<Shared>,
-        config: IndexConfig,
-        thread_count: usize,
-    ) -> Result<IndexerHandle, OpenError> {
-        let control = Arc::new(Control::default());
-        let thread_count = if config.backfill_bytes_per_second.is_some() {
-            1
-        } else {
-            thread_count.min(MAX_THREAD_COUNT)
+    pub fn start(shared: Arc<Shared>, config: IndexConfig) -> Result<IndexerHandle, OpenError> {
+        let control = Arc::new(Control {
+            work: Arc::new(Work::for_user(INDEXER_USER)),
+            ..Control::default()
+        });
+        control.work.demote();
+        let scheduler = shared.pool.scheduler.clone();
+        let indexer = Indexer {
+            control: control.clone(),
+            jobs: Jobs::new(&config, scheduler.get_slot_count().min(MAX_THREAD_COUNT)),
+            rechecker: Rechecker::open(&config.directory),
+            disk: Disk::open(shared.clone(), config),
+            shared,
+            unused_since: HashMap::default(),
+            write_error: None,
+            is_backfilling: true,
         };
-        let jobs = Jobs::new(&config, thread_count);
-        let rechecker = Rechecker::open(&config.directory);
-        let disk = Disk::open(shared.clone(), config);
-        let thread_control = control.clone();
-        let thread = std::thread::Builder::new()
-            .name("indexer".to_owned())
-            .spawn(move || {
-                // These threads keep the caller's priority: queries share their locks (journal/priority.md).
-                let Ok(pool) =
-                    Pool::new("indexer", thread_count).or_else(|_| Pool::new("indexer", 1))
-                else {
-                    return;
-                };
-                let (control, unused_since) = (thread_control, HashMap::default());
-                Indexer {
-                    shared,
-                    control,
-                    pool,
-                    disk,
-                    jobs,
-                    rechecker,
-                    unused_since,
-                    write_error: None,
-                    is_backfilling: true,
-                }
-                .run();
-            });
-        let thread = thread
+        let (sender, end) = channel();
+        let run_indexer = move || {
+            indexer.run();
+            drop(sender);
+        };
+        scheduler
+            .spawn(control.work.clone(), run_indexer)
             .map_err(|error| OpenError(format!("cannot start the indexer thread: {error}")))?;
         Ok(IndexerHandle {
             control,
-            thread: Some(thread),
+            end: Mutex::new(end),
         })
     }
 
@@ -143,14 +131,13 @@ impl Drop for IndexerHandle {
             .is_cancelled
             .store(true, Ordering::Relaxed);
         self.wake();
-        let _ = self.thread.take().map(JoinHandle::join);
+        let _ = self.end.get_mut().recv();
     }
 }
 
 struct Indexer {
     shared: Arc<Shared>,
     control: Arc<Control>,
-    pool: Pool,
     disk: Disk,
     jobs: Jobs,
     rechecker: Rechecker,
@@ -167,6 +154,7 @@ impl Indexer {
         while !control.work.is_cancelled.load(Ordering::Relaxed) {
             // A parser's panic on one file must not end indexing for good.
             let delay = catch_unwind(AssertUnwindSafe(|| self.run_pass())).unwrap_or(MAX_INTERVAL);
+            let _wait = start_wait();
             let mut is_woken = control.is_woken.lock();
             let min_delay = delay.min(MIN_INTERVAL.max(delay / 8));
             control.wakeup.wait_while_for(
@@ -273,7 +261,7 @@ impl Indexer {
         }
         let delay = self
             .jobs
-            .run(&self.shared, &self.pool, &self.control.work, &mut self.disk)?;
+            .run(&self.shared, &self.control.work, &mut self.disk)?;
         Ok(if has_backlog {
             delay.min(INTERVAL)
         } else {

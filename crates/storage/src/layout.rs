@@ -138,7 +138,7 @@ impl Layout {
         let segments = shared.index.get_segments();
         let time = get_current_time();
         let listing = Arc::new(shared.catalog.list());
-        work.progress.fetch_add(1, Ordering::Relaxed);
+        work.report_progress();
         let generations = listing
             .streams
             .iter()
@@ -216,7 +216,7 @@ impl Layout {
 /// Covers `content` with the extents that still match it.
 pub fn split_content(content: &Content, segments: &SegmentSet, work: &Work) -> Vec<Part> {
     let generation = &content.generation;
-    let report_progress = || _ = work.progress.fetch_add(1, Ordering::Relaxed);
+    let report_progress = || work.report_progress();
     let (mut parts, mut cursor) = (Vec::new(), content.get_start());
     for extent in segments.get_extents(generation.id) {
         let chunk = &extent.chunk;

@@ -32,5 +32,6 @@ mod stream;
 
 pub use config::{IndexConfig, OpenError, SourceConfig, StoreConfig};
 pub use insitu_logfiles::SourcePaths;
+pub use insitu_scheduler::Scheduler;
 pub use source::Source;
 pub use store::open_store;

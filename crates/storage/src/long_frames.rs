@@ -4,8 +4,8 @@
 //! one, so a buffer grows past [`MAX_SHORT_BUFFER_BYTES`] only with a permit. Permits are granted in order.
 
 use insitu_model::store::Work;
+use insitu_scheduler::{PinGuard, pin_thread, start_wait};
 use parking_lot::{Condvar, Mutex};
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 /// The largest read buffer that needs no permit.
@@ -41,12 +41,15 @@ impl Queue {
     }
 }
 
-/// Allows one buffer to be longer than [`MAX_SHORT_BUFFER_BYTES`].
-pub struct LongFramePermit(());
+/// Allows one buffer to be longer than [`MAX_SHORT_BUFFER_BYTES`]. Its thread keeps running, since others wait for it.
+pub struct LongFramePermit {
+    _pin: PinGuard,
+}
 
 impl LongFramePermit {
     /// Waits for a permit, and reports progress to `work` meanwhile, since the queue always advances.
     pub fn acquire(work: &Work) -> LongFramePermit {
+        let _wait = start_wait();
         let mut queue = QUEUE.lock();
         let ticket = queue.next_ticket;
         queue.next_ticket += 1;
@@ -56,10 +59,10 @@ impl LongFramePermit {
                 queue.grant_permit();
             } else {
                 GRANTED.wait_for(&mut queue, PROGRESS_INTERVAL);
-                work.progress.fetch_add(1, Ordering::Relaxed);
+                work.report_progress();
             }
         }
-        LongFramePermit(())
+        LongFramePermit { _pin: pin_thread() }
     }
 
     /// Whether another thread waits for a permit.

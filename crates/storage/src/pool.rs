@@ -1,9 +1,8 @@
-//! The threads that queries share.
+//! Chooses the number of threads for a list of tasks from their cost.
 
-use crate::config::OpenError;
+use insitu_scheduler::Scheduler;
 use parking_lot::Mutex;
 use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 /// An estimate of the time that some work takes on one thread, in nanoseconds.
 pub type Cost = u64;
@@ -15,29 +14,13 @@ pub const THREAD_COST: Cost = 750_000;
 /// Reading a block of a compressed file, and inflating it from the previous checkpoint.
 pub const COMPRESSED_BLOCK_COST: Cost = 1_000_000;
 
-/// The calling thread always runs its own tasks, and borrows only threads that are idle. So no query waits
-/// in a queue behind another query's hung read or slow consumer.
+/// The calling thread always runs its own tasks, and borrows only idle slots of the scheduler. A task that takes
+/// more than about a millisecond calls [`Work::report_progress`](insitu_scheduler::Work::report_progress).
 pub struct Pool {
-    threads: Option<rayon::ThreadPool>,
-    idle_count: AtomicUsize,
+    pub scheduler: Scheduler,
 }
 
 impl Pool {
-    /// `thread_count` includes the calling thread.
-    pub fn new(name: &'static str, thread_count: usize) -> Result<Pool, OpenError> {
-        let helper_count = thread_count.saturating_sub(1);
-        let builder = rayon::ThreadPoolBuilder::new()
-            .num_threads(helper_count)
-            .thread_name(|_| name.into());
-        let threads = (helper_count > 0).then(|| builder.build()).transpose();
-        let threads =
-            threads.map_err(|error| OpenError(format!("cannot start {name} threads: {error}")))?;
-        Ok(Pool {
-            threads,
-            idle_count: AtomicUsize::new(helper_count),
-        })
-    }
-
     /// Starts `tasks` in order, on as many threads as their total `cost` justifies, until one breaks.
     pub fn run<T: Sync>(
         &self,
@@ -46,48 +29,7 @@ impl Pool {
         run_task: impl Fn(&T) -> ControlFlow<()> + Sync,
     ) -> ControlFlow<()> {
         let max_thread_count = (cost / THREAD_COST) as usize;
-        let Some(threads) = self
-            .threads
-            .as_ref()
-            .filter(|_| max_thread_count.min(tasks.len()) > 1)
-        else {
-            return tasks.iter().try_for_each(run_task);
-        };
-        const STOPPED: usize = usize::MAX / 2;
-        let next_index = AtomicUsize::new(0);
-        let run_next = || {
-            let task = tasks.get(next_index.fetch_add(1, Ordering::Relaxed));
-            if task.is_some_and(|task| run_task(task).is_break()) {
-                next_index.store(STOPPED, Ordering::Relaxed);
-            }
-            task.is_some()
-        };
-        threads.in_place_scope(|scope| {
-            let mut thread_count = 1;
-            loop {
-                let waiting_count = tasks
-                    .len()
-                    .saturating_sub(next_index.load(Ordering::Relaxed));
-                while thread_count < max_thread_count.min(waiting_count)
-                    && let Some(permit) = self.acquire_permit()
-                {
-                    thread_count += 1;
-                    let run_next = &run_next;
-                    scope.spawn(move |_| {
-                        while run_next() {}
-                        drop(permit);
-                    });
-                }
-                if !run_next() {
-                    break;
-                }
-            }
-        });
-        if next_index.into_inner() >= STOPPED {
-            ControlFlow::Break(())
-        } else {
-            ControlFlow::Continue(())
-        }
+        self.scheduler.run_tasks(tasks, max_thread_count, run_task)
     }
 
     /// Like [`Pool::run`], and returns the tasks' results in order.
@@ -106,22 +48,5 @@ impl Pool {
             .into_iter()
             .filter_map(|(_, slot)| slot.into_inner())
             .collect()
-    }
-
-    fn acquire_permit(&self) -> Option<Permit<'_>> {
-        let result = self
-            .idle_count
-            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| {
-                count.checked_sub(1)
-            });
-        result.ok().map(|_| Permit(&self.idle_count))
-    }
-}
-
-struct Permit<'a>(&'a AtomicUsize);
-
-impl Drop for Permit<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_add(1, Ordering::Relaxed);
     }
 }

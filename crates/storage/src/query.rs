@@ -89,7 +89,7 @@ impl NodeSnapshot {
 
     /// Counts one unit of progress, and breaks if the query is cancelled.
     fn report_progress(&self) -> ControlFlow<()> {
-        self.work.progress.fetch_add(1, Ordering::Relaxed);
+        self.work.report_progress();
         if self.work.is_cancelled.load(Ordering::Relaxed) {
             ControlFlow::Break(())
         } else {

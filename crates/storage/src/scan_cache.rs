@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 const CHUNK_BYTES: u64 = 2 << 20;
@@ -201,7 +200,7 @@ impl ScanCache {
         {
             return format;
         }
-        let report_progress = || _ = work.progress.fetch_add(1, Ordering::Relaxed);
+        let report_progress = || work.report_progress();
         let indexed_format = segments
             .get_extents(generation.id)
             .last()

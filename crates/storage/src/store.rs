@@ -62,13 +62,15 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
             .map_err(|error| OpenError(error.to_string()))?,
         scan_cache: ScanCache::default(),
         index: Index::default(),
-        pool: Pool::new("scan", config.scan_thread_count)?,
+        pool: Pool {
+            scheduler: config.scheduler,
+        },
     });
     // The indexer grants a quota once it has measured the directory.
     shared.catalog.set_cache_quota(0);
     let indexer = config
         .index
-        .map(|index| IndexerHandle::start(shared.clone(), index, config.scan_thread_count));
+        .map(|index| IndexerHandle::start(shared.clone(), index));
     Ok(Arc::new(Store {
         shared,
         indexer: indexer.transpose()?,

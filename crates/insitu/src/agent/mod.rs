@@ -13,7 +13,7 @@ use anyhow::{Context, anyhow, ensure};
 use insitu_cluster::{AgentConfig, run_agent};
 use insitu_query::Micros;
 use insitu_query::time::DAY;
-use insitu_storage::{StoreConfig, open_store};
+use insitu_storage::{Scheduler, StoreConfig, open_store};
 use insitu_transport::{Listener, TlsNetwork};
 use insitu_trust::{
     EXPIRY_NOTICE_PERIOD, Node, TrustPaths, TrustStore, Verifier, format_time, get_current_time,
@@ -50,10 +50,12 @@ pub fn run_daemon(
         agent_config.limits.query_memory_bytes,
     )?;
 
+    let scheduler = Scheduler::new(config.limits.scan_threads.get(), config.limits.nice)?;
     let runtime = priority::start_runtime(&config.limits)?;
     let result = runtime.block_on(async {
         let stop_signal = host::watch_stop_signals()?;
-        let store = open_store(build_store_config(config, &node, trust.get_inventory().fingerprint_seed)?)?;
+        let fingerprint_seed = trust.get_inventory().fingerprint_seed;
+        let store = open_store(build_store_config(config, &node, fingerprint_seed, scheduler)?)?;
         let network = Arc::new(TlsNetwork::for_node(trust.clone())?);
         if let Some(address) = config.metrics_listen {
             let socket = tokio::net::TcpListener::bind(address).await;
@@ -140,6 +142,7 @@ fn build_store_config(
     config: &AgentFile,
     node: &Node,
     fingerprint_seed: u64,
+    scheduler: Scheduler,
 ) -> anyhow::Result<StoreConfig> {
     // Coordinators exclude nodes by the inventory's labels, so those must be the ones that events have.
     let labels = config
@@ -161,7 +164,7 @@ fn build_store_config(
         sources,
         fingerprint_seed,
         index: config.get_index_config(),
-        scan_thread_count: config.limits.scan_threads.get(),
+        scheduler,
     })
 }
 

@@ -93,7 +93,7 @@ fn examine_source(config: SourceConfig, example_count: usize) -> anyhow::Result<
         sources: Vec::new(),
         fingerprint_seed: 0,
         index: None,
-        scan_thread_count: 0,
+        scheduler: insitu_storage::Scheduler::new(1, 0)?,
     };
     let source = Source::new(&store, &config)?;
     let catalog = Catalog::new(vec![config.paths.clone()], None)?;

@@ -130,7 +130,7 @@ impl SectionReader {
             .read_exact_at(&mut buffer[position..locate(end)], start.into())?;
         work.index_bytes_read
             .fetch_add((end - start).into(), Ordering::Relaxed);
-        work.progress.fetch_add(1, Ordering::Relaxed);
+        work.report_progress();
         let check_section = |section: &Section| {
             let bytes = &buffer[locate(section.start)..locate(section.end)];
             let (payload, checksum) = bytes.split_at(bytes.len().saturating_sub(CHECKSUM_BYTES));

@@ -6,7 +6,7 @@ use crate::config::IndexConfig;
 use crate::content::{Content, Cursor, EventStream};
 use crate::index::build::{SegmentBuilder, Stop};
 use crate::layout::{Layout, LogFile, Part};
-use crate::pool::{Cost, Pool};
+use crate::pool::Cost;
 use crate::scan_cache::Head;
 use crate::store::Shared;
 use foldhash::{HashMap, HashSet};
@@ -116,7 +116,7 @@ impl Jobs {
             .min(config.max_bytes);
         let max_slice_bytes = limit.clamp(MIN_SLICE_BYTES, SLICE_BYTES);
         Jobs {
-            thread_count: thread_count.max(1),
+            thread_count: config.backfill_bytes_per_second.map_or(thread_count, |_| 1),
             max_slice_bytes,
             slice_bytes: max_slice_bytes,
             bytes_per_second: config.backfill_bytes_per_second,
@@ -236,7 +236,6 @@ impl Jobs {
     pub fn run(
         &mut self,
         shared: &Shared,
-        pool: &Pool,
         work: &Arc<Work>,
         disk: &mut Disk,
     ) -> Result<Duration, WriteError> {
@@ -249,7 +248,7 @@ impl Jobs {
             self.consume_rate_limit(generation.length.unwrap_or(0));
         }
         let slices = self.create_slices(takes_backlog, work);
-        let outputs = pool.map(&slices, Cost::MAX, |slice| {
+        let outputs = shared.pool.map(&slices, Cost::MAX, |slice| {
             self.build_slice(slice, shared, work)
         });
         let (mut previous_end, mut has_progress) = (None, false);

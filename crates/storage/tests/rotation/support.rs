@@ -116,7 +116,7 @@ impl Node {
                 min_free_bytes: 0,
                 backfill_bytes_per_second: None,
             }),
-            scan_thread_count: 2,
+            scheduler: insitu_storage::Scheduler::new(2, 0).unwrap(),
         };
         let store = self
             .store

@@ -53,7 +53,7 @@ pub fn create_config(logs: &Path, index: Option<IndexConfig>) -> StoreConfig {
         }],
         fingerprint_seed: SEED,
         index,
-        scan_thread_count: 3,
+        scheduler: insitu_storage::Scheduler::new(3, 0).unwrap(),
     }
 }
 

@@ -1,0 +1,31 @@
+//! Shares a node's threads between queries, between users, and with the host. Knows nothing of logs.
+//!
+//! [`Scheduler::spawn`] runs a blocking *job* for a [`Work`], which is a query or the indexer, and
+//! [`Scheduler::run_tasks`] spreads a job over more threads. Each such thread is a *runner*.
+//!
+//! - **Slices.** A runner's first slice of 3 ms starts at once. For each further slice it needs one of a fixed number
+//!   of *slots*, which it passes on in [`Work::report_progress`]. `queue` grants a slot to the user with the least
+//!   recent CPU time, and then to that user's work with the least CPU time.
+//! - **Priorities.** There are two sets of threads and slots, with separate locks. Work starts at the process's nice
+//!   value, and is *demoted* to the low priority once it or the node is past its `budget`. A thread cannot lower its
+//!   nice value again, so a demoted thread joins the low-priority `threads`.
+//! - **Liveness.** The `monitor` counts CPU time, and waiting for a core or a slot, as progress. So a work stands still
+//!   only while all its runners are blocked. A blocked runner loses its slot.
+//!
+//! Code that runs in a job calls [`Work::report_progress`] about every millisecond, and [`start_wait`] before it waits
+//! for another thread. On other threads, both only count.
+
+mod budget;
+mod monitor;
+mod os_thread;
+mod queue;
+mod runner;
+mod scheduler;
+mod tasks;
+mod threads;
+mod work;
+
+pub use os_thread::ThreadWatch;
+pub use runner::{PinGuard, WaitGuard, get_current_work, pin_thread, start_wait};
+pub use scheduler::Scheduler;
+pub use work::{Priority, Work};

@@ -1,0 +1,92 @@
+//! A thread at normal priority that does for runners what they cannot do while they are blocked, wait for a core, or
+//! are in a loop that reports nothing.
+
+use crate::queue::{Queue, Status};
+use crate::runner::{Runner, SLICE_DURATION};
+use crate::scheduler::Queues;
+use crate::work::Priority;
+use parking_lot::Mutex;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::Duration;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// The low-priority holder of a queue's lock may wait long for a core.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(1);
+
+pub(crate) struct Monitor(SyncSender<()>);
+
+impl Monitor {
+    /// The thread ends when the monitor is dropped.
+    pub fn start(queues: Arc<Queues>) -> io::Result<Monitor> {
+        let (sender, wakeups) = sync_channel(1);
+        let builder = std::thread::Builder::new().name("monitor".to_owned());
+        builder.spawn(move || run_monitor(&queues, &wakeups))?;
+        Ok(Monitor(sender))
+    }
+
+    /// Call it after a runner has started, or has ended a wait.
+    pub fn wake_thread(&self) {
+        let _ = self.0.try_send(());
+    }
+}
+
+fn run_monitor(queues: &Queues, wakeups: &Receiver<()>) {
+    while wakeups.recv().is_ok() {
+        let mut runner_lists = [Vec::new(), Vec::new()];
+        let mut is_active = true;
+        while std::mem::take(&mut is_active) {
+            std::thread::sleep(SAMPLE_INTERVAL);
+            for (queue, runners) in queues.iter().zip(&mut runner_lists) {
+                match queue.try_lock_for(LOCK_TIMEOUT) {
+                    Some(queue) => *runners = queue.list_active_runners(),
+                    None => is_active = true,
+                }
+                is_active |= !runners.is_empty();
+                sample_runners(queue, runners);
+            }
+        }
+    }
+}
+
+fn sample_runners(queue: &Mutex<Queue>, runners: &[(Arc<Runner>, Status)]) {
+    let mut samples = Vec::new();
+    for (runner, status) in runners {
+        // The queue always advances, since a blocked runner loses its slot.
+        let is_queued = *status == Status::Queued;
+        let is_blocked = !is_queued && !runner.worker.check_progress();
+        if !is_blocked && !runner.is_waiting() {
+            runner.work.progress.fetch_add(1, Relaxed);
+        }
+        if !is_queued {
+            samples.push((runner, runner.worker.take_cpu_time(), is_blocked));
+        }
+    }
+    if let Some(mut queue) = queue.try_lock_for(LOCK_TIMEOUT) {
+        for (runner, cpu_time, is_blocked) in samples {
+            update_runner(&mut queue, runner, cpu_time, is_blocked);
+        }
+    }
+}
+
+/// `cpu_time` is what `runner` has used and not charged itself.
+fn update_runner(queue: &mut Queue, runner: &Arc<Runner>, cpu_time: Duration, is_blocked: bool) {
+    queue.charge_work(&runner.work, cpu_time);
+    let Some(entry) = queue.find_entry(runner) else {
+        return;
+    };
+    if runner.work.get_priority() == Priority::Low && !runner.is_pinned() {
+        runner.worker.demote();
+    }
+    entry.slice_cpu_time += cpu_time;
+    match entry.status {
+        Status::Queued => {}
+        _ if is_blocked => queue.set_status(runner, Status::Blocked),
+        Status::Slotted if entry.slice_cpu_time > 2 * SLICE_DURATION => {
+            queue.preempt_runner(runner)
+        }
+        _ => {}
+    }
+}

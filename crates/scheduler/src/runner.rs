@@ -1,0 +1,181 @@
+//! One thread's part of a job, and what the code in a job calls to share its thread.
+
+use crate::queue::{Queue, Status};
+use crate::scheduler::Scheduler;
+use crate::threads::Worker;
+use crate::work::{Priority, Work};
+use parking_lot::{Condvar, MutexGuard};
+use std::cell::RefCell;
+use std::marker::PhantomData;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+/// Passing a slot on takes about 10 µs.
+pub(crate) const SLICE_DURATION: Duration = Duration::from_millis(3);
+
+/// What a runner shares with its queue and the monitor.
+pub(crate) struct Runner {
+    pub work: Arc<Work>,
+    pub worker: Arc<Worker>,
+    /// Used with the lock of the runner's queue.
+    pub slot_granted: Condvar,
+    wait_count: AtomicUsize,
+    pin_count: AtomicUsize,
+}
+
+/// The runner of the current thread.
+struct Context {
+    scheduler: Scheduler,
+    runner: Arc<Runner>,
+    /// Of the queue that has `runner`.
+    priority: Priority,
+    slice_end: Instant,
+}
+
+thread_local! {
+    static CONTEXT: RefCell<Option<Context>> = const { RefCell::new(None) };
+}
+
+/// `None` outside a job.
+fn access_context<T>(access: impl FnOnce(&mut Context) -> T) -> Option<T> {
+    CONTEXT.with_borrow_mut(|context| context.as_mut().map(access))
+}
+
+impl Runner {
+    pub fn new(work: Arc<Work>, worker: Arc<Worker>) -> Arc<Runner> {
+        Arc::new(Runner {
+            work,
+            worker,
+            slot_granted: Condvar::new(),
+            wait_count: AtomicUsize::new(0),
+            pin_count: AtomicUsize::new(0),
+        })
+    }
+
+    /// Runs `job` on the runner's thread, and then removes the runner, which is in the queue of `priority`.
+    pub fn start_job(
+        self: Arc<Self>,
+        scheduler: Scheduler,
+        priority: Priority,
+        job: impl FnOnce() + Send + 'static,
+    ) {
+        self.worker.clone().start_job(Box::new(move || {
+            CONTEXT.set(Some(Context {
+                scheduler,
+                runner: self,
+                priority,
+                slice_end: Instant::now() + SLICE_DURATION,
+            }));
+            // The panic hook has printed the message, and the job's owner sees its channel closed.
+            let _ = catch_unwind(AssertUnwindSafe(job));
+            if let Some(context) = CONTEXT.take() {
+                context.charge_slice().remove_runner(&context.runner);
+            }
+        }));
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.wait_count.load(Relaxed) > 0
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.pin_count.load(Relaxed) > 0
+    }
+}
+
+impl Context {
+    /// Returns the runner's queue, locked.
+    fn charge_slice(&self) -> MutexGuard<'_, Queue> {
+        let cpu_time = self.runner.worker.take_cpu_time();
+        let mut queue = self.scheduler.get_queue(self.priority).lock();
+        queue.charge_work(&self.runner.work, cpu_time);
+        queue
+    }
+
+    fn wait_for_slice(&mut self) {
+        let runner = &self.runner;
+        let mut queue = self.charge_slice();
+        let priority = runner.work.get_priority();
+        if priority != self.priority {
+            queue.remove_runner(runner);
+            drop(queue);
+            queue = self.scheduler.get_queue(priority).lock();
+            queue.add_runner(runner.clone(), Status::Starting);
+            MutexGuard::unlocked(&mut queue, || runner.worker.demote());
+        }
+        queue.set_status(runner, Status::Queued);
+        runner.slot_granted.wait_while(&mut queue, |queue| {
+            let entry = queue.find_entry(runner);
+            entry.is_some_and(|entry| entry.status == Status::Queued)
+        });
+        drop(queue);
+        self.priority = priority;
+        self.slice_end = Instant::now() + SLICE_DURATION;
+    }
+}
+
+pub(crate) fn end_expired_slice() {
+    access_context(|context| {
+        let runner = &context.runner;
+        if Instant::now() >= context.slice_end && !runner.is_pinned() && !runner.is_waiting() {
+            context.wait_for_slice();
+        }
+    });
+}
+
+/// The work of the job that the calling thread runs.
+pub fn get_current_work() -> Option<Arc<Work>> {
+    access_context(|context| context.runner.work.clone())
+}
+
+/// See [`start_wait`].
+#[must_use]
+pub struct WaitGuard(PhantomData<*const ()>);
+
+/// Passes on the calling thread's slot until the guard is dropped. Meanwhile only [`Work::report_progress`] counts
+/// as progress, so a loop that polls a hung thread does not hide the hang.
+pub fn start_wait() -> WaitGuard {
+    access_context(|context| {
+        if context.runner.wait_count.fetch_add(1, Relaxed) == 0 {
+            let mut queue = context.charge_slice();
+            queue.set_status(&context.runner, Status::Blocked);
+        }
+    });
+    WaitGuard(PhantomData)
+}
+
+impl Drop for WaitGuard {
+    fn drop(&mut self) {
+        access_context(|context| {
+            if context.runner.wait_count.fetch_sub(1, Relaxed) == 1 {
+                let mut queue = context.charge_slice();
+                queue.set_status(&context.runner, Status::Starting);
+                drop(queue);
+                context.scheduler.wake_monitor();
+            }
+        });
+    }
+}
+
+/// See [`pin_thread`].
+#[must_use]
+pub struct PinGuard(Option<Arc<Runner>>);
+
+/// Keeps the calling thread running, at its current priority, until the guard is dropped. For a thread that holds
+/// something which other works wait for.
+pub fn pin_thread() -> PinGuard {
+    PinGuard(access_context(|context| {
+        context.runner.pin_count.fetch_add(1, Relaxed);
+        context.runner.clone()
+    }))
+}
+
+impl Drop for PinGuard {
+    fn drop(&mut self) {
+        if let Some(runner) = &self.0 {
+            runner.pin_count.fetch_sub(1, Relaxed);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Starts jobs.
+
+use crate::monitor::Monitor;
+use crate::queue::{Queue, Status};
+use crate::runner::Runner;
+use crate::threads::Threads;
+use crate::work::{Priority, Work};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+/// A handle that is cheap to clone. Its threads end some seconds after the last job and the last handle.
+#[derive(Clone)]
+pub struct Scheduler(Arc<Shared>);
+
+struct Shared {
+    slot_count: usize,
+    queues: Arc<Queues>,
+    threads: Arc<Threads>,
+    monitor: Monitor,
+}
+
+/// By priority. A thread at low priority does not take the lock of the normal queue.
+pub(crate) type Queues = [Mutex<Queue>; 2];
+
+impl Scheduler {
+    /// Each priority has `slot_count` slots, and at least one. The normal priority is that of the calling thread,
+    /// and the low priority's nice value is higher by `nice_increment`.
+    pub fn new(slot_count: usize, nice_increment: u8) -> io::Result<Scheduler> {
+        let slot_count = slot_count.max(1);
+        let create_queue = |priority| Mutex::new(Queue::new(priority, slot_count));
+        let queues = Arc::new([Priority::Normal, Priority::Low].map(create_queue));
+        Ok(Scheduler(Arc::new(Shared {
+            slot_count,
+            threads: Arc::new(Threads::new(nice_increment)?),
+            monitor: Monitor::start(queues.clone())?,
+            queues,
+        })))
+    }
+
+    pub fn get_slot_count(&self) -> usize {
+        self.0.slot_count
+    }
+
+    /// Starts `job` at once on a thread of its own. Fails, and drops `job`, if no thread can be started.
+    pub fn spawn(&self, work: Arc<Work>, job: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        if work.get_priority() == Priority::Normal {
+            let mut queue = self.get_queue(Priority::Normal).lock();
+            queue.charge_work(&work, Duration::ZERO);
+        }
+        let priority = work.get_priority();
+        let runner = Runner::new(work, self.0.threads.take_worker(priority)?);
+        let queue = self.get_queue(priority);
+        queue.lock().add_runner(runner.clone(), Status::Starting);
+        runner.start_job(self.clone(), priority, job);
+        self.wake_monitor();
+        Ok(())
+    }
+
+    pub(crate) fn wake_monitor(&self) {
+        self.0.monitor.wake_thread();
+    }
+
+    pub(crate) fn get_queue(&self, priority: Priority) -> &Mutex<Queue> {
+        &self.0.queues[priority as usize]
+    }
+}
+
+impl fmt::Debug for Scheduler {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Scheduler({} slots)", self.0.slot_count)
+    }
+}

@@ -1,0 +1,64 @@
+//! The unit of scheduling: one query on one node, or the indexer.
+
+use crate::runner::end_expired_slice;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// The process's own nice value.
+    Normal,
+    Low,
+}
+
+/// Shared between a query and the threads that work for it.
+#[derive(Debug, Default)]
+pub struct Work {
+    /// Once set, calls return soon, with answers that must be discarded.
+    pub is_cancelled: AtomicBool,
+    /// Stands still only while all threads of the work are blocked, as when the disk hangs.
+    pub progress: AtomicU64,
+    pub log_bytes_read: AtomicU64,
+    pub index_bytes_read: AtomicU64,
+    pub(crate) user: String,
+    cpu_nanos: AtomicU64,
+    is_demoted: AtomicBool,
+}
+
+impl Work {
+    /// All works of one `user` share that user's part of the node.
+    pub fn for_user(user: &str) -> Work {
+        Work {
+            user: user.to_owned(),
+            ..Work::default()
+        }
+    }
+
+    /// Counts one unit of progress. If the calling thread's slice has expired, it waits for its next one, so the
+    /// caller should hold no lock that another work needs.
+    pub fn report_progress(&self) {
+        self.progress.fetch_add(1, Relaxed);
+        end_expired_slice();
+    }
+
+    /// Gives the work the low priority for good. Its running threads follow at the end of their slices.
+    pub fn demote(&self) {
+        self.is_demoted.store(true, Relaxed);
+    }
+
+    pub fn get_priority(&self) -> Priority {
+        match self.is_demoted.load(Relaxed) {
+            true => Priority::Low,
+            false => Priority::Normal,
+        }
+    }
+
+    /// The CPU time of its finished slices.
+    pub fn get_cpu_time(&self) -> Duration {
+        Duration::from_nanos(self.cpu_nanos.load(Relaxed))
+    }
+
+    pub(crate) fn add_cpu_time(&self, time: Duration) {
+        self.cpu_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
+    }
+}
