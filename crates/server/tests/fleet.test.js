@@ -66,6 +66,22 @@ test("2,000 nodes take one line of coverage until it is opened, beside a trace o
   await ui.waitForText("#coverage pre", "host-1999");
 });
 
+test("the first answer appears at once, and a node that returns is filled in without moving the rows", async (context) => {
+  ui.cluster.killAgent("payment", "SIGSTOP");
+  context.after(() => ui.cluster.killAgent("payment", "SIGCONT"));
+  await ui.openQuery("{failed}");
+  await ui.waitForText("#coverage .pending", "payment pending (0% searched");
+  await ui.waitForText("#summary", "40 traces in the covered logs");
+  const selected = ui.page.locator('#results [aria-selected="true"]');
+  await ui.page.click(`#results .trace[title="${getTraceId(40)}"]`);
+  const position = await selected.boundingBox();
+  ui.cluster.killAgent("payment", "SIGCONT");
+  await ui.waitForText("#coverage", "COMPLETE 3/3");
+  await ui.waitForText("#summary", /^80 traces ·/);
+  await ui.waitForText("#timeline header", getTraceId(40));
+  assert.deepEqual(await selected.boundingBox(), position);
+});
+
 test("a query that waits for a node can be cancelled", async (context) => {
   await ui.openQuery("failed");
   await ui.waitForText("#summary", "80 lines");

@@ -23,5 +23,6 @@ mod scale;
 mod stalls;
 mod stitching;
 mod support;
+mod terminal;
 mod timelines;
 mod tutorial;

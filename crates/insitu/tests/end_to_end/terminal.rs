@@ -1,0 +1,105 @@
+//! Text output in a terminal, which gets revisions.
+
+use crate::support::{share_machine, start_cluster};
+use insitu_testkit::LocalCluster;
+use rustix::pty::{OpenptFlags, grantpt, ioctl_tiocgptpeer, openpt, unlockpt};
+use std::fs::File;
+use std::io::Read;
+
+const REFUNDED_ID: &str = "1c0ffee01c0ffee01c0ffee01c0ffee0";
+const EXTENDED_ID: &str = "2c0ffee02c0ffee02c0ffee02c0ffee0";
+const LATE_ID: &str = "3c0ffee03c0ffee03c0ffee03c0ffee0";
+
+/// What the terminal shows while the node `late` is paused, and what it shows after that.
+fn run_in_terminal(cluster: &LocalCluster, arguments: &[&str]) -> (String, String) {
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let controller = openpt(flags).unwrap();
+    grantpt(&controller)
+        .and_then(|()| unlockpt(&controller))
+        .unwrap();
+    let terminal = ioctl_tiocgptpeer(&controller, flags).unwrap();
+    cluster.pause_agent("late").unwrap();
+    let options = ["--since=all", "--color=never", "--coordinator=prompt"];
+    let mut child = (cluster
+        .client
+        .build_command(&[arguments, &options].concat()))
+    .stdout(terminal.try_clone().unwrap())
+    .stderr(terminal)
+    .spawn()
+    .unwrap();
+    let mut controller = File::from(controller);
+    let mut output = Vec::new();
+    let mut buffer = [0; 4096];
+    while !String::from_utf8_lossy(&output).contains("so far, 1/2 nodes; pending late") {
+        let length = controller.read(&mut buffer);
+        let length = length
+            .unwrap_or_else(|_| panic!("no live footer in {}", String::from_utf8_lossy(&output)));
+        output.extend(&buffer[..length]);
+    }
+    cluster.resume_agent("late").unwrap();
+    let mut rest = Vec::new();
+    // Reading a terminal that was closed ends with `EIO`.
+    controller.read_to_end(&mut rest).unwrap_err();
+    assert!(child.wait().unwrap().success());
+    [output, rest]
+        .map(|bytes| String::from_utf8_lossy(&bytes).into_owned())
+        .into()
+}
+
+#[test]
+fn the_first_revision_is_printed_at_once_and_the_final_one_as_changes() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let prompt_events = [
+        (1, "info", "charged", REFUNDED_ID),
+        (2, "info", "charged", EXTENDED_ID),
+        (5, "error", "aborted", EXTENDED_ID),
+    ];
+    let late_events = [
+        (3, "error", "declined", EXTENDED_ID),
+        (6, "info", "refunded", REFUNDED_ID),
+        (7, "info", "charged", LATE_ID),
+    ];
+    for (node, events) in [("prompt", prompt_events), ("late", late_events)] {
+        let lines = events.map(|(second, level, message, id)| {
+            format!(
+                "time=2024-03-05T10:00:0{second}.000Z level={level} msg={message} trace_id={id}\n"
+            )
+        });
+        std::fs::create_dir(logs.path().join(node)).unwrap();
+        std::fs::write(logs.path().join(node).join("app.log"), lines.concat()).unwrap();
+    }
+    let cluster = start_cluster(logs.path());
+    cluster.client.wait_until_indexed().unwrap();
+
+    let (first, rest) = run_in_terminal(&cluster, &["traces", "{charged} and not {refunded}"]);
+    assert!(
+        first.contains(REFUNDED_ID) && first.contains("aborted") && !first.contains(LATE_ID),
+        "{first}"
+    );
+    assert!(
+        rest.contains(&format!("no longer matches: trace {REFUNDED_ID}")),
+        "{rest}"
+    );
+    assert!(
+        rest.contains(LATE_ID) && rest.contains("complete: 2/2") && !rest.contains("aborted"),
+        "{rest}"
+    );
+    assert!(
+        rest.lines()
+            .any(|line| line.starts_with(" !") && line.contains("declined")),
+        "{rest}"
+    );
+
+    let (first, rest) = run_in_terminal(&cluster, &["search", "level:error"]);
+    assert!(
+        first.contains("aborted") && rest.contains("declined") && !rest.contains("aborted"),
+        "{first}{rest}"
+    );
+
+    let (first, rest) = run_in_terminal(&cluster, &["stats", "--by=message"]);
+    assert!(
+        first.contains("aborted") && rest.contains("charged") && !rest.contains("aborted"),
+        "{first}{rest}"
+    );
+}
