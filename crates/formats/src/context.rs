@@ -1,9 +1,26 @@
 //! What the first bytes of a file say about all of its frames.
 
+use crate::fields::name_table::NameTable;
+use crate::fields::record::Record;
+use crate::framing::envelope::Envelope;
+use crate::framing::line::decode_text;
+use crate::framing::prefixed;
+use crate::structured::delimited::Columns;
+use crate::structured::logfmt;
+use crate::tables::names::LOCAL_TIME_DIRECTIVE;
+use crate::text::header::{Header, TimeRules};
+use crate::time::suffix::{Evidence, SuffixRules, find_next_word};
+use crate::time::timestamp::Timestamp;
+use crate::{Role, text};
+use bumpalo::Bump;
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 /// How many bytes at the start of a file decide its [`FileContext`].
 pub const CONTEXT_BYTES: usize = 8 << 10;
+
+/// How many lines may precede a row of column names.
+const MAX_BANNER_LINES: usize = 3;
 
 /// The properties of one file that a frame does not show. A frame parses from its bytes and this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,18 +35,22 @@ pub struct FileContext {
 pub(crate) struct FileLayout {
     /// The file's format defines its timestamps as UTC.
     pub is_utc: bool,
+    /// What the file's header lines name, the last first.
+    pub columns: Vec<Columns>,
+    pub time_rules: TimeRules,
+    /// Most text lines end in a pair that names a service, so the logger writes it.
+    pub has_service_in_message: bool,
+    /// The file has lines of syslog or a database, which repeat the header on each line of a record.
+    pub has_prefixed_records: bool,
 }
 
 impl FileContext {
     /// The context of the file that starts with `head`, of which the first [`CONTEXT_BYTES`] count.
     pub fn detect(head: &[u8]) -> FileContext {
         let head = &head[..head.len().min(CONTEXT_BYTES)];
-        let mut lines = head.split(|&byte| byte == b'\n');
         FileContext {
             head_length: head.len(),
-            layout: FileLayout {
-                is_utc: lines.any(|line| line.starts_with(b"#Fields: date time")),
-            },
+            layout: FileLayout::detect(head),
         }
     }
 
@@ -37,4 +58,147 @@ impl FileContext {
     pub fn is_current(&self, length: u64) -> bool {
         self.head_length as u64 >= length.min(CONTEXT_BYTES as u64)
     }
+}
+
+impl FileLayout {
+    fn detect(head: &[u8]) -> FileLayout {
+        let arena = Bump::new();
+        // The last line may be incomplete.
+        let end = memchr::memrchr(b'\n', head)
+            .filter(|_| head.len() == CONTEXT_BYTES)
+            .unwrap_or(head.len());
+        let decode_line = |line| {
+            let line = decode_text(line, true, &arena);
+            Envelope::parse(line).map_or(line, |envelope| {
+                decode_text(envelope.content.decode(&arena), true, &arena)
+            })
+        };
+        let is_text = |line: &&[u8]| {
+            !matches!(line, [] | [b' ', b' ', b' ', ..] | [b'\t' | b'{', ..])
+                && logfmt::find_first_key(line).is_none()
+        };
+        let lines: Vec<&[u8]> = head[..end]
+            .split(|&byte| byte == b'\n')
+            .map(decode_line)
+            .filter(is_text)
+            .collect();
+        let mut layout = FileLayout::default();
+        for columns in lines
+            .iter()
+            .rev()
+            .filter_map(|line| Columns::parse_directive(line))
+        {
+            layout.is_utc |=
+                columns.has_name("time") && !lines.contains(&LOCAL_TIME_DIRECTIVE.as_bytes());
+            if !layout.columns.contains(&columns) {
+                layout.columns.push(columns);
+            }
+        }
+        layout.columns.extend(
+            lines
+                .iter()
+                .take(MAX_BANNER_LINES + 1)
+                .find_map(|line| Columns::parse_header_row(line)),
+        );
+        let count_times = |has_late_times| {
+            let rules = TimeRules {
+                has_late_times,
+                ..TimeRules::default()
+            };
+            lines
+                .iter()
+                .filter(|line| Header::parse_time(line, rules).is_some())
+                .count()
+        };
+        layout.time_rules.has_late_times =
+            2 * (count_times(true) - count_times(false)) > lines.len();
+        let headers: Vec<_> = lines
+            .iter()
+            .map(|&line| (line, Header::parse(line, layout.time_rules)))
+            .collect();
+        let timestamps: Vec<_> = headers
+            .iter()
+            .filter_map(|(line, header)| Some(&line[header.time.as_ref()?.1.start..]))
+            .collect();
+        layout.time_rules.suffixes = SuffixRules {
+            half_day: weigh_suffix(&timestamps, 0),
+            zone: weigh_suffix(&timestamps, 1),
+        };
+        layout.has_prefixed_records = headers.iter().any(|(line, header)| {
+            header.syslog.is_some()
+                || header.time.is_some() && prefixed::split_severity(line).is_some()
+        });
+        let events: Vec<_> = headers
+            .iter()
+            .filter(|(_, header)| header.time.is_some() || header.is_level_leading)
+            .collect();
+        let mut names = NameTable::new(Vec::new());
+        let mentions_service = |line: &[u8]| {
+            let mut record = Record::new(&arena, &mut names);
+            record.has_service_in_message = true;
+            text::add_fields(&mut record, &layout, line, line.len());
+            record
+                .get_field(Role::Service)
+                .is_some_and(|field| field.is_mention)
+        };
+        let service_count = events
+            .iter()
+            .map(|(line, _)| *line)
+            .map(mentions_service)
+            .filter(|&is_found| is_found)
+            .count();
+        layout.has_service_in_message = service_count >= 2 && 2 * service_count > events.len();
+        layout
+    }
+}
+
+/// What `lines`, which each start with a timestamp, show about its first (AM or PM) or second (zone) suffix.
+fn weigh_suffix(lines: &[&[u8]], suffix_index: usize) -> Evidence {
+    let find_suffix = |line: &&'_ [u8], rules| {
+        let (_, cursor) = Timestamp::parse_with_cursor(line, rules)?;
+        let [bare_length, zone_start] = cursor.suffix_starts;
+        let zone_end = if matches!(line[zone_start..], [b' ', b'0'..=b'9', ..]) {
+            zone_start
+        } else {
+            cursor.index
+        };
+        Some((
+            bare_length,
+            [bare_length..zone_start, zone_start..zone_end][suffix_index].clone(),
+        ))
+    };
+    let possible: Vec<_> = lines
+        .iter()
+        .filter_map(|line| Some((*line, find_suffix(line, SuffixRules::ANY)?.1)))
+        .collect();
+    // One suffix on every line is no word of the messages, unless they are all the same sentence.
+    let spellings: HashSet<_> = possible
+        .iter()
+        .map(|(line, range)| &line[range.clone()])
+        .collect();
+    let next_words: HashSet<_> = possible
+        .iter()
+        .map(|(line, range)| find_next_word(&line[range.end..]))
+        .collect();
+    let max_spelling_count = if suffix_index == 0 { 2 } else { 1 };
+    if !spellings.contains(&b""[..])
+        && spellings.len() <= max_spelling_count
+        && next_words.len() > 1
+    {
+        return Evidence::Present;
+    }
+    // By length: positive if at least two fifths of the timestamps have no suffix.
+    let mut balances = [0; 64];
+    for (bare_length, suffix) in lines
+        .iter()
+        .filter_map(|line| find_suffix(line, SuffixRules::default()))
+    {
+        if let Some(balance) = balances.get_mut(bare_length) {
+            *balance += if suffix.is_empty() { 3 } else { -2 };
+        }
+    }
+    let best = (0..balances.len())
+        .max_by_key(|&length| balances[length])
+        .filter(|&length| balances[length] > 0);
+    best.map_or(Evidence::Unknown, |length| Evidence::Absent(length as u8))
 }

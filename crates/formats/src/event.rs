@@ -69,6 +69,8 @@ pub struct Field<'a> {
     /// The value is cut at word boundaries from another field's value, like `key=value` in a message,
     /// so it adds no word to the event.
     pub is_derived: bool,
+    /// The value is from the free text of the message, which may be about something other than the event's source.
+    pub is_mention: bool,
 }
 
 /// The syntax that an event was recognised as.
@@ -83,6 +85,8 @@ pub enum LineFormat {
     Text,
     Syslog,
     Access,
+    /// A row whose columns the file's header names.
+    Columns,
     Otlp,
     Regex,
 }
@@ -117,7 +121,7 @@ pub struct Event<'a> {
     /// With its continuation lines.
     pub message: &'a [u8],
     pub service: Option<&'a [u8]>,
-    /// As logged, without its carrier (`traceparent`, X-Ray, `0x`) and with hex digits in lower case.
+    /// As logged, without its carrier (such as `traceparent` or `0x`) and with hex digits in lower case.
     /// It is the first trace ID or, if the event has none, its request ID. See [`Event::trace_ids`].
     pub trace_id: Option<&'a [u8]>,
     /// Whether `trace_id` is a trace ID, and not the request ID.

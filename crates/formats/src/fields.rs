@@ -1,7 +1,10 @@
 //! Collects an event's fields, and decides which supply the canonical ones.
 
 pub mod canonical;
+pub mod conventions;
+pub mod meaning;
 pub mod name_table;
-pub mod names;
 pub mod predicted;
+pub mod rank;
 pub mod record;
+mod resolve;

@@ -2,7 +2,9 @@
 
 use crate::Role;
 use crate::context::FileContext;
+use crate::tables::layouts::RECOGNISED_FORMATS;
 use crate::time::clock::DateOrder;
+use crate::time::suffix::parse_offset;
 use jiff::tz::TimeZone;
 use regex::bytes::Regex;
 use serde::{Deserialize, Serialize};
@@ -11,13 +13,7 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Changes whenever the same bytes would give other events. An index of another version counts as absent.
-pub const PARSER_VERSION: u32 = 3;
-
-/// Formats that `auto` recognises line by line, so naming one changes nothing.
-const RECOGNISED_FORMATS: [&str; 14] = [
-    "auto", "json", "logfmt", "docker", "cri", "syslog", "klog", "nginx", "apache", "envoy",
-    "postgres", "otlp", "haproxy", "ltsv",
-];
+pub const PARSER_VERSION: u32 = 4;
 
 const CANONICAL_NAMES: [(&str, Role); 8] = [
     ("time", Role::Time),
@@ -66,6 +62,8 @@ pub struct Format {
     pub(crate) configured_names: Vec<(Vec<u8>, Role)>,
     pub(crate) zone: TimeZone,
     pub(crate) date_order: Option<DateOrder>,
+    pub(crate) has_configured_service: bool,
+    pub(crate) has_configured_zone: bool,
     pub(crate) context: FileContext,
     /// Without the context.
     config_digest: u64,
@@ -102,16 +100,36 @@ impl Format {
             configured_names,
             zone,
             date_order,
+            has_configured_service: false,
+            has_configured_zone: config.timezone.is_some(),
             context: FileContext::default(),
             config_digest: digest,
             digest,
         })
     }
 
+    /// The format of a source that configures its service, which no pair in a message then replaces.
+    pub fn with_configured_service(self) -> Format {
+        Format {
+            has_configured_service: true,
+            ..self
+        }
+    }
+
     /// The format of one file, which every read of that file must use.
     pub fn with_context(&self, context: FileContext) -> Arc<Format> {
         Arc::new(Format {
-            digest: xxh3_64(format!("{:?}", (self.config_digest, &context.layout)).as_bytes()),
+            digest: xxh3_64(
+                format!(
+                    "{:?}",
+                    (
+                        self.config_digest,
+                        &context.layout,
+                        self.has_configured_service && context.layout.has_service_in_message
+                    )
+                )
+                .as_bytes(),
+            ),
             context,
             ..self.clone()
         })
@@ -129,6 +147,20 @@ impl Format {
     /// A hash of everything that decides the parse: parser version, config, effective time zone and file context.
     pub fn get_digest(&self) -> u64 {
         self.digest
+    }
+
+    /// Whether timestamps that state no zone are read in the host's, only because nothing names another.
+    pub fn uses_host_zone(&self) -> bool {
+        !self.has_configured_zone && !self.context.layout.is_utc
+    }
+
+    /// The zone of timestamps that state none.
+    pub fn get_zone(&self) -> TimeZone {
+        if self.context.layout.is_utc {
+            TimeZone::UTC
+        } else {
+            self.zone.clone()
+        }
     }
 
     /// The name of the zone of timestamps that state none.
@@ -198,10 +230,27 @@ fn parse_date_order(name: &str) -> Result<DateOrder, FormatError> {
     }
 }
 
+/// `UTC+8` is east of UTC, as people write it. In a POSIX `TZ` string it would be west.
 fn parse_time_zone(name: &str) -> Result<TimeZone, FormatError> {
+    let compact = name.replace(' ', "").to_ascii_uppercase();
+    let offset = ["UTC", "GMT", "UT"]
+        .iter()
+        .find_map(|prefix| compact.strip_prefix(prefix))
+        .unwrap_or(&compact);
+    if let Some((seconds, _)) =
+        parse_offset(offset.as_bytes(), 0, 1).filter(|&(_, end)| end == offset.len())
+        && let Ok(offset) = jiff::tz::Offset::from_seconds(seconds)
+    {
+        return Ok(offset.to_time_zone());
+    }
+    let has_ambiguous_sign = offset.len() < compact.len()
+        && offset.starts_with(['+', '-'])
+        && TimeZone::get(name.trim()).is_err();
     jiff::fmt::temporal::DateTimeParser::new()
         .parse_time_zone(name.trim())
-        .map_err(|_| FormatError {
+        .ok()
+        .filter(|_| !has_ambiguous_sign)
+        .ok_or_else(|| FormatError {
             key: "timezone",
             cause: format!(
                 "unknown time zone \"{name}\"; expected a name such as Europe/Amsterdam, or +08:00"

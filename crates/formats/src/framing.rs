@@ -4,4 +4,5 @@ pub mod continuation;
 pub mod envelope;
 pub mod frame;
 pub mod line;
+pub mod prefixed;
 pub mod stack_trace;

@@ -1,6 +1,7 @@
 //! Maps the level names and numbers of all loggers to six levels.
 
 use crate::scan::parse_decimal;
+use crate::tables::levels::{self, Scale, Usage};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,93 +33,63 @@ impl Level {
     /// Maps any logger's level name (`WARNING`, `dpanic`, `INFO+2`), ignoring letter case.
     #[inline]
     pub fn parse(name: &[u8]) -> Option<Level> {
+        Level::parse_with_usage(name).map(|(level, _)| level)
+    }
+
+    #[inline]
+    pub(crate) fn parse_with_usage(name: &[u8]) -> Option<(Level, Usage)> {
         match name {
-            b"info" | b"INFO" => Some(Level::Info),
-            b"debug" | b"DEBUG" => Some(Level::Debug),
-            _ if (3..=13).contains(&name.len()) => Level::parse_any_name(name),
+            b"info" | b"INFO" => Some((Level::Info, Usage::Plain)),
+            b"debug" | b"DEBUG" => Some((Level::Debug, Usage::Plain)),
+            [b'A'..=b'z', _, _, ..] if name.len() <= 16 => Level::look_up_name(name),
             _ => None,
         }
     }
 
-    fn parse_any_name(name: &[u8]) -> Option<Level> {
-        let mut lowercase = [0; 16];
-        let mut length = 0;
-        for &byte in name
-            .iter()
-            .take(16)
-            .take_while(|byte| byte.is_ascii_alphabetic())
-        {
-            lowercase[length] = byte | 0x20;
-            length += 1;
+    /// A name may end in a sublevel, as `INFO+2` and `DEBUG2` do.
+    fn look_up_name(name: &[u8]) -> Option<(Level, Usage)> {
+        match name {
+            [name @ .., b'+' | b'-', b'0'..=b'9'] | [name @ .., b'1'..=b'5'] | name => {
+                levels::NAMES.get(name)
+            }
         }
-        // slog writes `INFO+2`; Postgres and OpenTelemetry write `DEBUG2`.
-        if !matches!(
-            name[length..],
-            [] | [b'1'..=b'5'] | [b'+' | b'-', b'0'..=b'9']
-        ) {
-            return None;
-        }
-        Some(match &lowercase[..length] {
-            b"info" | b"information" | b"informational" | b"inf" | b"notice" | b"note" | b"log"
-            | b"config" | b"http" | b"success" => Level::Info,
-            b"debug" | b"dbg" | b"dbug" | b"debu" | b"fine" | b"verbose" | b"vrb" => Level::Debug,
-            b"warn" | b"warning" | b"wrn" => Level::Warn,
-            b"error" | b"err" | b"erro" | b"eror" | b"severe" | b"fail" | b"dpanic" => Level::Error,
-            b"trace" | b"trc" | b"trce" | b"trac" | b"finer" | b"finest" | b"silly" => Level::Trace,
-            b"fatal" | b"ftl" | b"fata" | b"critical" | b"crit" | b"panic" | b"alert"
-            | b"emerg" | b"emergency" => Level::Fatal,
-            _ => return None,
-        })
     }
 
-    /// Maps the value of a level field: a name, a single letter or a number.
+    /// Maps the value of a level field: a name, a letter, or a number on `scale`.
+    pub(crate) fn parse_code(value: &[u8], scale: &Scale) -> Option<Level> {
+        let strip_any = |prefixes: &[&str]| {
+            prefixes
+                .iter()
+                .find_map(|prefix| value.strip_prefix(prefix.as_bytes()))
+        };
+        match value {
+            [b'0'..=b'9', ..] => Level::from_number(
+                parse_decimal(value.strip_suffix(b".0").unwrap_or(value))?,
+                scale,
+            ),
+            [letter] | [letter @ b'D', b'1'..=b'5'] => {
+                Level::from_symbol(letter.to_ascii_uppercase(), &levels::LETTERS)
+            }
+            _ => match strip_any(&levels::VERBOSITY_PREFIXES) {
+                Some(rest) => Level::from_number(
+                    parse_decimal(rest.strip_suffix(b")")?)?,
+                    levels::VERBOSITY_SCALE,
+                ),
+                None => Level::parse(strip_any(&levels::VALUE_PREFIXES).unwrap_or(value)),
+            },
+        }
+    }
+
     #[inline]
-    pub(crate) fn parse_value(value: &[u8]) -> Option<Level> {
-        Level::parse(value).or_else(|| Level::parse_code(value))
+    pub(crate) fn from_symbol(symbol: u8, table: &[(u8, Level)]) -> Option<Level> {
+        table.iter().find(|row| row.0 == symbol).map(|row| row.1)
     }
 
-    fn parse_code(value: &[u8]) -> Option<Level> {
-        match value.trim_ascii() {
-            [letter] if letter.is_ascii_alphabetic() => {
-                Level::from_letter(letter.to_ascii_uppercase())
-            }
-            digits @ [b'0'..=b'9', ..] => {
-                Level::from_number(parse_decimal(digits.strip_suffix(b".0").unwrap_or(digits))?)
-            }
-            name => Level::parse(name),
-        }
-    }
-
-    /// The first letter of a level, as in klog, Android and MongoDB.
-    pub(crate) fn from_letter(letter: u8) -> Option<Level> {
-        Some(match letter {
-            b'T' | b'V' => Level::Trace,
-            b'D' => Level::Debug,
-            b'I' => Level::Info,
-            b'W' => Level::Warn,
-            b'E' => Level::Error,
-            b'F' => Level::Fatal,
-            _ => return None,
-        })
-    }
-
-    /// The scales do not overlap: syslog is 0 to 7, pino and bunyan 10 to 60, Monolog 100 to 600.
-    pub(crate) fn from_number(number: u64) -> Option<Level> {
-        Some(match number {
-            10..20 => Level::Trace,
-            7 | 20..30 | 100..200 => Level::Debug,
-            5 | 6 | 30..40 | 200..300 => Level::Info,
-            4 | 40..50 | 300..400 => Level::Warn,
-            3 | 50..60 | 400..500 => Level::Error,
-            0..=2 | 60..70 | 500..=800 => Level::Fatal,
-            _ => return None,
-        })
-    }
-
-    /// OpenTelemetry's `severityNumber`: four numbers per level, starting at 1.
-    pub(crate) fn from_severity_number(number: u64) -> Option<Level> {
-        Level::ALL
-            .get(usize::try_from(number.checked_sub(1)? / 4).ok()?)
-            .copied()
+    #[inline]
+    pub(crate) fn from_number(number: u64, scale: &Scale) -> Option<Level> {
+        scale
+            .iter()
+            .find(|row| row.0.contains(&number))
+            .map(|row| row.1)
     }
 }

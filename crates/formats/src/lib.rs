@@ -8,11 +8,14 @@
 //! [`EventReader::read`] takes these steps for each frame:
 //!
 //! 1. `framing` finds its lines: a line, its continuation lines, and the pieces that Docker or CRI cut it into.
-//! 2. `parse` picks a parser by the look of the text: one of `structured`, or `text`. No file is sniffed.
-//! 3. The parser adds the values that it finds to a `fields::record::Record`, which chooses the ones that
-//!    supply the time, level, message, service and IDs.
+//! 2. `parse` picks a parser by the look of the text: one of `structured`, or `text`.
+//! 3. The parser adds the values that it finds to a `fields::record::Record`, each with who wrote it.
+//!    `fields::resolve` ranks them, and chooses the ones that supply the time, level, message, service and IDs.
 //!    Most lines skip these two steps, because they match the `skeleton` of an earlier line.
 //! 4. `time::clock` supplies what the timestamp leaves out, and converts it to UTC.
+//!
+//! A [`FileContext`], which the file's first bytes decide, has what no single frame shows. All knowledge of
+//! particular products is data in `tables`.
 //!
 //! Values borrow the input or an arena that is reset for each event, so a usual event allocates nothing.
 //!
@@ -35,23 +38,26 @@ mod event;
 mod fields;
 mod format;
 mod framing;
+mod id;
 mod level;
 pub mod limits;
 mod parse;
+mod path;
 mod reader;
 pub mod scan;
 mod skeleton;
 mod structured;
+mod tables;
 mod text;
 mod time;
-mod trace_id;
 
 pub use context::{CONTEXT_BYTES, FileContext};
 pub use escape::{strip_color, unescape};
 pub use event::{EnvelopeFormat, Event, Field, LineFormat, Micros, Resolution, Role, TimeSource};
 pub use format::{Format, FormatConfig, FormatError, PARSER_VERSION};
+pub use id::key::{fingerprint_trace_id, normalize_trace_id};
 pub use level::Level;
+pub use path::{find_path_date, find_path_fields};
 pub use reader::EventReader;
 pub use skeleton::{Skeleton, Variability};
 pub use time::clock::ReadState;
-pub use trace_id::{fingerprint_trace_id, normalize_trace_id};

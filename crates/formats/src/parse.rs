@@ -1,24 +1,33 @@
 //! Chooses the parser for one event's text.
 
 use crate::escape::unescape;
-use crate::fields::names::{Meaning, priority};
+use crate::fields::meaning::Meaning;
+use crate::fields::rank::{Origin, priority};
 use crate::fields::record::Record;
 use crate::format::{Syntax, find_canonical_role};
 use crate::framing::line::remove_carriage_returns;
-use crate::structured::{journal, json, logfmt, ltsv, otlp};
-use crate::text::{embedded_time, labels};
-use crate::{Level, LineFormat, Role, text};
+use crate::scan::find_any;
+use crate::structured::{journal, json, logfmt, ltsv, otlp, quoted_object};
+use crate::tables::conventions::LINE_NAMES;
+use crate::tables::equals_any;
+use crate::text::{labels, layout, tokens};
+use crate::{Format, LineFormat, Role, text};
 use regex::bytes::Regex;
+
+/// How many fields of a record are compared with those inside its message.
+const MAX_COMPARED_FIELDS: usize = 64;
 
 /// Adds the fields of `text`, which is an event's decoded lines.
 #[inline]
-pub fn add_fields<'a>(record: &mut Record<'a>, syntax: &'a Syntax, text: &'a [u8]) {
+pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8]) {
+    let (syntax, file) = (&format.syntax, &format.context.layout);
+    record.has_service_in_message = file.has_service_in_message && !format.has_configured_service;
     if matches!(syntax, Syntax::Auto) && add_json(record, text).is_some() {
         return;
     }
     if matches!(syntax, Syntax::Auto) && journal::is_entry_start(text) {
         journal::add_entry(record, text);
-        return labels::add_message_ids(record);
+        return add_message_fields(record);
     }
     let line_end = memchr::memchr(b'\n', text).unwrap_or(text.len());
     let (text, line_end) = match text[..line_end] {
@@ -27,26 +36,35 @@ pub fn add_fields<'a>(record: &mut Record<'a>, syntax: &'a Syntax, text: &'a [u8
         }
         _ => (text, line_end),
     };
-    let (line, continuation) = text.split_at(line_end);
-    let is_structured = match syntax {
-        Syntax::Text => false,
-        Syntax::Regex(regex) if add_groups(record, regex, line).is_some() => true,
+    let line = &text[..line_end];
+    let record_end = match syntax {
+        Syntax::Text => None,
+        Syntax::Regex(regex) if add_groups(record, regex, line).is_some() => Some(line_end),
         Syntax::Regex(_) if add_json(record, text).is_some() => return,
-        Syntax::Regex(_) | Syntax::Auto => add_logfmt(record, line)
-            .or_else(|| ltsv::add_columns(record, line))
-            .is_some(),
+        Syntax::Regex(_) | Syntax::Auto => add_logfmt(record, text, line_end)
+            .or_else(|| ltsv::add_columns(record, line).map(|()| line_end)),
     };
-    if is_structured {
-        join_date_and_time(record);
-        record.extend_message(continuation);
+    if let Some(end) = record_end {
+        record.apply_numeric_level();
+        record.join_date_and_time();
+        record.extend_message(&text[end..]);
         labels::add_message_ids(record);
+    } else if let Some(spaced) = tokens::replace_unicode_spaces(line, record.arena) {
+        let joined = record
+            .arena
+            .alloc_slice_copy(&[spaced, &text[line_end..]].concat());
+        text::add_fields(record, file, joined, spaced.len());
     } else {
-        text::add_fields(record, text, line.len());
+        text::add_fields(record, file, text, line_end);
     }
     if record.canonical.timestamp.is_none() {
         // With other digits, a field that was passed over could have been the timestamp.
         record.depends_on_digits |= !record.passed_over.is_empty();
-        embedded_time::add_time(record, line);
+        if line.starts_with(b"{'") {
+            quoted_object::add_time_and_level(record, line);
+        } else {
+            layout::TIME_ROWS.add_fields(record, line, 0);
+        }
     }
 }
 
@@ -70,109 +88,90 @@ fn add_json<'a>(record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
         }
         Some(length) if matches!(text[length..].trim_ascii(), b"" | b",") => {}
         Some(length) => {
+            record.has_text_after_object = true;
             record.extend_message(remove_carriage_returns(&text[length..], record.arena))
         }
         None if record.fields.len() == field_count => return None,
         // A line that was cut off keeps the fields before the error, and all its words.
-        None => record.add(
-            b"",
-            unescape(text, record.arena),
-            false,
-            Meaning::new(Role::Message, priority::LAST_RESORT),
-        ),
+        None => record.add_fallback_message(unescape(text, record.arena)),
     }
-    apply_logger_conventions(record);
-    if record.canonical.message.is_none() {
-        add_object_message(record);
-    }
-    join_date_and_time(record);
-    labels::add_message_ids(record);
+    record.apply_conventions();
+    add_message_fields(record);
     Some(())
 }
 
-/// Rules that depend on more than one field.
+/// Adds what the message of a structured record has: a whole record or log line that a shipper wrapped, or IDs.
 #[inline]
-fn apply_logger_conventions(record: &mut Record<'_>) {
-    match record.get_field(Role::Level) {
-        // Serilog leaves out the level `Information`.
-        None if record.fields.iter().any(|field| field.name == b"@t") => {
-            record.canonical.level = Some(Level::Info)
-        }
-        // Datadog calls the level `status`, which in other logs is the outcome of a request.
-        None if record
-            .fields
-            .iter()
-            .any(|field| field.name.starts_with(b"dd.")) =>
-        {
-            let status = record.fields.iter().find(|field| field.name == b"status");
-            record.canonical.level = status.and_then(|field| Level::parse(field.value));
-        }
-        // `name` is the service in bunyan, which has numeric levels and a format version `v`.
-        Some(level)
-            if record.canonical.service.is_none()
-                && level.value.first().is_some_and(u8::is_ascii_digit) =>
-        {
-            if record.fields.iter().any(|field| field.name == b"v")
-                && let Some(name) = record
-                    .fields
-                    .iter_mut()
-                    .find(|field| field.name == b"name" && field.role == Role::Other)
-            {
-                name.role = Role::Service;
-                record.canonical.service = Some(name.value);
-            }
-        }
-        _ => {}
-    }
-}
-
-/// log4j2 and winston log an object as `message`. Its values, one per line, are then the message.
-fn add_object_message(record: &mut Record<'_>) {
-    let members = record
-        .fields
-        .iter()
-        .filter(|field| field.name.starts_with(b"message."));
-    let values: Vec<&[u8]> = members.map(|field| field.value).collect();
-    if !values.is_empty() {
-        let message = record.arena.alloc_slice_copy(&values.join(&b'\n'));
-        record.add(
-            b"",
-            message,
-            false,
-            Meaning::new(Role::Message, priority::LAST_RESORT),
-        );
-    }
-}
-
-/// Combines `date=2024-03-05 time=10:00:00` if no single field has the timestamp.
-#[inline]
-fn join_date_and_time(record: &mut Record<'_>) {
-    let find_value = |name: &[u8]| {
-        record
-            .fields
-            .iter()
-            .find(|field| field.name.eq_ignore_ascii_case(name))
-            .map(|field| field.value)
-    };
-    if record.get_priority(Role::Time) < priority::USUAL
-        && let Some(date) = find_value(b"date")
-        && let Some(time) = find_value(b"time")
+pub fn add_message_fields(record: &mut Record<'_>) {
+    if let Some(&field) = record
+        .get_field(Role::Message)
+        .filter(|field| !field.name.is_empty())
     {
-        let joined = record.arena.alloc_slice_copy(&[date, b" ", time].concat());
-        record.add(b"", joined, true, Meaning::new(Role::Time, priority::USUAL));
+        let message = field.value;
+        if message.starts_with(b"{") || logfmt::find_first_key(message).is_some() {
+            add_embedded_record(record, message.trim_ascii_end());
+        } else if !record.has_own_level() && equals_any(field.name, &LINE_NAMES) {
+            text::add_wrapped_fields(record, message);
+        }
+    }
+    labels::add_message_ids(record);
+}
+
+/// A record with a message of its own is the event's real record. Any other is data that the message shows.
+#[inline(never)]
+fn add_embedded_record<'a>(record: &mut Record<'a>, message: &'a [u8]) {
+    if record.with_origin(Origin::Embedded, |record| {
+        text::add_structured_message(record, message)
+    }) {
+        return;
+    }
+    let (checkpoint, outer_count) = (record.save(), record.fields.len());
+    let origin = if record.has_own_level() {
+        Origin::Message
+    } else {
+        Origin::Embedded
+    };
+    let is_whole = record.with_origin(origin, |record| {
+        json::add_object(record, message, true) == Some(message.len())
+            || logfmt::add_pairs(record, message, true).is_some()
+    });
+    if !is_whole {
+        return record.restore(checkpoint);
+    }
+    // A second value under one name would count twice in an aggregate.
+    let (outer, inner) = record.fields.split_at_mut(outer_count);
+    for field in inner {
+        if outer
+            .iter()
+            .take(MAX_COMPARED_FIELDS)
+            .any(|own| own.name == field.name)
+        {
+            (field.name, field.name_id) = (b"", 0);
+        }
     }
 }
 
+/// Adds the pairs of the logfmt record that `text` starts with, and returns its length. That is `line_end`, unless a
+/// quoted value has a line break.
 #[inline]
-fn add_logfmt<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option<()> {
-    let line = line.trim_ascii_start();
-    logfmt::find_first_key(line)?;
+fn add_logfmt<'a>(record: &mut Record<'a>, text: &'a [u8], line_end: usize) -> Option<usize> {
+    let start = line_end - text[..line_end].trim_ascii_start().len();
+    logfmt::find_first_key(&text[start..line_end])?;
+    let mut end = line_end;
+    let mut is_open = end < text.len() && logfmt::has_open_quote(&text[..end], false);
+    while is_open && end < text.len() {
+        let next_end = find_any(text, end + 1, [b'\n']);
+        is_open = logfmt::has_open_quote(&text[end..next_end], true);
+        end = next_end;
+    }
     record.format = LineFormat::Logfmt;
     let checkpoint = record.save();
-    logfmt::add_pairs(record, line, false).or_else(|| {
-        record.restore(checkpoint);
-        None
-    })
+    logfmt::add_pairs(record, &text[start..end], false)
+        .map(|()| end)
+        .or_else(|| {
+            record.restore(checkpoint);
+            None
+        })
 }
 
 /// Adds the named groups of `regex`, the text between them, and the line's `key=value` pairs.
@@ -202,18 +201,18 @@ fn add_groups<'a>(record: &mut Record<'a>, regex: &'a Regex, line: &'a [u8]) -> 
     }
     record.add_column(line[covered..].trim_ascii());
     if !regex.capture_names().any(|name| name == Some("message")) {
-        record.add(
-            b"",
-            line,
-            false,
-            Meaning::new(Role::Message, priority::LAST_RESORT),
-        );
+        record.add_fallback_message(line);
     }
     // Pairs are cut from single values, so that each is derived from one.
     for index in 0..record.fields.len() {
         let field = record.fields[index];
         if field.role != Role::Time && (field.role, field.name) != (Role::Message, b"") {
-            labels::add_pairs_and_ids(record, field.value);
+            let free_start = if field.role == Role::Message {
+                0
+            } else {
+                field.value.len()
+            };
+            labels::add_pairs_and_ids(record, field.value, free_start);
         }
     }
     Some(())

@@ -8,8 +8,9 @@ use crate::framing::frame::{Frame, Framer, Piece};
 use crate::framing::line::{Line, decode_text, trim_line};
 use crate::framing::stack_trace;
 use crate::skeleton::{Effort, SkeletonCache};
-use crate::structured::otlp;
+use crate::structured::{json, otlp};
 use crate::time::clock::{Clock, ReadState};
+use crate::time::timestamp::count_days;
 use crate::{Event, Format, Micros, Skeleton, TimeSource, parse};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
@@ -69,6 +70,12 @@ impl EventReader {
         self.skeletons.table.effort = Effort::HIGH;
     }
 
+    /// Sets the date in the file's path. Unlike the modification time, a copy keeps it, so it decides a missing year.
+    pub fn set_file_date(&mut self, date: jiff::civil::Date) {
+        self.clock.file_date =
+            count_days(date.year() as u32, date.month() as u32, date.day() as u32);
+    }
+
     /// The state after the last frame that was read.
     pub fn get_state(&self) -> ReadState {
         self.clock.state.clone()
@@ -100,7 +107,7 @@ impl EventReader {
         };
         let is_certain = starts.len() >= MIN_SAMPLE_FRAMES
             && !self.clock.has_used_context
-            && !(times[1] == times[times.len() - 2] && stack_trace::has_python_frame(sample))
+            && !(times[1] == times[times.len() - 2] && stack_trace::has_traceback_frame(sample))
             && starts
                 .iter()
                 .rev()
@@ -144,7 +151,7 @@ impl EventReader {
                 self.arena.reset();
                 let mut record = Record::new(&self.arena, &mut self.classifier.names);
                 batch_record.add_fields(&mut record, raw);
-                record.assign_trace_role();
+                record.resolve_ids();
                 let part =
                     part.start + batch_record.range.start..part.start + batch_record.range.end;
                 let parts = std::slice::from_ref(&part);
@@ -158,6 +165,46 @@ impl EventReader {
             }
             return;
         }
+        let is_array =
+            raw.starts_with(b"[{") && matches!(self.classifier.format.syntax, Syntax::Auto);
+        if is_array || !self.read_part(bytes, frame, part.clone(), None, visit) {
+            self.read_objects(bytes, frame, part, visit);
+        }
+    }
+
+    /// Reads a line that may have several JSON objects, each of which is an event.
+    #[cold]
+    fn read_objects(
+        &mut self,
+        bytes: &[u8],
+        frame: &Frame,
+        part: Range<usize>,
+        mut visit: &mut dyn FnMut(&Event<'_>),
+    ) {
+        let ranges = json::split_objects(&bytes[part.clone()])
+            .unwrap_or_else(|| std::iter::once(0..part.len()).collect());
+        for (index, range) in ranges.into_iter().enumerate() {
+            self.read_part(
+                bytes,
+                frame,
+                part.start + range.start..part.start + range.end,
+                Some(index),
+                &mut visit,
+            );
+        }
+    }
+
+    /// Visits the event at `part`. Without `index_in_frame`, returns false instead if it has several JSON objects.
+    #[inline(always)]
+    fn read_part(
+        &mut self,
+        bytes: &[u8],
+        frame: &Frame,
+        part: Range<usize>,
+        index_in_frame: Option<usize>,
+        visit: &mut impl FnMut(&Event<'_>),
+    ) -> bool {
+        let raw = &bytes[part.clone()];
         self.arena.reset();
         let EventReader {
             classifier,
@@ -168,7 +215,7 @@ impl EventReader {
         let text = decode_text(raw, frame.has_color, arena);
         let location = Location {
             frame,
-            index_in_frame: 0,
+            index_in_frame: index_in_frame.unwrap_or(0),
             parts: std::slice::from_ref(&part),
             raw,
         };
@@ -178,7 +225,7 @@ impl EventReader {
             arena,
             skeletons,
         }
-        .parse(None, text, location, visit);
+        .parse(None, text, location, index_in_frame.is_none(), visit)
     }
 
     fn read_pieces(
@@ -224,7 +271,7 @@ impl EventReader {
                 arena,
                 skeletons,
             }
-            .parse(Some(&pieces[0].envelope), text, location, visit);
+            .parse(Some(&pieces[0].envelope), text, location, false, visit);
         }
     }
 }
@@ -238,15 +285,16 @@ struct TextParser<'a> {
 }
 
 impl TextParser<'_> {
-    /// Visits the event whose decoded lines are `text`.
+    /// Visits the event whose decoded lines are `text`. If `may_split`, returns false instead if it has several JSON objects.
     #[inline(always)]
     fn parse(
         self,
         envelope: Option<&Envelope<'_>>,
         text: &[u8],
         location: Location<'_>,
+        may_split: bool,
         visit: &mut impl FnMut(&Event<'_>),
-    ) {
+    ) -> bool {
         let mut record = Record::new(self.arena, &mut self.classifier.names);
         if let Some(envelope) = envelope {
             envelope.add_fields(&mut record);
@@ -259,8 +307,11 @@ impl TextParser<'_> {
         );
         let mut created = None;
         if skeleton.is_none() {
-            parse::add_fields(&mut record, &self.classifier.format.syntax, text);
-            record.assign_trace_role();
+            parse::add_fields(&mut record, &self.classifier.format, text);
+            if record.has_text_after_object && may_split && json::split_objects(text).is_some() {
+                return false;
+            }
+            record.resolve_ids();
             if let Some(key) = key.filter(|&key| admission.count_miss(key, table)) {
                 created = table
                     .create_skeleton(key, &record, text)
@@ -272,6 +323,7 @@ impl TextParser<'_> {
         if let Some((key, skeleton)) = created {
             table.insert(key, skeleton);
         }
+        true
     }
 }
 
@@ -302,7 +354,7 @@ fn emit_event(
         service: canonical.service,
         trace_id: canonical.trace_id.or(canonical.request_id),
         has_trace_id: canonical.trace_id.is_some(),
-        more_trace_ids: &record.more_trace_ids,
+        more_trace_ids: record.list_more_trace_ids(),
         request_id: canonical.request_id,
         span_id: canonical.span_id,
         parent_span_id: canonical.parent_span_id,
@@ -363,7 +415,7 @@ impl Format {
                 b""
             }
             // A text line with a timestamp accepts the most continuation lines.
-            None => b"2000-01-01 00:00:00 text\n",
+            None => b"2000-01-01 00:00:00 LOG:  text\n",
         };
         let joined = [previous_frame, head].concat();
         let frame =

@@ -127,6 +127,32 @@ pub fn find_at_most(bytes: &[u8], start: usize, max_byte: u8) -> usize {
     find_match(bytes, start + 64 * groups.len(), match_block)
 }
 
+/// The index of the first occurrence of `sequence`, which is short.
+#[inline(always)]
+pub fn find_sequence<const N: usize>(bytes: &[u8], sequence: [u8; N]) -> Option<usize> {
+    let mut index = 0;
+    while let Some(window) = bytes.get(index..index + 15 + N) {
+        let compare = |offset: usize| {
+            let block = window[offset..].first_chunk().copied().unwrap_or_default();
+            u8x16::from_array(block).simd_eq(u8x16::splat(sequence[offset]))
+        };
+        let mask = (1..N)
+            .fold(compare(0), |matches, offset| matches & compare(offset))
+            .to_bitmask();
+        if mask != 0 {
+            return Some(index + mask.trailing_zeros() as usize);
+        }
+        index += 16;
+    }
+    let is_match = |&start: &usize| bytes[start..].starts_with(&sequence);
+    search_each(
+        bytes,
+        index,
+        |block| mask_any(block, [sequence[0]]),
+        |start| Some(start).filter(is_match),
+    )
+}
+
 /// The index of the first ASCII digit at or after `start`, or `bytes.len()`.
 #[inline(always)]
 pub fn find_digit(bytes: &[u8], start: usize) -> usize {

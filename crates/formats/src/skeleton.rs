@@ -13,9 +13,9 @@ mod variation;
 pub use cache::{Effort, SkeletonCache};
 
 use crate::fields::canonical::Canonical;
-use crate::fields::names::priority;
+use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::{Candidate, Record};
-use crate::text::header::Header;
+use crate::text::header::{Header, TimeRules};
 use crate::time::timestamp::{Date, Timestamp, Zone};
 use crate::{Field, Level, LineFormat, Role};
 use bounds::Bounds;
@@ -53,7 +53,9 @@ pub struct Skeleton {
     canonical_ranges: CanonicalRanges,
     /// For plain text: the length of the first line, and the form of its header's timestamp.
     header: Option<(usize, Option<TimeForm>)>,
+    time_rules: TimeRules,
     time_origin: TimeOrigin,
+    more_trace_ranges: Box<[Range<usize>]>,
 }
 
 /// The message, the service, and the trace, span, parent span and request IDs.
@@ -65,6 +67,7 @@ struct FieldPattern {
     name_id: u16,
     role: Role,
     is_derived: bool,
+    is_mention: bool,
     variability: Variability,
 }
 
@@ -137,8 +140,9 @@ fn locate_canonical_values(canonical: &Canonical<'_>, text: &[u8]) -> Option<Can
 fn count_envelope_fields(record: &Record<'_>) -> Option<usize> {
     let count = record.fields.len();
     (count == 0
-        || count == ENVELOPE_FIELD_COUNT && record.get_priority(Role::Time) == priority::ENVELOPE)
-        .then_some(count)
+        || count == ENVELOPE_FIELD_COUNT
+            && record.get_rank(Role::Time) == Rank::new(Origin::Protocol, priority::USUAL))
+    .then_some(count)
 }
 
 impl Skeleton {
@@ -159,6 +163,7 @@ impl Skeleton {
         id: u64,
         record: &Record<'_>,
         envelope_field_count: usize,
+        time_rules: TimeRules,
         text: &[u8],
     ) -> Option<Skeleton> {
         let Record {
@@ -176,11 +181,13 @@ impl Skeleton {
             LineFormat::Json | LineFormat::Logfmt | LineFormat::Ltsv => None,
             LineFormat::Text | LineFormat::Syslog | LineFormat::Access => Some((
                 line_length,
-                Header::parse_time(&text[..line_length])
+                Header::parse_time(&text[..line_length], time_rules)
                     .as_ref()
                     .map(TimeForm::new),
             )),
-            LineFormat::Journal | LineFormat::Otlp | LineFormat::Regex => return None,
+            LineFormat::Columns | LineFormat::Journal | LineFormat::Otlp | LineFormat::Regex => {
+                return None;
+            }
         };
         let canonical_ranges = locate_canonical_values(&canonical, text)?;
         let ranges: Vec<Range<usize>> = fields
@@ -191,12 +198,12 @@ impl Skeleton {
         for &Candidate {
             field_index,
             role,
-            priority,
+            rank,
         } in &record.passed_over
         {
-            // A timestamp of a lower priority than the final one has no effect, whether it is valid or not.
+            // A timestamp of a lower rank than the final one has no effect, whether it is valid or not.
             if let Some(range) = ranges.get(field_index.checked_sub(envelope_field_count)?)
-                && (role != Role::Time || priority >= record.get_priority(role))
+                && (role != Role::Time || rank >= record.get_rank(role))
             {
                 variation.fix_candidate(text, role, range.clone());
             }
@@ -218,6 +225,7 @@ impl Skeleton {
             name_id: field.name_id,
             role: field.role,
             is_derived: field.is_derived,
+            is_mention: field.is_mention,
             variability: variation.get_variability(range),
         };
         Some(Skeleton {
@@ -231,7 +239,13 @@ impl Skeleton {
             level: canonical.level,
             canonical_ranges,
             header,
+            time_rules,
             time_origin,
+            more_trace_ranges: record
+                .more_trace_ids
+                .iter()
+                .map(|(id, _)| locate(text, id))
+                .collect::<Option<_>>()?,
         })
     }
 
@@ -263,7 +277,7 @@ impl Skeleton {
     fn add_fields<'a>(&'a self, record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
         let mut header_time = None;
         if let Some((line_length, form)) = &self.header {
-            header_time = Header::parse_time(&text[..*line_length]);
+            header_time = Header::parse_time(&text[..*line_length], self.time_rules);
             (header_time.as_ref().map(TimeForm::new) == *form).then_some(())?;
         }
         let canonical = &mut record.canonical;
@@ -287,6 +301,11 @@ impl Skeleton {
         ) = (get_value(2), get_value(3), get_value(4));
         canonical.request_id = get_value(5);
         (canonical.level, record.format) = (self.level, self.format);
+        for range in &self.more_trace_ranges {
+            record
+                .more_trace_ids
+                .push((&text[range.clone()], Rank::NONE));
+        }
         record
             .fields
             .extend_from_slice_copy(create_fields(&self.fields, text, record.arena));
@@ -308,6 +327,7 @@ fn create_fields<'a>(
             name_id,
             role,
             is_derived,
+            is_mention,
             ..
         } = *pattern;
         Field {
@@ -316,6 +336,7 @@ fn create_fields<'a>(
             value: &text[value.start.into()..value.end.into()],
             role,
             is_derived,
+            is_mention,
         }
     }))
 }

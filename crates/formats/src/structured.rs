@@ -1,8 +1,10 @@
 //! The parsers of lines that name their fields.
 
+pub mod delimited;
 pub mod journal;
 pub mod json;
 pub mod json_scanner;
 pub mod logfmt;
 pub mod ltsv;
 pub mod otlp;
+pub mod quoted_object;

@@ -1,28 +1,39 @@
 //! The fields of a plain text event.
 //!
 //! The timestamp, the message and the unnamed text around the timestamp cover every word of the event.
-//! The level, IDs, `key=value` pairs and embedded JSON are derived from them.
+//! The level, IDs, columns, `key=value` pairs and embedded JSON are derived from them.
 
-mod access;
-mod column;
-pub mod embedded_time;
+mod client_text;
 pub mod header;
+mod inner_time;
 pub mod labels;
+pub mod layout;
 mod syslog;
+pub mod template;
+pub mod tokens;
 
-use crate::fields::names::{Meaning, priority};
+use crate::context::FileLayout;
+use crate::fields::meaning::Meaning;
+use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
-use crate::scan::{find_any, is_word_byte};
+use crate::id::is_uuid;
+use crate::scan::{find_any, is_word_byte, skip_while};
 use crate::structured::json_scanner::Scanner;
 use crate::structured::{json, logfmt};
+use crate::tables::layouts::COMMENT_PREFIX;
 use crate::time::timestamp::Date;
 use crate::{LineFormat, Role};
-use header::Header;
+use header::{Header, TimeRules};
 
 /// Adds the fields of `text`, whose first line has `line_length` bytes.
-pub fn add_fields<'a>(record: &mut Record<'a>, text: &'a [u8], line_length: usize) {
+pub fn add_fields<'a>(
+    record: &mut Record<'a>,
+    file: &'a FileLayout,
+    text: &'a [u8],
+    line_length: usize,
+) {
     let line = &text[..line_length];
-    let header = Header::parse(line);
+    let header = Header::parse(line, file.time_rules);
     record.format = if header.syslog.is_some() {
         LineFormat::Syslog
     } else {
@@ -35,67 +46,181 @@ pub fn add_fields<'a>(record: &mut Record<'a>, text: &'a [u8], line_length: usiz
         && add_structured_message(record, message)
     {
         // A record inside a syslog line knows its own service, and its time has a year and a zone.
-        add_header(
-            record,
-            line,
-            &header,
-            header
-                .syslog
-                .map_or(priority::HEADER, |_| priority::CARRIER),
-        );
+        let header_priority = header
+            .syslog
+            .map_or(priority::HEADER, |_| priority::CARRIER);
+        add_time_and_columns(record, line, &header, header_priority);
+        add_header_values(record, &header, header_priority);
         record.add_column(message);
-        labels::add_pairs_and_ids(record, &text[..header.message_start]);
+        labels::add_pairs_and_ids(record, &text[..header.message_start], header.message_start);
         labels::add_message_ids(record);
         return;
     }
-    add_header(record, line, &header, priority::HEADER);
+    add_time_and_columns(record, line, &header, priority::HEADER);
+    if file
+        .columns
+        .iter()
+        .any(|columns| columns.add_cells(record, line))
+    {
+        // Skeletons do not check the digits that tell a header row from the others.
+        (record.format, record.depends_on_digits) = (LineFormat::Columns, true);
+        record.join_date_and_time();
+        record.add_fallback_message(message);
+        if record
+            .get_field(Role::Message)
+            .is_some_and(|field| !field.name.is_empty())
+        {
+            labels::add_message_ids(record);
+        }
+        return;
+    }
+    add_header_values(record, &header, priority::HEADER);
     record.add(
         b"",
         message,
         false,
         Meaning::new(Role::Message, priority::HEADER),
     );
-    let time = header.time.map_or(0..0, |(_, range)| range);
-    if let Some(end) = access::add_fields(record, line, time.start) {
-        record.format = LineFormat::Access;
-        labels::add_pairs_and_ids(
-            record,
-            &text[time.end..find_any(line, 0, [b'"']).max(time.end)],
-        );
-        labels::add_pairs_and_ids(record, &text[end..]);
-        return;
+    if line_length < text.len() {
+        add_continuation_fields(record, &header, text, line_length);
     }
-    labels::add_pairs_and_ids(record, &text[..time.start]);
-    if header.syslog.is_some() && syslog::add_escaped_lines(record, &text[time.end..]) {
-        return;
+    add_derived_fields(record, &header, text, line_length);
+}
+
+/// Adds what `text` has beyond its time, if it is the message of a record that wraps a whole log line.
+pub fn add_wrapped_fields<'a>(record: &mut Record<'a>, text: &'a [u8]) {
+    let line_length = find_any(text, 0, [b'\n']);
+    let header = Header::parse(&text[..line_length], TimeRules::default());
+    // Other digits could make a timestamp valid or invalid.
+    let is_timestamp_part = |bytes: &[u8]| {
+        matches!(
+            bytes,
+            [
+                b'0'..=b'9',
+                b':' | b'.' | b'-' | b'/' | b'0'..=b'9',
+                b'0'..=b'9'
+            ]
+        )
+    };
+    record.depends_on_digits |= text[..line_length].windows(3).any(is_timestamp_part);
+    if header.time.is_some() || header.is_level_leading {
+        let format = record.format;
+        record.with_origin(Origin::Embedded, |record| {
+            if let Some((timestamp, range)) = header
+                .time
+                .clone()
+                .filter(|_| header.is_time_leading && !record.has(Role::Time))
+            {
+                record.add_time(
+                    &text[range],
+                    timestamp,
+                    true,
+                    Rank::new(Origin::Message, priority::HEADER),
+                );
+            }
+            add_header_values(record, &header, priority::HEADER);
+            add_derived_fields(record, &header, text, line_length);
+        });
+        record.format = format;
     }
-    match find_trailing_object(line).filter(|&start| start >= time.end) {
-        Some(start) => {
-            labels::add_pairs_and_ids(record, &text[time.end..start]);
-            json::add_object(record, &line[start..], true);
-            labels::add_pairs_and_ids(record, &text[line_length..]);
+}
+
+/// Adds the columns, pairs and IDs of `text`.
+#[inline]
+fn add_derived_fields<'a>(
+    record: &mut Record<'a>,
+    header: &Header<'a>,
+    text: &'a [u8],
+    line_length: usize,
+) {
+    let line = &text[..line_length];
+    let time = header
+        .time
+        .as_ref()
+        .filter(|_| !header.is_time_trailing)
+        .map_or(0..0, |(_, range)| range.clone());
+    let mut client_range = layout::add_request_fields(record, line);
+    if client_range.is_none() && !header.is_level_leading {
+        let start = header.syslog.map_or(0, |_| header.message_start);
+        if let Some((_, end)) = layout::LINE_ROWS
+            .add_fields(record, line, start)
+            .filter(|(row, _)| row.is_access)
+        {
+            layout::add_unique_column(record, &line[end..]);
+            client_range = Some(start..end);
+        } else if header.time.is_some() {
+            layout::LEVEL_ROWS.add_fields(record, line, header.message_start);
         }
-        None => labels::add_pairs_and_ids(record, &text[time.end..]),
+    }
+    if let Some(range) = client_range {
+        record.format = LineFormat::Access;
+        let before = &text[time.end..range.start.max(time.end)];
+        labels::add_pairs_and_ids(record, before, before.len());
+        labels::add_pairs_and_ids(record, &text[range.end..], line_length - range.end);
+        return;
+    }
+    layout::MESSAGE_ROWS.add_fields(record, line, header.message_start);
+    if time.start > 1 {
+        labels::add_pairs_and_ids(record, &text[..time.start], time.start);
+    }
+    let free_start = header.find_free_text(line).saturating_sub(time.end);
+    if header.syslog.is_some() && syslog::add_escaped_lines(record, &text[time.end..], free_start) {
+        return;
+    }
+    let Some(start) = find_trailing_object(line).filter(|&start| start >= time.end) else {
+        return labels::add_pairs_and_ids(record, &text[time.end..], free_start);
+    };
+    labels::add_pairs_and_ids(record, &text[time.end..start], free_start);
+    let origin = match &line[..start] {
+        [.., b'\t'] => record.origin,
+        before if client_text::ends_with_client_label(before) => Origin::Client,
+        _ if header.time.is_none() || start <= time.end + free_start => record.origin,
+        _ => Origin::Message,
+    };
+    record.with_origin(origin, |record| {
+        json::add_object(record, &line[start..], true)
+    });
+    labels::add_pairs_and_ids(record, &text[line_length..], 0);
+}
+
+/// Adds the level of a record that has it on its second line, and the pairs of comment lines.
+#[inline(never)]
+fn add_continuation_fields<'a>(
+    record: &mut Record<'a>,
+    header: &Header<'a>,
+    text: &'a [u8],
+    line_length: usize,
+) {
+    if text.starts_with(COMMENT_PREFIX.as_bytes()) {
+        layout::add_comment_fields(record, text);
+    }
+    if header.awaits_level(&text[..line_length]) {
+        let start = skip_while(text, line_length, |byte| byte == b'\n');
+        if let Some((level, name)) = header::parse_level_line(&text[start..]) {
+            record.add_level(name, level, Rank::new(record.origin, priority::HEADER));
+        }
     }
 }
 
 /// Adds the fields of `message` if it is a JSON or logfmt record with a message of its own.
 #[inline]
-fn add_structured_message<'a>(record: &mut Record<'a>, message: &'a [u8]) -> bool {
+pub fn add_structured_message<'a>(record: &mut Record<'a>, message: &'a [u8]) -> bool {
     if !message.starts_with(b"{") && logfmt::find_first_key(message).is_none() {
         return false;
     }
-    let checkpoint = record.save();
+    let (checkpoint, message_rank) = (record.save(), record.get_rank(Role::Message));
     let is_whole = json::add_object(record, message, true) == Some(message.trim_ascii_end().len())
         || logfmt::add_pairs(record, message, true).is_some();
-    let is_record = is_whole && record.canonical.message.is_some();
-    if !is_record {
+    let is_record = is_whole && record.get_rank(Role::Message) > message_rank;
+    if is_record {
+        record.apply_numeric_level();
+    } else {
         record.restore(checkpoint);
     }
     is_record
 }
 
-/// Where the JSON object that ends `line` starts, as in zap's console format.
+/// Where the JSON object that ends `line` starts.
 #[inline]
 fn find_trailing_object(line: &[u8]) -> Option<usize> {
     let line = line.trim_ascii_end();
@@ -104,8 +229,9 @@ fn find_trailing_object(line: &[u8]) -> Option<usize> {
     (Scanner::new(&line[start..]).skip_value()?.len() == line.len() - start).then_some(start)
 }
 
+/// Adds the timestamp, and the text of the header around it.
 #[inline]
-fn add_header<'a>(
+fn add_time_and_columns<'a>(
     record: &mut Record<'a>,
     line: &'a [u8],
     header: &Header<'a>,
@@ -113,34 +239,37 @@ fn add_header<'a>(
 ) {
     let mut columns_start = 0;
     if let Some((timestamp, range)) = &header.time {
-        record.add_column(trim_punctuation(&line[..range.start]));
-        let has_date = timestamp.date != Date::Absent;
+        if !header.is_time_trailing {
+            record.add_column(trim_punctuation(&line[..range.start]));
+            columns_start = range.end;
+        }
+        let rank = match timestamp.date {
+            Date::Absent => Rank::new(Origin::Message, priority::LAST_RESORT),
+            _ => Rank::new(Origin::Record, header_priority),
+        };
         record.add_time(
             &line[range.clone()],
             *timestamp,
-            if has_date {
-                header_priority
-            } else {
-                priority::LAST_RESORT
-            },
+            header.is_time_trailing,
+            rank,
         );
-        columns_start = range.end;
     }
     record.add_column(trim_punctuation(&line[columns_start..header.message_start]));
+}
+
+/// Adds the level, the service and the IDs of `header`.
+#[inline]
+fn add_header_values<'a>(record: &mut Record<'a>, header: &Header<'a>, header_priority: u8) {
+    // A sender's default priority, and then a word of the message, count only if nothing else states the level.
     if let Some(level) = header.priority_level {
-        record.add_level(b"", level, priority::CARRIER);
+        record.add_level(b"", level, Rank::new(Origin::Message, priority::CARRIER));
     }
     if let Some((level, name)) = header.level {
-        // A word of the message counts only if nothing else states the level.
-        record.add_level(
-            name,
-            level,
-            if header.is_level_leading {
-                priority::HEADER
-            } else {
-                priority::FALLBACK
-            },
-        );
+        let rank = match header.is_level_leading {
+            true => Rank::new(record.origin, priority::HEADER),
+            false => Rank::new(Origin::Message, priority::FALLBACK),
+        };
+        record.add_level(name, level, rank);
     }
     if let Some(service) = header.service.or(header.ids.and_then(|ids| ids.service)) {
         record.add(
@@ -162,11 +291,14 @@ fn add_header<'a>(
         }
     }
     if let Some(ids) = header.ids {
-        let (role, id_priority) = if ids.span_id.is_some() {
-            (Role::TraceId, priority::NESTED)
+        let role = if is_uuid(ids.trace_id) {
+            Role::RequestId
         } else {
-            (Role::RequestId, priority::LAST_RESORT)
+            Role::TraceId
         };
+        let id_priority = ids
+            .span_id
+            .map_or(priority::LAST_RESORT, |_| priority::NESTED);
         record.add(b"", ids.trace_id, true, Meaning::new(role, id_priority));
         if let Some(span_id) = ids.span_id {
             record.add(b"", span_id, true, Meaning::new(Role::SpanId, id_priority));

@@ -3,5 +3,5 @@
 pub mod clock;
 mod forms;
 mod iso;
+pub mod suffix;
 pub mod timestamp;
-mod zone;

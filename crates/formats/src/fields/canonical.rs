@@ -1,15 +1,19 @@
 //! Decodes logged values into the canonical fields.
 
-use crate::fields::names::{Encoding, Meaning};
-use crate::scan::parse_decimal;
+use crate::fields::meaning::{Encoding, Meaning};
+use crate::fields::rank::priority;
+use crate::id::carrier::Carrier;
+use crate::id::classify::{is_global, is_long_id, is_protocol_id};
+use crate::id::key::{is_canonical, spell_id, spell_number};
+use crate::scan::{compact_uuid, parse_decimal};
+use crate::tables::ids::UUID_PREFIX;
+use crate::tables::levels::{SEVERITY_SCALE, TENS_SCALE, USUAL_SCALE};
 use crate::time::timestamp::Timestamp;
-use crate::trace_id::{format_hex, is_canonical, spell_id, split_carrier};
 use crate::{Level, Micros, Resolution, Role};
 use bumpalo::Bump;
 
-const MIN_LONG_ID_BYTES: usize = 16;
-/// A 64-bit ID without a few leading zeros.
-const MIN_CARRIER_BYTES: usize = 13;
+/// The length of 128 bits in hex.
+const WIDE_ID_BYTES: usize = 32;
 
 /// The canonical values of an event.
 #[derive(Clone, Copy, Default)]
@@ -33,13 +37,15 @@ impl<'a> Canonical<'a> {
     pub fn decode_usual(&mut self, value: &'a [u8], role: Role) -> Option<()> {
         match role {
             Role::Time => self.timestamp = Some(Timestamp::parse_value(value)?),
-            Role::Level => self.level = Some(Level::parse_value(value)?),
+            Role::Level => self.level = Some(Level::parse(value)?),
             Role::Message => self.message = Some(value),
             Role::Service if !matches!(value, [] | [b'-']) => self.service = Some(value),
             Role::TraceId if is_canonical(value) => {
                 (self.trace_id, self.carried_span_ids) = (Some(value), [None; 2])
             }
-            Role::RequestId if is_canonical(value) => self.request_id = Some(value),
+            Role::RequestId if is_canonical(value) || is_plain_uuid(value) => {
+                self.request_id = Some(value)
+            }
             Role::SpanId if is_canonical(value) => self.span_id = Some(value),
             Role::ParentSpanId if is_canonical(value) => self.parent_span_id = Some(value),
             _ => return None,
@@ -47,29 +53,43 @@ impl<'a> Canonical<'a> {
         Some(())
     }
 
-    #[inline]
     /// Stores the canonical form of `value`, or returns `None` if it is not valid for its role.
+    #[inline]
     pub fn decode(&mut self, value: &'a [u8], meaning: Meaning, arena: &'a Bump) -> Option<()> {
         let value = match meaning.encoding {
-            Encoding::Decimal => {
-                parse_decimal(value).map_or(value, |number| arena.alloc(format_hex(number)))
+            Encoding::Decimal
+                if value.len() != WIDE_ID_BYTES && value.iter().all(u8::is_ascii_digit) =>
+            {
+                spell_number(str::from_utf8(value).ok()?.parse().ok()?, arena)
             }
             Encoding::LevelName => Some(value).filter(|value| parse_decimal(value).is_none())?,
-            Encoding::LongId => Some(value).filter(|value| is_long_id(value))?,
-            Encoding::Carrier => Some(value).filter(|value| value.len() >= MIN_CARRIER_BYTES)?,
+            Encoding::LongId => {
+                Some(value).filter(|value| is_canonical(value) || is_long_id(value))?
+            }
+            Encoding::WideId => {
+                Some(value).filter(|value| value.len() >= WIDE_ID_BYTES && is_long_id(value))?
+            }
             _ => value,
         };
         match meaning.role {
-            Role::Level if meaning.encoding == Encoding::SeverityNumber => {
-                self.level = Some(Level::from_severity_number(parse_decimal(value)?)?);
+            Role::Level => {
+                let scale = match meaning.encoding {
+                    Encoding::SeverityNumber => SEVERITY_SCALE,
+                    Encoding::TensNumber => TENS_SCALE,
+                    _ => USUAL_SCALE,
+                };
+                self.level = Some(Level::parse_code(value.trim_ascii(), scale)?);
             }
             Role::TraceId => {
-                let carrier = split_carrier(value)?;
+                let carrier = decode_carrier(value, meaning)?;
                 self.trace_id = Some(spell_id(carrier.trace_id, arena)?);
                 self.carried_span_ids = [carrier.span_id, carrier.parent_span_id];
             }
+            Role::RequestId if is_canonical(value) || is_plain_uuid(value) => {
+                self.request_id = Some(value)
+            }
             Role::RequestId => {
-                self.request_id = Some(spell_id(split_carrier(value)?.trace_id, arena)?)
+                self.request_id = Some(spell_id(decode_carrier(value, meaning)?.trace_id, arena)?)
             }
             Role::SpanId => self.span_id = Some(spell_id(value, arena)?),
             Role::ParentSpanId => self.parent_span_id = Some(spell_id(value, arena)?),
@@ -106,10 +126,21 @@ impl<'a> Canonical<'a> {
     }
 }
 
-fn is_long_id(value: &[u8]) -> bool {
-    value.len() >= MIN_LONG_ID_BYTES
-        && value.iter().any(u8::is_ascii_digit)
-        && value
-            .iter()
-            .all(|&byte| byte.is_ascii_alphanumeric() || b"-_/".contains(&byte))
+/// Whether `value` is a UUID in lower case, with or without its prefix, that is its own spelling.
+fn is_plain_uuid(value: &[u8]) -> bool {
+    compact_uuid(value.strip_prefix(UUID_PREFIX.as_bytes()).unwrap_or(value))
+        .is_some_and(|digits| is_canonical(&digits))
+}
+
+/// The IDs in `value`, if it is valid for `meaning` and identifies one request.
+fn decode_carrier(value: &[u8], meaning: Meaning) -> Option<Carrier<'_>> {
+    match meaning.encoding {
+        Encoding::Traceparent => Carrier::parse_traceparent(value),
+        Encoding::Carrier => {
+            Carrier::parse(value).filter(|carrier| is_protocol_id(carrier.trace_id))
+        }
+        _ => Carrier::parse(value).filter(|carrier| {
+            meaning.priority == priority::CONFIGURED || is_global(carrier.trace_id, meaning.role)
+        }),
+    }
 }

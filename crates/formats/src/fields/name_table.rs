@@ -5,9 +5,8 @@
 //! key's extent and meaning. A wrong prediction costs time and never changes a result.
 
 use crate::Role;
-use crate::fields::names::{
-    MAX_KNOWN_NAME_BYTES, Meaning, find_default_meaning, name_id, priority,
-};
+use crate::fields::meaning::{MAX_KNOWN_NAME_BYTES, Meaning, find_default_meaning, name_id};
+use crate::fields::rank::priority;
 use foldhash::HashMap;
 use std::ops::Range;
 use wide::u8x32;

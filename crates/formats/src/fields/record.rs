@@ -1,10 +1,10 @@
-//! Collects an event's fields and chooses the ones that supply the canonical fields.
+//! Collects an event's fields. `resolve` chooses the ones that supply the canonical fields.
 
 use crate::fields::canonical::Canonical;
+use crate::fields::meaning::Meaning;
 use crate::fields::name_table::NameTable;
-use crate::fields::names::{Encoding, Meaning, priority};
+use crate::fields::rank::{Origin, Rank, priority};
 use crate::limits::MAX_FIELD_COUNT;
-use crate::scan::parse_decimal;
 use crate::time::timestamp::Timestamp;
 use crate::{EnvelopeFormat, Field, Level, LineFormat, Role};
 use bumpalo::Bump;
@@ -22,17 +22,18 @@ const CANONICAL_ROLES: [Role; ROLE_COUNT] = [
     Role::ParentSpanId,
 ];
 
-/// By role: the priority of the field that supplies it (0 if none does) and that field's index.
+/// By role: the rank of the field that supplies it and that field's index.
 #[derive(Clone, Copy, Default)]
-struct Suppliers {
-    priorities: [u8; ROLE_COUNT],
-    field_indexes: [u32; ROLE_COUNT],
+pub(super) struct Suppliers {
+    pub ranks: [Rank; ROLE_COUNT],
+    pub field_indexes: [u32; ROLE_COUNT],
 }
 
 /// A state that a failed parse returns to.
 #[derive(Default)]
 pub struct Checkpoint<'a> {
     field_count: usize,
+    trace_id_count: usize,
     canonical: Canonical<'a>,
     suppliers: Suppliers,
 }
@@ -42,7 +43,7 @@ pub struct Checkpoint<'a> {
 pub struct Candidate {
     pub field_index: usize,
     pub role: Role,
-    pub priority: u8,
+    pub rank: Rank,
 }
 
 pub struct Record<'a> {
@@ -51,9 +52,15 @@ pub struct Record<'a> {
     pub names: &'a mut NameTable,
     pub fields: ArenaVec<'a, Field<'a>>,
     pub canonical: Canonical<'a>,
-    /// The valid trace IDs that rank as high as the first.
-    pub more_trace_ids: ArenaVec<'a, &'a [u8]>,
-    suppliers: Suppliers,
+    /// Further trace IDs, which may repeat. Each counts unless the first trace ID outranks it.
+    pub more_trace_ids: ArenaVec<'a, (&'a [u8], Rank)>,
+    pub(super) suppliers: Suppliers,
+    /// Who wrote the values that are added next.
+    pub origin: Origin,
+    /// A pair in the message may supply the service, because the file's logger writes it there.
+    pub has_service_in_message: bool,
+    /// The text goes on after its JSON object.
+    pub has_text_after_object: bool,
     pub format: LineFormat,
     pub envelope: Option<EnvelopeFormat>,
     /// The fields that were not valid for their role, or lost it to a later one. It may list removed fields.
@@ -63,14 +70,18 @@ pub struct Record<'a> {
 }
 
 impl<'a> Record<'a> {
+    #[inline]
     pub fn new(arena: &'a Bump, names: &'a mut NameTable) -> Record<'a> {
         Record {
             arena,
             names,
             fields: ArenaVec::with_capacity_in(32, arena),
             canonical: Canonical::default(),
-            suppliers: Suppliers::default(),
             more_trace_ids: ArenaVec::new_in(arena),
+            suppliers: Suppliers::default(),
+            origin: Origin::Record,
+            has_service_in_message: false,
+            has_text_after_object: false,
             format: LineFormat::Json,
             envelope: None,
             passed_over: ArenaVec::new_in(arena),
@@ -82,19 +93,49 @@ impl<'a> Record<'a> {
         self.fields.len() >= MAX_FIELD_COUNT
     }
 
-    /// The priority of the field that supplies `role`, or 0.
-    pub fn get_priority(&self, role: Role) -> u8 {
-        self.suppliers.priorities[role as usize]
+    /// The rank of the field that supplies `role`.
+    #[inline]
+    pub fn get_rank(&self, role: Role) -> Rank {
+        self.suppliers.ranks[role as usize]
+    }
+
+    #[inline]
+    pub fn has(&self, role: Role) -> bool {
+        self.get_rank(role) != Rank::NONE
     }
 
     pub fn get_field(&self, role: Role) -> Option<&Field<'a>> {
         let index = self.suppliers.field_indexes[role as usize];
-        (self.get_priority(role) > 0).then(|| &self.fields[index as usize])
+        self.has(role).then(|| &self.fields[index as usize])
+    }
+
+    /// Whether the record states a level, other than a syslog severity, which a transport may set for all lines.
+    #[inline]
+    pub fn has_own_level(&self) -> bool {
+        self.get_field(Role::Level)
+            .map_or(self.canonical.level.is_some(), |field| {
+                !matches!(field.value, [b'0'..=b'9'])
+            })
+    }
+
+    /// The first field that is called `name`.
+    pub fn find_field(&self, name: &[u8]) -> Option<&Field<'a>> {
+        self.fields.iter().find(|field| field.name == name)
+    }
+
+    /// Calls `add` to add values that `origin` wrote.
+    #[inline(always)]
+    pub fn with_origin<T>(&mut self, origin: Origin, add: impl FnOnce(&mut Self) -> T) -> T {
+        let previous = std::mem::replace(&mut self.origin, origin);
+        let result = add(self);
+        self.origin = previous;
+        result
     }
 
     pub fn save(&self) -> Checkpoint<'a> {
         Checkpoint {
             field_count: self.fields.len(),
+            trace_id_count: self.more_trace_ids.len(),
             canonical: self.canonical,
             suppliers: self.suppliers,
         }
@@ -102,21 +143,13 @@ impl<'a> Record<'a> {
 
     pub fn restore(&mut self, checkpoint: Checkpoint<'a>) {
         self.fields.truncate(checkpoint.field_count);
-        self.more_trace_ids.clear();
+        self.more_trace_ids.truncate(checkpoint.trace_id_count);
         (self.canonical, self.suppliers) = (checkpoint.canonical, checkpoint.suppliers);
         // A removed field may have taken the role of an earlier one.
         for role in CANONICAL_ROLES {
-            if self.get_priority(role) > 0 {
+            if self.has(role) {
                 self.fields[self.suppliers.field_indexes[role as usize] as usize].role = role;
             }
-        }
-    }
-
-    /// Gives the request ID's field the role of the trace ID, if the event has none. Call it after the last field.
-    pub fn assign_trace_role(&mut self) {
-        if self.get_priority(Role::TraceId) == 0 && self.get_priority(Role::RequestId) > 0 {
-            self.fields[self.suppliers.field_indexes[Role::RequestId as usize] as usize].role =
-                Role::TraceId;
         }
     }
 
@@ -135,11 +168,7 @@ impl<'a> Record<'a> {
     /// caller must keep the remaining text searchable with [`Record::add_column`].
     #[inline(always)]
     pub fn add(&mut self, name: &'a [u8], value: &'a [u8], is_derived: bool, meaning: Meaning) {
-        // In free text, a pair such as `expire_time=…` is what the line is about, and not its own time.
-        let is_mention =
-            is_derived && meaning.role == Role::Time && meaning.priority < priority::ALTERNATIVE;
-        let is_chosen =
-            meaning.role != Role::Other && !is_mention && self.choose_value(value, meaning);
+        let is_chosen = meaning.role != Role::Other && self.offer_value(value, is_derived, meaning);
         if is_chosen || !self.is_full() {
             self.fields.push(Field {
                 name,
@@ -147,50 +176,61 @@ impl<'a> Record<'a> {
                 value,
                 role: if is_chosen { meaning.role } else { Role::Other },
                 is_derived,
+                is_mention: self.origin <= Origin::Message,
             });
         }
     }
 
-    /// Adds unnamed text, whatever the field count.
-    pub fn add_column(&mut self, value: &'a [u8]) {
-        if !value.is_empty() {
-            self.fields.push(Field {
-                name: b"",
-                name_id: 0,
-                value,
-                role: Role::Other,
-                is_derived: false,
-            });
-        }
-    }
-
-    /// Adds a header column whose timestamp is already parsed.
-    pub fn add_time(&mut self, value: &'a [u8], timestamp: Timestamp, priority: u8) {
-        let mut role = Role::Other;
-        if self.claim_role(Role::Time, priority) {
-            (role, self.canonical.timestamp) = (Role::Time, Some(timestamp));
-        }
+    #[inline(always)]
+    fn add_unnamed(&mut self, value: &'a [u8], role: Role, is_derived: bool) {
         self.fields.push(Field {
             name: b"",
             name_id: 0,
             value,
             role,
-            is_derived: false,
+            is_derived,
+            is_mention: false,
         });
     }
 
-    /// Adds a level that is derived from a header column.
-    pub fn add_level(&mut self, value: &'a [u8], level: Level, priority: u8) {
-        if self.claim_role(Role::Level, priority) {
-            self.canonical.level = Some(level);
-            self.fields.push(Field {
-                name: b"",
-                name_id: 0,
-                value,
-                role: Role::Level,
-                is_derived: true,
-            });
+    /// Adds unnamed text, whatever the field count.
+    pub fn add_column(&mut self, value: &'a [u8]) {
+        if !value.is_empty() {
+            self.add_unnamed(value, Role::Other, false);
         }
+    }
+
+    /// Adds a header column whose timestamp is already parsed.
+    pub fn add_time(
+        &mut self,
+        value: &'a [u8],
+        timestamp: Timestamp,
+        is_derived: bool,
+        rank: Rank,
+    ) {
+        let mut role = Role::Other;
+        if self.claim_role(Role::Time, rank) {
+            (role, self.canonical.timestamp) = (Role::Time, Some(timestamp));
+        }
+        self.add_unnamed(value, role, is_derived);
+    }
+
+    /// Adds a level that is derived from a header column.
+    pub fn add_level(&mut self, value: &'a [u8], level: Level, rank: Rank) {
+        if self.claim_role(Role::Level, rank) {
+            self.canonical.level = Some(level);
+            self.add_unnamed(value, Role::Level, true);
+        }
+    }
+
+    /// Adds `text` as the message, or as unnamed text if a field is the message.
+    pub fn add_fallback_message(&mut self, text: &'a [u8]) {
+        self.add(
+            b"",
+            text,
+            false,
+            Meaning::new(Role::Message, priority::LAST_RESORT),
+        );
     }
 
     /// Appends the text that follows a structured line, such as a stack trace, to the message. It starts a new
@@ -198,12 +238,7 @@ impl<'a> Record<'a> {
     pub fn extend_message(&mut self, text: &'a [u8]) {
         match self.canonical.message {
             _ if text.is_empty() => {}
-            None => self.add(
-                b"",
-                text.trim_ascii_start(),
-                false,
-                Meaning::new(Role::Message, priority::LAST_RESORT),
-            ),
+            None => self.add_fallback_message(text.trim_ascii_start()),
             Some(message) => {
                 let separator: &[u8] = if text[0] == b'\n' { b"" } else { b"\n" };
                 let message: &[u8] = self
@@ -215,78 +250,5 @@ impl<'a> Record<'a> {
                 self.canonical.message = Some(message);
             }
         }
-    }
-
-    /// Makes the next field the source of `role`, unless the current source has at least this priority.
-    #[inline(always)]
-    fn claim_role(&mut self, role: Role, priority: u8) -> bool {
-        let current_priority = self.get_priority(role);
-        if priority <= current_priority {
-            return false;
-        }
-        let index = &mut self.suppliers.field_indexes[role as usize];
-        if current_priority > 0 {
-            if role == Role::TraceId {
-                self.more_trace_ids.clear();
-            }
-            let field_index = *index as usize;
-            self.fields[field_index].role = Role::Other;
-            self.passed_over.push(Candidate {
-                field_index,
-                role,
-                priority: current_priority,
-            });
-        }
-        *index = self.fields.len() as u32;
-        self.suppliers.priorities[role as usize] = priority;
-        true
-    }
-
-    /// Takes `value` as the canonical value if it is valid and outranks the current one.
-    #[inline(always)]
-    fn choose_value(&mut self, value: &'a [u8], meaning: Meaning) -> bool {
-        if meaning.encoding == Encoding::Plain
-            && self.get_priority(meaning.role) == 0
-            && self.canonical.decode_usual(value, meaning.role).is_some()
-        {
-            return self.claim_role(meaning.role, meaning.priority);
-        }
-        self.choose_among_candidates(value, meaning)
-    }
-
-    #[inline(never)]
-    fn choose_among_candidates(&mut self, value: &'a [u8], meaning: Meaning) -> bool {
-        if meaning.encoding == Encoding::Nanoseconds {
-            self.canonical.nanoseconds =
-                parse_decimal(value).filter(|&nanoseconds| nanoseconds < 1_000_000_000);
-            self.depends_on_digits = true;
-            return false;
-        }
-        if meaning.priority <= self.get_priority(meaning.role) {
-            if meaning.role == Role::TraceId
-                && meaning.priority == self.get_priority(Role::TraceId)
-                && !self.is_full()
-            {
-                let mut other = Canonical::default();
-                other.decode(value, meaning, self.arena);
-                let is_new = |id: &&[u8]| {
-                    Some(*id) != self.canonical.trace_id && !self.more_trace_ids.contains(id)
-                };
-                let id = other.trace_id.filter(is_new);
-                self.more_trace_ids.extend(id);
-                self.depends_on_digits = true;
-            }
-            return false;
-        }
-        let is_valid = self.canonical.decode(value, meaning, self.arena).is_some();
-        if !is_valid && !self.is_full() {
-            let Meaning { role, priority, .. } = meaning;
-            self.passed_over.push(Candidate {
-                field_index: self.fields.len(),
-                role,
-                priority,
-            });
-        }
-        is_valid && self.claim_role(meaning.role, meaning.priority)
     }
 }

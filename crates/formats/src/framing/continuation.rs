@@ -4,31 +4,41 @@
 //! an event. After any other line, and inside container records, which each have their own time, only the
 //! lines of a stack trace or an indented block do.
 
+use crate::context::FileLayout;
 use crate::escape::ESCAPE;
 use crate::fields::name_table::NameTable;
-use crate::fields::names::priority;
+use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::format::Syntax;
+use crate::framing::envelope::Envelope;
 use crate::framing::line::{Line, decode_text};
+use crate::framing::prefixed;
 use crate::framing::stack_trace::{self, PrefixedTraceback};
 use crate::scan::{find_any, is_blank, skip_while};
 use crate::structured::json_scanner::Scalar;
 use crate::structured::{journal, json, logfmt};
-use crate::text::header::Header;
+use crate::tables::records::{
+    BLOCK_STARTS, CRASH_HEADS, INDENTED_START, INDENTED_START_PREFIX, TRACE_HEADS,
+};
+use crate::tables::starts_with_any;
+use crate::text::header::{Header, parse_level_line};
+use crate::text::template::{Captures, Template};
+use crate::text::tokens::replace_unicode_spaces;
+use crate::time::suffix::SuffixRules;
 use crate::time::timestamp::Timestamp;
 use crate::{Format, Role};
 use bumpalo::Bump;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 /// How much of an event's first line is kept for comparisons with later lines.
 const KEPT_HEAD_BYTES: usize = 256;
-/// The most lines between a Java exception's first line and its first stack frame.
+/// The most lines between an exception's first line and its first stack frame.
 const MAX_MESSAGE_LINES: u8 = 32;
 
 /// A cheap test that settles most pairs of lines: both are JSON objects, start with the same logfmt key or
 /// the same date, or `line` has a timestamp where text and access logs have it.
 #[inline]
-pub fn is_obvious_boundary(head: &[u8], line: &[u8]) -> bool {
+pub fn is_obvious_boundary(file: &FileLayout, head: &[u8], line: &[u8]) -> bool {
     if let ([b'{', b'"' | b'\\', ..], [b'{', ..]) = (head, line) {
         return true;
     }
@@ -50,12 +60,14 @@ pub fn is_obvious_boundary(head: &[u8], line: &[u8]) -> bool {
                 || follows_client()
                     && line
                         .get(find_any(line, 0, [b'[']) + 1..)
-                        .and_then(Timestamp::parse_prefix)
+                        .and_then(|text| Timestamp::parse_prefix(text, SuffixRules::ANY))
                         .is_some()
         }
         _ => false,
     };
-    is_text_boundary && !stack_trace::may_open_traceback(head, line)
+    is_text_boundary
+        && !stack_trace::may_open_traceback(head, line)
+        && !(file.has_prefixed_records && prefixed::may_continue(line))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,7 +78,11 @@ enum HeadKind {
     },
     /// The `{` of a pretty-printed object.
     OpenObject,
-    /// The first field of an entry of journald's export format.
+    /// A record with a quoted value that is not closed yet.
+    OpenQuote,
+    /// A line of [`BLOCK_STARTS`].
+    Block,
+    /// The first field of an entry of the journal export format.
     JournalEntry,
     /// Nothing continues the event any more.
     Closed,
@@ -77,8 +93,10 @@ enum HeadKind {
 pub struct MultilineState {
     head: Vec<u8>,
     kind: HeadKind,
+    /// The next line is the second of the record's header, if it has that form.
+    awaits_second_line: bool,
     is_in_trace: bool,
-    /// How many more lines of any form may belong to the message of the last Java exception.
+    /// How many more lines of any form may belong to the message of the last exception.
     message_line_budget: u8,
     traceback: Option<PrefixedTraceback>,
 }
@@ -103,6 +121,7 @@ impl Classifier {
         self.arena.reset();
         Trial {
             syntax: &self.format.syntax,
+            file: &self.format.context.layout,
             names: &mut self.names,
             arena: &self.arena,
         }
@@ -127,14 +146,16 @@ impl Classifier {
     pub fn continues_output(
         &mut self,
         state: &mut Option<MultilineState>,
-        head: Scalar,
+        head: &Envelope,
         line: Scalar,
     ) -> bool {
         let mut trial = self.start_trial();
         let arena = trial.arena;
         let state = state.get_or_insert_with(|| {
-            let mut state = trial.begin_event(decode_output(head, arena));
-            if matches!(state.kind, HeadKind::Timestamped { .. }) {
+            let mut state = trial.begin_event(decode_output(head.content, arena));
+            if matches!(state.kind, HeadKind::Timestamped { .. })
+                || state.kind == HeadKind::OpenQuote && head.is_partial
+            {
                 state.kind = HeadKind::Other;
             }
             state
@@ -153,10 +174,11 @@ impl Classifier {
             .take(6)
             .map(mask_digit));
         let piece = decode_output(piece, trial.arena);
-        let header = Header::parse(piece);
+        let header = trial.parse_header(piece);
         let has_same_header = header.is_time_leading
             && header.level.is_some()
-            && Header::parse(decode_output(head, trial.arena))
+            && trial
+                .parse_header(decode_output(head, trial.arena))
                 .level
                 .is_some();
         has_same_header || (is_similar && trial.starts_event(piece, true))
@@ -174,16 +196,37 @@ fn measure_indent(line: &[u8]) -> usize {
 
 struct Trial<'a> {
     syntax: &'a Syntax,
+    file: &'a FileLayout,
     names: &'a mut NameTable,
     arena: &'a Bump,
 }
 
-impl Trial<'_> {
+impl<'a> Trial<'a> {
+    fn parse_header<'l>(&self, line: &'l [u8]) -> Header<'l>
+    where
+        'a: 'l,
+    {
+        Header::parse(
+            replace_unicode_spaces(line, self.arena).unwrap_or(line),
+            self.file.time_rules,
+        )
+    }
+
+    /// Whether `line` is indented and starts a record all the same.
+    fn is_indented_start(&self, line: &[u8]) -> bool {
+        static TEMPLATE: LazyLock<Template> = LazyLock::new(|| Template::compile(INDENTED_START));
+        line.starts_with(INDENTED_START_PREFIX.as_bytes())
+            && TEMPLATE
+                .match_after(line, 0, &mut Captures::new_in(self.arena))
+                .is_some()
+    }
+
     fn matches_pattern(&self, line: &[u8]) -> bool {
         matches!(self.syntax, Syntax::Regex(regex) if regex.is_match(line))
     }
 
     fn begin_event(&mut self, head: &[u8]) -> MultilineState {
+        let mut awaits_second_line = head.starts_with(BLOCK_STARTS[0].as_bytes());
         let kind = match head.trim_ascii() {
             _ if self.matches_pattern(head) => HeadKind::Timestamped {
                 is_time_leading: true,
@@ -192,28 +235,43 @@ impl Trial<'_> {
             text if journal::is_entry_start(text) => HeadKind::JournalEntry,
             b"[" => HeadKind::Closed,
             text if text.starts_with(b"{\"") || logfmt::find_first_key(text).is_some() => {
-                HeadKind::Other
+                if logfmt::has_open_quote(text, false) {
+                    HeadKind::OpenQuote
+                } else {
+                    HeadKind::Other
+                }
             }
-            _ => match Header::parse(head) {
+            _ if starts_with_any(head, &BLOCK_STARTS) => HeadKind::Block,
+            _ if self.is_indented_start(head) => HeadKind::Timestamped {
+                is_time_leading: true,
+            },
+            _ => match self.parse_header(head) {
                 // A banner's date says nothing about the timestamps of the lines below it.
                 Header { time: Some(_), .. } if matches!(head[0], b'#' | b'=' | b'-' | b'*') => {
                     HeadKind::Timestamped {
                         is_time_leading: false,
                     }
                 }
-                Header {
+                header @ Header {
                     time: Some(_),
                     is_time_leading,
                     ..
-                } => HeadKind::Timestamped { is_time_leading },
+                } => {
+                    awaits_second_line = header
+                        .awaits_level(replace_unicode_spaces(head, self.arena).unwrap_or(head));
+                    HeadKind::Timestamped { is_time_leading }
+                }
                 _ => HeadKind::Other,
             },
         };
         MultilineState {
             head: head[..head.len().min(KEPT_HEAD_BYTES)].to_vec(),
             kind,
-            is_in_trace: stack_trace::is_trace_start(head) || head.starts_with(b"panic: "),
-            message_line_budget: if stack_trace::is_java_exception(head) {
+            awaits_second_line,
+            is_in_trace: stack_trace::is_trace_start(head)
+                || starts_with_any(head, &TRACE_HEADS)
+                || starts_with_any(head, &CRASH_HEADS),
+            message_line_budget: if stack_trace::is_exception_head(head) {
                 MAX_MESSAGE_LINES
             } else {
                 0
@@ -234,6 +292,19 @@ impl Trial<'_> {
             state.traceback = Some(traceback);
             return true;
         }
+        if std::mem::take(&mut state.awaits_second_line)
+            && match state.kind {
+                HeadKind::Block => line.starts_with(BLOCK_STARTS[1].as_bytes()),
+                _ => parse_level_line(line).is_some(),
+            }
+            || self.file.has_prefixed_records
+                && prefixed::is_continuation(&state.head, line, self.file.time_rules)
+        {
+            return true;
+        }
+        if starts_with_any(line, &BLOCK_STARTS) || self.is_indented_start(line) {
+            return false;
+        }
         let (text, is_indented) = (
             line.trim_ascii(),
             measure_indent(line) > measure_indent(&state.head),
@@ -247,11 +318,22 @@ impl Trial<'_> {
                 true
             }
             HeadKind::OpenObject => is_indented || text.starts_with(b"\""),
-            HeadKind::Timestamped { is_time_leading } => !self.starts_event(line, is_time_leading),
+            HeadKind::OpenQuote => {
+                if !logfmt::has_open_quote(line, true) {
+                    state.kind = HeadKind::Other;
+                }
+                !self.starts_event(line, true)
+            }
+            HeadKind::Block => true,
+            HeadKind::Timestamped { is_time_leading } => {
+                !starts_with_any(line, &TRACE_HEADS)
+                    && !starts_with_any(line, &CRASH_HEADS)
+                    && !self.starts_event(line, is_time_leading)
+            }
             HeadKind::Other => {
                 let is_message = state.message_line_budget > 0 && !text.starts_with(b"{");
                 state.message_line_budget = match line {
-                    _ if stack_trace::is_java_exception(line) => MAX_MESSAGE_LINES,
+                    _ if stack_trace::is_exception_head(line) => MAX_MESSAGE_LINES,
                     _ if stack_trace::is_frame(line) => 0,
                     _ => state.message_line_budget.saturating_sub(1),
                 };
@@ -271,6 +353,14 @@ impl Trial<'_> {
         if self.matches_pattern(line) {
             return true;
         }
+        if self
+            .file
+            .columns
+            .iter()
+            .any(|columns| columns.is_row(line, self.arena))
+        {
+            return true;
+        }
         let text = line.trim_ascii();
         let indent = measure_indent(line);
         if indent > 2 || line[..indent].contains(&b'\t') {
@@ -286,10 +376,10 @@ impl Trial<'_> {
                 Some(_) => {}
                 None => drop(logfmt::add_pairs(&mut record, text, false)),
             }
-            let has = |role| record.get_priority(role) >= priority::NESTED;
+            let has = |role| record.get_rank(role) >= Rank::new(Origin::Record, priority::NESTED);
             return has(Role::Time) || (has(Role::Level) && has(Role::Message));
         }
-        let header = Header::parse(line);
+        let header = self.parse_header(line);
         match header.time {
             Some(_) => header.is_time_leading || header.is_level_leading || !needs_leading_time,
             None => header.is_level_leading && indent == 0,

@@ -1,6 +1,7 @@
 //! The records that container runtimes wrap around a program's output: Docker json-file and CRI.
 
-use crate::fields::names::{Meaning, name_id, priority};
+use crate::fields::meaning::{Meaning, name_id};
+use crate::fields::rank::{Origin, priority};
 use crate::fields::record::Record;
 use crate::scan::{find_any, find_closing_quote};
 use crate::structured::json;
@@ -43,12 +44,11 @@ impl<'a> Envelope<'a> {
     /// program's.
     pub fn add_fields(&self, record: &mut Record<'a>) {
         record.envelope = Some(self.format);
-        record.add(
-            b"time",
-            self.time,
-            false,
-            Meaning::new(Role::Time, priority::ENVELOPE).with_name_id(name_id::ENVELOPE_TIME),
-        );
+        let meaning =
+            Meaning::new(Role::Time, priority::USUAL).with_name_id(name_id::ENVELOPE_TIME);
+        record.with_origin(Origin::Protocol, |record| {
+            record.add(b"time", self.time, false, meaning)
+        });
         record.add(
             b"stream",
             self.stream,

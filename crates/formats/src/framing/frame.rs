@@ -76,7 +76,12 @@ impl<'a> Framer<'a> {
                 let mut multiline = None;
                 self.extend_frame(head, |line, envelope| {
                     envelope.is_none()
-                        && (multiline.is_some() || !is_obvious_boundary(head.bytes, line.bytes))
+                        && (multiline.is_some()
+                            || !is_obvious_boundary(
+                                &classifier.format.context.layout,
+                                head.bytes,
+                                line.bytes,
+                            ))
                         && classifier.continues_lines(&mut multiline, &head, line)
                 })
             }
@@ -207,7 +212,12 @@ impl<'a> OpenEvent<'a> {
             // Docker gives all pieces of a line one time. Otherwise the rest of the line may have been lost.
             return next.time == self.last.time || !classifier.restarts_output(head, next.content);
         }
-        (self.multiline.is_some() || !is_obvious_boundary(head.text, next.content.text))
-            && classifier.continues_output(&mut self.multiline, head, next.content)
+        (self.multiline.is_some()
+            || !is_obvious_boundary(
+                &classifier.format.context.layout,
+                head.text,
+                next.content.text,
+            ))
+            && classifier.continues_output(&mut self.multiline, &self.first.envelope, next.content)
     }
 }

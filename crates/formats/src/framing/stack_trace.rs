@@ -1,15 +1,12 @@
-//! The lines of Java, Python, Node, .NET and Go stack traces.
+//! Recognises the lines of stack traces.
 
 use crate::Level;
 use crate::scan::{is_blank, skip_while};
-
-const TRACEBACK: &[u8] = b"Traceback (most recent call last):";
-
-fn starts_with_any(line: &[u8], prefixes: &[&str]) -> bool {
-    prefixes
-        .iter()
-        .any(|prefix| line.starts_with(prefix.as_bytes()))
-}
+use crate::tables::records::{
+    CAUSE_PREFIX, EXCEPTION_SUFFIXES, FRAME_PREFIXES, TRACE_LINES, TRACE_STARTS, TRACEBACK,
+    TRACEBACK_CONTEXT_COLUMN, TRACEBACK_FRAME, TYPE_SUFFIXES,
+};
+use crate::tables::{ends_with_any, starts_with_any};
 
 /// The identifier or dotted name that `line` starts with, if a colon or the end of the line follows it.
 fn find_type_name(line: &[u8]) -> Option<&[u8]> {
@@ -22,39 +19,32 @@ fn find_type_name(line: &[u8]) -> Option<&[u8]> {
 }
 
 fn is_exception(name: &[u8]) -> bool {
-    ["Exception", "Error", "Throwable"]
+    EXCEPTION_SUFFIXES
         .iter()
         .any(|suffix| name.len() > suffix.len() && name.ends_with(suffix.as_bytes()))
 }
 
-/// Whether `line` names a Java exception. Its message, which may have several lines, precedes its frames.
-pub fn is_java_exception(line: &[u8]) -> bool {
-    line.starts_with(b"Caused by: ")
-        || find_type_name(line)
-            .is_some_and(|name| name.contains(&b'.') && name.ends_with(b"Exception"))
+/// Whether `line` names an exception whose message, which may have several lines, precedes its frames.
+pub fn is_exception_head(line: &[u8]) -> bool {
+    line.starts_with(CAUSE_PREFIX.as_bytes())
+        || find_type_name(line).is_some_and(|name| {
+            name.contains(&b'.') && name.ends_with(EXCEPTION_SUFFIXES[0].as_bytes())
+        })
 }
 
 pub fn is_frame(line: &[u8]) -> bool {
     let indent = skip_while(line, 0, is_blank);
-    indent > 0 && starts_with_any(&line[indent..], &["at ", "File \"", "... "])
+    indent > 0 && starts_with_any(&line[indent..], &FRAME_PREFIXES)
 }
 
-pub fn has_python_frame(text: &[u8]) -> bool {
-    memchr::memmem::find(text, b"  File \"").is_some()
+pub fn has_traceback_frame(text: &[u8]) -> bool {
+    memchr::memmem::find(text, TRACEBACK_FRAME.as_bytes()).is_some()
 }
 
 /// Whether `line` belongs to a stack trace even if no earlier line does.
 pub fn is_trace_start(line: &[u8]) -> bool {
-    starts_with_any(
-        line,
-        &[
-            "Caused by: ",
-            "goroutine ",
-            "stack backtrace:",
-            "Stack trace:",
-        ],
-    ) || is_frame(line)
-        || line.starts_with(TRACEBACK)
+    starts_with_any(line, &TRACE_STARTS)
+        || is_frame(line)
         || find_type_name(line).is_some_and(is_exception)
 }
 
@@ -64,37 +54,16 @@ pub fn is_trace_line(line: &[u8]) -> bool {
         let last_segment = name.rsplit(|&byte| byte == b'.').next().unwrap_or(name);
         let is_camel_case = last_segment.first().is_some_and(u8::is_ascii_uppercase)
             && last_segment.iter().any(u8::is_ascii_lowercase);
-        let suffixes = [
-            "Exception",
-            "Interrupt",
-            "Exit",
-            "Iteration",
-            "Timeout",
-            "NotFound",
-        ];
-        is_camel_case
-            && (last_segment.len() < name.len()
-                || suffixes
-                    .iter()
-                    .any(|suffix| name.ends_with(suffix.as_bytes())))
+        is_camel_case && (last_segment.len() < name.len() || ends_with_any(name, &TYPE_SUFFIXES))
     };
-    let is_go_function = || {
+    let is_function = || {
         let name = line.split(|&byte| byte == b'(').next().unwrap_or(line);
         name.contains(&b'.') && !name.contains(&b' ') && line[0].is_ascii_lowercase()
     };
     line.first().is_none_or(|&byte| is_blank(byte))
-        || starts_with_any(
-            line,
-            &[
-                "During handling of ",
-                "The above exception ",
-                "created by ",
-                "panic(",
-                "--- End of ",
-            ],
-        )
+        || starts_with_any(line, &TRACE_LINES)
         || find_type_name(line).is_some_and(is_class)
-        || is_go_function()
+        || is_function()
 }
 
 /// A cheap test that is true whenever [`PrefixedTraceback::open`] may accept `head` or `line`.
@@ -105,7 +74,7 @@ pub fn may_open_traceback(head: &[u8], line: &[u8]) -> bool {
         .any(|text| matches!(text, [.., b')', b':'] | [.., b')', b':', b'\r']))
 }
 
-/// A Python traceback whose every line repeats the logger's prefix, as OpenStack and syslog write it.
+/// A traceback whose every line repeats the logger's prefix.
 pub struct PrefixedTraceback {
     prefix: Vec<u8>,
     /// The exception line, which is not indented, has been seen.
@@ -115,8 +84,10 @@ pub struct PrefixedTraceback {
 impl PrefixedTraceback {
     /// Starts a traceback if `line` opens one with the time, process and logger of `head`.
     pub fn open(head: &[u8], line: &[u8]) -> Option<PrefixedTraceback> {
-        let prefix = line.strip_suffix(TRACEBACK)?.strip_suffix(b" ")?;
-        // OpenStack writes the traceback at another level, and without the request context in brackets.
+        let prefix = line
+            .strip_suffix(TRACEBACK.as_bytes())?
+            .strip_suffix(b" ")?;
+        // The traceback may have another level, and lack the request context in brackets.
         let is_shared = |column: &&[u8]| Level::parse(column).is_none();
         let columns = prefix.split(|&byte| byte == b' ').filter(is_shared);
         let head_columns = head.split(|&byte| byte == b' ').filter(is_shared);
@@ -124,7 +95,9 @@ impl PrefixedTraceback {
             && columns
                 .zip(head_columns)
                 .enumerate()
-                .take_while(|(index, (column, _))| *index == 0 || !column.starts_with(b"[instance"))
+                .take_while(|(index, (column, _))| {
+                    *index == 0 || !column.starts_with(TRACEBACK_CONTEXT_COLUMN.as_bytes())
+                })
                 .all(|(_, (column, head_column))| column == head_column);
         is_same_record.then(|| PrefixedTraceback {
             prefix: prefix.to_vec(),
@@ -135,7 +108,7 @@ impl PrefixedTraceback {
     pub fn is_continued_by(&mut self, line: &[u8]) -> bool {
         match line.strip_prefix(self.prefix.as_slice()) {
             Some([] | [b' '] | [b' ', b' ' | b'\t', ..]) => true,
-            Some([b' ', text @ ..]) if text == TRACEBACK => {
+            Some([b' ', text @ ..]) if text == TRACEBACK.as_bytes() => {
                 self.has_exception = false;
                 true
             }

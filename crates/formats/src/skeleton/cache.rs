@@ -5,6 +5,7 @@ use super::{Skeleton, count_envelope_fields};
 use crate::fields::record::Record;
 use crate::format::{Format, Syntax};
 use crate::scan::find_digit;
+use crate::text::header::TimeRules;
 use hashbrown::HashTable;
 
 /// A longer text seldom has the length of an earlier one of its kind.
@@ -43,6 +44,7 @@ pub struct SkeletonCache {
 
 pub struct SkeletonTable {
     is_enabled: bool,
+    time_rules: TimeRules,
     pub effort: Effort,
     skeletons: HashTable<(u64, Box<Skeleton>)>,
     memory_size: usize,
@@ -75,6 +77,7 @@ impl SkeletonCache {
         let (effort, skeletons) = (Effort::LOW, HashTable::new());
         let table = SkeletonTable {
             is_enabled,
+            time_rules: format.context.layout.time_rules,
             effort,
             skeletons,
             memory_size: 0,
@@ -122,7 +125,14 @@ impl SkeletonTable {
         record: &Record<'_>,
         text: &[u8],
     ) -> Option<Box<Skeleton>> {
-        Skeleton::create(self.next_id, record, key.envelope_field_count, text).map(Box::new)
+        Skeleton::create(
+            self.next_id,
+            record,
+            key.envelope_field_count,
+            self.time_rules,
+            text,
+        )
+        .map(Box::new)
     }
 
     /// A full table is cleared.

@@ -9,8 +9,9 @@
 
 use super::Variability;
 use super::bounds::Bounds;
+use crate::id::key::{ZERO_HIGH_HALF, strip_zero_high_half};
 use crate::scan::{compact_uuid, find_digit, is_lowercase_hex, skip_alphanumeric, skip_while};
-use crate::trace_id::{ZERO_HIGH_HALF, strip_zero_high_half};
+use crate::tables::ids::{ROOT_MEMBER, UUID_PREFIX};
 use crate::{Field, Level, LineFormat, Role};
 use std::ops::Range;
 use wide::bytemuck::cast;
@@ -86,10 +87,9 @@ impl Variation {
     pub fn fix_candidate(&mut self, text: &[u8], role: Role, range: Range<usize>) {
         let is_whole_value = |id: &Range<usize>| {
             id.end == range.end
-                && matches!(
-                    text.get(range.start..id.start),
-                    Some(b"" | b"req-" | ZERO_HIGH_HALF)
-                )
+                && text.get(range.start..id.start).is_some_and(|prefix| {
+                    [b"", UUID_PREFIX.as_bytes(), ZERO_HIGH_HALF].contains(&prefix)
+                })
         };
         match role {
             Role::Message | Role::Service | Role::Other => {}
@@ -162,8 +162,8 @@ fn find_id(text: &[u8], digit: usize) -> Option<Range<usize>> {
     {
         return None;
     }
-    start -= if id.len() == UUID_BYTES && text[..start].ends_with(b"req-") {
-        4
+    start -= if id.len() == UUID_BYTES && text[..start].ends_with(UUID_PREFIX.as_bytes()) {
+        UUID_PREFIX.len()
     } else {
         0
     };
@@ -191,14 +191,14 @@ fn is_syntax(text: &[u8], digits: Range<usize>, format: LineFormat) -> bool {
     let is_one_digit_syntax = || {
         let word = &before[find_last(|byte| !byte.is_ascii_alphabetic())..];
         let label = &before[..find_last(|byte| !b"_-. ".contains(byte))];
-        // `DEBUG2`, the label `b3`, X-Ray's version, and RFC 5424's version.
+        // `DEBUG2`, the label `b3`, the version of a trace's root, and RFC 5424's version.
         Level::parse(word).is_some()
             || matches!(label, [.., b'b' | b'B'])
-            || before.ends_with(b"Root=")
+            || before.ends_with(ROOT_MEMBER.as_bytes())
             || text.starts_with(b"<") && before.ends_with(b">")
     };
     let precedes_trace_id = || matches!(after, [b'-', id @ ..] if id.get(..32).is_some_and(|id| id.iter().all(u8::is_ascii_hexdigit)));
-    // The others are syslog's priority, rsyslog's escapes, and the version of a `traceparent`.
+    // The others are syslog's priority and escapes, and the version of a `traceparent`.
     digits.len() == 1 && is_one_digit_syntax()
         || before == b"<"
         || format == LineFormat::Syslog && before.ends_with(b"#")

@@ -1,13 +1,14 @@
 //! Flattens a JSON object into fields without building a tree.
 
 use crate::escape::unescape;
+use crate::fields::meaning::Meaning;
 use crate::fields::name_table::{Key, KeySyntax, NameId};
-use crate::fields::names::Meaning;
 use crate::fields::predicted::{self, Position};
 use crate::fields::record::Record;
 use crate::limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES};
 use crate::structured::json_scanner::{Scalar, Scanner, find_literal_end};
 use bumpalo::Bump;
+use std::ops::Range;
 
 /// `prefix.key`, or `key` if `prefix` is empty.
 #[inline(always)]
@@ -105,6 +106,19 @@ pub fn add_object_except<'a>(
         true => scanner.skip_value().map(drop),
         false => flattener.add_member(scanner, b"", key, 0),
     })
+}
+
+/// The ranges of the objects in `text`, if it has several and nothing else but an array's punctuation.
+pub fn split_objects(text: &[u8]) -> Option<Vec<Range<usize>>> {
+    let (mut scanner, mut ranges) = (Scanner::new(text), Vec::new());
+    let is_array = scanner.expect(b'[').is_some();
+    while scanner.peek() == Some(b'{') {
+        let length = scanner.skip_value()?.len();
+        ranges.push(scanner.index - length..scanner.index);
+        scanner.expect(b',');
+    }
+    let is_whole = (!is_array || scanner.expect(b']').is_some()) && scanner.peek().is_none();
+    (is_whole && ranges.len() > 1).then_some(ranges)
 }
 
 struct Flattener<'r, 'a> {

@@ -20,6 +20,21 @@ pub fn find_first_key(line: &[u8]) -> Option<&[u8]> {
     (line.get(end) == Some(&b'=')).then(|| &line[..end])
 }
 
+/// Whether `line` ends inside a quoted value. `is_open` says that it starts inside one.
+pub fn has_open_quote(line: &[u8], mut is_open: bool) -> bool {
+    let mut index = 0;
+    loop {
+        let quote = match is_open {
+            true => find_closing_quote(line, index).map(|(quote, _)| quote),
+            false => memchr::memchr(b'"', &line[index..]).map(|offset| index + offset),
+        };
+        let Some(quote) = quote else {
+            return is_open;
+        };
+        (index, is_open) = (quote + 1, !is_open);
+    }
+}
+
 /// Adds the pairs of `line` to `record`. Returns `None` at the first word that is not a pair; the pairs
 /// before it have been added. `is_derived` says that `line` is part of another field's value.
 pub fn add_pairs<'a>(record: &mut Record<'a>, line: &'a [u8], is_derived: bool) -> Option<()> {
@@ -51,7 +66,7 @@ pub fn add_pairs<'a>(record: &mut Record<'a>, line: &'a [u8], is_derived: bool) 
 #[inline(always)]
 fn find_bare_end(line: &[u8], start: usize) -> Option<usize> {
     let end = find_any(line, start, [b' ', b'\t']);
-    // `a=1, b=2` is a sentence, whose values do not include the comma. structlog's `a='b c'` is text too.
+    // `a=1, b=2` is a sentence, whose values do not include the comma. `a='b c'` is text too.
     (!matches!(line[end - 1], b',' | b'\'')).then_some(end)
 }
 

@@ -1,12 +1,13 @@
 //! OpenTelemetry's JSON encoding of logs, in which one line holds a batch of records.
 
 use crate::escape::unescape;
-use crate::fields::names::{Meaning, priority};
+use crate::fields::meaning::Meaning;
+use crate::fields::rank::{Origin, priority};
 use crate::fields::record::Record;
 use crate::limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES};
+use crate::parse;
 use crate::structured::json::join_name;
 use crate::structured::json_scanner::{Scalar, Scanner};
-use crate::text::labels;
 use crate::{LineFormat, Role};
 use std::ops::Range;
 
@@ -100,7 +101,7 @@ impl<'a> BatchRecord<'a> {
         add_record(record, &batch[self.range.clone()]);
         add_value(record, &mut Scanner::new(self.resource), b"", 0);
         add_value(record, &mut Scanner::new(self.scope), b"scope", 0);
-        labels::add_message_ids(record);
+        parse::add_message_fields(record);
     }
 }
 
@@ -162,7 +163,23 @@ fn add_value<'a>(
                     false,
                     Meaning::new(Role::Message, priority::HEADER),
                 ),
-                _ => record.add_named(name, value, false),
+                _ => {
+                    let mut meaning = record.names.look_up(name).meaning;
+                    // A body's members are the record's own, and not a logged request's.
+                    if let Some(member) = name.strip_prefix(b"body.") {
+                        meaning = record
+                            .names
+                            .look_up(member)
+                            .meaning
+                            .with_name_id(meaning.name_id);
+                    }
+                    let origin = if depth == 1 || name == b"service.name" {
+                        Origin::Protocol
+                    } else {
+                        Origin::Record
+                    };
+                    record.with_origin(origin, |record| record.add(name, value, false, meaning));
+                }
             }
             Some(())
         }

@@ -1,21 +1,38 @@
 //! Finds the timestamp, level and start of the message of a text line, by form and not by layout.
 
 use crate::Level;
-use crate::scan::{find_any, is_blank, is_word_byte, parse_decimal, skip_while};
-use crate::text::column::{Column, IdColumn, skip_separators};
+use crate::scan::{
+    find_any, find_closing_quote, is_blank, is_word_byte, parse_decimal, skip_while,
+};
+use crate::tables::equals_any;
+use crate::tables::layouts::{CSV_CODE_WIDTH, SERVICE_MARKER, SERVICE_THREAD_WIDTH};
+use crate::tables::levels::{LETTERS, LEVEL_PREFIX_WORDS};
+use crate::text::inner_time::find_inner_time;
 use crate::text::syslog::{self, SyslogHeader};
+use crate::text::tokens::{Column, IdColumn, LevelColumn, skip_separators};
+use crate::time::suffix::SuffixRules;
 use crate::time::timestamp::{Date, Timestamp, Zone};
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// How much of a line can be its header.
 const MAX_HEADER_BYTES: usize = 1024;
 /// How many columns are searched for the timestamp, and how many after it for the rest.
 const MAX_COLUMN_COUNT: usize = 10;
-/// The width of Spring Boot's thread column.
-const SPRING_THREAD_WIDTH: usize = 15;
+
+/// What the first lines of a file show about the timestamps of its text lines.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeRules {
+    pub suffixes: SuffixRules,
+    /// The timestamp may follow any number of words.
+    pub has_late_times: bool,
+}
 
 #[derive(Default)]
 pub struct Header<'a> {
+    rules: TimeRules,
+    /// The timestamp ends the line, so the message precedes it.
+    pub is_time_trailing: bool,
     pub time: Option<(Timestamp, Range<usize>)>,
     /// The line has a timestamp other than whole epoch seconds, and no word precedes it.
     pub is_time_leading: bool,
@@ -34,14 +51,18 @@ pub struct Header<'a> {
 }
 
 impl<'a> Header<'a> {
-    pub fn parse(line: &'a [u8]) -> Header<'a> {
+    pub fn parse(line: &'a [u8], rules: TimeRules) -> Header<'a> {
         let line = &line[..line.len().min(MAX_HEADER_BYTES)];
-        let mut header = Header::default();
-        if header.parse_klog(line).is_some() {
+        let mut header = Header {
+            rules,
+            ..Header::default()
+        };
+        if header.parse_letter_header(line).is_some() {
             return header;
         }
         let (start, is_rfc5424) = header.parse_priority_and_time(line);
-        if let Some((timestamp, range)) = &header.time {
+        if let Some((timestamp, range)) = header.time.as_ref().filter(|_| !header.is_time_trailing)
+        {
             header.message_start = range.end;
             if is_rfc5424 {
                 header.syslog = SyslogHeader::parse_rfc5424(line, range.end);
@@ -62,13 +83,55 @@ impl<'a> Header<'a> {
 
     /// The `time` that [`Header::parse`] finds.
     #[inline(never)]
-    pub fn parse_time(line: &[u8]) -> Option<(Timestamp, Range<usize>)> {
+    pub fn parse_time(line: &[u8], rules: TimeRules) -> Option<(Timestamp, Range<usize>)> {
         let line = &line[..line.len().min(MAX_HEADER_BYTES)];
-        let mut header = Header::default();
-        if header.parse_klog(line).is_none() {
+        let mut header = Header {
+            rules,
+            ..Header::default()
+        };
+        if header.parse_letter_header(line).is_none() {
             header.parse_priority_and_time(line);
         }
         header.time
+    }
+
+    /// Whether `line`, which has this header, names only a class and a method after its timestamp. The next line then
+    /// has the record's level and message.
+    pub fn awaits_level(&self, line: &[u8]) -> bool {
+        let mut words = line[self.message_start..].split(|&byte| byte == b' ');
+        let is_class = |word: &[u8]| !word.is_empty() && Column::parse(word, 0).is_logger_name();
+        self.is_time_leading
+            && self.level.is_none()
+            && self.syslog.is_none()
+            && words.next().is_some_and(is_class)
+            && words.count() <= 1
+    }
+
+    /// Where the free text of the message starts: after the groups, names and pairs that a logger puts before it.
+    pub fn find_free_text(&self, line: &[u8]) -> usize {
+        let line = &line[..line.len().min(MAX_HEADER_BYTES)];
+        let mut index = self.message_start;
+        loop {
+            index = skip_separators(line, index);
+            if matches!(
+                line[index..],
+                [] | [b'"' | b'\'', ..] | [b'{', b'"' | b'\'', ..]
+            ) {
+                return index;
+            }
+            let column = Column::parse(line, index);
+            // A single word before a group is a logger's name.
+            if column.is_prose() && !line[column.end..].starts_with(b" [") {
+                return index;
+            }
+            index = match find_any(column.whole, 0, [b'"']) {
+                quote if quote == column.whole.len() || column.is_bracketed => column.end,
+                quote => match find_closing_quote(line, index + quote + 1) {
+                    Some((closing, _)) => closing + 1,
+                    None => return index,
+                },
+            };
+        }
     }
 
     /// Returns the length of syslog's `<PRI>`, and whether it has RFC 5424's version.
@@ -82,16 +145,16 @@ impl<'a> Header<'a> {
         if is_rfc5424 && line[start..].starts_with(b"- ") {
             self.syslog = SyslogHeader::parse_rfc5424(line, start + 1);
             self.is_level_leading = self.syslog.is_some();
-        } else {
-            self.find_time(line);
+        } else if !self.find_time_column(line) {
+            self.find_inner_time(line);
         }
         (start, is_rfc5424)
     }
 
-    /// `I0507 12:04:17.597069  1 file.go:169] text`, or Tornado's `[I 240507 12:04:17 web:169] text`.
+    /// `I0507 12:04:17.597069  1 file.go:169] text`, or `[I 240507 12:04:17 web:169] text`.
     #[inline]
-    fn parse_klog(&mut self, line: &'a [u8]) -> Option<()> {
-        let (level, timestamp, time_end) = parse_klog_prefix(line)?;
+    fn parse_letter_header(&mut self, line: &'a [u8]) -> Option<()> {
+        let (level, timestamp, time_end) = parse_letter_prefix(line)?;
         // The range includes the letter, because it is part of the word `I0507`.
         self.time = Some((timestamp, 0..time_end));
         (self.level, self.is_time_leading) = (Some((level, &line[..0])), true);
@@ -106,18 +169,19 @@ impl<'a> Header<'a> {
         Some(())
     }
 
-    /// Searches the first columns for a timestamp.
+    /// Searches the first columns for one that starts with the event's timestamp. Returns whether it has a date.
     #[inline]
-    fn find_time(&mut self, line: &'a [u8]) {
+    fn find_time_column(&mut self, line: &'a [u8]) -> bool {
         let mut index = self.message_start;
         let (mut word_count, mut level, mut ids) = (0, None, None);
         for column_index in 0..MAX_COLUMN_COUNT {
             index = skip_separators(line, index);
             let Some(&first_byte) = line.get(index).filter(|_| word_count <= 3) else {
-                return;
+                break;
             };
             let start = index + usize::from(matches!(first_byte, b'[' | b'(' | b'"' | b'<'));
-            if let Some((timestamp, length)) = parse_timestamp_column(&line[start..], column_index)
+            if let Some((timestamp, length)) =
+                parse_timestamp_column(&line[start..], column_index, self.rules.suffixes)
             {
                 // An access log has up to three words before its timestamp. Otherwise, one word may be a
                 // host name, but more words, or one after the level, are a sentence that mentions a time.
@@ -133,7 +197,8 @@ impl<'a> Header<'a> {
                 // Whole epoch seconds may be any large number, so they are weak evidence that an event starts.
                 self.is_time_leading &=
                     length != 10 || parse_decimal(&line[start..start + length]).is_none();
-                return;
+                return self.time.is_some()
+                    && (column_index == 0 || timestamp.date != Date::Absent);
             }
             let column = Column::parse(line, index);
             index = column.end;
@@ -143,14 +208,74 @@ impl<'a> Header<'a> {
             {
                 (level, index) = (Some((found.level, found.name)), found.end);
             } else if column.has_quoted_value() {
-                return;
-            } else if let Some(date_start) = column.find_joined_date() {
-                index = date_start;
+                break;
             } else if column.is_prose() && !matches!(column.text, [b'A'..=b'Z', b',']) {
-                // The exception is Ruby's `I, [2024-…`.
+                // The exception is a level's letter, as in `I, [2024-…`.
                 word_count += 1;
             }
             ids = ids.or_else(|| column.find_ids());
+        }
+        false
+    }
+
+    /// Searches for a timestamp inside a column or after several words, and takes the level and IDs before it.
+    #[inline(never)]
+    fn find_inner_time(&mut self, line: &'a [u8]) {
+        let Some((timestamp, range)) =
+            find_inner_time(line, self.message_start, self.rules.suffixes)
+        else {
+            return;
+        };
+        let (before, mut index) = (&line[..range.start], self.message_start);
+        let (mut word_count, mut level, mut ids) = (0, None, None);
+        let mut is_joined = false;
+        while let start = skip_separators(before, index)
+            && start < before.len()
+        {
+            let whole_column = Column::parse(line, start);
+            if whole_column.has_quoted_value() {
+                return;
+            }
+            is_joined = whole_column.end > before.len()
+                && (whole_column.is_bracketed
+                    || matches!(
+                        before,
+                        [
+                            ..,
+                            b':' | b',' | b';' | b'[' | b'(' | b'<' | b'{' | b'#' | b'@'
+                        ]
+                    ));
+            // The parts of the group that has the timestamp are columns too.
+            let is_split = is_joined && whole_column.is_bracketed && start + 1 < before.len();
+            let column = Column::parse(before, start + usize::from(is_split));
+            index = column.end;
+            let found = column
+                .find_level(start == self.message_start)
+                .or_else(|| column.find_inner_level(word_count == 0));
+            word_count += usize::from(found.is_none() && !is_joined && column.is_prose());
+            level = level.or(found.filter(|found| found.is_marked || is_joined));
+            ids = ids.or_else(|| column.find_ids());
+            if is_split {
+                level = level.or_else(|| {
+                    before[index..]
+                        .split(|byte| !byte.is_ascii_alphabetic())
+                        .find_map(parse_uppercase_level)
+                });
+                break;
+            }
+        }
+        let is_leading = is_joined && word_count == 0;
+        let follows_host = is_joined && word_count == 1 && level.is_none();
+        if !(is_leading || follows_host || self.rules.has_late_times) {
+            return;
+        }
+        self.is_time_leading = is_leading;
+        self.is_time_trailing =
+            word_count > 0 && !line[range.end..].iter().any(|&byte| is_word_byte(byte));
+        self.time = Some((timestamp, range));
+        if !self.is_time_trailing {
+            (self.level, self.ids) = (level.map(|found| (found.level, found.name)), ids);
+            self.is_level_leading = level.is_some();
         }
     }
 
@@ -165,7 +290,7 @@ impl<'a> Header<'a> {
         }
         let (mut word_count, mut is_first_word) = (0, true);
         let mut previous = None;
-        for column_index in 0..MAX_COLUMN_COUNT {
+        for _ in 0..MAX_COLUMN_COUNT {
             index = skip_separators(line, index);
             if matches!(line[index..], [] | [b'"', ..] | [b'{', b'"', ..]) {
                 return;
@@ -173,8 +298,8 @@ impl<'a> Header<'a> {
             let column = Column::parse(line, index);
             index = column.end;
             if self.level.is_none() {
-                if (word_count == 0 && self.take_letter_level(line, &column, column_index == 0))
-                    || self.take_level(&column, is_first_word, word_count == 0)
+                if (word_count == 0 && self.take_letter_level(line, &column, previous))
+                    || self.take_level(line, &column, is_first_word, word_count == 0)
                 {
                     if self.message_start != column.end {
                         return;
@@ -182,8 +307,8 @@ impl<'a> Header<'a> {
                     previous = None;
                     continue;
                 }
-                // PHP puts its own name before the level.
-                is_first_word &= column.is_bracketed || column.text == b"PHP";
+                is_first_word &=
+                    column.is_bracketed || equals_any(column.text, &LEVEL_PREFIX_WORDS);
             }
             match &line[column.start.saturating_sub(1)..column.end] {
                 // The columns between the level and a separator are header, unless they may be a sentence.
@@ -198,11 +323,16 @@ impl<'a> Header<'a> {
                         return;
                     }
                 }
-                b" ---" => self.service = self.service.or_else(|| find_spring_service(line, index)),
+                marker if marker == SERVICE_MARKER.as_bytes() => {
+                    self.service = self.service.or_else(|| find_application(line, index))
+                }
                 _ if column.is_prose() => {
                     word_count += 1;
-                    if self.level.is_some() || word_count > 2 {
+                    if self.level.is_some() {
                         return;
+                    }
+                    if word_count > 2 {
+                        return self.take_late_level(line, index);
                     }
                 }
                 _ if column.has_quoted_value() || column.text.starts_with(b"level=") => return,
@@ -215,13 +345,13 @@ impl<'a> Header<'a> {
         }
     }
 
-    /// Takes the level of `rest`, which follows the header, if it is a klog line or the rest of a Postgres CSV row.
+    /// Takes the level of `rest`, which follows the header, if it is a line with a level letter and a timestamp, or the rest of a CSV row.
     #[inline]
     fn take_inner_level(&mut self, rest: &'a [u8]) -> bool {
         self.level = match rest {
             [b' ', line @ ..] if self.syslog.is_some() => {
-                self.has_second_timestamp = split_klog_level(line).is_some();
-                parse_klog_prefix(line).map(|(level, ..)| (level, &line[..0]))
+                self.has_second_timestamp = split_level_letter(line).is_some();
+                parse_letter_prefix(line).map(|(level, ..)| (level, &line[..0]))
             }
             [b',', ..] => find_csv_level(rest),
             _ => return false,
@@ -229,24 +359,55 @@ impl<'a> Header<'a> {
         self.level.is_some()
     }
 
-    /// Android and others write the level as one letter. As the first column, it may also be the word `I`.
-    fn take_letter_level(&mut self, line: &[u8], column: &Column<'a>, is_first: bool) -> bool {
-        let [letter] = column.text else { return false };
-        let is_set_apart =
-            column.is_bracketed || column.is_delimited || line[column.end..].starts_with(b"  ");
-        let is_header = self.time.is_some() && self.syslog.is_none() && (is_set_apart || !is_first);
-        let Some(level) = Level::from_letter(*letter).filter(|_| is_header) else {
+    /// A level of one letter is set apart by punctuation, or follows a process ID and precedes a tag.
+    fn take_letter_level(
+        &mut self,
+        line: &[u8],
+        column: &Column<'a>,
+        previous: Option<Column<'a>>,
+    ) -> bool {
+        let ([letter], Some(_), None) = (column.text, &self.time, &self.syslog) else {
             return false;
         };
-        (self.level, self.message_start) = (Some((level, column.text)), column.end);
-        self.is_level_leading = true;
-        true
+        let Some(level) = Level::from_symbol(*letter, &LETTERS) else {
+            return false;
+        };
+        let rest = &line[column.end..];
+        let is_set_apart = column.is_bracketed || column.is_delimited || rest.starts_with(b"  ");
+        let follows_header = previous.is_some_and(|previous| {
+            previous.is_bracketed
+                || previous.is_delimited
+                || previous.text.iter().all(|byte| !byte.is_ascii_alphabetic())
+        });
+        let is_header = is_set_apart || follows_header && !matches!(rest, [b' ', b'0'..=b'9', ..]);
+        if is_header {
+            (self.level, self.message_start) = (Some((level, column.text)), column.end);
+            self.is_level_leading = true;
+        }
+        is_header
     }
 
-    fn take_level(&mut self, column: &Column<'a>, is_first: bool, is_leading: bool) -> bool {
-        let Some(found) = column.find_level(is_first) else {
+    fn take_level(
+        &mut self,
+        line: &[u8],
+        column: &Column<'a>,
+        is_first: bool,
+        is_leading: bool,
+    ) -> bool {
+        let find_inner_level = || {
+            let follows_time = self
+                .time
+                .as_ref()
+                .is_some_and(|(_, range)| range.end == column.start);
+            (is_leading && self.time.is_some() && self.syslog.is_none())
+                .then(|| column.find_inner_level(follows_time))?
+        };
+        let Some(found) = column.find_level(is_first).or_else(find_inner_level) else {
             return false;
         };
+        if is_request_method(line, column) {
+            return false;
+        }
         self.level = Some((found.level, found.name));
         // `Error: text` is an exception's first line more often than a log line.
         self.is_level_leading =
@@ -256,32 +417,63 @@ impl<'a> Header<'a> {
         }
         true
     }
+
+    /// After the names of a host, an environment and a program, a level counts if it is in upper case and in
+    /// brackets.
+    fn take_late_level(&mut self, line: &'a [u8], index: usize) {
+        if line[index..].starts_with(b" [") {
+            let column = Column::parse(line, index + 1);
+            self.level = parse_uppercase_level(column.text).map(|found| (found.level, found.name));
+        }
+    }
+}
+
+/// The level and its name, if `text` starts as `SEVERE: text` does.
+pub fn parse_level_line(text: &[u8]) -> Option<(Level, &[u8])> {
+    let (name, rest) = text.split_at(skip_while(text, 0, |byte| byte.is_ascii_uppercase()));
+    Some((Level::parse(name).filter(|_| rest.starts_with(b":"))?, name))
+}
+
+fn parse_uppercase_level(name: &[u8]) -> Option<LevelColumn<'_>> {
+    let column = Column::parse(Some(name).filter(|name| !name.is_empty())?, 0);
+    column.find_level(false).filter(|found| found.name == name)
+}
+
+/// Whether `column` is HTTP's method `TRACE`, or the `DEBUG` of some servers, before a request's target.
+fn is_request_method(line: &[u8], column: &Column<'_>) -> bool {
+    let ([b' ', b'/' | b'*', ..], b"TRACE" | b"DEBUG") = (&line[column.end..], column.whole) else {
+        return false;
+    };
+    let rest = &line[find_any(line, column.end + 1, [b' '])..];
+    rest.starts_with(b" HTTP/")
+        || column.whole == b"TRACE" && matches!(rest, [] | [b' ', b'0'..=b'9' | b'-', ..])
 }
 
 /// The level that `line` starts with if a digit follows it, and the index of that digit.
 #[inline]
-fn split_klog_level(line: &[u8]) -> Option<(Level, usize)> {
+fn split_level_letter(line: &[u8]) -> Option<(Level, usize)> {
     let (letter, start) = match line {
         [letter @ b'A'..=b'Z', b'0'..=b'9', ..] => (letter, 1),
         [b'[', letter @ b'A'..=b'Z', b' ', b'0'..=b'9', ..] => (letter, 3),
         _ => return None,
     };
-    Some((Level::from_letter(*letter)?, start))
+    Some((Level::from_symbol(*letter, &LETTERS)?, start))
 }
 
 /// The level, the timestamp and the end of the timestamp.
 #[inline]
-fn parse_klog_prefix(line: &[u8]) -> Option<(Level, Timestamp, usize)> {
-    let (level, start) = split_klog_level(line)?;
-    let (timestamp, length) = Timestamp::parse_prefix(&line[start..])?;
+fn parse_letter_prefix(line: &[u8]) -> Option<(Level, Timestamp, usize)> {
+    let (level, start) = split_level_letter(line)?;
+    let (timestamp, length) = Timestamp::parse_prefix(&line[start..], SuffixRules::default())?;
     Some((level, timestamp, start + length))
 }
 
-/// In Postgres's CSV log, the level precedes the five characters of the SQLSTATE code.
+/// The level that precedes a code of [`CSV_CODE_WIDTH`] characters.
 #[inline(never)]
 fn find_csv_level(row: &[u8]) -> Option<(Level, &[u8])> {
     let cells = row.split(|&byte| byte == b',');
-    let is_code = |cell: &[u8]| cell.len() == 5 && cell.iter().all(u8::is_ascii_alphanumeric);
+    let is_code =
+        |cell: &[u8]| cell.len() == CSV_CODE_WIDTH && cell.iter().all(u8::is_ascii_alphanumeric);
     let mut candidates = cells
         .clone()
         .zip(cells.skip(1))
@@ -291,8 +483,12 @@ fn find_csv_level(row: &[u8]) -> Option<(Level, &[u8])> {
 
 /// A time of day counts only in the first columns, and a number since the epoch only in the first.
 #[inline]
-fn parse_timestamp_column(text: &[u8], column_index: usize) -> Option<(Timestamp, usize)> {
-    Timestamp::parse_prefix(text)
+fn parse_timestamp_column(
+    text: &[u8],
+    column_index: usize,
+    rules: SuffixRules,
+) -> Option<(Timestamp, usize)> {
+    Timestamp::parse_prefix(text, rules)
         .filter(|(timestamp, _)| timestamp.date != Date::Absent || column_index < 3)
         .or_else(|| {
             let text = Some(text).filter(|_| column_index == 0)?;
@@ -316,8 +512,8 @@ fn skip_punctuation(line: &[u8], start: usize) -> usize {
     }
 }
 
-/// The application in Spring Boot's `--- [application] [thread]`. Older versions write only the thread.
-fn find_spring_service(line: &[u8], index: usize) -> Option<&[u8]> {
+/// The application in `--- [application] [thread]`. A single group is the thread.
+fn find_application(line: &[u8], index: usize) -> Option<&[u8]> {
     let parse_group = |index: usize| {
         line[index..]
             .starts_with(b" [")
@@ -325,6 +521,6 @@ fn find_spring_service(line: &[u8], index: usize) -> Option<&[u8]> {
     };
     let application = parse_group(index)?;
     let thread = parse_group(application.end)?;
-    (application.is_bracketed && thread.end - thread.start == SPRING_THREAD_WIDTH + 2)
+    (application.is_bracketed && thread.end - thread.start == SERVICE_THREAD_WIDTH + 2)
         .then_some(application.text)
 }

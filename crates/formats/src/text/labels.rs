@@ -1,19 +1,24 @@
 //! Finds `key=value` pairs and labelled IDs in free text. All are derived fields.
 
 use crate::escape::unescape_syslog_parameter;
+use crate::fields::meaning::{Encoding, Meaning, may_end_id_name};
 use crate::fields::name_table::{Key, KeySyntax, NameId};
-use crate::fields::names::{Meaning, priority};
 use crate::fields::predicted::{self, Position};
+use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
+use crate::id::carrier::TRACEPARENT_BYTES;
+use crate::id::classify::is_hex_groups;
+use crate::id::is_uuid;
+use crate::id::key::decode_base64;
 use crate::scan::{
     find_any, find_closing_quote, is_word_byte, measure_alphanumeric_suffix, skip_alphanumeric,
     skip_while,
 };
 use crate::structured::json_scanner::Scalar;
 use crate::structured::logfmt::KEY_PUNCTUATION;
-use crate::trace_id::is_uuid;
+use crate::tables::ids::{NULL_VALUES, ROOT_MEMBER, UUID_PREFIX};
+use crate::text::client_text::{self, ClientText};
 use crate::{LineFormat, Role};
-
 use std::ops::Range;
 
 const MAX_KEY_BYTES: usize = 96;
@@ -23,16 +28,43 @@ const MAX_LABELLED_ID_BYTES: usize = 128;
 /// The length of `defaced`, the longest word that is also a hex number.
 const MAX_HEX_WORD_BYTES: usize = 7;
 
-/// Adds every pair and labelled ID of `text`.
-pub fn add_pairs_and_ids<'a>(record: &mut Record<'a>, text: &'a [u8]) {
+/// The most bytes between two pairs of one run, which have one origin.
+const MAX_PAIR_GAP: usize = 2;
+/// The most IDs without a label that are checked in one text.
+const MAX_UNLABELLED_IDS: usize = 8;
+
+/// Adds every pair and labelled ID of `text`, whose free text starts at `free_start`. The logger wrote what
+/// precedes that.
+pub fn add_pairs_and_ids<'a>(record: &mut Record<'a>, text: &'a [u8], free_start: usize) {
+    let outer_origin = record.origin;
+    let mut client_text = ClientText::new(free_start);
     let mut position = Position {
         index: 0,
         previous: NameId::START,
     };
+    let mut pair_end = None;
     while !record.is_full() {
-        let Some(separator) = find_separator(text, position.index) else {
+        let separator = find_any(text, position.index, *b"=:\"'");
+        if separator == text.len() {
             break;
-        };
+        }
+        if let Some(range) = client_text.find_range(text, separator) {
+            position.index = text.len().min(range.end + 1);
+            if outer_origin != Origin::Client {
+                record.with_origin(Origin::Client, |record| {
+                    add_pairs_and_ids(record, &text[range], 0)
+                });
+            }
+            continue;
+        }
+        if separator >= free_start
+            && record.origin > Origin::Message
+            && pair_end.is_none_or(|end| {
+                text[separator] != b'=' || find_key_start(text, separator) > end + MAX_PAIR_GAP
+            })
+        {
+            record.origin = Origin::Message;
+        }
         if text[separator] == b'='
             && let Some(key) = find_key(record, text, position.index..separator, position.previous)
             && let Some(index) = add_pair(record, key, text, separator)
@@ -49,11 +81,13 @@ pub fn add_pairs_and_ids<'a>(record: &mut Record<'a>, text: &'a [u8]) {
                 true,
                 find_plain_value_end,
             );
+            pair_end = Some(position.index);
         } else {
             position.index = add_labelled_id(record, text, separator).unwrap_or(separator + 1);
         }
     }
-    add_unlabelled_id(record, text);
+    record.origin = outer_origin;
+    add_unlabelled_id(record, text, free_start);
 }
 
 /// The end of the value at `start`, if it has no punctuation for [`cut_bare_value`] to decide on.
@@ -71,27 +105,25 @@ fn find_plain_value_end(text: &[u8], start: usize) -> Option<usize> {
 /// Adds the labelled IDs of the message, such as `TraceID: 4bf9…`, unless a field has the trace ID.
 #[inline]
 pub fn add_message_ids(record: &mut Record<'_>) {
-    if record.get_priority(Role::TraceId) < priority::CARRIER
+    if !record.has(Role::TraceId)
         && let Some(message) = record.canonical.message
     {
-        add_ids(record, message);
+        record.with_origin(Origin::Message, |record| add_ids(record, message));
     }
 }
 
 fn add_ids<'a>(record: &mut Record<'a>, text: &'a [u8]) {
-    let mut index = 0;
-    while let Some(separator) = find_separator(text, index) {
-        index = add_labelled_id(record, text, separator).unwrap_or(separator + 1);
-        if record.is_full() {
-            break;
-        }
+    let (mut client_text, mut index) = (ClientText::new(0), 0);
+    while let separator = find_any(text, index, *b"=:\"'")
+        && separator < text.len()
+        && !record.is_full()
+    {
+        index = match client_text.find_range(text, separator) {
+            Some(range) => range.end + 1,
+            None => add_labelled_id(record, text, separator).unwrap_or(separator + 1),
+        };
     }
-    add_unlabelled_id(record, text);
-}
-
-#[inline]
-fn find_separator(text: &[u8], start: usize) -> Option<usize> {
-    Some(start + memchr::memchr2(b'=', b':', &text[start..])?)
+    add_unlabelled_id(record, text, 0);
 }
 
 /// Where the key that ends at `end` starts.
@@ -121,7 +153,11 @@ fn find_key<'a>(
     }
     // A prediction is valid anywhere only if it includes the delimiter.
     Some(match start.checked_sub(searched.start) {
-        Some(offset @ (1 | 2)) => {
+        Some(offset @ 1..=MAX_PAIR_GAP)
+            if !text[searched.start..start]
+                .iter()
+                .any(|byte| b"\"'".contains(byte)) =>
+        {
             let literal = &text[searched.start..=searched.end];
             record.names.learn(
                 KeySyntax::Text,
@@ -168,7 +204,7 @@ fn add_pair<'a>(
             let value = cut_bare_value(text, equals + 1)?;
             (
                 Scalar {
-                    text: value,
+                    text: strip_angle_brackets(value),
                     has_escape: false,
                 },
                 equals + 1 + value.len(),
@@ -186,6 +222,23 @@ fn add_pair<'a>(
     };
     record.add(key.name, decoded, !value.has_escape, key.meaning);
     Some(end)
+}
+
+/// `value` without the angle brackets that quote it, as in `to=<ann@example.com>`.
+#[inline]
+fn strip_angle_brackets(value: &[u8]) -> &[u8] {
+    match value {
+        [b'<', inner @ .., b'>']
+            if inner
+                .first()
+                .is_some_and(|&byte| is_word_byte(byte) || byte == b'+')
+                && !inner.contains(&b'>')
+                && !NULL_VALUES.contains(inner) =>
+        {
+            inner
+        }
+        _ => value,
+    }
 }
 
 /// The unquoted value at `start`, without the punctuation of the sentence around it.
@@ -219,12 +272,9 @@ fn cut_bare_value(text: &[u8], start: usize) -> Option<&[u8]> {
 /// Adds the ID after the `:` or `=` at `separator` if its label names one, and returns where it ends.
 #[inline(always)]
 fn add_labelled_id<'a>(record: &mut Record<'a>, text: &'a [u8], separator: usize) -> Option<usize> {
+    matches!(text[separator], b':' | b'=').then_some(())?;
     let key_end = separator - usize::from(matches!(text[..separator].last()?, b'"' | b'\'' | b' '));
-    // Every label ends in id, trace, span, parent, context or b3.
-    if !matches!(
-        text[..key_end].last()? | 0x20,
-        b'd' | b'e' | b'n' | b't' | b'3'
-    ) {
+    if !may_end_id_name(*text[..key_end].last()?) {
         return None;
     }
     add_id_after_label(record, text, key_end, separator)
@@ -237,69 +287,131 @@ fn add_id_after_label<'a>(
     separator: usize,
 ) -> Option<usize> {
     let mut key_start = find_key_start(text, key_end);
-    if text[key_start..key_end].eq_ignore_ascii_case(b"id") && text[..key_start].ends_with(b" ") {
+    let is_second_word =
+        |word: &[u8]| word.eq_ignore_ascii_case(b"id") || word.eq_ignore_ascii_case(b"ids");
+    if is_second_word(&text[key_start..key_end]) && text[..key_start].ends_with(b" ") {
         key_start = find_key_start(text, key_start - 1);
     }
     let key = &text[key_start..key_end];
     let meaning = record.names.look_up(key).meaning;
-    if !matches!(
-        meaning.role,
-        Role::TraceId | Role::RequestId | Role::SpanId | Role::ParentSpanId
-    ) || meaning.priority <= record.get_priority(meaning.role)
+    let is_outranked = match meaning.role {
+        Role::TraceId => {
+            meaning.encoding != Encoding::IdList
+                && Rank::new(record.origin, meaning.priority) < record.get_rank(Role::TraceId)
+        }
+        Role::RequestId | Role::SpanId | Role::ParentSpanId => {
+            Rank::new(record.origin, meaning.priority) <= record.get_rank(meaning.role)
+        }
+        _ => true,
+    };
+    if is_outranked || record.origin == Origin::Client || client_text::is_url_part(text, key_start)
     {
         return None;
     }
     let start = skip_while(text, separator + 1, |byte| {
-        matches!(byte, b' ' | b'"' | b'\'' | b'[')
+        matches!(byte, b' ' | b'"' | b'\'' | b'[' | b'>')
     });
-    let window = &text[..text.len().min(start + MAX_LABELLED_ID_BYTES)];
-    let end = skip_alphanumeric(window, start, *b"-_");
-    let id = &text[start..end];
+    let mut end = start + find_id(&text[start..])?.len();
+    record.add(key, &text[start..end], true, meaning);
+    // Further traces of a list have the length of the first.
+    while meaning.role == Role::TraceId
+        && !record.is_full()
+        && let next = skip_while(text, end, |byte| b", \"'".contains(&byte))
+        && (meaning.encoding == Encoding::IdList || text[end..next].contains(&b','))
+        && let Some(id) = find_id(&text[next..])
+            .filter(|id| Some(id.len()) == record.fields.last().map(|first| first.value.len()))
+    {
+        record.add(key, id, true, meaning);
+        end = next + id.len();
+    }
+    Some(end)
+}
+
+/// The ID that `text` starts with.
+fn find_id(text: &[u8]) -> Option<&[u8]> {
+    let window = &text[..text.len().min(MAX_LABELLED_ID_BYTES)];
+    let mut end = skip_alphanumeric(window, 0, *b"-_");
+    match window[end..] {
+        [b'.', b'0'..=b'9', ..] => {
+            end = skip_while(window, end, |byte| byte.is_ascii_digit() || byte == b'.')
+        }
+        [b':', ..] if is_hex_groups(&window[..skip_alphanumeric(window, 0, *b":_")]) => {
+            end = skip_alphanumeric(window, 0, *b":_")
+        }
+        [b'+' | b'/' | b'=', ..] => {
+            let encoded = &window[..skip_alphanumeric(window, 0, *b"+/=-_")];
+            if encoded.ends_with(b"=") && decode_base64(encoded).is_some() {
+                return Some(encoded);
+            }
+        }
+        _ => {}
+    }
+    let id = window[..end].strip_suffix(b".").unwrap_or(&window[..end]);
     // After an empty ID comes the next word or label, which has no digit.
     let is_id = (id.iter().any(u8::is_ascii_digit)
         || (id.len() > MAX_HEX_WORD_BYTES && id.iter().all(u8::is_ascii_hexdigit)))
         && !text
             .get(end)
             .is_some_and(|&byte| byte == b'=' || is_word_byte(byte));
-    is_id.then(|| record.add(key, id, true, meaning))?;
-    Some(end)
+    is_id.then_some(id)
 }
 
-/// Adds an ID that its own form identifies: a `traceparent` value, X-Ray's root or OpenStack's `req-<uuid>`.
-fn add_unlabelled_id<'a>(record: &mut Record<'a>, text: &'a [u8]) {
+/// Adds an ID that its own form identifies: a `traceparent` value, a trace's root, or a UUID with its prefix.
+fn add_unlabelled_id<'a>(record: &mut Record<'a>, text: &'a [u8], free_start: usize) {
     const MIN_BYTES_AFTER_DASH: usize = 33;
-    if record.get_priority(Role::TraceId) >= priority::CARRIER {
+    if record.has(Role::TraceId) || record.origin == Origin::Client {
         return;
     }
     let is_hex = |digits: &[u8]| digits.iter().all(u8::is_ascii_hexdigit);
-    for dash in memchr::memchr_iter(
+    let find_candidate = |dash: usize| {
+        let (before, rest) = (&text[..dash], &text[dash + 1..]);
+        let trace = Meaning::new(Role::TraceId, priority::CARRIER);
+        if text[..=dash].ends_with(UUID_PREFIX.as_bytes()) && rest.get(..36).is_some_and(is_uuid) {
+            Some((
+                dash + 1 - UUID_PREFIX.len()..dash + 37,
+                Meaning::new(Role::RequestId, priority::FALLBACK),
+            ))
+        } else if before.ends_with(b"00")
+            && rest.len() >= TRACEPARENT_BYTES - 3
+            && is_hex(&rest[..32])
+            && is_hex(&rest[33..49])
+        {
+            Some((
+                dash - 2..dash - 2 + TRACEPARENT_BYTES,
+                trace.with_encoding(Encoding::Traceparent),
+            ))
+        } else if before.strip_suffix(b"1")?.ends_with(ROOT_MEMBER.as_bytes())
+            && is_hex(&rest[..8])
+            && is_hex(&rest[9..33])
+        {
+            Some((dash - 1 - ROOT_MEMBER.len()..dash + 34, trace))
+        } else {
+            None
+        }
+    };
+    let dashes = memchr::memchr_iter(
         b'-',
         &text[..text.len().saturating_sub(MIN_BYTES_AFTER_DASH)],
-    ) {
-        let rest = &text[dash + 1..];
-        let (range, role, id_priority) = match &text[..dash] {
-            [.., b'r', b'e', b'q'] if rest.get(..36).is_some_and(is_uuid) => {
-                (dash - 3..dash + 37, Role::RequestId, priority::FALLBACK)
-            }
-            [.., b'0', b'0']
-                if rest.len() >= 52 && is_hex(&rest[..32]) && is_hex(&rest[33..49]) =>
-            {
-                (dash - 2..dash + 53, Role::TraceId, priority::CARRIER)
-            }
-            [.., b'R', b'o', b'o', b't', b'=', b'1']
-                if is_hex(&rest[..8]) && is_hex(&rest[9..33]) =>
-            {
-                (dash - 6..dash + 34, Role::TraceId, priority::CARRIER)
-            }
-            _ => continue,
-        };
+    );
+    for (range, meaning) in dashes.filter_map(find_candidate).take(MAX_UNLABELLED_IDS) {
         let neighbours = [text[..range.start].last(), text.get(range.end)];
-        if !neighbours
+        // A proxy writes a header as a whole quoted column.
+        let is_column = record.format == LineFormat::Access && neighbours[0] == Some(&b'"');
+        if neighbours
             .into_iter()
             .flatten()
             .any(|&byte| is_word_byte(byte))
+            || !is_column && client_text::contains(text, free_start, range.start)
         {
-            return record.add(b"", &text[range], true, Meaning::new(role, id_priority));
+            continue;
         }
+        let origin = if range.start < free_start {
+            record.origin
+        } else {
+            Origin::Message
+        };
+        return record.with_origin(origin, |record| {
+            record.add(b"", &text[range], true, meaning)
+        });
     }
 }

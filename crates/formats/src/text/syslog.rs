@@ -2,12 +2,15 @@
 
 use crate::fields::record::Record;
 use crate::scan::{find_any, find_closing_quote, parse_decimal, skip_alphanumeric, skip_while};
+use crate::tables::layouts::CONTROL_ESCAPES;
+use crate::tables::levels::USUAL_SCALE;
+use crate::tables::starts_with_any;
 use crate::text::labels;
 use crate::time::timestamp::{Date, Timestamp, Zone};
 use crate::{Level, Resolution};
 use std::ops::Range;
 
-const RSYSLOG_TIME_LENGTH: usize = "2024-03-05T10:00:00.123456+01:00".len();
+const DAEMON_TIME_LENGTH: usize = "2024-03-05T10:00:00.123456+01:00".len();
 
 /// The `<PRI>` that a line may start with.
 #[derive(Clone, Copy)]
@@ -26,7 +29,7 @@ pub fn parse_priority(line: &[u8]) -> Option<Priority> {
     let is_rfc5424 = rest.starts_with(b">1 ");
     let length = digits.len() + if is_rfc5424 { 4 } else { 2 };
     Some(Priority {
-        level: Level::from_number(number % 8)?,
+        level: Level::from_number(number % 8, USUAL_SCALE)?,
         length,
         is_rfc5424,
     })
@@ -39,7 +42,7 @@ pub struct SyslogHeader<'a> {
     pub tag: &'a [u8],
     pub process_id: &'a [u8],
     pub message_id: &'a [u8],
-    /// The severity in BusyBox's `facility.severity` column.
+    /// The severity in a `facility.severity` column.
     pub level: Option<Level>,
     /// Where the message starts.
     pub end: usize,
@@ -84,10 +87,10 @@ impl<'a> SyslogHeader<'a> {
         };
         // `connection failed: timeout` has the form of a host and a tag too. So without a process ID, the
         // timestamp must be one that syslog daemons write, and the words must not read like a sentence unless
-        // it is exactly rsyslog's.
+        // it has their exact form.
         let has_numeric_offset =
             timestamp.zone != Zone::Absent && line[time.end - 1].is_ascii_digit();
-        let is_rsyslog = time.len() == RSYSLOG_TIME_LENGTH
+        let is_daemon_form = time.len() == DAEMON_TIME_LENGTH
             && line[time.start + "2024-03-05".len()] == b'T'
             && timestamp.resolution == Resolution::Microsecond;
         let is_sentence = matches!(host, [b'A'..=b'Z', rest @ ..] if rest.iter().all(u8::is_ascii_lowercase))
@@ -95,7 +98,7 @@ impl<'a> SyslogHeader<'a> {
             || header.tag.ends_with(b"ing");
         let is_syslog = is_traditional
             || (!header.process_id.is_empty() && word.ends_with(b":"))
-            || (has_numeric_offset && (is_rsyslog || !is_sentence));
+            || (has_numeric_offset && (is_daemon_form || !is_sentence));
         is_syslog.then_some(SyslogHeader {
             host,
             level,
@@ -104,24 +107,23 @@ impl<'a> SyslogHeader<'a> {
     }
 }
 
-/// rsyslog writes a message's tabs and line breaks as `#011`, `#012` and `#015`, which would join the words
+/// A daemon writes a message's tabs and line breaks as [`CONTROL_ESCAPES`], which would join the words
 /// beside them. If `text` has such escapes, adds the parts between them with their pairs, and returns true.
-pub fn add_escaped_lines<'a>(record: &mut Record<'a>, text: &'a [u8]) -> bool {
+pub fn add_escaped_lines<'a>(record: &mut Record<'a>, text: &'a [u8], free_start: usize) -> bool {
     const ESCAPE_LENGTH: usize = 4;
-    let is_escape =
-        |&index: &usize| matches!(text[index + 1..], [b'0', b'1', b'1' | b'2' | b'5', ..]);
+    let is_escape = |&index: &usize| starts_with_any(&text[index..], &CONTROL_ESCAPES);
     let mut escapes = memchr::memchr_iter(b'#', text).filter(is_escape);
     let Some(mut previous) = escapes.next() else {
         return false;
     };
-    labels::add_pairs_and_ids(record, &text[..previous]);
+    labels::add_pairs_and_ids(record, &text[..previous], free_start);
     for end in escapes.chain([text.len()]) {
         let part = &text[previous + ESCAPE_LENGTH..end];
         if record.is_full() {
             break;
         }
         record.add_column(part);
-        labels::add_pairs_and_ids(record, part);
+        labels::add_pairs_and_ids(record, part, 0);
         previous = end;
     }
     true
@@ -138,7 +140,7 @@ fn take_word(line: &[u8], index: usize) -> Option<(&[u8], usize)> {
     (line.get(index) == Some(&b' ') && end > index + 1).then(|| (&line[index + 1..end], end))
 }
 
-/// `tag:`, `tag[pid]:`, or `tag[pid]`, which rsyslog writes for a sender that uses RFC 5424.
+/// `tag:`, `tag[pid]:`, or `tag[pid]`, which a daemon writes for a sender that uses RFC 5424.
 fn parse_tag(word: &[u8], end: usize) -> Option<SyslogHeader<'_>> {
     let word = word
         .strip_suffix(b":")
@@ -146,7 +148,7 @@ fn parse_tag(word: &[u8], end: usize) -> Option<SyslogHeader<'_>> {
     let (tag, rest) = word.split_at(find_any(word, 0, [b'[']));
     let process_id = match rest {
         [] => rest,
-        // Heroku's process ID is a name such as `web.1`.
+        // The process ID may be a name such as `web.1`.
         [b'[', id @ .., b'0'..=b'9', b']'] if skip_alphanumeric(id, 0, *b".") == id.len() => {
             &rest[1..rest.len() - 1]
         }

@@ -1,15 +1,18 @@
 //! Turns written timestamps into UTC, supplying the year, date or zone that they leave out.
 
+use crate::tables::times::ABBREVIATIONS;
 use crate::time::timestamp::{
     Date, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp, Zone, count_days,
 };
-use crate::time::zone::ABBREVIATIONS;
 use crate::{Format, Micros, Resolution, TimeSource};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use serde::{Deserialize, Serialize};
 
 /// How far after its file's modification time an event may be: time zones and clock errors.
 const FUTURE_TOLERANCE_DAYS: i32 = 7;
+/// A copy can have a modification time before its last lines. Up to this far, that is more likely than a file
+/// whose lines are nearly a year older than its last.
+const STALE_MODIFIED_DAYS: i32 = 90;
 /// In the hour that daylight saving repeats, a larger step back starts the second pass. A smaller one is
 /// taken for threads that wrote out of order.
 const REORDER_TOLERANCE: Micros = 5 * MICROS_PER_SECOND;
@@ -32,6 +35,7 @@ impl ReadState {
             written_resolution: resolution,
             resolution,
             is_date_assumed,
+            is_zone_assumed: false,
         };
         ReadState {
             previous: assumed_start.map(create),
@@ -54,6 +58,12 @@ impl ReadState {
             .is_some_and(|previous| previous.is_date_assumed)
     }
 
+    /// Whether the last timestamp takes its zone from the source.
+    pub fn is_zone_assumed(&self) -> bool {
+        self.previous
+            .is_some_and(|previous| previous.is_zone_assumed)
+    }
+
     /// The time of the last event with a timestamp.
     pub fn get_time(&self) -> Option<Micros> {
         self.previous.map(|previous| previous.time)
@@ -67,6 +77,7 @@ struct PreviousTime {
     written_resolution: Resolution,
     resolution: Resolution,
     is_date_assumed: bool,
+    is_zone_assumed: bool,
 }
 
 /// The order of the numbers in a date such as `03/04/05`.
@@ -81,7 +92,10 @@ pub struct Clock {
     zone: TimeZone,
     date_order: Option<DateOrder>,
     modified: Micros,
-    modified_year: u32,
+    /// The date in the file's name, in days since the epoch.
+    pub file_date: Option<i32>,
+    /// The last date without a year, and its days since the epoch.
+    cached_date: Option<(Date, i32)>,
     pub state: ReadState,
     /// Some timestamp had several readings, so its time may depend on the timestamps before it.
     pub has_used_context: bool,
@@ -91,19 +105,12 @@ pub struct Clock {
 
 impl Clock {
     pub fn new(format: &Format, modified: Micros, state: ReadState) -> Clock {
-        let modified_year = Offset::UTC
-            .to_datetime(to_instant(modified))
-            .year()
-            .max(1970) as u32;
         Clock {
-            zone: if format.context.layout.is_utc {
-                TimeZone::UTC
-            } else {
-                format.zone.clone()
-            },
+            zone: format.get_zone(),
             date_order: format.date_order,
             modified,
-            modified_year,
+            file_date: None,
+            cached_date: None,
             state,
             has_used_context: false,
             cached_offsets: (Micros::MIN, [0; 2]),
@@ -128,6 +135,7 @@ impl Clock {
                     written_resolution,
                     resolution,
                     is_date_assumed,
+                    is_zone_assumed: timestamp.is_some_and(|own| own.zone == Zone::Absent),
                 });
                 (time, resolution, TimeSource::Own)
             }
@@ -165,19 +173,24 @@ impl Clock {
         })
     }
 
-    fn infer_days(&self, date: Date, time_of_day: Micros) -> Option<i32> {
+    fn infer_days(&mut self, date: Date, time_of_day: Micros) -> Option<i32> {
         let previous = self.state.previous.map(|previous| previous.time);
         let last_day = (self.modified / MICROS_PER_DAY) as i32 + FUTURE_TOLERANCE_DAYS;
         match date {
             Date::Days(days) => Some(days),
-            // Eight years back reach a 29 February.
-            Date::WithoutYear { month, day } => (self.modified_year - 8..=self.modified_year + 1)
-                .rev()
-                .filter_map(|year| count_days(year, month.into(), day.into()))
-                .find(|&days| days <= last_day),
+            Date::WithoutYear { month, day } => {
+                if self.cached_date.is_none_or(|(cached, _)| cached != date) {
+                    self.cached_date = Some((date, self.infer_year(month, day)?));
+                }
+                self.cached_date.map(|(_, days)| days)
+            }
             Date::Ambiguous(readings) => {
                 let readings = readings.map(|days| (days > 0).then_some(i32::from(days)));
-                let reference = (previous.unwrap_or(self.modified) / MICROS_PER_DAY) as i32;
+                let to_days = |time: Micros| (time / MICROS_PER_DAY) as i32;
+                let reference = previous
+                    .map(to_days)
+                    .or(self.file_date)
+                    .unwrap_or(to_days(self.modified));
                 let rank = |&days: &i32| (days > last_day, days.abs_diff(reference));
                 let configured = self.date_order.and_then(|order| readings[order as usize]);
                 configured.or_else(|| readings.into_iter().flatten().min_by_key(rank))
@@ -192,6 +205,27 @@ impl Clock {
                 )
             }
         }
+    }
+
+    /// The day nearest the date in the file's name. Without one, the last that is not long after the modification
+    /// time, and not in the future.
+    fn infer_year(&self, month: u8, day: u8) -> Option<i32> {
+        let modified_day = (self.modified / MICROS_PER_DAY) as i32;
+        let reference =
+            to_instant(Micros::from(self.file_date.unwrap_or(modified_day)) * MICROS_PER_DAY);
+        let year = Offset::UTC.to_datetime(reference).year().max(1970) as u32;
+        // Eight years back reach a 29 February.
+        let mut candidates = (year - 8..=year + 1)
+            .rev()
+            .filter_map(|year| count_days(year, month.into(), day.into()));
+        if let Some(file_date) = self.file_date {
+            return candidates.min_by_key(|days| days.abs_diff(file_date));
+        }
+        let get_today = || (jiff::Timestamp::now().as_microsecond() / MICROS_PER_DAY) as i32;
+        candidates.find(|&days| {
+            days <= modified_day + FUTURE_TOLERANCE_DAYS
+                || days <= modified_day + STALE_MODIFIED_DAYS && days <= get_today()
+        })
     }
 
     fn apply_zone(&mut self, local: Micros) -> Micros {

@@ -1,33 +1,13 @@
 //! The general grammar of timestamps: a date in numbers or with a month name, a time of day and a zone.
 
-use crate::scan::skip_while;
+use crate::scan::{is_word_byte, skip_while};
+use crate::tables::times::{DATE_UNITS, MONTHS, WEEKDAYS};
+use crate::time::suffix::{Certainty, SuffixRules, parse_half_day, parse_zone};
 use crate::time::timestamp::{Date, MICROS_PER_SECOND, Timestamp, Zone, count_days, count_seconds};
-use crate::time::zone::{parse_zone, parse_zone_name};
 use crate::{Micros, Resolution};
 
-const MONTHS: [&str; 12] = [
-    "january",
-    "february",
-    "march",
-    "april",
-    "may",
-    "june",
-    "july",
-    "august",
-    "september",
-    "october",
-    "november",
-    "december",
-];
-const WEEKDAYS: [&str; 7] = [
-    "monday",
-    "tuesday",
-    "wednesday",
-    "thursday",
-    "friday",
-    "saturday",
-    "sunday",
-];
+/// The most punctuation between a date and its time, as in `] [` and `","`.
+const MAX_SEPARATOR_BYTES: usize = 3;
 
 /// `readings` is indexed by [`crate::time::clock::DateOrder`].
 fn collect_readings(readings: [Option<i32>; 3]) -> Option<Date> {
@@ -52,9 +32,22 @@ fn make_yearless_date(month: u32, day: u32) -> Option<Date> {
 pub struct Cursor<'a> {
     pub text: &'a [u8],
     pub index: usize,
+    rules: SuffixRules,
+    /// The end of the seconds and their fraction, and the end of AM or PM.
+    pub suffix_starts: [usize; 2],
 }
 
-impl Cursor<'_> {
+impl<'a> Cursor<'a> {
+    #[inline(always)]
+    pub fn new(text: &'a [u8], index: usize, rules: SuffixRules) -> Cursor<'a> {
+        Cursor {
+            text,
+            index,
+            rules,
+            suffix_starts: [0; 2],
+        }
+    }
+
     /// Runs `parse`, and restores the position if it fails.
     fn attempt<T>(&mut self, parse: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
         let mut copy = *self;
@@ -95,22 +88,61 @@ impl Cursor<'_> {
             .map(|(value, _)| value)
     }
 
-    /// Takes a full or three-letter name, and returns its 1-based index in `names`.
+    /// The letters at the position.
     #[inline(always)]
-    fn take_name(&mut self, names: &[&str]) -> Option<u32> {
-        let &[first @ b'A'..=b'z', second, third] = self.text[self.index..].first_chunk()? else {
-            return None;
-        };
-        let prefix = [first | 0x20, second | 0x20, third | 0x20];
-        let index = names
+    fn peek_word(&self) -> &'a [u8] {
+        &self.text[self.index..skip_while(self.text, self.index, |byte| {
+            byte.is_ascii_alphabetic() || !byte.is_ascii()
+        })]
+    }
+
+    /// Takes `word`, with the dot of an abbreviation.
+    #[inline(always)]
+    fn take_word(&mut self, word: &[u8]) {
+        self.index += word.len();
+        self.index += usize::from(
+            self.text[self.index..].starts_with(b". ")
+                || self.text[self.index..].starts_with(b".,"),
+        );
+    }
+
+    #[inline(always)]
+    fn take_month_name(&mut self) -> Option<u32> {
+        let word = self.peek_word();
+        let month = MONTHS.get(word)?;
+        self.take_word(word);
+        Some(month.into())
+    }
+
+    /// Takes the character that follows the year, month or day with this `index` in East Asian dates.
+    fn take_unit(&mut self, index: usize) -> Option<()> {
+        let unit = DATE_UNITS[index]
             .iter()
-            .position(|name| name.as_bytes()[..3] == prefix)?;
-        let end = skip_while(self.text, self.index, |byte| byte.is_ascii_alphabetic());
-        let word = &self.text[self.index..end];
-        (word.len() == 3 || word.eq_ignore_ascii_case(names[index].as_bytes())).then(|| {
-            self.index = end;
-            index as u32 + 1
-        })
+            .find(|unit| self.text[self.index..].starts_with(unit.as_bytes()))?;
+        self.index += unit.len();
+        Some(())
+    }
+
+    /// Takes what follows the number of a day, as in `4th` and `4.`.
+    fn take_ordinal(&mut self) {
+        self.index += match self.text[self.index..] {
+            [b's', b't', ..] | [b'n' | b'r', b'd', ..] | [b't', b'h', ..] => 2,
+            [b'.', b' ', ..] => 1,
+            _ => 0,
+        };
+    }
+
+    /// Takes what separates a date from its time.
+    #[inline(always)]
+    fn take_time_separator(&mut self) -> Option<()> {
+        let start = self.index;
+        self.index = match self.text[start..] {
+            [b' ' | b'T' | b't' | b':', b'0'..=b'9', ..] => start + 1,
+            [b' ', b'a', b't', b' ', ..] => start + 4,
+            _ => skip_while(self.text, start, |byte| b" \t,;:._-|/@[]\"".contains(&byte))
+                .min(start + MAX_SEPARATOR_BYTES),
+        };
+        (self.index > start).then_some(())
     }
 
     /// Takes an optional comma and one or two spaces.
@@ -156,33 +188,46 @@ impl Cursor<'_> {
     pub fn finish(&mut self, date: Date, mut seconds: u32) -> Timestamp {
         let has_fraction = match self.text[self.index..] {
             [b'.', b'0'..=b'9', ..] => true,
-            // A comma or colon may also separate columns, so it needs three digits or more, then no dot.
+            // A comma or colon may also separate columns, so it needs three digits or more, and no fraction.
             [
                 b',' | b':',
                 b'0'..=b'9',
                 b'0'..=b'9',
                 b'0'..=b'9',
                 ref rest @ ..,
-            ] => !rest.starts_with(b"."),
+            ] => !matches!(rest, [b'.', b'0'..=b'9', ..]),
             _ => false,
         };
         self.index += usize::from(has_fraction);
         let (micros, resolution) = self.take_fraction_digits();
-        // Since Java 20 and ICU 72, a narrow no-break space precedes AM and PM.
-        if let [b' ', after_space @ ..] | [0xe2, 0x80, 0xaf, after_space @ ..] =
-            &self.text[self.index..]
-            && let [half @ (b'A' | b'P' | b'a' | b'p'), b'M' | b'm', rest @ ..] = after_space
-            && !rest.first().is_some_and(u8::is_ascii_alphanumeric)
+        let bare_length = self.index;
+        if let Some((is_afternoon, length)) = parse_half_day(&self.text[self.index..])
             && (3600..13 * 3600).contains(&seconds)
         {
-            seconds = seconds % 43_200 + if half | 0x20 == b'p' { 43_200 } else { 0 };
-            self.index = self.text.len() - rest.len();
+            let certainty = if self.text.get(4) == Some(&b'-') {
+                Certainty::Doubtful
+            } else {
+                Certainty::Likely
+            };
+            if self
+                .rules
+                .half_day
+                .accepts(certainty, self.text, bare_length, self.index + length)
+            {
+                seconds = seconds % 43_200 + if is_afternoon { 43_200 } else { 0 };
+                self.index += length;
+            }
         }
-        let rest = &self.text[self.index..];
-        let (zone, length) = parse_zone(rest)
-            .or_else(|| parse_zone_name(rest, date, seconds))
-            .unwrap_or((Zone::Absent, 0));
-        self.index += length;
+        self.suffix_starts = [bare_length, self.index];
+        let mut zone = Zone::Absent;
+        if let Some((found, end, certainty)) = parse_zone(self.text, self.index, date, seconds)
+            && self
+                .rules
+                .zone
+                .accepts(certainty, self.text, bare_length, end)
+        {
+            (zone, self.index) = (found, end);
+        }
         Timestamp {
             date,
             time_of_day: Micros::from(seconds) * MICROS_PER_SECOND + micros,
@@ -218,59 +263,133 @@ impl Cursor<'_> {
     }
 
     pub fn parse_any_form(&mut self) -> Option<Timestamp> {
-        if self.text.first()?.is_ascii_alphabetic() {
-            if self.take_name(&WEEKDAYS).is_some() {
-                self.take_gap()?;
-            }
-            if let Some(month) = self.take_name(&MONTHS) {
-                return self.parse_after_month_name(month);
-            }
+        if !self.text.first()?.is_ascii_digit() {
+            return self.parse_after_word();
         }
-        if self.text[self.index..]
-            .iter()
-            .take(3)
-            .any(|&byte| byte == b':')
-        {
-            let timestamp = self.take_time(Date::Absent)?;
-            // A MAC or IPv6 address goes on with another colon and digit.
-            return (!matches!(
-                self.text[self.index..],
-                [b':', b'0'..=b'9' | b'a'..=b'f', ..]
-            ))
-            .then_some(timestamp);
+        if self.text.iter().take(3).any(|&byte| byte == b':') {
+            return self.parse_time_first();
         }
+        self.parse_numeric_start()
+    }
+
+    /// A timestamp that starts with a weekday or a month. One word can be both.
+    fn parse_after_word(&mut self) -> Option<Timestamp> {
+        let word = self.peek_word();
+        self.text
+            .get(word.len())
+            .filter(|byte| b" ,.-/".contains(byte))?;
+        let parse_from_month = |cursor: &mut Self| {
+            let month = cursor.take_month_name()?;
+            cursor.parse_after_month(month)
+        };
+        self.attempt(parse_from_month).or_else(|| {
+            WEEKDAYS.get(word)?;
+            self.take_word(word);
+            self.take_gap()?;
+            self.attempt(parse_from_month)
+                .or_else(|| self.attempt(Self::parse_numeric_start))
+                .or_else(|| self.parse_time_first())
+        })
+    }
+
+    /// A time of day, which a date with a year may follow.
+    fn parse_time_first(&mut self) -> Option<Timestamp> {
+        let mut timestamp = self.take_time(Date::Absent)?;
+        // A MAC or IPv6 address goes on with another colon and digit.
+        if matches!(
+            self.text[self.index..],
+            [b':', b'0'..=b'9' | b'a'..=b'f', ..]
+        ) {
+            return None;
+        }
+        let take_date = |cursor: &mut Self| {
+            cursor.take_gap()?;
+            let start = cursor.index;
+            let date = cursor.take_date_starting_with_number()?;
+            // Another time makes it the date of the next timestamp.
+            let is_whole = !matches!(
+                cursor.text[cursor.index..],
+                [b'T' | b'.' | b'-' | b'/', ..] | [b' ' | b':', _, _, b':', ..]
+            );
+            (cursor.index - start >= "04/03/2024".len()
+                && is_whole
+                && !matches!(date, Date::WithoutYear { .. }))
+            .then_some(date)
+        };
+        timestamp.date = self.attempt(take_date).unwrap_or(Date::Absent);
+        Some(timestamp)
+    }
+
+    fn parse_numeric_start(&mut self) -> Option<Timestamp> {
         let date = self.take_date_starting_with_number()?;
-        self.take_any(b"Tt:._-\t")
-            .map(drop)
-            .or_else(|| self.take_gap())?;
-        // Erlang writes `5-Mar-2024::10:00:00`.
-        if self.text[self.index - 1] == b':' {
-            self.take_any(b":");
-        }
-        // Gin writes `2024/01/02 - 15:04:05`.
-        self.attempt(|cursor| cursor.take_any(b"-").and(cursor.take_gap()));
-        self.take_time(date)
+        self.take_time_separator()?;
+        let timestamp = self.take_time(date)?;
+        self.add_trailing_year(timestamp)
     }
 
     /// `Jan  2 15:04:05`, `Jan 2, 2006 3:04:05 PM` and `Jan  2 15:04:05 MST 2006`.
-    fn parse_after_month_name(&mut self, month: u32) -> Option<Timestamp> {
-        self.take_any(b"-/").map(drop).or_else(|| self.take_gap())?;
+    fn parse_after_month(&mut self, month: u32) -> Option<Timestamp> {
+        let separator = self.take_any(b"-/");
+        separator.map(drop).or_else(|| self.take_gap())?;
         let day = self.take_small_number()?;
-        let year = self.take_year_after_gap();
-        self.take_gap()?;
-        let mut timestamp = self.take_time(make_yearless_date(month, day)?)?;
-        let take_trailing_year = |cursor: &mut Self| {
-            let year = cursor.take_year_after_gap().filter(|&year| year < 2100)?;
-            matches!(
-                cursor.text.get(cursor.index),
-                None | Some(b' ' | b']' | b':' | b'\n')
-            )
-            .then_some(year)
+        self.take_ordinal();
+        let year = match separator {
+            Some(separator) => self
+                .attempt(|cursor| cursor.take_any(&[separator]).and(cursor.take_number()))
+                .map(|(year, _)| year),
+            None => self.take_year_after_gap(),
         };
-        if let Some(year) = year.or_else(|| self.attempt(take_trailing_year)) {
+        self.take_time_separator()?;
+        let mut timestamp = self.take_time(make_yearless_date(month, day)?)?;
+        if let Some(year) = year {
             timestamp.date = Date::Days(count_days(year, month, day)?);
         }
+        self.add_trailing_year(timestamp)
+    }
+
+    /// Takes the year after a timestamp that has none, also past the abbreviation of an unknown zone.
+    #[inline(always)]
+    fn add_trailing_year(&mut self, mut timestamp: Timestamp) -> Option<Timestamp> {
+        let Date::WithoutYear { month, day } = timestamp.date else {
+            return Some(timestamp);
+        };
+        let zone_length = match self.text[self.index..] {
+            [b' ' | b',', b'1' | b'2' | b' ', ..] => 0,
+            [b' ', b'A'..=b'Z', b'A'..=b'Z', b'T', b' ', ..] => 4,
+            [b' ', b'A'..=b'Z', b'A'..=b'Z', b'A'..=b'Z', b'T', b' ', ..] => 5,
+            _ => return Some(timestamp),
+        };
+        let take_year = |cursor: &mut Self| {
+            cursor.index += zone_length;
+            let year = cursor.take_year_after_gap().filter(|&year| year < 2100)?;
+            match cursor.text[cursor.index..] {
+                // The number starts a date, an address or a name.
+                [b'.' | b'-' | b'/' | b'_', next, ..] if next.is_ascii_alphanumeric() => None,
+                [next, ..] if is_word_byte(next) => None,
+                _ => Some(year),
+            }
+        };
+        if let Some(year) = self.attempt(take_year) {
+            timestamp.date = Date::Days(count_days(year, month.into(), day.into())?);
+        }
         Some(timestamp)
+    }
+
+    /// `2024年3月5日` or `3月 5`, after the `first` number.
+    #[cold]
+    fn take_date_with_units(&mut self, first: u32) -> Option<Date> {
+        let mut take_next = |unit_index: usize| {
+            self.take_unit(unit_index)?;
+            self.take_gap();
+            self.take_small_number()
+        };
+        let month = take_next(0);
+        let day = take_next(1)?;
+        self.take_unit(2);
+        match month {
+            Some(month) => count_days(first, month, day).map(Date::Days),
+            None => make_yearless_date(first, day),
+        }
     }
 
     fn take_date_starting_with_number(&mut self) -> Option<Date> {
@@ -280,10 +399,12 @@ impl Cursor<'_> {
             (8, _) => return unpack(0).map(Date::Days),
             (6, b' ') => return unpack(2000).map(Date::Days),
             (4, b' ') if first <= 1231 => return make_yearless_date(first / 100, first % 100),
+            (_, 0x80..) => return self.take_date_with_units(first),
             _ => {}
         }
+        self.take_ordinal();
         let separator = self.take_any(b"-/. ")?;
-        let month_name = self.take_name(&MONTHS);
+        let month_name = self.take_month_name();
         let second =
             month_name.or_else(|| self.take_small_number().filter(|_| separator != b' '))?;
         if separator != b' ' && self.text.get(self.index) == Some(&b' ') {
@@ -294,6 +415,9 @@ impl Cursor<'_> {
         let is_yearless = separator == b' ' && self.text.get(self.index + 3) == Some(&b':');
         if is_yearless {
             return make_yearless_date(second, first);
+        }
+        if separator == b' ' {
+            self.take_any(b",");
         }
         self.take_any(&[separator])?;
         let (third, third_length) = self.take_number()?;

@@ -3,6 +3,7 @@
 use crate::scan::{parse_decimal, skip_while};
 use crate::time::forms::Cursor;
 use crate::time::iso::{parse_iso_seconds, parse_utc};
+use crate::time::suffix::SuffixRules;
 use crate::{Micros, Resolution};
 
 pub const MICROS_PER_SECOND: Micros = 1_000_000;
@@ -26,7 +27,7 @@ pub enum Date {
 pub enum Zone {
     /// Seconds east of UTC.
     Offset(i32),
-    /// An index into [`crate::time::zone::ABBREVIATIONS`].
+    /// An index into [`crate::tables::times::ABBREVIATIONS`].
     Abbreviation(u8),
     Absent,
 }
@@ -53,19 +54,26 @@ impl Timestamp {
         let value = value.strip_prefix(b"[").unwrap_or(value);
         let (timestamp, _) = Timestamp::parse_epoch(value)
             .filter(|&(_, length)| length == value.len())
-            .or_else(|| Timestamp::parse_prefix(value))
+            .or_else(|| Timestamp::parse_prefix(value, SuffixRules::ANY))
             .or_else(|| Timestamp::parse_rare_epoch(value))?;
         (timestamp.date != Date::Absent).then_some(timestamp)
     }
 
     /// Parses the calendar timestamp or time of day that `text` starts with, and returns its length too.
-    pub fn parse_prefix(text: &[u8]) -> Option<(Timestamp, usize)> {
-        parse_utc(text).or_else(|| Timestamp::parse_other_prefix(text))
+    pub fn parse_prefix(text: &[u8], rules: SuffixRules) -> Option<(Timestamp, usize)> {
+        parse_utc(text).or_else(|| Timestamp::parse_other_prefix(text, rules))
     }
 
     #[inline(never)]
-    fn parse_other_prefix(text: &[u8]) -> Option<(Timestamp, usize)> {
-        let mut cursor = Cursor { text, index: 0 };
+    fn parse_other_prefix(text: &[u8], rules: SuffixRules) -> Option<(Timestamp, usize)> {
+        Timestamp::parse_with_cursor(text, rules)
+            .map(|(timestamp, cursor)| (timestamp, cursor.index))
+    }
+
+    /// Like [`Timestamp::parse_prefix`]. The cursor has the positions of the timestamp's parts.
+    #[inline(always)]
+    pub fn parse_with_cursor(text: &[u8], rules: SuffixRules) -> Option<(Timestamp, Cursor<'_>)> {
+        let mut cursor = Cursor::new(text, 0, rules);
         let timestamp = match parse_iso_seconds(text) {
             Some((days, seconds)) => {
                 cursor.index = 19;
@@ -73,7 +81,7 @@ impl Timestamp {
             }
             None => cursor.parse_any_form()?,
         };
-        Some((timestamp, cursor.index))
+        Some((timestamp, cursor))
     }
 
     /// Parses seconds, ms, µs or ns since the epoch. The digit count gives the unit, for 2001 to 2096.
@@ -84,7 +92,7 @@ impl Timestamp {
         if !matches!(digit_count, 10 | 13 | 16 | 19) || !matches!(text[0], b'1'..=b'3') {
             return None;
         }
-        let mut cursor = Cursor { text, index: 10 };
+        let mut cursor = Cursor::new(text, 10, SuffixRules::ANY);
         let (mut micros, mut resolution) = cursor.take_fraction_digits();
         if matches!(text[cursor.index..], [b'.', b'0'..=b'9', ..]) {
             cursor.index += 1;
@@ -121,7 +129,7 @@ impl Timestamp {
     }
 }
 
-/// The decimal form and the length of epoch seconds such as `1.7e+09`, which older zap versions write.
+/// The decimal form and the length of epoch seconds such as `1.7e+09`.
 fn convert_exponent_form(text: &[u8]) -> Option<(String, usize)> {
     let length = skip_while(text, 0, |byte| {
         matches!(byte, b'0'..=b'9' | b'.' | b'e' | b'E' | b'+')
@@ -130,7 +138,7 @@ fn convert_exponent_form(text: &[u8]) -> Option<(String, usize)> {
     Some((seconds.to_string(), length))
 }
 
-/// The decimal form and the length of a TAI64N label, which daemontools and runit write as Unix time plus 10 s.
+/// The decimal form and the length of a TAI64N label, which loggers write as Unix time plus 10 s.
 fn convert_tai64n(text: &[u8]) -> Option<(String, usize)> {
     const LENGTH: usize = 25;
     const EPOCH_LABEL: u64 = (1 << 62) + 10;

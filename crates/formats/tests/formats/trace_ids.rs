@@ -5,7 +5,7 @@ use insitu_formats::{fingerprint_trace_id, normalize_trace_id};
 
 #[test]
 fn spellings_of_one_id_share_a_key_and_other_ids_do_not() {
-    let groups: [&[&str]; 7] = [
+    let groups: [&[&str]; 10] = [
         &[
             "TRACE_ID",
             " 4BF92F3577B34DA6A3CE929D0E0E4736\n",
@@ -20,11 +20,19 @@ fn spellings_of_one_id_share_a_key_and_other_ids_do_not() {
             "1-4bf92f35-77b34da6a3ce929d0e0e4736",
             "Self=1-0-0;Root=1-4bf92f35-77b34da6a3ce929d0e0e4736;Sampled=1",
             "projects/shop/traces/TRACE_ID",
+            "S/kvNXezTaajzpKdDg5HNg==",
+            "S_kvNXezTaajzpKdDg5HNg",
+            "100985939111033328018442752961257817910",
+            "2BZ4QKAXXK9PKA7KMJKM70WHSP",
+            "urn:uuid:4bf92f35-77b3-4da6-a3ce-929d0e0e4736",
+            "|TRACE_ID.SPAN_ID.",
         ],
         &[
             "a3ce929d0e0e4736",
             "0000000000000000a3ce929d0e0e4736",
             "11803532876627986230",
+            "-6643211197081565386",
+            "o86SnQ4ORzY=",
         ],
         &[
             "SPAN_ID",
@@ -35,7 +43,10 @@ fn spellings_of_one_id_share_a_key_and_other_ids_do_not() {
         &["5bf92f3577b34da6a3ce929d0e0e4736"],
         &["1-23"],
         &["12-3"],
-        &["xYz1", "xyz1"],
+        &["xYz1"],
+        &["xyz1"],
+        &["aB3dE9"],
+        &["ab3de9", "AB3DE9"],
     ];
     let mut keys = Vec::new();
     for group in groups {

@@ -1,14 +1,21 @@
-//! Splits the start of a text line into columns, and recognises the level and IDs in one.
+//! Splits the start of a text line into columns, and tells what each is: a word, a name, a level or IDs.
 
 use crate::Level;
+use crate::id::{is_hex_id, is_uuid};
 use crate::scan::{find_any, skip_alphanumeric, skip_while};
-use crate::trace_id::{is_hex_id, is_uuid};
+use crate::tables::levels::{
+    INFO_COLUMN_SUFFIXES, MARKED_COLUMNS, MARKED_FIRST_COLUMNS, MESSAGE_WORDS, Usage,
+};
+use crate::tables::{ends_with_any, equals_any};
+use bumpalo::Bump;
 
 /// A word, or a group in brackets.
 #[derive(Clone, Copy)]
 pub struct Column<'a> {
     pub start: usize,
     pub end: usize,
+    /// With the brackets.
+    pub whole: &'a [u8],
     /// Without the brackets and their padding.
     pub text: &'a [u8],
     pub is_bracketed: bool,
@@ -49,6 +56,7 @@ impl<'a> Column<'a> {
         Column {
             start,
             end,
+            whole: &line[start..end],
             text,
             is_bracketed,
             is_delimited,
@@ -58,28 +66,6 @@ impl<'a> Column<'a> {
     /// Whether a quoted string starts in the column, so that the next columns may be inside it.
     pub fn has_quoted_value(&self) -> bool {
         !self.is_bracketed && find_any(self.text, 0, [b'"']) < self.text.len()
-    }
-
-    /// Where a date starts that punctuation joins to earlier text, as in `worker:2024-03-05`.
-    pub fn find_joined_date(&self) -> Option<usize> {
-        let [
-            ..,
-            b':' | b',' | b';' | b'[',
-            b'2',
-            b'0',
-            _,
-            _,
-            b'-' | b'/',
-            _,
-            _,
-            b'-' | b'/',
-            _,
-            _,
-        ] = self.text
-        else {
-            return None;
-        };
-        (!self.is_bracketed).then_some(self.end - 10)
     }
 
     /// Whether the column is a word of a sentence.
@@ -112,35 +98,35 @@ impl<'a> Column<'a> {
     /// is not in upper case counts only if `is_first`.
     #[inline]
     pub fn find_level(&self, is_first: bool) -> Option<LevelColumn<'a>> {
+        self.find_level_prefix(is_first)
+            .or_else(|| self.find_level_suffix())
+    }
+
+    #[inline]
+    fn find_level_prefix(&self, is_first: bool) -> Option<LevelColumn<'a>> {
         let (name, rest) = self.text.split_at(skip_alphanumeric(self.text, 0, []));
-        let Some(level) = Level::parse(name) else {
-            return self.find_level_suffix();
-        };
-        let is_uppercase = !name.iter().any(u8::is_ascii_lowercase);
+        let (level, usage) = Level::parse_with_usage(name)?;
+        let (is_uppercase, is_word) = (
+            !name.iter().any(u8::is_ascii_lowercase),
+            is_ordinary_word(usage),
+        );
         let is_marked = match rest {
-            [] if self.is_bracketed => is_uppercase || !is_common_word(name),
+            [] if self.is_bracketed => is_uppercase || !is_word,
             [] if self.is_delimited => {
                 (is_uppercase || is_first) && !name.eq_ignore_ascii_case(b"http")
             }
             [] | [b']'] => {
-                is_uppercase && !matches!(name, b"LOG" | b"HTTP" | b"NOTE" | b"FAIL" | b"ALERT")
+                is_uppercase && usage != Usage::Topic && !equals_any(name, &MESSAGE_WORDS)
             }
-            [b':'] if !is_common_word(name) => is_uppercase || is_first,
-            [b':'] => name == b"LOG" || (is_first && matches!(name, b"fail" | b"CONFIG")),
+            [b':'] => (is_uppercase || is_first) && !is_word,
             [
                 b':' | b'/' | b'[' | b']' | b' ' | b',' | b';' | b'"' | b'+',
                 ..,
-            ] => is_uppercase && !is_common_word(name),
+            ] => is_uppercase && !is_word,
             _ => false,
-        };
-        let is_first_word = is_first
-            && rest.is_empty()
-            && is_any_of(
-                name,
-                &[
-                    "trace", "debug", "info", "warn", "warning", "err", "error", "crit", "fatal",
-                ],
-            );
+        } || equals_any(self.whole, &MARKED_COLUMNS)
+            || is_first && equals_any(self.whole, &MARKED_FIRST_COLUMNS);
+        let is_first_word = is_first && rest.is_empty() && usage == Usage::Plain;
         let is_whole_column =
             self.is_bracketed || rest.len() <= 2 || rest.ends_with(b"]") && rest[0] != b'[';
         let end = if is_whole_column {
@@ -169,15 +155,58 @@ impl<'a> Column<'a> {
             b':' | b'.' | b'/' | b' ' => name.iter().all(u8::is_ascii_uppercase),
             _ => false,
         };
-        let level = Level::parse(name).filter(|_| is_marked && !is_common_word(name));
-        // Postgres on RDS writes `host(port):user@database:[pid]:LOG:`.
-        let level = level.or(text.ends_with(b"]:LOG").then_some(Level::Info))?;
-        Some(LevelColumn {
-            level,
-            name,
-            end: self.end,
-            is_marked,
-        })
+        let (level, usage) = Level::parse_with_usage(Some(name).filter(|_| is_marked)?)?;
+        (!is_ordinary_word(usage) || ends_with_any(self.whole, &INFO_COLUMN_SUFFIXES)).then_some(
+            LevelColumn {
+                level,
+                name,
+                end: self.end,
+                is_marked,
+            },
+        )
+    }
+
+    /// Finds a level among the parts that punctuation joins into this column, as in `worker::INFO::7`, `*WARN*`
+    /// and `[db:error,7]`. Hyphens and lower case count only if `is_header`, since names and sentences have them.
+    #[inline]
+    pub fn find_inner_level(&self, is_header: bool) -> Option<LevelColumn<'a>> {
+        const MIN_BYTES: usize = "*ERR*".len();
+        let text = Some(self.whole).filter(|text| text.len() >= MIN_BYTES)?;
+        let is_separator = |byte: u8| {
+            matches!(
+                byte,
+                b':' | b',' | b';' | b'|' | b'*' | b'{' | b'}' | b'[' | b']' | b'<' | b'>'
+            ) || is_header && byte == b'-'
+        };
+        let mut end = skip_alphanumeric(text, 0, *b"._");
+        while end < text.len() {
+            let start = end + 1;
+            // The rest is a value, a path or a URL.
+            if matches!(text[end], b'=' | b'/' | b'"' | b'\'' | b'?') {
+                return None;
+            }
+            end = skip_alphanumeric(text, start, *b"._");
+            let name = &text[start..end];
+            if is_separator(text[start - 1])
+                && text.get(end).map_or(is_header, |&byte| is_separator(byte))
+                && (is_header || name.last().is_some_and(u8::is_ascii_uppercase))
+                && let Some((level, usage)) = Level::parse_with_usage(name)
+                && !is_ordinary_word(usage)
+            {
+                let end = if self.is_bracketed {
+                    self.end
+                } else {
+                    self.start + skip_while(text, end, is_separator)
+                };
+                return Some(LevelColumn {
+                    level,
+                    name,
+                    end,
+                    is_marked: true,
+                });
+            }
+        }
+        None
     }
 
     /// Finds IDs without a label: `[trace]`, `[trace-span]`, `[service,trace,span]` or a bare 128-bit ID.
@@ -220,20 +249,37 @@ impl<'a> Column<'a> {
     }
 }
 
-/// Level names that are more often ordinary words.
-fn is_common_word(name: &[u8]) -> bool {
-    is_any_of(
-        name,
-        &[
-            "log", "http", "note", "fail", "config", "success", "fine", "silly", "verbose",
-        ],
-    )
+fn is_ordinary_word(usage: Usage) -> bool {
+    matches!(usage, Usage::Word | Usage::Topic)
 }
 
-fn is_any_of(name: &[u8], words: &[&str]) -> bool {
-    words
-        .iter()
-        .any(|word| name.eq_ignore_ascii_case(word.as_bytes()))
+/// Replaces each space of Unicode in `line` by an ASCII space, if its first columns have one.
+#[inline(always)]
+pub fn replace_unicode_spaces<'a>(line: &[u8], arena: &'a Bump) -> Option<&'a [u8]> {
+    const SEARCHED_BYTES: usize = 48;
+    let is_ascii = line.first_chunk::<SEARCHED_BYTES>().map_or_else(
+        || line.is_ascii(),
+        |start| start.iter().fold(0, |bits, byte| bits | byte) < 0x80,
+    );
+    if is_ascii {
+        None
+    } else {
+        replace_spaces(line, SEARCHED_BYTES, arena)
+    }
+}
+
+#[cold]
+fn replace_spaces<'a>(line: &[u8], searched_length: usize, arena: &'a Bump) -> Option<&'a [u8]> {
+    let is_space = |character: char| character.is_whitespace() && !character.is_ascii();
+    line[..line.len().min(searched_length)]
+        .utf8_chunks()
+        .find(|chunk| chunk.valid().contains(is_space))?;
+    let mut replaced = Vec::with_capacity(line.len());
+    for chunk in line.utf8_chunks() {
+        replaced.extend(chunk.valid().replace(is_space, " ").bytes());
+        replaced.extend(chunk.invalid());
+    }
+    Some(arena.alloc_slice_copy(&replaced))
 }
 
 #[derive(Clone, Copy)]

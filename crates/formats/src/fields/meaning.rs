@@ -1,0 +1,172 @@
+//! What a field's name says about its value.
+
+use crate::Role;
+use crate::fields::rank::priority;
+use crate::tables::names::{
+    CLIENT_OBJECTS, EXACT_NAMES, ID_NAMES, NameRow, OTHER_NAMES, OTHER_TIME_WORDS, WRAPPERS,
+};
+use foldhash::HashMap;
+use std::sync::LazyLock;
+
+/// How a field's value supplies a canonical field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Encoding {
+    Plain,
+    /// The nanoseconds of a time whose seconds are another field.
+    Nanoseconds,
+    /// A number is on [`crate::tables::levels::SEVERITY_SCALE`].
+    SeverityNumber,
+    /// A number is on [`crate::tables::levels::TENS_SCALE`].
+    TensNumber,
+    /// A name that is also used for other things, so a number is not a level.
+    LevelName,
+    /// An ID of only digits is decimal.
+    Decimal,
+    /// A name that is also used for other things, so only a value of 16 bytes or more is an ID.
+    LongId,
+    /// Like `LongId`, with 32 bytes.
+    WideId,
+    /// Trace IDs that the event is in beside its own.
+    IdList,
+    /// A propagation header, which may be invalid or hold only a sampling decision, as in `b3: 1`.
+    Carrier,
+    /// W3C's propagation header.
+    Traceparent,
+}
+
+/// The IDs of the names that the parsers supply themselves.
+pub mod name_id {
+    pub const ENVELOPE_TIME: u16 = 1;
+    pub const ENVELOPE_STREAM: u16 = 2;
+    pub const FIRST_LOGGED: u16 = 3;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(align(8))]
+pub struct Meaning {
+    pub role: Role,
+    pub priority: u8,
+    pub encoding: Encoding,
+    /// See [`crate::Field::name_id`].
+    pub name_id: u16,
+}
+
+impl Meaning {
+    pub const NONE: Meaning = Meaning::new(Role::Other, 0);
+
+    pub const fn new(role: Role, priority: u8) -> Meaning {
+        Meaning {
+            role,
+            priority,
+            encoding: Encoding::Plain,
+            name_id: 0,
+        }
+    }
+
+    pub const fn with_name_id(self, name_id: u16) -> Meaning {
+        Meaning { name_id, ..self }
+    }
+
+    pub const fn with_encoding(self, encoding: Encoding) -> Meaning {
+        Meaning { encoding, ..self }
+    }
+}
+
+pub const MAX_KNOWN_NAME_BYTES: usize = 96;
+
+type NameIndex = HashMap<&'static [u8], Meaning>;
+
+static ID_INDEX: LazyLock<NameIndex> = LazyLock::new(|| build_index(ID_NAMES));
+static OTHER_INDEX: LazyLock<NameIndex> = LazyLock::new(|| build_index(OTHER_NAMES));
+static EXACT_INDEX: LazyLock<NameIndex> = LazyLock::new(|| build_index(EXACT_NAMES));
+
+fn build_index(rows: &[NameRow]) -> NameIndex {
+    let list_entries = |&(role, priority, encoding, names): &NameRow| {
+        let meaning = Meaning::new(role, priority).with_encoding(encoding);
+        names
+            .split_whitespace()
+            .map(move |name| (name.as_bytes(), meaning))
+    };
+    rows.iter().flat_map(list_entries).collect()
+}
+
+/// Whether `byte` may be the last of a name in [`ID_NAMES`].
+#[inline(always)]
+pub fn may_end_id_name(byte: u8) -> bool {
+    /// One bit for each value of a byte's low 5 bits, which are the same in both letter cases.
+    const LAST_BYTES: u32 = {
+        let (mut mask, mut row) = (0, 0);
+        while row < ID_NAMES.len() {
+            let (names, mut index) = (ID_NAMES[row].3.as_bytes(), 0);
+            while index < names.len() {
+                if !names[index].is_ascii_whitespace()
+                    && (index + 1 == names.len() || names[index + 1].is_ascii_whitespace())
+                {
+                    mask |= 1 << (names[index] & 31);
+                }
+                index += 1;
+            }
+            row += 1;
+        }
+        mask
+    };
+    LAST_BYTES >> (byte & 31) & 1 == 1
+}
+
+/// The default meaning of `name`, ignoring letter case and separators.
+pub fn find_default_meaning(name: &[u8]) -> Meaning {
+    if name.len() > MAX_KNOWN_NAME_BYTES {
+        return Meaning::NONE;
+    }
+    let fold = |name: &[u8]| -> Vec<u8> {
+        name.iter()
+            .filter(|byte| !b"_-. ".contains(byte))
+            .map(u8::to_ascii_lowercase)
+            .collect()
+    };
+    let folded = fold(name);
+    if let Some(&meaning) = EXACT_INDEX
+        .get(name)
+        .or_else(|| ID_INDEX.get(&folded[..]))
+        .or_else(|| OTHER_INDEX.get(&folded[..]))
+    {
+        return meaning;
+    }
+    if name
+        .rsplit(|&byte| byte == b'.')
+        .skip(1)
+        .any(|object| CLIENT_OBJECTS.contains(object))
+    {
+        return Meaning::NONE;
+    }
+    if let Some(&meaning) =
+        memchr::memchr_iter(b'.', name).find_map(|index| ID_INDEX.get(&fold(&name[index..])[..]))
+    {
+        return Meaning {
+            priority: meaning.priority.min(priority::NESTED),
+            ..meaning
+        };
+    }
+    let unwrapped = WRAPPERS
+        .iter()
+        .find_map(|wrapper| name.strip_prefix(wrapper.as_bytes()));
+    if let Some(&meaning) = unwrapped
+        .and_then(|name| OTHER_INDEX.get(&fold(name)[..]))
+        .filter(|meaning| meaning.priority >= priority::ALTERNATIVE)
+    {
+        return Meaning {
+            priority: priority::FALLBACK,
+            ..meaning
+        };
+    }
+    let is_time =
+        folded.ends_with(b"timestamp") || folded.ends_with(b"time") || folded.starts_with(b"time");
+    if is_time
+        && !OTHER_TIME_WORDS
+            .iter()
+            .any(|word| memchr::memmem::find(&folded, word.as_bytes()).is_some())
+    {
+        return Meaning::new(Role::Time, priority::LAST_RESORT);
+    }
+    Meaning::NONE
+}

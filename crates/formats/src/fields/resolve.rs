@@ -1,0 +1,223 @@
+//! Chooses the value of each canonical field: the first valid one of the highest [`Rank`].
+
+use crate::Role;
+use crate::fields::canonical::Canonical;
+use crate::fields::meaning::{Encoding, Meaning};
+use crate::fields::rank::{Origin, Rank, priority};
+use crate::fields::record::{Candidate, Record};
+use crate::id::is_uuid;
+use crate::id::key::fingerprint_trace_id;
+use crate::limits::MAX_FIELD_COUNT;
+use crate::scan::parse_decimal;
+use foldhash::HashSet;
+
+/// The rank of a trace ID that counts beside any other.
+const LISTED_RANK: Rank = Rank::new(Origin::Protocol, priority::CONFIGURED);
+
+/// The rank of a header column that is an ID only by its form.
+const COLUMN_ID_RANK: Rank = Rank::new(Origin::Record, priority::LAST_RESORT);
+
+impl<'a> Record<'a> {
+    /// Takes `value`, which is that of the next field, as the canonical value if it is valid and outranks the
+    /// current one.
+    #[inline(always)]
+    pub(super) fn offer_value(
+        &mut self,
+        value: &'a [u8],
+        is_derived: bool,
+        meaning: Meaning,
+    ) -> bool {
+        let is_usual = meaning.encoding == Encoding::Plain
+            && !self.has(meaning.role)
+            && match meaning.role {
+                Role::Time => !is_derived,
+                Role::Service => self.origin > Origin::Message,
+                _ => self.origin > Origin::Client,
+            };
+        if is_usual && self.canonical.decode_usual(value, meaning.role).is_some() {
+            self.set_supplier(meaning.role, Rank::new(self.origin, meaning.priority));
+            return true;
+        }
+        self.choose_among_candidates(value, is_derived, meaning)
+    }
+
+    /// The rank of `value`, or `None` if who wrote it may not supply its role.
+    fn find_rank(&self, value: &[u8], is_derived: bool, meaning: Meaning) -> Option<Rank> {
+        let Meaning { role, priority, .. } = meaning;
+        let (origin, priority) = match (role, self.origin) {
+            (_, Origin::Client) => return None,
+            (_, origin) if priority == priority::CONFIGURED => (origin, priority),
+            // In free text, a pair such as `expire_time=…` is what the line is about, and not its own time.
+            (Role::Time, _) if is_derived && priority < priority::ALTERNATIVE => return None,
+            // A shipper's time has a zone, as a container runtime's does.
+            (Role::Time, Origin::Embedded) => (Origin::Message, priority),
+            (Role::Service, Origin::Message) if !self.has_service_in_message => return None,
+            // The scales of level numbers overlap, and names have one meaning.
+            (Role::Level, origin)
+                if value.first().is_some_and(u8::is_ascii_digit)
+                    && meaning.encoding == Encoding::Plain =>
+            {
+                (origin, priority.min(priority::NESTED))
+            }
+            (_, origin) => (origin, priority),
+        };
+        Some(Rank::new(origin, priority))
+    }
+
+    #[inline(never)]
+    fn choose_among_candidates(
+        &mut self,
+        value: &'a [u8],
+        is_derived: bool,
+        meaning: Meaning,
+    ) -> bool {
+        let (role, Some(rank)) = (meaning.role, self.find_rank(value, is_derived, meaning)) else {
+            return false;
+        };
+        if meaning.encoding == Encoding::Nanoseconds {
+            self.canonical.nanoseconds =
+                parse_decimal(value).filter(|&nanoseconds| nanoseconds < 1_000_000_000);
+            self.depends_on_digits = true;
+            return false;
+        }
+        let is_chosen = match role {
+            Role::TraceId => self.offer_trace_ids(value, meaning, rank),
+            _ if rank <= self.get_rank(role) => return false,
+            _ => {
+                self.canonical.decode(value, meaning, self.arena).is_some()
+                    && self.claim_role(role, rank)
+            }
+        };
+        if !is_chosen && !self.is_full() {
+            self.passed_over.push(Candidate {
+                field_index: self.fields.len(),
+                role,
+                rank,
+            });
+        }
+        is_chosen
+    }
+
+    /// Like [`Record::offer_value`] for one trace ID or a list of them. Those that do not become the first are
+    /// kept as further IDs, unless the first outranks them.
+    fn offer_trace_ids(&mut self, value: &'a [u8], meaning: Meaning, rank: Rank) -> bool {
+        let is_listed = meaning.encoding == Encoding::IdList;
+        if rank < self.get_rank(Role::TraceId) && !is_listed {
+            return false;
+        }
+        let is_list = matches!(meaning.encoding, Encoding::Plain | Encoding::IdList)
+            && value.contains(&b',')
+            || is_listed && value.iter().any(|byte| b" [".contains(byte));
+        let elements = value
+            .split(|byte| is_list && b", []()'\"".contains(byte))
+            .take(MAX_FIELD_COUNT);
+        let mut is_chosen = false;
+        for element in elements {
+            if !is_chosen
+                && rank > self.get_rank(Role::TraceId)
+                && self
+                    .canonical
+                    .decode(element, meaning, self.arena)
+                    .is_some()
+            {
+                is_chosen = self.claim_role(Role::TraceId, rank);
+                if !is_listed {
+                    continue;
+                }
+            }
+            let mut other = Canonical::default();
+            if self.more_trace_ids.len() < MAX_FIELD_COUNT
+                && other.decode(element, meaning, self.arena).is_some()
+            {
+                self.more_trace_ids.extend(
+                    other
+                        .trace_id
+                        .map(|id| (id, if is_listed { LISTED_RANK } else { rank })),
+                );
+            }
+        }
+        is_chosen
+    }
+
+    #[inline(always)]
+    fn set_supplier(&mut self, role: Role, rank: Rank) {
+        self.suppliers.field_indexes[role as usize] = self.fields.len() as u32;
+        self.suppliers.ranks[role as usize] = rank;
+    }
+
+    /// Makes the next field the source of `role`, unless the current source has at least this rank.
+    #[inline(always)]
+    pub(super) fn claim_role(&mut self, role: Role, rank: Rank) -> bool {
+        if rank <= self.get_rank(role) {
+            return false;
+        }
+        if self.has(role) {
+            self.release_role(role);
+        }
+        self.set_supplier(role, rank);
+        true
+    }
+
+    fn release_role(&mut self, role: Role) {
+        let field_index = self.suppliers.field_indexes[role as usize] as usize;
+        self.fields[field_index].role = Role::Other;
+        let rank = std::mem::take(&mut self.suppliers.ranks[role as usize]);
+        self.passed_over.push(Candidate {
+            field_index,
+            role,
+            rank,
+        });
+    }
+
+    /// Settles what depends on both the trace IDs and the request ID. Call it after the last field.
+    #[inline]
+    pub fn resolve_ids(&mut self) {
+        // If a header has the event's own UUID, another UUID that the message calls a trace is another request.
+        if self.get_rank(Role::RequestId) == COLUMN_ID_RANK
+            && self.get_rank(Role::TraceId) < COLUMN_ID_RANK
+            && self.canonical.request_id.is_some_and(is_uuid)
+            && self.canonical.trace_id.is_some_and(is_uuid)
+        {
+            self.release_role(Role::TraceId);
+            self.canonical.trace_id = None;
+            self.more_trace_ids.clear();
+        }
+        if !self.has(Role::TraceId) && self.has(Role::RequestId) {
+            self.fields[self.suppliers.field_indexes[Role::RequestId as usize] as usize].role =
+                Role::TraceId;
+        }
+        if !self.more_trace_ids.is_empty() {
+            let first_rank = self.get_rank(Role::TraceId);
+            self.more_trace_ids.retain(|&(_, rank)| rank >= first_rank);
+        }
+    }
+
+    /// The distinct trace IDs other than the first.
+    #[inline(always)]
+    pub fn list_more_trace_ids(&self) -> &'a [&'a [u8]] {
+        if self
+            .more_trace_ids
+            .iter()
+            .all(|&(id, _)| Some(id) == self.canonical.trace_id)
+        {
+            return &[];
+        }
+        self.collect_distinct_trace_ids()
+    }
+
+    #[cold]
+    fn collect_distinct_trace_ids(&self) -> &'a [&'a [u8]] {
+        let mut keys: HashSet<_> = self
+            .canonical
+            .trace_id
+            .iter()
+            .map(|id| fingerprint_trace_id(0, id))
+            .collect();
+        let ids = self
+            .more_trace_ids
+            .iter()
+            .map(|&(id, _)| id)
+            .filter(|id| keys.insert(fingerprint_trace_id(0, id)));
+        self.arena.alloc_slice_copy(&ids.collect::<Vec<_>>())
+    }
+}

@@ -1,0 +1,30 @@
+//! Trace, span and request IDs: their carriers, their spellings, and the values that only look like one.
+
+pub mod carrier;
+pub mod classify;
+pub mod key;
+
+/// Longer values are not IDs.
+pub const MAX_ID_BYTES: usize = 256;
+
+pub fn is_hex_with_dashes(id: &[u8]) -> bool {
+    id.iter()
+        .all(|&byte| byte.is_ascii_hexdigit() || byte == b'-')
+}
+
+/// Whether `text` has the form `8-4-4-4-12` in hex.
+pub fn is_uuid(text: &[u8]) -> bool {
+    text.len() == 36
+        && [8, 13, 18, 23].iter().all(|&index| text[index] == b'-')
+        && is_hex_with_dashes(text)
+}
+
+/// Whether `text` is a 64-bit or 128-bit ID in hex.
+pub fn is_hex_id(text: &[u8]) -> bool {
+    matches!(text.len(), 16 | 32) && text.iter().all(u8::is_ascii_hexdigit)
+}
+
+/// Whether `text` is a 64-bit or 128-bit ID in hex that may lack a few leading zeros.
+pub fn is_unpadded_id(text: &[u8]) -> bool {
+    matches!(text.len(), 13..=16 | 28..=32) && text.iter().all(u8::is_ascii_hexdigit)
+}

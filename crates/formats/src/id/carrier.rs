@@ -1,0 +1,148 @@
+//! Cuts the IDs from a propagation header.
+
+use super::classify::is_present;
+use super::{MAX_ID_BYTES, is_hex_id, is_unpadded_id, is_uuid};
+use crate::tables::ids::{PARENT_MEMBER, RESOURCE_PREFIX, ROOT_MEMBER, VALUE_LABELS};
+
+/// The length of a W3C `traceparent` of version 0.
+pub const TRACEPARENT_BYTES: usize = 55;
+
+/// The IDs in a field's value, which is a bare trace ID or a propagation header.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Carrier<'a> {
+    pub trace_id: &'a [u8],
+    pub span_id: Option<&'a [u8]>,
+    pub parent_span_id: Option<&'a [u8]>,
+}
+
+impl<'a> Carrier<'a> {
+    fn from_trace_id(trace_id: &'a [u8]) -> Carrier<'a> {
+        Carrier {
+            trace_id,
+            ..Carrier::default()
+        }
+    }
+
+    /// Cuts the IDs from `value`, a header or a bare ID. Returns `None` if it means "no trace".
+    pub fn parse(value: &'a [u8]) -> Option<Carrier<'a>> {
+        let value = value.trim_ascii();
+        let unlabelled = VALUE_LABELS
+            .iter()
+            .find_map(|label| value.strip_prefix(label.as_bytes()));
+        let value = match unlabelled.map_or(value, <[u8]>::trim_ascii) {
+            [b'{', guid @ .., b'}'] if is_uuid(guid) => guid,
+            value => value,
+        };
+        let carrier = Carrier::parse_header(value).unwrap_or(Carrier::from_trace_id(value));
+        is_present(carrier.trace_id).then_some(carrier)
+    }
+
+    /// Parses a valid W3C `traceparent`. A header that was sent several times must name one trace.
+    pub fn parse_traceparent(value: &'a [u8]) -> Option<Carrier<'a>> {
+        let parse_one = |value: &'a [u8]| {
+            let (header, rest) = value.trim_ascii().split_at_checked(TRACEPARENT_BYTES)?;
+            let (version, trace_id, caller) = (&header[..2], &header[3..35], &header[36..52]);
+            let is_valid_byte = |(index, &byte): (usize, &u8)| match index {
+                2 | 35 | 52 => byte == b'-',
+                _ => byte.is_ascii_hexdigit(),
+            };
+            let is_valid = header.iter().enumerate().all(is_valid_byte)
+                && !version.eq_ignore_ascii_case(b"ff")
+                && (rest.is_empty() || version != b"00" && rest[0] == b'-')
+                && [trace_id, caller]
+                    .iter()
+                    .all(|id| id.iter().any(|&byte| byte != b'0'));
+            is_valid.then_some(Carrier {
+                trace_id,
+                span_id: None,
+                parent_span_id: Some(caller),
+            })
+        };
+        let mut copies = value.split(|&byte| byte == b',').map(parse_one);
+        let first = copies.next()??;
+        copies
+            .all(|copy| copy.is_some_and(|copy| copy.trace_id == first.trace_id))
+            .then_some(first)
+    }
+
+    /// Returns `None` if `value` has the form of no header.
+    fn parse_header(value: &'a [u8]) -> Option<Carrier<'a>> {
+        if value.len() < 32 || value.len() > 4 * MAX_ID_BYTES || is_uuid(value) {
+            return None;
+        }
+        let find_member = |name: &str| {
+            value
+                .split(|byte| b";,".contains(byte))
+                .find_map(|part| part.strip_prefix(name.as_bytes()))
+        };
+        if let Some(trace_id) = find_member(ROOT_MEMBER) {
+            return Some(Carrier {
+                trace_id,
+                span_id: None,
+                parent_span_id: find_member(PARENT_MEMBER),
+            });
+        }
+        if value.starts_with(RESOURCE_PREFIX.as_bytes()) {
+            return value
+                .rsplit(|&byte| byte == b'/')
+                .next()
+                .map(Carrier::from_trace_id);
+        }
+        // The hierarchical `|trace.span.`.
+        if let [b'|', ids @ .., b'.'] = value
+            && let Some((trace_id, [b'.', caller @ ..])) = ids.split_at_checked(32)
+            && is_hex_id(trace_id)
+        {
+            return Some(Carrier {
+                trace_id,
+                span_id: None,
+                parent_span_id: Some(caller).filter(|id| is_hex_id(id)),
+            });
+        }
+        let mut parts = value.split(|byte| matches!(byte, b'-' | b':' | b'/' | b'%'));
+        let (trace_id, span_id, parent_span_id) = match std::array::from_fn(|_| {
+            parts.next().unwrap_or(b"")
+        }) {
+            // W3C: the span is the caller's.
+            [[_, _], trace, caller, [_, _, ..]] if is_hex_id(trace) && is_hex_id(caller) => {
+                (trace, None, Some(caller))
+            }
+            // `trace:span:parent:flags`, which may leave out leading zeros.
+            [trace, span, parent, [_] | [_, _]]
+                if value.get(trace.len()) == Some(&b':')
+                    && is_unpadded_id(trace)
+                    && is_unpadded_id(span) =>
+            {
+                (trace, Some(span), Some(parent))
+            }
+            // The same with URL-encoded colons.
+            [
+                trace,
+                [b'3', b'A', span @ ..],
+                [b'3', b'A', parent @ ..],
+                [b'3', b'A', ..],
+            ] if value.get(trace.len()) == Some(&b'%')
+                && is_unpadded_id(trace)
+                && is_unpadded_id(span) =>
+            {
+                (trace, Some(span), Some(parent))
+            }
+            // B3 has the sampling flag before the parent.
+            [trace, span, _, parent] if is_hex_id(trace) && span.len() == 16 && is_hex_id(span) => {
+                (
+                    trace,
+                    Some(span),
+                    Some(parent).filter(|parent| is_hex_id(parent)),
+                )
+            }
+            // `trace/span;options`, with the span in decimal.
+            [trace, ..] if is_hex_id(trace) && value.get(32) == Some(&b'/') => (trace, None, None),
+            _ => return None,
+        };
+        Some(Carrier {
+            trace_id,
+            span_id,
+            parent_span_id,
+        })
+    }
+}

@@ -1,0 +1,144 @@
+//! Tells IDs that identify one request in a whole fleet from counters and placeholders.
+
+use super::key::{decode_base64, strip_hex_prefix};
+use super::{MAX_ID_BYTES, is_hex_id, is_hex_with_dashes, is_unpadded_id, is_uuid};
+use crate::Role;
+use crate::scan::skip_while;
+use crate::tables::ids::{COUNTER_PREFIXES, NULL_VALUES, PLACEHOLDER_WORDS};
+
+/// A number with fewer significant digits is a counter.
+const MIN_NUMBER_DIGITS: usize = 8;
+/// A request ID with fewer characters after its prefix is a counter, in any base.
+const MIN_REQUEST_ID_BYTES: usize = 6;
+const MIN_LONG_ID_BYTES: usize = 16;
+
+/// Whether `id` is a value at all, and not what loggers write when they have none.
+pub fn is_present(id: &[u8]) -> bool {
+    id.len() <= MAX_ID_BYTES
+        && strip_hex_prefix(id)
+            .iter()
+            .any(|&byte| byte != b'0' && !byte.is_ascii_punctuation())
+        && !matches!(id, [b'%' | b'$', ..] | [b'{', b'{', ..])
+        && !NULL_VALUES.contains(id)
+}
+
+/// Whether `id`, a value for `role`, is the same only on lines of one request.
+pub fn is_global(id: &[u8], role: Role) -> bool {
+    if id.len() >= MIN_LONG_ID_BYTES && is_hex_with_dashes(id) {
+        return true;
+    }
+    !is_counter(id, role) && !is_words(id)
+}
+
+fn is_counter(id: &[u8], role: Role) -> bool {
+    let is_small_number = |text: &[u8]| {
+        let significant = &text[skip_while(text, 0, |byte| b"0#-".contains(&byte))..];
+        significant
+            .iter()
+            .all(|byte| byte.is_ascii_digit() || b"-._:".contains(byte))
+            && significant
+                .iter()
+                .filter(|byte| byte.is_ascii_digit())
+                .count()
+                < MIN_NUMBER_DIGITS
+    };
+    if role != Role::RequestId {
+        return is_small_number(id);
+    }
+    let (prefix, rest) = id.split_at(skip_while(id, 0, |byte| byte.is_ascii_alphabetic()));
+    match rest {
+        [b'-' | b'_' | b'#' | b':' | b'.', rest @ ..] if COUNTER_PREFIXES.contains(prefix) => {
+            rest.len() < MIN_REQUEST_ID_BYTES || is_small_number(rest)
+        }
+        _ => {
+            id.len() < 4
+                || (prefix.is_empty() || COUNTER_PREFIXES.contains(prefix)) && is_small_number(rest)
+        }
+    }
+}
+
+/// Whether `id` consists of words, as `system`, `NO_TRACE` and `notSet` do.
+fn is_words(id: &[u8]) -> bool {
+    if id.iter().any(u8::is_ascii_digit) || is_hex_with_dashes(id) {
+        return false;
+    }
+    let is_in_word = |left: &u8, right: &u8| {
+        left.is_ascii_alphabetic()
+            && right.is_ascii_alphabetic()
+            && !(left.is_ascii_lowercase() && right.is_ascii_uppercase())
+    };
+    let words = id
+        .chunk_by(is_in_word)
+        .filter(|word| word[0].is_ascii_alphabetic());
+    id.is_ascii()
+        && words.into_iter().all(|word| {
+            PLACEHOLDER_WORDS.contains(word) || NULL_VALUES.contains(word) || is_pronounceable(word)
+        })
+}
+
+/// Few random strings of letters pass this test, and most English words do.
+fn is_pronounceable(word: &[u8]) -> bool {
+    let is_vowel = |byte: &u8| b"aeiouy".contains(&byte.to_ascii_lowercase());
+    let is_one_case =
+        word[1..].iter().all(u8::is_ascii_lowercase) || word.iter().all(u8::is_ascii_uppercase);
+    word.len() >= 3
+        && is_one_case
+        && 5 * word.iter().filter(|byte| is_vowel(byte)).count() >= word.len()
+        && !word
+            .iter()
+            .any(|byte| b"jqxz".contains(&byte.to_ascii_lowercase()))
+        && word
+            .chunk_by(|left, right| is_vowel(left) == is_vowel(right))
+            .all(|run| run.len() <= if is_vowel(&run[0]) { 2 } else { 3 })
+}
+
+/// Whether `value` is an ID even under a name that is also used for other things.
+pub fn is_long_id(value: &[u8]) -> bool {
+    value.len() >= MIN_LONG_ID_BYTES
+        && value.iter().any(u8::is_ascii_digit)
+        && value
+            .iter()
+            .all(|&byte| byte.is_ascii_alphanumeric() || b"-_/.:".contains(&byte))
+}
+
+/// Whether `id` is a trace ID of a tracing protocol: 64 or 128 bits in any of their encodings.
+pub fn is_protocol_id(id: &[u8]) -> bool {
+    let body = strip_hex_prefix(id);
+    is_unpadded_id(body)
+        || body.len() >= 32 && is_hex_with_dashes(body)
+        || decode_base64(id).is_some()
+}
+
+/// Whether a column without a name is a request ID by its form: a UUID, 32 hex digits, groups of upper-case hex
+/// digits, a ULID, or 18 or 20 bytes in URL-safe base64.
+pub fn is_unique_column(text: &[u8]) -> bool {
+    let has = |test: fn(&u8) -> bool| text.iter().any(test);
+    match text.len() {
+        0..24 => false,
+        32 if is_hex_id(text) => true,
+        36 if is_uuid(text) => true,
+        26 => {
+            text.starts_with(b"01")
+                && text
+                    .iter()
+                    .all(|byte| matches!(byte, b'0'..=b'9' | b'A'..=b'Z'))
+        }
+        24 | 27 => {
+            has(u8::is_ascii_lowercase)
+                && text.windows(3).any(|run| run == b"AAA")
+                && text
+                    .iter()
+                    .all(|byte| byte.is_ascii_alphanumeric() || b"@-_".contains(byte))
+        }
+        _ => is_hex_groups(text),
+    }
+}
+
+/// Whether `text` has the form `7F000001:8296_7F00001E:1F90_4F7B0A69_0003:790A`.
+pub fn is_hex_groups(text: &[u8]) -> bool {
+    text.len() >= 24
+        && text.contains(&b'_')
+        && text
+            .iter()
+            .all(|byte| matches!(byte, b'0'..=b'9' | b'A'..=b'F' | b':' | b'_'))
+}

@@ -1,0 +1,66 @@
+//! Rules of structured loggers that depend on more than one field.
+
+use super::levels::{Scale, VERBOSITY_SCALE};
+use crate::Level;
+
+/// The fields that identify a logger.
+pub enum Marker {
+    Name(&'static str),
+    Prefix(&'static str),
+    /// All of these names.
+    All(&'static [&'static str]),
+}
+
+/// Where the level of a record without a level field is.
+pub enum MissingLevel {
+    Constant(Level),
+    Field(&'static str),
+    Number(&'static str, &'static Scale),
+}
+
+/// The first row whose marker is present applies.
+pub const MISSING_LEVELS: [(Marker, MissingLevel); 3] = [
+    // Serilog leaves out the level `Information`.
+    (Marker::Name("@t"), MissingLevel::Constant(Level::Info)),
+    // Datadog calls the level `status`, which in other logs is the outcome of a request.
+    (Marker::Prefix("dd."), MissingLevel::Field("status")),
+    // The JSON of Kubernetes components.
+    (
+        Marker::All(&["v", "ts", "msg"]),
+        MissingLevel::Number("v", VERBOSITY_SCALE),
+    ),
+];
+
+/// The field that [`DIGIT_SCALES`] applies to.
+pub const DIGIT_LEVEL_NAME: &str = "level";
+
+/// The scale of a level of one digit. The first row whose marker is present applies, and `None` is syslog's scale.
+/// Without a marker the scale is syslog's too, except that 0 is `info`.
+pub const DIGIT_SCALES: [(Marker, Option<&Scale>); 6] = [
+    // GELF, also as Graylog stores it.
+    (Marker::Name("short_message"), None),
+    (Marker::Name("facility"), None),
+    (Marker::All(&["version", "host"]), None),
+    // logr's funcr and stdr.
+    (Marker::All(&["logger", "msg"]), Some(VERBOSITY_SCALE)),
+    (Marker::All(&["ts", "msg"]), Some(VERBOSITY_SCALE)),
+    (Marker::All(&["caller.file", "msg"]), Some(VERBOSITY_SCALE)),
+];
+
+/// The field that is the service of a record with a numeric level. bunyan has a format version `v`.
+pub const NUMERIC_LEVEL_SERVICE: (Marker, &str) = (Marker::Name("v"), "name");
+
+/// log4j2 and winston may log an object as the message.
+pub const MESSAGE_OBJECT_PREFIX: &str = "message.";
+
+/// The fields in which shippers put a whole line: Fluent Bit, Fluentd, Filebeat, Vector, journald, Google Cloud,
+/// OTLP, GELF and Loki.
+pub const LINE_NAMES: [&str; 7] = [
+    "log",
+    "message",
+    "MESSAGE",
+    "textPayload",
+    "body",
+    "short_message",
+    "line",
+];

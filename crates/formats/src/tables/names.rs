@@ -1,0 +1,108 @@
+//! What the field names of common loggers mean. Names are in lower case, without `_`, `-`, `.` and spaces.
+
+use crate::Role::{self, Level, Message, ParentSpanId, RequestId, Service, SpanId, Time, TraceId};
+use crate::fields::meaning::Encoding::{self, *};
+use crate::fields::rank::priority::*;
+
+/// A role, its priority, the encoding of the values, and the names separated by white space.
+pub type NameRow = (Role, u8, Encoding, &'static str);
+
+/// These names count inside any object, as in `contextMap.traceId` and `req.headers.traceparent`.
+#[rustfmt::skip]
+pub const ID_NAMES: &[NameRow] = &[
+    (TraceId, USUAL, Plain, "traceid @tr oteltraceid logginggoogleapiscom/trace"),
+    (TraceId, ALTERNATIVE, Plain, "xb3traceid httpxb3traceid xtraceid xraytraceid awsxraytraceid swtraceid"),
+    (TraceId, ALTERNATIVE, Decimal, "ddtraceid xdatadogtraceid"),
+    (TraceId, CARRIER, Traceparent, "traceparent httptraceparent"),
+    (TraceId, CARRIER, Carrier, "b3 httpb3 xamzntraceid httpxamzntraceid ubertraceid xcloudtracecontext sentrytrace"),
+    (TraceId, CARRIER, LongId, "trace"),
+    // SkyWalking's label, which other loggers use for a thread ID.
+    (TraceId, CARRIER, WideId, "tid"),
+    (TraceId, FALLBACK, IdList, "traceids linkedtraceid linkedtraceids linkstraceid linkscontexttraceid"),
+    (RequestId, FALLBACK, Plain, "requestid xrequestid httpxrequestid httprequestid correlationid xcorrelationid
+        awsrequestid xedgerequestid"),
+    (RequestId, LAST_RESORT, LongId, "reqid httpreqid"),
+    (SpanId, USUAL, Plain, "spanid @sp otelspanid xb3spanid logginggoogleapiscom/spanid"),
+    (SpanId, ALTERNATIVE, Decimal, "ddspanid"),
+    (SpanId, CARRIER, LongId, "span"),
+    (ParentSpanId, USUAL, Plain, "parentspanid parentspan @ps xb3parentspanid"),
+    (ParentSpanId, FALLBACK, LongId, "parentid"),
+];
+
+/// These names count at the top level, and the usual ones also inside [`WRAPPERS`].
+#[rustfmt::skip]
+pub const OTHER_NAMES: &[NameRow] = &[
+    (Time, USUAL, Plain, "time timestamp @timestamp ts @t timeunixnano"),
+    (Time, ALTERNATIVE, Plain, "t t$date datetime asctime eventtime logtime timelocal timeiso8601 timemillis msec
+        instantepochsecond timestampseconds realtimetimestamp @time recordtimetimestamp"),
+    (Time, FALLBACK, Plain, "date created createdat loggedat when at dt epoch starttime startedat startutc
+        observedtimeunixnano"),
+    (Time, ALTERNATIVE, Nanoseconds, "instantnanoofsecond timestampnanos"),
+    // Beside it, `Severity` is a number on OpenTelemetry's own scale.
+    (Level, HEADER, Plain, "severitytext"),
+    (Level, USUAL, Plain, "level loglevel severity levelname @l @level"),
+    (Level, ALTERNATIVE, Plain, "lvl sev errorseverity recordlevelname"),
+    (Level, ALTERNATIVE, TensNumber, "levelno"),
+    (Level, FALLBACK, LevelName, "s l priority"),
+    (Level, FALLBACK, SeverityNumber, "severitynumber"),
+    (Message, USUAL, Plain, "message msg @m @message"),
+    (Message, ALTERNATIVE, Plain, "@mt fieldsmessage shortmessage renderedmessage formattedmessage textpayload
+        jsonpayloadmessage recordmessage logmessage"),
+    (Message, NESTED, Plain, "event messagetemplate"),
+    (Message, FALLBACK, Plain, "body log text m line"),
+    (Service, USUAL, Plain, "service servicename"),
+    (Service, ALTERNATIVE, Plain, "ddservice servicecontextservice resourceservicename otelservicename svc
+        resourceattributesservicename syslogidentifier"),
+    (SpanId, LAST_RESORT, LongId, "transactionid"),
+];
+
+/// These names count only in exactly this spelling. journald's `PRIORITY` is a syslog severity.
+pub const EXACT_NAMES: &[NameRow] = &[(Level, ALTERNATIVE, Plain, "PRIORITY")];
+
+/// Objects that loggers put their own fields in. In any other object, such as `error`, a `message` or `service`
+/// describes that object and not the event.
+pub const WRAPPERS: [&str; 9] = [
+    "fields.",
+    "@fields.",
+    "log.",
+    "record.",
+    "jsonPayload.",
+    "labels.",
+    "mdc.",
+    "contextMap.",
+    "Properties.",
+];
+
+/// Objects whose content a client chose: the parts of a logged request, other than its headers.
+pub static CLIENT_OBJECTS: super::WordTable<()> = super::WordTable::new(&[(
+    (),
+    "query querystring query_string queryparams query_params queryparameters query_parameters qs params parameters
+     body requestbody request_body reqbody req_body form formdata form_data cookie cookies get post input user_input
+     variables",
+)]);
+
+/// In the name of a timestamp, these say that it is not the time of the event, as in `expireTime`.
+pub const OTHER_TIME_WORDS: [&str; 10] = [
+    "expir", "deadline", "due", "next", "last", "prev", "valid", "sched", "birth", "boot",
+];
+
+/// The usual names of the columns that a file's header names: those of IIS and CloudFront.
+pub const COLUMN_ALIASES: [(&str, &str); 11] = [
+    ("c-ip", "client"),
+    ("cs-username", "user"),
+    ("cs-method", "method"),
+    ("cs-uri", "url"),
+    ("cs-uri-stem", "request_path"),
+    ("cs-version", "protocol"),
+    ("cs-protocol-version", "protocol"),
+    ("sc-status", "status"),
+    ("sc-bytes", "bytes"),
+    ("cs(Referer)", "referrer"),
+    ("cs(User-Agent)", "user_agent"),
+];
+
+/// What starts the line that names the columns: that of the W3C extended format, and Zeek's.
+pub const COLUMN_DIRECTIVES: [&str; 2] = ["#Fields:", "#fields\t"];
+
+/// With this line, Windows Firewall departs from the W3C extended format's UTC.
+pub const LOCAL_TIME_DIRECTIVE: &str = "#Time Format: Local";

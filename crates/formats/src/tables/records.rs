@@ -1,0 +1,86 @@
+//! The lines that start or continue a record of several lines.
+
+/// A record that starts with the first of these has all lines up to the next that starts with either. The second
+/// starts a record unless it directly follows the first. They are those of MySQL's and MariaDB's slow query log.
+pub const BLOCK_STARTS: [&str; 2] = ["# Time: ", "# User@Host: "];
+
+/// Indented lines that start a record, as templates. MariaDB's and MySQL's general log has a timestamp only on the
+/// first record of each second.
+pub const INDENTED_START_PREFIX: &str = "\t\t";
+pub const INDENTED_START: &str = "{:number} {:command}";
+
+/// The words of Postgres that, followed by [`DETAIL_SEPARATOR`], continue the previous line of the same process.
+pub const DETAIL_WORDS: [&str; 7] = [
+    "DETAIL",
+    "HINT",
+    "STATEMENT",
+    "CONTEXT",
+    "QUERY",
+    "LOCATION",
+    "BACKTRACE",
+];
+pub const DETAIL_SEPARATOR: [u8; 3] = *b":  ";
+
+/// The first line of a Python traceback.
+pub const TRACEBACK: &str = "Traceback (most recent call last):";
+
+/// In the prefix of a traceback's lines, OpenStack leaves out or changes the columns from this one on.
+pub const TRACEBACK_CONTEXT_COLUMN: &str = "[instance";
+
+/// What follows the indentation of a stack frame of Java, Node, .NET and Python.
+pub const FRAME_PREFIXES: [&str; 3] = ["at ", "File \"", "... "];
+
+/// A Python frame with its indentation.
+pub const TRACEBACK_FRAME: &str = "  File \"";
+
+/// What starts a further exception of a Java stack trace.
+pub const CAUSE_PREFIX: &str = "Caused by: ";
+
+/// Lines that belong to a stack trace even if no earlier line does: those of Java, Go, Rust and PHP.
+pub const TRACE_STARTS: [&str; 5] = [
+    CAUSE_PREFIX,
+    "goroutine ",
+    "stack backtrace:",
+    "Stack trace:",
+    TRACEBACK,
+];
+
+/// First lines of an event that a stack trace follows: Go's and Java's.
+pub const TRACE_HEADS: [&str; 3] = ["panic: ", "fatal error: ", "Exception in thread \""];
+
+/// Further first lines of the report of a crash, which is no part of the last event that the program logged: those
+/// of Rust, .NET, C++, glibc, the shells, Python and the JVM.
+pub const CRASH_HEADS: [&str; 10] = [
+    "thread '",
+    "Unhandled exception. ",
+    "terminate called ",
+    "double free or corruption",
+    "*** stack smashing ",
+    "Segmentation fault",
+    "Aborted (core dumped)",
+    "Killed",
+    "Fatal Python error: ",
+    "# A fatal error has been detected",
+];
+
+/// Lines that continue a stack trace of Python, Go or .NET.
+pub const TRACE_LINES: [&str; 5] = [
+    "During handling of ",
+    "The above exception ",
+    "created by ",
+    "panic(",
+    "--- End of ",
+];
+
+/// The ends of the names of exception types. A dotted name with the first may have a message of several lines.
+pub const EXCEPTION_SUFFIXES: [&str; 3] = ["Exception", "Error", "Throwable"];
+
+/// The ends of further type names that can end a Python traceback.
+pub const TYPE_SUFFIXES: [&str; 6] = [
+    "Exception",
+    "Interrupt",
+    "Exit",
+    "Iteration",
+    "Timeout",
+    "NotFound",
+];

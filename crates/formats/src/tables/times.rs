@@ -1,0 +1,73 @@
+//! The words of timestamps.
+
+use super::WordTable;
+
+/// In English, German, French, Spanish, Italian, Portuguese, Dutch, the Nordic languages, Polish, Czech, Turkish
+/// and Russian.
+#[rustfmt::skip]
+pub static MONTHS: WordTable<u8> = WordTable::new(&[
+    (1, "jan january januar jän jänner janv janvier ene enero gen gennaio janeiro januari tammi sty led oca
+         янв Янв января"),
+    (2, "feb february februar fév févr février febrero febbraio fev fevereiro februari helmi lut úno şub Şub
+         фев Фев февр февраля"),
+    (3, "mar march mär märz mrz mars marzo março mrt maart marts maalis bře мар Мар марта"),
+    (4, "apr april avr avril abr abril aprile huhti kwi dub nis апр Апр апреля"),
+    (5, "may mai mayo mag maggio maio mei maj touko kvě май Май мая"),
+    (6, "jun june juni juin junio giu giugno junho kesä cze čen haz июн Июн июня"),
+    (7, "jul july juli juil juill juillet julio lug luglio julho heinä lip čec tem июл Июл июля"),
+    (8, "aug august août aoû ago agosto augustus augusti elo sie srp ağu авг Авг августа"),
+    (9, "sep sept september septembre septiembre set settembre setembro syys wrz zář eyl сен Сен сент сентября"),
+    (10, "oct october okt oktober octobre octubre ott ottobre out outubro loka paź říj eki окт Окт октября"),
+    (11, "nov november novembre noviembre novembro marras lis kas ноя Ноя нояб ноября"),
+    (12, "dec december dez dezember déc décembre dic diciembre dicembre dezembro des desember joulu gru pro ara
+          дек Дек декабря"),
+]);
+
+/// In English, German, French, Spanish, Italian, Portuguese, Dutch, Swedish and Russian.
+pub static WEEKDAYS: WordTable<()> = WordTable::new(&[(
+    (),
+    "mon tue wed thu fri sat sun monday tuesday wednesday thursday friday saturday sunday mo di mi do fr sa so
+     lun mar mer jeu ven sam dim mié jue vie sáb dom gio sab seg ter qua qui sex ma wo vr za zo
+     mån tis ons tor fre lör sön Пн Вт Ср Чт Пт Сб Вс",
+)]);
+
+/// What follows the year, the month and the day in Chinese, Japanese and Korean.
+pub const DATE_UNITS: [[&str; 2]; 3] = [["年", "년"], ["月", "월"], ["日", "일"]];
+
+/// After these words, a timestamp is one that a sentence mentions.
+pub static MENTION_WORDS: WordTable<()> = WordTable::new(&[(
+    (),
+    "at on for to from by since until till before after between and of is was as than expires expired expiry
+     expiration deadline due next last built build created modified updated scheduled version",
+)]);
+
+/// Abbreviations with their usual offset in minutes. Where one has several meanings (CST, IST), the
+/// source's time zone decides if it uses that abbreviation.
+#[rustfmt::skip]
+pub const ABBREVIATIONS: [(&str, i32); 48] = [
+    ("UTC", 0), ("GMT", 0), ("WET", 0), ("WEST", 60), ("BST", 60), ("CET", 60), ("CEST", 120), ("MET", 60),
+    ("MEST", 120), ("EET", 120), ("EEST", 180), ("MSK", 180), ("SAST", 120), ("IDT", 180), ("PKT", 300),
+    ("IST", 330), ("WIB", 420), ("HKT", 480), ("SGT", 480), ("AWST", 480), ("JST", 540), ("KST", 540),
+    ("ACST", 570), ("ACDT", 630), ("AEST", 600), ("AEDT", 660), ("NZST", 720), ("NZDT", 780),
+    ("NST", -210), ("NDT", -150), ("BRT", -180), ("ADT", -180), ("EST", -300), ("EDT", -240),
+    ("CST", -360), ("CDT", -300), ("MST", -420), ("MDT", -360), ("PST", -480), ("PDT", -420),
+    ("AKST", -540), ("AKDT", -480), ("HST", -600), ("WAT", 60), ("CAT", 120), ("EAT", 180), ("ICT", 420),
+    ("PHT", 480),
+];
+
+/// The abbreviations that are also words or common acronyms.
+pub const WORD_ABBREVIATIONS: [&str; 9] = [
+    "WET", "WEST", "MET", "ADT", "IDT", "CAT", "EAT", "WAT", "ICT",
+];
+
+/// The first parts of IANA zone names.
+pub const ZONE_AREAS: [&str; 8] = [
+    "Africa",
+    "America",
+    "Asia",
+    "Atlantic",
+    "Australia",
+    "Europe",
+    "Indian",
+    "Pacific",
+];

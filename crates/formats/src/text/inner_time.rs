@@ -1,0 +1,65 @@
+//! Finds a timestamp that does not start a column, or that follows several words.
+
+use crate::scan::{is_word_byte, measure_alphanumeric_suffix};
+use crate::tables::times::MENTION_WORDS;
+use crate::time::suffix::SuffixRules;
+use crate::time::timestamp::{Date, Timestamp};
+use std::ops::Range;
+
+/// How much of a line is searched.
+const MAX_SEARCHED_BYTES: usize = 512;
+/// The most bytes of a timestamp before the first colon of its time of day.
+const MAX_DATE_BYTES: usize = 32;
+
+/// The first timestamp with a date at or after `start`, unless it is a pair's value or a sentence mentions it.
+pub fn find_inner_time(
+    line: &[u8],
+    start: usize,
+    rules: SuffixRules,
+) -> Option<(Timestamp, Range<usize>)> {
+    let searched = &line[..line.len().min(MAX_SEARCHED_BYTES)];
+    let is_time_of_day = |&colon: &usize| {
+        colon > start
+            && matches!(
+                line[colon - 1..],
+                [
+                    b'0'..=b'9',
+                    _,
+                    b'0'..=b'9',
+                    b'0'..=b'9',
+                    b':',
+                    b'0'..=b'9',
+                    ..
+                ]
+            )
+    };
+    let colon = memchr::memchr_iter(b':', searched).find(is_time_of_day)?;
+    let starts_word = |&index: &usize| {
+        is_word_byte(line[index]) && (index == start || !is_word_byte(line[index - 1]))
+    };
+    let (timestamp, range) = (colon.saturating_sub(MAX_DATE_BYTES).max(start)..colon)
+        .filter(starts_word)
+        .find_map(|index| {
+            let (timestamp, length) = Timestamp::parse_prefix(&line[index..], rules)?;
+            let is_whole = !line
+                .get(index + length)
+                .is_some_and(|&byte| is_word_byte(byte));
+            (timestamp.date != Date::Absent && index + length > colon && is_whole)
+                .then_some((timestamp, index..index + length))
+        })?;
+    let before = &line[..range.start];
+    let is_value = before
+        .rsplit(|byte| b" \t|".contains(byte))
+        .next()
+        .is_some_and(|column| column.contains(&b'='));
+    let word_end = before
+        .iter()
+        .rposition(|byte| !b" :([<".contains(byte))
+        .map_or(0, |index| index + 1);
+    let word =
+        &before[word_end - measure_alphanumeric_suffix(&before[..word_end], 16, [])..word_end];
+    (!is_value
+        && !matches!(before, [.., b'"' | b'\'' | b'/' | b'_'])
+        && !MENTION_WORDS.contains(word))
+    .then_some((timestamp, range))
+}

@@ -1,0 +1,267 @@
+//! Adds the fields of the lines that match a row of [`crate::tables::layouts`]. All are derived fields.
+
+use crate::fields::meaning::Meaning;
+use crate::fields::rank::{Origin, Rank, priority};
+use crate::fields::record::Record;
+use crate::id::classify::is_unique_column;
+use crate::scan::{find_any, find_closing_quote, skip_alphanumeric, skip_while};
+use crate::tables::layouts::{self, COMMENT_PREFIX, RequestRow, Row};
+use crate::tables::levels::{LETTERS, RARE_LETTERS, SYMBOLS};
+use crate::text::template::{Captures, Class, Slot, Template};
+use crate::{Level, Role};
+use std::ops::Range;
+use std::sync::LazyLock;
+
+/// The rows of one table, with filters that are derived from their templates.
+pub struct RowSet {
+    rows: Vec<(&'static Row, Template)>,
+    /// By byte: one bit for each row whose first word can start with it, and for each whose can end with it.
+    first_byte_masks: [u16; 256],
+    last_byte_masks: [u16; 256],
+}
+
+pub static LINE_ROWS: LazyLock<RowSet> = LazyLock::new(|| RowSet::compile(layouts::LINE_ROWS));
+pub static LEVEL_ROWS: LazyLock<RowSet> = LazyLock::new(|| RowSet::compile(layouts::LEVEL_ROWS));
+pub static MESSAGE_ROWS: LazyLock<RowSet> =
+    LazyLock::new(|| RowSet::compile(layouts::MESSAGE_ROWS));
+pub static TIME_ROWS: LazyLock<RowSet> = LazyLock::new(|| RowSet::compile(layouts::TIME_ROWS));
+
+impl RowSet {
+    fn compile(rows: &'static [Row]) -> RowSet {
+        assert!(
+            rows.len() <= u16::BITS as usize,
+            "a mask has one bit for each row"
+        );
+        let rows: Vec<_> = rows
+            .iter()
+            .map(|row| (row, Template::compile(row.columns)))
+            .collect();
+        let create_masks = |accepts: fn(&Template, u8) -> bool| {
+            std::array::from_fn(|byte| {
+                rows.iter().rev().fold(0, |mask, (_, template)| {
+                    mask << 1 | u16::from(accepts(template, byte as u8))
+                })
+            })
+        };
+        RowSet {
+            first_byte_masks: create_masks(Template::may_start_with),
+            last_byte_masks: create_masks(Template::may_end_first_word_with),
+            rows,
+        }
+    }
+
+    /// Adds the fields of the first row that matches `line` from `start` on. Returns the row and its end.
+    #[inline]
+    pub fn add_fields<'a>(
+        &'static self,
+        record: &mut Record<'a>,
+        line: &'a [u8],
+        start: usize,
+    ) -> Option<(&'static Row, usize)> {
+        let mask = self.first_byte_masks[usize::from(*line.get(start)?)];
+        let last_byte = (mask != 0).then(|| line[find_any(line, start + 1, [b' ', b'\t']) - 1])?;
+        let mask = mask & self.last_byte_masks[usize::from(last_byte)];
+        (mask != 0).then(|| self.add_first_match(record, line, start, mask))?
+    }
+
+    #[inline(never)]
+    fn add_first_match<'a>(
+        &'static self,
+        record: &mut Record<'a>,
+        line: &'a [u8],
+        start: usize,
+        mut mask: u16,
+    ) -> Option<(&'static Row, usize)> {
+        let mut captures = Captures::new_in(record.arena);
+        while mask != 0 {
+            let (row, template) = &self.rows[mask.trailing_zeros() as usize];
+            if let Some(end) = template.match_after(line, start, &mut captures) {
+                add_captures(record, &captures);
+                if let Some(level) = row.level {
+                    record.add_level(b"", level, Rank::new(record.origin, priority::HEADER));
+                }
+                return Some((row, end));
+            }
+            mask &= mask - 1;
+        }
+        None
+    }
+}
+
+#[inline]
+fn add_captures<'a>(record: &mut Record<'a>, captures: &[(&'static Slot, &'a [u8])]) {
+    for &(slot, value) in captures {
+        match slot.names[..] {
+            [name] if name.starts_with('@') => add_canonical_value(record, name, slot.class, value),
+            _ => slot
+                .names
+                .iter()
+                .for_each(|name| add_value(record, name.as_bytes(), value)),
+        }
+    }
+}
+
+#[inline(never)]
+fn add_canonical_value<'a>(record: &mut Record<'a>, name: &str, class: Class, value: &'a [u8]) {
+    let level = match class {
+        _ if name == "@time" => {
+            return record.add(
+                b"",
+                value,
+                true,
+                Meaning::new(Role::Time, priority::ALTERNATIVE),
+            );
+        }
+        Class::Symbol => Level::from_symbol(value[0], &SYMBOLS),
+        Class::Letter => Level::from_symbol(value[0], &LETTERS)
+            .or_else(|| Level::from_symbol(value[0], &RARE_LETTERS)),
+        _ => Level::parse(value),
+    };
+    if let Some(level) = level {
+        record.add_level(value, level, Rank::new(record.origin, priority::HEADER));
+    }
+}
+
+/// Adds a derived field, unless its value is empty or `-`.
+#[inline]
+pub fn add_value<'a>(record: &mut Record<'a>, name: &'a [u8], value: &'a [u8]) {
+    if !matches!(value, [] | [b'-']) {
+        record.add_named(name, value, true);
+    }
+}
+
+struct RequestLayout {
+    row: &'static RequestRow,
+    before: Template,
+    after: Template,
+    tails: Vec<Template>,
+}
+
+static REQUEST_LAYOUTS: LazyLock<Vec<RequestLayout>> = LazyLock::new(|| {
+    let compile = |row: &'static RequestRow| RequestLayout {
+        row,
+        before: Template::compile(row.before),
+        after: Template::compile(row.after),
+        tails: row.tails.iter().copied().map(Template::compile).collect(),
+    };
+    layouts::REQUEST_ROWS.iter().map(compile).collect()
+});
+
+/// Adds the fields of `line` if it has a quoted HTTP request. Returns the range from the request to the end of the
+/// last column, which holds text that clients chose.
+#[inline]
+pub fn add_request_fields<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option<Range<usize>> {
+    let quote = memchr::memchr(b'"', line)?;
+    let mut before = line[..quote].strip_suffix(b" ")?;
+    let (closing, _) = find_closing_quote(line, quote + 1)?;
+    let request = split_request(&line[quote + 1..closing]);
+    if request.is_none() && line.get(closing + 1).is_some_and(|&byte| byte != b' ') {
+        return None;
+    }
+    // Captured headers, in braces, may precede the request.
+    let headers_end = before.len();
+    while before.ends_with(b"}")
+        && let Some(brace) = memchr::memmem::rfind(before, b" {")
+    {
+        before = &before[..brace];
+    }
+    let mut captures = Captures::with_capacity_in(16, record.arena);
+    let (layout, mut end) = REQUEST_LAYOUTS.iter().find_map(|layout| {
+        (request.is_some() || layout.row.accepts_any_request).then_some(())?;
+        captures.clear();
+        layout.before.match_before(before, &mut captures)?;
+        Some((
+            layout,
+            layout.after.match_after(line, closing + 1, &mut captures)?,
+        ))
+    })?;
+    if let Some([method, url, protocol]) = request {
+        for (name, value) in [
+            ("method", method),
+            ("url", url),
+            ("request_path", find_path(url)),
+            ("protocol", protocol),
+        ] {
+            add_value(record, name.as_bytes(), value);
+        }
+    }
+    if end < line.len() {
+        end = layout
+            .tails
+            .iter()
+            .find_map(|tail| tail.match_after(line, end, &mut captures))
+            .unwrap_or(end);
+    }
+    add_captures(record, &captures);
+    add_unique_column(record, &line[end..]);
+    add_unique_column(record, &line[before.len()..headers_end]);
+    Some(before.len()..end)
+}
+
+fn split_request(request: &[u8]) -> Option<[&[u8]; 3]> {
+    let (method, rest) = request.split_at(find_any(request, 0, [b' ']));
+    let rest = rest.get(1..)?;
+    let (url, protocol) = rest.split_at(find_any(rest, 0, [b' ']));
+    protocol
+        .starts_with(b" HTTP/")
+        .then(|| [method, url, &protocol[1..]])
+}
+
+/// The path of `url`, which may have a scheme, a host and a query.
+fn find_path(url: &[u8]) -> &[u8] {
+    let path = &url[..find_any(url, 0, [b'?'])];
+    match path
+        .strip_prefix(b"https://")
+        .or_else(|| path.strip_prefix(b"http://"))
+    {
+        Some(rest) => &rest[find_any(rest, 0, [b'/'])..],
+        None => path,
+    }
+}
+
+/// Adds the first of `columns` that is an ID by its form as the request ID. Of a quoted column, only the whole counts.
+#[inline]
+pub fn add_unique_column<'a>(record: &mut Record<'a>, columns: &'a [u8]) {
+    let mut index = 0;
+    while let start = skip_while(columns, index, |byte| b" \t{}[]|".contains(&byte))
+        && start < columns.len()
+    {
+        let column;
+        (column, index) = match columns[start] {
+            b'"' => find_closing_quote(columns, start + 1)
+                .map_or((&columns[..0], columns.len()), |(quote, _)| {
+                    (&columns[start + 1..quote], quote + 1)
+                }),
+            _ => {
+                let end = find_any(columns, start, *b" }]|");
+                (&columns[start..end], end)
+            }
+        };
+        if is_unique_column(column) {
+            return record.add_named(b"request_id", column, true);
+        }
+    }
+}
+
+/// Adds the `Name: value` pairs of the comment lines that `text` starts with.
+#[inline(never)]
+pub fn add_comment_fields<'a>(record: &mut Record<'a>, text: &'a [u8]) {
+    let comments = text
+        .split(|&byte| byte == b'\n')
+        .map_while(|line| line.strip_prefix(COMMENT_PREFIX.as_bytes()));
+    for comment in comments {
+        let mut words = comment
+            .split(|&byte| byte == b' ')
+            .filter(|word| !word.is_empty())
+            .peekable();
+        while let Some(word) = words.next() {
+            if let Some(name) = word
+                .strip_suffix(b":")
+                .filter(|name| skip_alphanumeric(name, 0, *b"_@") == name.len())
+                && let Some(value) = words.next_if(|word| !word.ends_with(b":"))
+            {
+                record.with_origin(Origin::Client, |record| add_value(record, name, value));
+            }
+        }
+    }
+}

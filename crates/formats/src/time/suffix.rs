@@ -1,0 +1,211 @@
+//! What may follow the seconds of a timestamp: AM or PM, and a zone. A process ID or the first word of the
+//! message can look the same, so the file's other lines decide.
+
+use crate::scan::{parse_decimal, skip_alphanumeric, skip_while};
+use crate::tables::equals_any;
+use crate::tables::times::{ABBREVIATIONS, WORD_ABBREVIATIONS, ZONE_AREAS};
+use crate::time::timestamp::{Date, Zone};
+use jiff::tz::{Offset, TimeZone};
+use serde::{Deserialize, Serialize};
+
+/// What the first lines of a file show about one kind of suffix.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Evidence {
+    /// A suffix counts unless it reads as part of a sentence.
+    #[default]
+    Unknown,
+    Present,
+    /// The timestamps whose date and time have this many bytes have no such suffix.
+    Absent(u8),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SuffixRules {
+    pub half_day: Evidence,
+    pub zone: Evidence,
+}
+
+impl SuffixRules {
+    /// For a text that has only a timestamp.
+    pub const ANY: SuffixRules = SuffixRules {
+        half_day: Evidence::Present,
+        zone: Evidence::Present,
+    };
+}
+
+/// How surely a text is a suffix by its own form.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Certainty {
+    Certain,
+    Likely,
+    Doubtful,
+}
+
+impl Evidence {
+    /// Whether the suffix at `start..end` of the timestamp that `text` starts with counts. Its date and time have
+    /// `bare_length` bytes.
+    #[inline]
+    pub fn accepts(
+        self,
+        certainty: Certainty,
+        text: &[u8],
+        bare_length: usize,
+        end: usize,
+    ) -> bool {
+        match (self, certainty) {
+            (Evidence::Present, _) | (_, Certainty::Certain) => true,
+            _ if text.get(end) == Some(&b']') => true,
+            (Evidence::Absent(length), _) if usize::from(length) == bare_length => false,
+            (_, Certainty::Likely) => true,
+            (_, Certainty::Doubtful) => {
+                !text[0].is_ascii_digit() || find_next_word(&text[end..]).is_none()
+            }
+        }
+    }
+}
+
+/// The word of a sentence that follows the space at the start of `text`.
+pub fn find_next_word(text: &[u8]) -> Option<&[u8]> {
+    let rest = text.strip_prefix(b" ")?;
+    let (word, rest) = rest.split_at(skip_while(rest, 0, |byte| byte.is_ascii_alphabetic()));
+    let is_word = word.len() > 1
+        && word[1..].iter().all(u8::is_ascii_lowercase)
+        && matches!(
+            rest,
+            [] | [b' ' | b',' | b'\n', ..] | [b'.' | b':'] | [b'.' | b':', b' ', ..]
+        );
+    (is_word && crate::Level::parse(word).is_none()).then_some(word)
+}
+
+/// Parses the ` AM` or ` p.m.` that `text` starts with. Returns whether it is PM, and its length.
+#[inline(always)]
+pub fn parse_half_day(text: &[u8]) -> Option<(bool, usize)> {
+    // Recent locale data has a narrow no-break space.
+    let ([b' ', after_space @ ..] | [0xe2, 0x80, 0xaf, after_space @ ..] | after_space) = text;
+    let ([half @ (b'A' | b'P' | b'a' | b'p'), b'M' | b'm', rest @ ..]
+    | [half @ (b'a' | b'p'), b'.', b'm', b'.', rest @ ..]) = after_space
+    else {
+        return None;
+    };
+    (!rest.first().is_some_and(u8::is_ascii_alphanumeric))
+        .then_some((half | 0x20 == b'p', text.len() - rest.len()))
+}
+
+/// Parses the zone at `start` of `text`, which starts with the timestamp of `seconds` on `date`. Returns its end too.
+#[inline(always)]
+pub fn parse_zone(
+    text: &[u8],
+    start: usize,
+    date: Date,
+    seconds: u32,
+) -> Option<(Zone, usize, Certainty)> {
+    match (&text[start..], date) {
+        ([b'Z' | b'z', ..], _) => Some((Zone::Offset(0), start + 1, Certainty::Certain)),
+        ([b' ', b'A' | b'E' | b'I' | b'P', b'a'..=b'z', ..], Date::Days(days)) => look_up_zone(
+            text,
+            start + 1,
+            i64::from(days) * 86_400 + i64::from(seconds),
+        ),
+        ([b' ', b'(', ..], _) => {
+            let (zone, end, _) = parse_offset_or_abbreviation(text, start + 2)?;
+            (text.get(end) == Some(&b')')).then_some((zone, end + 1, Certainty::Likely))
+        }
+        ([b' ', b'+' | b'-' | b'A'..=b'Z', ..], _) => parse_offset_or_abbreviation(text, start + 1),
+        ([b'+' | b'-' | b'A'..=b'Z', ..], _) => parse_offset_or_abbreviation(text, start),
+        _ => None,
+    }
+}
+
+/// Converts the IANA name at `start` into its offset at `local_seconds`.
+#[inline(never)]
+fn look_up_zone(text: &[u8], start: usize, local_seconds: i64) -> Option<(Zone, usize, Certainty)> {
+    let end = skip_alphanumeric(text, start, *b"/_-");
+    let name = str::from_utf8(&text[start..end]).ok()?;
+    name.split_once('/')
+        .filter(|(area, _)| ZONE_AREAS.contains(area))?;
+    let zone = TimeZone::get(name).ok()?;
+    let local = Offset::UTC.to_datetime(jiff::Timestamp::from_second(local_seconds).ok()?);
+    let offset = local_seconds - zone.to_timestamp(local).ok()?.as_second();
+    Some((Zone::Offset(offset as i32), end, Certainty::Certain))
+}
+
+fn parse_offset_or_abbreviation(text: &[u8], start: usize) -> Option<(Zone, usize, Certainty)> {
+    if let Some((seconds, end)) = parse_offset(text, start, 2) {
+        let certainty = match end - start {
+            6 => Certainty::Certain,
+            // Hyphens separate the line's columns, and this one is a number.
+            _ if text[start] == b'-'
+                && text.get(end) == Some(&b'-')
+                && text.get(10) != Some(&b'T') =>
+            {
+                return None;
+            }
+            5 => Certainty::Likely,
+            _ => Certainty::Doubtful,
+        };
+        // Both may be present, as in `+0100 CET`.
+        let abbreviation = text[end..]
+            .starts_with(b" ")
+            .then(|| parse_abbreviation(text, end + 1))
+            .flatten();
+        let is_same = |&(index, _): &(usize, usize)| {
+            let (name, minutes) = ABBREVIATIONS[index];
+            minutes * 60 == seconds || !WORD_ABBREVIATIONS.contains(&name)
+        };
+        return Some((
+            Zone::Offset(seconds),
+            abbreviation.filter(is_same).map_or(end, |(_, end)| end),
+            certainty,
+        ));
+    }
+    let (index, end) = parse_abbreviation(text, start)?;
+    Some(match parse_offset(text, end, 1) {
+        Some((seconds, end)) if index <= 1 => (Zone::Offset(seconds), end, Certainty::Certain),
+        _ if index == 0 => (Zone::Offset(0), end, Certainty::Likely),
+        _ if equals_any(&text[start..end], &WORD_ABBREVIATIONS) => {
+            (Zone::Abbreviation(index as u8), end, Certainty::Doubtful)
+        }
+        _ => (Zone::Abbreviation(index as u8), end, Certainty::Likely),
+    })
+}
+
+/// Parses `+HH`, `+HHMM` or `+HH:MM` at `start`, with at least `min_hour_digits` digits for the hours. Returns
+/// seconds east of UTC and the end.
+#[inline]
+pub fn parse_offset(text: &[u8], start: usize, min_hour_digits: usize) -> Option<(i32, usize)> {
+    let sign = match text.get(start)? {
+        b'+' => 1,
+        b'-' => -1,
+        _ => return None,
+    };
+    let digits_end = skip_while(text, start + 1, |byte| byte.is_ascii_digit());
+    let (hours, minutes, end) = match (&text[start + 1..digits_end], &text[digits_end..]) {
+        (digits @ [_, _, _, _], _) => (&digits[..2], &digits[2..], digits_end),
+        (hours, [b':', b'0'..=b'9', b'0'..=b'9', ..]) => {
+            (hours, &text[digits_end + 1..digits_end + 3], digits_end + 3)
+        }
+        (hours, _) => (hours, &b"0"[..], digits_end),
+    };
+    (min_hour_digits..=2).contains(&hours.len()).then_some(())?;
+    let (hours, minutes) = (parse_decimal(hours)?, parse_decimal(minutes)?);
+    let is_valid = hours <= if sign < 0 { 12 } else { 14 }
+        && matches!(minutes, 0 | 15 | 30 | 45)
+        && !matches!(text[end..], [b'0'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' | b'%', ..] | [b'.', b'0'..=b'9', ..]);
+    is_valid.then_some((sign * (hours * 3600 + minutes * 60) as i32, end))
+}
+
+#[inline]
+fn parse_abbreviation(text: &[u8], start: usize) -> Option<(usize, usize)> {
+    let end = skip_while(text, start, |byte| {
+        byte.is_ascii_alphanumeric() || byte == b'_'
+    });
+    let word @ ([_, _, b'T' | b'C' | b'K' | b'B'] | [_, _, _, b'T']) = text.get(start..end)? else {
+        return None;
+    };
+    Some((
+        ABBREVIATIONS
+            .iter()
+            .position(|(name, _)| name.as_bytes() == word)?,
+        end,
+    ))
+}
