@@ -1,14 +1,16 @@
 //! The parsing options of one source.
 
-use crate::Role;
 use crate::context::FileContext;
+use crate::path::find_path_date;
 use crate::tables::layouts::RECOGNISED_FORMATS;
 use crate::time::clock::DateOrder;
 use crate::time::suffix::parse_offset;
+use crate::{Micros, Role};
 use jiff::tz::TimeZone;
 use regex::bytes::Regex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -63,7 +65,7 @@ pub struct Format {
     pub(crate) zone: TimeZone,
     pub(crate) date_order: Option<DateOrder>,
     pub(crate) has_configured_service: bool,
-    pub(crate) has_configured_zone: bool,
+    pub(crate) file_date: Option<jiff::civil::Date>,
     pub(crate) context: FileContext,
     /// Without the context.
     config_digest: u64,
@@ -101,7 +103,7 @@ impl Format {
             zone,
             date_order,
             has_configured_service: false,
-            has_configured_zone: config.timezone.is_some(),
+            file_date: None,
             context: FileContext::default(),
             config_digest: digest,
             digest,
@@ -149,13 +151,27 @@ impl Format {
         self.digest
     }
 
-    /// Whether timestamps that state no zone are read in the host's, only because nothing names another.
-    pub fn uses_host_zone(&self) -> bool {
-        !self.has_configured_zone && !self.context.layout.is_utc
+    /// The format of the file at `path`. A copy keeps a date in the path and may not keep the modification time, so
+    /// that date decides a missing year. Like the modification time, it is not part of the digest.
+    pub fn with_path(&self, path: &Path) -> Arc<Format> {
+        Arc::new(Format {
+            file_date: find_path_date(path),
+            ..self.clone()
+        })
+    }
+
+    /// The start of the day that the file's path names. See [`Format::with_path`].
+    pub fn get_file_day_start(&self) -> Option<Micros> {
+        Some(
+            self.get_zone()
+                .to_timestamp(self.file_date?.into())
+                .ok()?
+                .as_microsecond(),
+        )
     }
 
     /// The zone of timestamps that state none.
-    pub fn get_zone(&self) -> TimeZone {
+    pub(crate) fn get_zone(&self) -> TimeZone {
         if self.context.layout.is_utc {
             TimeZone::UTC
         } else {

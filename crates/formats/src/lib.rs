@@ -57,7 +57,7 @@ pub use event::{EnvelopeFormat, Event, Field, LineFormat, Micros, Resolution, Ro
 pub use format::{Format, FormatConfig, FormatError, PARSER_VERSION};
 pub use id::key::{fingerprint_trace_id, normalize_trace_id};
 pub use level::Level;
-pub use path::{find_path_date, find_path_fields};
+pub use path::find_path_fields;
 pub use reader::EventReader;
 pub use skeleton::{Skeleton, Variability};
 pub use time::clock::ReadState;

@@ -21,16 +21,27 @@ pub fn find_path_fields(path: &str) -> Vec<(&'static str, String)> {
                 .collect(),
         )
     };
+    // Every pattern has two underscores, and most paths do not.
+    if path.matches('_').count() < 2 {
+        return Vec::new();
+    }
     PATTERNS.iter().find_map(list_groups).unwrap_or_default()
 }
 
-/// The last date in the name of the file at `path` or of its directory, as in `web-2024-03-05.log`,
-/// `syslog-20240305` and `2024/03/05/web.log`.
-pub fn find_path_date(path: &Path) -> Option<Date> {
-    static DATE: LazyLock<Regex> = LazyLock::new(|| {
-        let pattern = r"^.*(?:^|[^0-9A-Za-z])[A-Za-z]{0,8}(20[0-9]{2})[-_./]?([01][0-9])[-_./]?([0-3][0-9])(?:[0-9]{2}){0,3}(?:[^0-9a-f/][^/]*)?(?:/[^/]+)?$";
-        Regex::new(pattern).expect("the date pattern is valid")
+/// The date in the name of the file at `path`, as in `web-2024-03-05.log` and `syslog-20240305`, or else of a
+/// directory that has only a date, as in `2024/03/05/web.log`.
+pub(crate) fn find_path_date(path: &Path) -> Option<Date> {
+    static PATTERNS: LazyLock<[Regex; 2]> = LazyLock::new(|| {
+        [
+            r"(?:^|[^0-9A-Za-z])[A-Za-z]*(20[0-9]{2})[-_.]?([01][0-9])[-_.]?([0-3][0-9])(?:[0-9]{2}){0,3}(?:[^0-9a-f/][^/]*)?$",
+            r"(?:^|/)(20[0-9]{2})[-/]?([01][0-9])[-/]?([0-3][0-9])/[^/]+$",
+        ]
+        .map(|pattern| Regex::new(pattern).expect("the date patterns are valid"))
     });
-    let (_, [year, month, day]) = DATE.captures(path.to_str()?)?.extract();
+    let path = path.to_str().filter(|path| path.contains("20"))?;
+    let (_, [year, month, day]) = PATTERNS
+        .iter()
+        .find_map(|pattern| pattern.captures(path))?
+        .extract();
     Date::new(year.parse().ok()?, month.parse().ok()?, day.parse().ok()?).ok()
 }

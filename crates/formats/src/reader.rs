@@ -10,7 +10,6 @@ use crate::framing::stack_trace;
 use crate::skeleton::{Effort, SkeletonCache};
 use crate::structured::{json, otlp};
 use crate::time::clock::{Clock, ReadState};
-use crate::time::timestamp::count_days;
 use crate::{Event, Format, Micros, Skeleton, TimeSource, parse};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
@@ -68,12 +67,6 @@ impl EventReader {
     /// Makes the reader create skeletons sooner and keep more, for a consumer that reuses its own work by them.
     pub fn prefer_skeletons(&mut self) {
         self.skeletons.table.effort = Effort::HIGH;
-    }
-
-    /// Sets the date in the file's path. Unlike the modification time, a copy keeps it, so it decides a missing year.
-    pub fn set_file_date(&mut self, date: jiff::civil::Date) {
-        self.clock.file_date =
-            count_days(date.year() as u32, date.month() as u32, date.day() as u32);
     }
 
     /// The state after the last frame that was read.

@@ -220,6 +220,7 @@ impl ScanCache {
         let Some(format) = indexed_format.or_else(read_format) else {
             return content.source.format.for_file(b"");
         };
+        let format = format.with_path(&generation.path);
         self.access(generation, |entry| {
             let previous = entry.format.replace(format.clone());
             if previous.is_none_or(|previous| previous.get_digest() != format.get_digest()) {

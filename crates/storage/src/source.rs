@@ -1,7 +1,7 @@
 //! A validated `[[source]]` table.
 
 use crate::config::{OpenError, SourceConfig, StoreConfig};
-use insitu_formats::Format;
+use insitu_formats::{Format, find_path_fields};
 use insitu_logfiles::Stream;
 use insitu_query::filter::SourceFields;
 use regex::Regex;
@@ -18,19 +18,28 @@ pub struct Source {
 
 impl Source {
     pub fn new(store: &StoreConfig, source: &SourceConfig) -> Result<Source, OpenError> {
-        let path_pattern = source.path_pattern.as_deref().map(Regex::new).transpose();
+        let path_pattern = source
+            .path_pattern
+            .as_deref()
+            .map(Regex::new)
+            .transpose()
+            .map_err(|error| OpenError(format!("invalid path_pattern: {error}")))?;
+        let mut format =
+            Format::new(&source.format).map_err(|error| OpenError(error.to_string()))?;
+        let has_service_group =
+            |pattern: &Regex| pattern.capture_names().any(|name| name == Some("service"));
+        if source.service.is_some() || path_pattern.as_ref().is_some_and(has_service_group) {
+            format = format.with_configured_service();
+        }
         Ok(Source {
-            format: Arc::new(
-                Format::new(&source.format).map_err(|error| OpenError(error.to_string()))?,
-            ),
+            format: Arc::new(format),
             node_fields: SourceFields {
                 node: store.node.clone(),
                 labels: store.labels.clone(),
                 ..SourceFields::default()
             },
             service: source.service.clone(),
-            path_pattern: path_pattern
-                .map_err(|error| OpenError(format!("invalid path_pattern: {error}")))?,
+            path_pattern,
         })
     }
 
@@ -41,6 +50,14 @@ impl Source {
         fields.path = path.to_string_lossy().into_owned();
         let mut service = self.service.clone();
         let stream_path = stream.path.to_string_lossy();
+        for (name, value) in [&*stream_path, &fields.path]
+            .into_iter()
+            .map(find_path_fields)
+            .find(|found| !found.is_empty())
+            .unwrap_or_default()
+        {
+            fields.labels.entry(name.to_owned()).or_insert(value);
+        }
         if let Some(pattern) = &self.path_pattern
             && let Some(captures) = pattern
                 .captures(&stream_path)

@@ -5,3 +5,4 @@ pub mod continuation;
 pub mod order;
 mod tail;
 pub mod undated;
+pub mod zone_check;

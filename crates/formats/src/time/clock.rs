@@ -13,6 +13,8 @@ const FUTURE_TOLERANCE_DAYS: i32 = 7;
 /// A copy can have a modification time before its last lines. Up to this far, that is more likely than a file
 /// whose lines are nearly a year older than its last.
 const STALE_MODIFIED_DAYS: i32 = 90;
+/// How far a line's date may be from the date in the name of its file, which may be a monthly one.
+const MAX_FILE_DATE_DISTANCE: u32 = 32;
 /// In the hour that daylight saving repeats, a larger step back starts the second pass. A smaller one is
 /// taken for threads that wrote out of order.
 const REORDER_TOLERANCE: Micros = 5 * MICROS_PER_SECOND;
@@ -93,7 +95,7 @@ pub struct Clock {
     date_order: Option<DateOrder>,
     modified: Micros,
     /// The date in the file's name, in days since the epoch.
-    pub file_date: Option<i32>,
+    file_date: Option<i32>,
     /// The last date without a year, and its days since the epoch.
     cached_date: Option<(Date, i32)>,
     pub state: ReadState,
@@ -109,7 +111,9 @@ impl Clock {
             zone: format.get_zone(),
             date_order: format.date_order,
             modified,
-            file_date: None,
+            file_date: format.file_date.and_then(|date| {
+                count_days(date.year() as u32, date.month() as u32, date.day() as u32)
+            }),
             cached_date: None,
             state,
             has_used_context: false,
@@ -207,25 +211,31 @@ impl Clock {
         }
     }
 
-    /// The day nearest the date in the file's name. Without one, the last that is not long after the modification
-    /// time, and not in the future.
+    /// The day that is next to the modification time, or else near the date in the file's name, or else the last that
+    /// is not long after the modification time and not in the future.
     fn infer_year(&self, month: u8, day: u8) -> Option<i32> {
+        let list_candidates = |reference: i32| {
+            let year = Offset::UTC
+                .to_datetime(to_instant(Micros::from(reference) * MICROS_PER_DAY))
+                .year()
+                .max(1970) as u32;
+            // Eight years back reach a 29 February.
+            (year - 8..=year + 1)
+                .rev()
+                .filter_map(move |year| count_days(year, month.into(), day.into()))
+        };
+        let find_near = |reference: i32, max_distance: u32| {
+            list_candidates(reference).find(|days| days.abs_diff(reference) <= max_distance)
+        };
         let modified_day = (self.modified / MICROS_PER_DAY) as i32;
-        let reference =
-            to_instant(Micros::from(self.file_date.unwrap_or(modified_day)) * MICROS_PER_DAY);
-        let year = Offset::UTC.to_datetime(reference).year().max(1970) as u32;
-        // Eight years back reach a 29 February.
-        let mut candidates = (year - 8..=year + 1)
-            .rev()
-            .filter_map(|year| count_days(year, month.into(), day.into()));
-        if let Some(file_date) = self.file_date {
-            return candidates.min_by_key(|days| days.abs_diff(file_date));
-        }
         let get_today = || (jiff::Timestamp::now().as_microsecond() / MICROS_PER_DAY) as i32;
-        candidates.find(|&days| {
+        let is_plausible = |&days: &i32| {
             days <= modified_day + FUTURE_TOLERANCE_DAYS
                 || days <= modified_day + STALE_MODIFIED_DAYS && days <= get_today()
-        })
+        };
+        find_near(modified_day, 1)
+            .or_else(|| find_near(self.file_date?, MAX_FILE_DATE_DISTANCE))
+            .or_else(|| list_candidates(modified_day).find(is_plausible))
     }
 
     fn apply_zone(&mut self, local: Micros) -> Micros {

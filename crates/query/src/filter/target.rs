@@ -26,7 +26,8 @@ pub enum Target {
     ParentSpanId,
     Node,
     Path,
-    /// The event's own fields of this name in any spelling or, if it has none, the source's.
+    /// The event's own fields of this name in any spelling or, if it has none, the source's. Pairs in the message
+    /// count beside the source's.
     Named(String),
     Extracted(Arc<ExtractedField>),
 }
@@ -87,6 +88,11 @@ impl Target {
         }
     }
 
+    /// Whether the target names a label of `source`.
+    pub fn is_label_of(&self, source: &SourceFields) -> bool {
+        matches!(self, Target::Named(_)) && self.get_source_value(source).is_some()
+    }
+
     /// Passes each value of the target to `accept`, and returns the first that it accepts.
     #[inline]
     pub fn find_value<'a>(
@@ -102,10 +108,18 @@ impl Target {
             }
             Target::Named(name) => {
                 let mut fields = event
-                    .fields()
+                    .fields
+                    .iter()
                     .filter(|field| is_same_name(field.name, name))
                     .peekable();
                 if fields.peek().is_some() {
+                    // Pairs in the message hide no label.
+                    if fields.clone().all(|field| field.is_mention)
+                        && let Some(label) =
+                            self.get_source_value(source).filter(|label| accept(label))
+                    {
+                        return Some(label);
+                    }
                     return fields.map(|field| field.value).find(|value| accept(value));
                 }
                 None
@@ -156,14 +170,18 @@ impl Target {
     ) -> impl Iterator<Item = &'a [u8]> {
         let mut fields = event.fields.iter();
         let first = match self {
-            Target::Named(name) => fields.find(|field| is_same_name(field.name, name)),
+            Target::Named(name) => fields.find(|field| {
+                is_same_name(field.name, name) && !(field.is_mention && self.is_label_of(source))
+            }),
             _ => None,
         };
         let others = fields
             .take_while(move |_| first.is_some())
             .filter(move |field| {
                 first.is_some_and(|first| {
-                    first.name == field.name && first.is_derived == field.is_derived
+                    first.name == field.name
+                        && (first.is_derived, first.is_mention)
+                            == (field.is_derived, field.is_mention)
                 })
             });
         let first_value = first

@@ -35,6 +35,8 @@ impl FieldKey {
     pub const SERVICE: u8 = 8;
     /// Stands for any number of fields with unknown names.
     pub const ANONYMOUS: u8 = 16;
+    /// A pair in a message, which hides no label of the source.
+    pub const MENTION: u8 = 32;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

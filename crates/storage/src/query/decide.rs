@@ -295,6 +295,10 @@ impl<'a> Decider<'a> {
                 }
                 Outcome::False | Outcome::Unknown(_) => {}
             }
+            if matches!(target, Target::Named(_)) && template.field.targets & FieldKey::MENTION != 0
+            {
+                continue;
+            }
             may_have_own_value = true;
             has_own_value |= template.field.targets & FieldKey::ANONYMOUS == 0;
         }

@@ -346,6 +346,12 @@ pub fn is_target(target: &Target, field: &FieldKey) -> bool {
     }
 }
 
+/// Whether aggregates of `target` see the values of `field`. A label of `source` outranks a pair in a message.
+pub fn is_aggregated(target: &Target, field: &FieldKey, source: &SourceFields) -> bool {
+    is_target(target, field)
+        && (field.targets & FieldKey::MENTION == 0 || !target.is_label_of(source))
+}
+
 impl Word {
     fn is_constant_in(&self, masked_text: &[u8]) -> bool {
         self.alphabet & DIGITS == 0

@@ -2,7 +2,7 @@
 
 use super::blocks::{BlockView, RowMatch};
 use super::decide::{Decider, get_presence};
-use super::predicates::is_target;
+use super::predicates::{is_aggregated, is_target};
 use super::select::{Value, join_field_names};
 use crate::index::block::NumberColumns;
 use crate::index::codec::Result;
@@ -153,7 +153,7 @@ impl<'a> Projector<'a> {
                 _ => {}
             }
             let mut matching =
-                templates().filter(|(_, template)| is_target(target, &template.field));
+                templates().filter(|(_, template)| is_aggregated(target, &template.field, source));
             let Some((id, first)) = matching.next() else {
                 return constant(target.get_source_value(source));
             };
@@ -161,7 +161,7 @@ impl<'a> Projector<'a> {
             let others = matching.map(|(_, template)| template).filter(|template| {
                 matches!(target, Target::Named(_))
                     && template.field.name == first.field.name
-                    && (template.field.targets ^ first.field.targets) & FieldKey::ANY_VALUE == 0
+                    && (template.field.targets ^ first.field.targets) & (FieldKey::ANY_VALUE | FieldKey::MENTION) == 0
             });
             let elements: Vec<&Template> = [first].into_iter().chain(others).collect();
             if elements.iter().all(|template| template.kind == Kind::Exact) {

@@ -3,6 +3,7 @@
 use super::NodeSnapshot;
 use crate::content::LocatedEvent;
 use crate::layout::LogFile;
+use crate::stream::zone_check::describe_wrong_zone;
 use insitu_formats::TimeSource;
 use insitu_formats::limits::MIN_CUT_BYTES;
 use insitu_logfiles::{Listing, ReadError};
@@ -98,7 +99,7 @@ impl NodeSnapshot {
             ),
             (
                 file.head.is_date_assumed,
-                "times of day take their dates from the file's modification time",
+                "times of day take their dates from the file's name or modification time",
             ),
         ];
         for (_, text) in notices.into_iter().filter(|(applies, _)| *applies) {
@@ -178,8 +179,19 @@ impl NodeSnapshot {
             };
             format!("events without a recognised timestamp in {path}{others} take the time at which the agent first saw them; see `insitu check`")
         });
+        let describe_zone = |file| {
+            describe_wrong_zone(file, window, self.time, &self.shared.scan_cache, &self.work)
+        };
+        let streams = self
+            .files
+            .chunk_by(|left, right| left.stream_index == right.stream_index);
         let notices = notice
             .into_iter()
+            .chain(
+                streams
+                    .filter_map(<[LogFile]>::last)
+                    .filter_map(describe_zone),
+            )
             .chain(self.findings.lock().notices.clone())
             .collect();
         SnapshotReport {

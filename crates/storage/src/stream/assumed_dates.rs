@@ -3,6 +3,7 @@
 //! Each step back in the time of day starts the next day, and the last event lies in the day before the file's
 //! modification time. Together these fix the time of the first event, which parsing starts from. It changes only
 //! after a pause of a whole day, and then the chunks that were parsed from another time no longer apply.
+//! If the modification time is that of a copy, a date in the file's name is that of the first event.
 
 use crate::content::{Content, EventStream};
 use crate::index::SegmentSet;
@@ -11,12 +12,14 @@ use crate::scan_cache::{Head, ScanCache};
 use insitu_formats::{Micros, ReadState};
 use insitu_logfiles::ReadError;
 use insitu_model::store::Work;
-use insitu_query::time::{DAY, HOUR};
+use insitu_query::time::{DAY, HOUR, MINUTE};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 /// How far after its file's modification time the last event may be.
 const CLOCK_TOLERANCE: Micros = HOUR;
+/// A modification time this near the last time of day is that of the last write, and not that of a copy.
+const MAX_WRITE_DELAY: Micros = 5 * MINUTE;
 
 /// Sets the assumed time of `content`, and moves the times of `head` to it.
 pub fn assume_dates(
@@ -61,7 +64,19 @@ fn correct_start(
     let Some(last_time) = state.get_time().filter(|_| state.is_date_assumed()) else {
         return Ok(None);
     };
-    let day_count = (content.generation.modified + CLOCK_TOLERANCE - last_time).div_euclid(DAY);
+    let modified = content.generation.modified;
+    let is_last_write =
+        (modified - last_time + MAX_WRITE_DELAY).rem_euclid(DAY) <= 2 * MAX_WRITE_DELAY;
+    let day_count = match content
+        .format
+        .get_file_day_start()
+        .zip(content.assumed_start)
+    {
+        Some((day_start, first_time)) if !is_last_write => {
+            -(first_time - day_start).div_euclid(DAY)
+        }
+        _ => (modified + CLOCK_TOLERANCE - last_time).div_euclid(DAY),
+    };
     if day_count == 0 {
         return Ok(None);
     }

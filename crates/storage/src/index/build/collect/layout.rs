@@ -44,8 +44,10 @@ pub struct LayoutCache {
 /// Identifies the name and role of `field`, unless it has a name without an ID.
 #[inline(always)]
 fn get_signature(field: &Field<'_>) -> u64 {
-    let bytes =
-        u64::from(field.name_id) | u64::from(field.is_derived) << 16 | (field.role as u64) << 24;
+    let bytes = u64::from(field.name_id)
+        | u64::from(field.is_derived) << 16
+        | u64::from(field.is_mention) << 17
+        | (field.role as u64) << 24;
     (field.name.len() as u64) << 32 | bytes
 }
 
@@ -119,6 +121,11 @@ impl Collector {
         };
         let targets = canonical_target
             | FieldKey::NAMED
+            | if logged.is_mention {
+                FieldKey::MENTION
+            } else {
+                0
+            }
             | if logged.is_derived {
                 0
             } else {

@@ -1,0 +1,60 @@
+//! Detects a growing file whose timestamps state no zone and are in another zone than its source's.
+
+use crate::content::parse_events;
+use crate::layout::LogFile;
+use crate::scan_cache::ScanCache;
+use insitu_formats::{Micros, ReadState};
+use insitu_model::store::Work;
+use insitu_query::time::{DAY, HOUR, MINUTE, Window};
+use std::sync::Arc;
+
+/// How much of a file's end is searched for its last timestamp.
+const SEARCHED_BYTES: u64 = 8 << 10;
+/// Nearly all zones differ by a multiple of this.
+const OFFSET_STEP: Micros = 30 * MINUTE;
+/// How long a logger may buffer a line before it writes it.
+const MAX_WRITE_DELAY: Micros = 2 * MINUTE;
+/// The largest difference between two zones.
+const MAX_OFFSET: Micros = 26 * HOUR;
+
+/// A notice if `file` was written in `window` and in the day before `now`, and its last timestamp is a zone's offset
+/// away from that time.
+pub fn describe_wrong_zone(
+    file: &LogFile,
+    window: Window,
+    now: Micros,
+    scan_cache: &ScanCache,
+    work: &Arc<Work>,
+) -> Option<String> {
+    let (content, generation) = (&file.content, &file.content.generation);
+    let modified = generation.modified;
+    let is_growing = !generation.is_compressed
+        && modified > now - DAY
+        && modified >= window.since
+        && modified < window.until;
+    if !is_growing
+        || file.get_known_window(scan_cache).until.abs_diff(modified) < (OFFSET_STEP / 2) as u64
+    {
+        return None;
+    }
+    let offset = generation
+        .length?
+        .saturating_sub(SEARCHED_BYTES)
+        .max(generation.start);
+    let length = generation.length?.checked_sub(offset)? as usize;
+    let bytes = content.open_reader(work).read_prefix(offset, length).ok()?;
+    let mut parser = content.create_parser(ReadState::default());
+    parse_events(&mut parser, &bytes, offset, true, |_| {});
+    let state = parser.get_state();
+    let lead = state.get_time().filter(|_| state.is_zone_assumed())? - modified;
+    let zone_offset = (lead + OFFSET_STEP / 2).div_euclid(OFFSET_STEP) * OFFSET_STEP;
+    (zone_offset != 0 && zone_offset.abs() <= MAX_OFFSET && (lead - zone_offset).abs() <= MAX_WRITE_DELAY).then(|| {
+        format!(
+            "in {}, timestamps without a time zone are read as {}, which puts the newest line {} h {} it was written; set the source's `timezone`",
+            file.get_stream_path(),
+            content.format.get_zone_name(),
+            zone_offset.abs() as f64 / HOUR as f64,
+            if zone_offset < 0 { "before" } else { "after" },
+        )
+    })
+}
