@@ -35,7 +35,7 @@ pub const REQUEST_ROWS: &[RequestRow] = &[
             "{request_length:number} {request_time:number} [{upstream_name:span}] [{:span}]? {upstream_addr:list} \
              {upstream_response_length:list} {upstream_response_time:list} {upstream_status:list}",
             // Traefik.
-            "{:number} {router:quoted} {server_url:quoted} {duration_ms:number}ms",
+            "{:number} {router:quoted} {server_url:quoted} {duration}",
         ],
         accepts_any_request: true,
     },

@@ -156,8 +156,9 @@ impl Slot {
                 let end = skip_while(line, start, |byte| {
                     byte.is_ascii_alphabetic() || byte == b' '
                 });
-                (line.get(start)?.is_ascii_uppercase() && matches!(line[end..], [] | [b'\t', ..]))
-                    .then_some(end)?
+                (matches!(line[start..], [b'A'..=b'Z', b'a'..=b'z', ..])
+                    && matches!(line[end..], [] | [b'\t', ..]))
+                .then_some(end)?
             }
             Class::Letter => line.get(start)?.is_ascii_uppercase().then_some(start + 1)?,
             Class::Symbol => line

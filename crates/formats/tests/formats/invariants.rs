@@ -11,6 +11,7 @@ pub struct OwnedField {
     pub value: String,
     pub role: Role,
     pub is_derived: bool,
+    pub is_mention: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -41,6 +42,7 @@ pub fn copy_event(event: &Event, offset: usize) -> OwnedEvent {
         value: copy(field.value),
         role: field.role,
         is_derived: field.is_derived,
+        is_mention: field.is_mention,
     });
     OwnedEvent {
         frame: shift(&event.frame),

@@ -46,6 +46,21 @@ fn default_layouts_of_products() {
 }
 
 #[test]
+fn columns_without_names() {
+    check_cases(include_str!("cases/columns.txt"));
+}
+
+#[test]
+fn level_positions_and_vocabularies() {
+    check_cases(include_str!("cases/levels.txt"));
+}
+
+#[test]
+fn who_wrote_a_value_decides_its_rank() {
+    check_cases(include_str!("cases/origins.txt"));
+}
+
+#[test]
 fn id_carriers() {
     check_cases(include_str!("cases/ids.txt"));
 }

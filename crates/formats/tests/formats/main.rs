@@ -2,6 +2,7 @@
 //! for the JSON scanner and `jiff` for dates.
 
 mod config;
+mod contexts;
 mod framing;
 mod invariants;
 mod layouts;

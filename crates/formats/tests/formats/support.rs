@@ -49,7 +49,10 @@ pub fn expand_ids(text: &str) -> String {
 /// The log lines of all case files.
 pub fn list_example_lines() -> Vec<String> {
     let cases = [
+        include_str!("cases/columns.txt"),
         include_str!("cases/ids.txt"),
+        include_str!("cases/levels.txt"),
+        include_str!("cases/origins.txt"),
         include_str!("cases/json.txt"),
         include_str!("cases/products.txt"),
         include_str!("cases/servers.txt"),
