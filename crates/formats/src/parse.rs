@@ -10,6 +10,7 @@ use crate::scan::find_any;
 use crate::structured::{journal, json, logfmt, ltsv, otlp, quoted_object};
 use crate::tables::conventions::LINE_NAMES;
 use crate::tables::equals_any;
+use crate::text::free_text::FreeText;
 use crate::text::{labels, layout, tokens};
 use crate::{Format, LineFormat, Role, text};
 use regex::bytes::Regex;
@@ -207,12 +208,12 @@ fn add_groups<'a>(record: &mut Record<'a>, regex: &'a Regex, line: &'a [u8]) -> 
     for index in 0..record.fields.len() {
         let field = record.fields[index];
         if field.role != Role::Time && (field.role, field.name) != (Role::Message, b"") {
-            let free_start = if field.role == Role::Message {
-                0
+            let free_text = if field.role == Role::Message {
+                FreeText::ALL
             } else {
-                field.value.len()
+                FreeText::NONE
             };
-            labels::add_pairs_and_ids(record, field.value, free_start);
+            labels::add_pairs_and_ids(record, field.value, free_text);
         }
     }
     Some(())

@@ -351,7 +351,11 @@ fn emit_event(
         request_id: canonical.request_id,
         span_id: canonical.span_id,
         parent_span_id: canonical.parent_span_id,
-        fields: &record.fields,
+        fields: if record.fields.is_empty() {
+            record.skeleton_fields
+        } else {
+            &record.fields
+        },
         skeleton,
     });
 }

@@ -127,6 +127,18 @@ pub fn find_at_most(bytes: &[u8], start: usize, max_byte: u8) -> usize {
     find_match(bytes, start + 64 * groups.len(), match_block)
 }
 
+/// The index of the last `needle`, which is usually near the end.
+#[inline(always)]
+pub fn find_last(mut bytes: &[u8], needle: u8) -> Option<usize> {
+    while let Some((before, block)) = bytes.split_last_chunk() {
+        match mask_any(u8x16::from_array(*block), [needle]) {
+            0 => bytes = before,
+            mask => return Some(before.len() + mask.ilog2() as usize),
+        }
+    }
+    bytes.iter().rposition(|&byte| byte == needle)
+}
+
 /// The index of the first occurrence of `sequence`, which is short.
 #[inline(always)]
 pub fn find_sequence<const N: usize>(bytes: &[u8], sequence: [u8; N]) -> Option<usize> {

@@ -306,9 +306,12 @@ impl Skeleton {
                 .more_trace_ids
                 .push((&text[range.clone()], Rank::NONE));
         }
-        record
-            .fields
-            .extend_from_slice_copy(create_fields(&self.fields, text, record.arena));
+        let fields = create_fields(&self.fields, text, record.arena);
+        if record.fields.is_empty() {
+            record.skeleton_fields = fields;
+        } else {
+            record.fields.extend_from_slice_copy(fields);
+        }
         Some(())
     }
 }

@@ -70,18 +70,21 @@ fn fold_word(word: &[u8]) -> Option<u128> {
     ))
 }
 
+#[inline(always)]
 pub fn starts_with_any(text: &[u8], prefixes: &[&str]) -> bool {
     prefixes
         .iter()
         .any(|prefix| text.starts_with(prefix.as_bytes()))
 }
 
+#[inline(always)]
 pub fn ends_with_any(text: &[u8], suffixes: &[&str]) -> bool {
     suffixes
         .iter()
         .any(|suffix| text.ends_with(suffix.as_bytes()))
 }
 
+#[inline(always)]
 pub fn equals_any(text: &[u8], words: &[&str]) -> bool {
     words.iter().any(|word| text == word.as_bytes())
 }

@@ -4,6 +4,7 @@
 //! The level, IDs, columns, `key=value` pairs and embedded JSON are derived from them.
 
 mod client_text;
+pub mod free_text;
 pub mod header;
 mod inner_time;
 pub mod labels;
@@ -23,6 +24,7 @@ use crate::structured::{json, logfmt};
 use crate::tables::layouts::COMMENT_PREFIX;
 use crate::time::timestamp::Date;
 use crate::{LineFormat, Role};
+use free_text::FreeText;
 use header::{Header, TimeRules};
 
 /// Adds the fields of `text`, whose first line has `line_length` bytes.
@@ -52,7 +54,7 @@ pub fn add_fields<'a>(
         add_time_and_columns(record, line, &header, header_priority);
         add_header_values(record, &header, header_priority);
         record.add_column(message);
-        labels::add_pairs_and_ids(record, &text[..header.message_start], header.message_start);
+        labels::add_pairs_and_ids(record, &text[..header.message_start], FreeText::NONE);
         labels::add_message_ids(record);
         return;
     }
@@ -155,32 +157,45 @@ fn add_derived_fields<'a>(
     if let Some(range) = client_range {
         record.format = LineFormat::Access;
         let before = &text[time.end..range.start.max(time.end)];
-        labels::add_pairs_and_ids(record, before, before.len());
-        labels::add_pairs_and_ids(record, &text[range.end..], line_length - range.end);
+        labels::add_pairs_and_ids(record, before, FreeText::NONE);
+        labels::add_pairs_and_ids(
+            record,
+            &text[range.end..],
+            FreeText::at(line_length - range.end),
+        );
         return;
     }
     layout::MESSAGE_ROWS.add_fields(record, line, header.message_start);
     if time.start > 1 {
-        labels::add_pairs_and_ids(record, &text[..time.start], time.start);
+        labels::add_pairs_and_ids(record, &text[..time.start], FreeText::NONE);
     }
-    let free_start = header.find_free_text(line).saturating_sub(time.end);
-    if header.syslog.is_some() && syslog::add_escaped_lines(record, &text[time.end..], free_start) {
+    let message_start = header.message_start.saturating_sub(time.end);
+    let mut free_text = match header.is_closed {
+        true => FreeText::at(message_start),
+        false => FreeText::after(&line[time.end..], message_start),
+    };
+    if header.syslog.is_some() && syslog::add_escaped_lines(record, &text[time.end..], free_text) {
         return;
     }
     let Some(start) = find_trailing_object(line).filter(|&start| start >= time.end) else {
-        return labels::add_pairs_and_ids(record, &text[time.end..], free_start);
+        return labels::add_pairs_and_ids(record, &text[time.end..], free_text);
     };
-    labels::add_pairs_and_ids(record, &text[time.end..start], free_start);
+    labels::add_pairs_and_ids(record, &text[time.end..start], free_text);
     let origin = match &line[..start] {
         [.., b'\t'] => record.origin,
         before if client_text::ends_with_client_label(before) => Origin::Client,
-        _ if header.time.is_none() || start <= time.end + free_start => record.origin,
+        _ if header.time.is_none()
+            || start == time.end
+            || !free_text.contains(start - time.end - 1) =>
+        {
+            record.origin
+        }
         _ => Origin::Message,
     };
     record.with_origin(origin, |record| {
         json::add_object(record, &line[start..], true)
     });
-    labels::add_pairs_and_ids(record, &text[line_length..], 0);
+    labels::add_pairs_and_ids(record, &text[line_length..], FreeText::ALL);
 }
 
 /// Adds the level of a record that has it on its second line, and the pairs of comment lines.
@@ -285,9 +300,7 @@ fn add_header_values<'a>(record: &mut Record<'a>, header: &Header<'a>, header_pr
             ("pid", syslog.process_id),
             ("msgid", syslog.message_id),
         ] {
-            if !value.is_empty() {
-                record.add_named(name.as_bytes(), value, true);
-            }
+            record.add_column_value(name, value);
         }
     }
     if let Some(ids) = header.ids {

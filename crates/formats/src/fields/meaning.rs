@@ -90,27 +90,27 @@ fn build_index(rows: &[NameRow]) -> NameIndex {
     rows.iter().flat_map(list_entries).collect()
 }
 
-/// Whether `byte` may be the last of a name in [`ID_NAMES`].
+/// Whether a name in [`ID_NAMES`] may end in these two bytes.
 #[inline(always)]
-pub fn may_end_id_name(byte: u8) -> bool {
-    /// One bit for each value of a byte's low 5 bits, which are the same in both letter cases.
-    const LAST_BYTES: u32 = {
-        let (mut mask, mut row) = (0, 0);
+pub fn may_end_id_name([first, last]: [u8; 2]) -> bool {
+    /// A set of pairs of the bytes' low 5 bits, which are the same in both letter cases.
+    const SUFFIXES: [u32; 32] = {
+        let (mut masks, mut row) = ([0; 32], 0);
         while row < ID_NAMES.len() {
-            let (names, mut index) = (ID_NAMES[row].3.as_bytes(), 0);
-            while index < names.len() {
-                if !names[index].is_ascii_whitespace()
-                    && (index + 1 == names.len() || names[index + 1].is_ascii_whitespace())
+            let (names, mut end) = (ID_NAMES[row].3.as_bytes(), 2);
+            while end <= names.len() {
+                if !names[end - 1].is_ascii_whitespace()
+                    && (end == names.len() || names[end].is_ascii_whitespace())
                 {
-                    mask |= 1 << (names[index] & 31);
+                    masks[names[end - 2] as usize & 31] |= 1 << (names[end - 1] & 31);
                 }
-                index += 1;
+                end += 1;
             }
             row += 1;
         }
-        mask
+        masks
     };
-    LAST_BYTES >> (byte & 31) & 1 == 1
+    SUFFIXES[usize::from(first & 31)] >> (last & 31) & 1 == 1 && first > b'9'
 }
 
 /// The default meaning of `name`, ignoring letter case and separators.

@@ -17,6 +17,7 @@ const MAX_NAME_COUNT: usize = 1024;
 const BLOCK_BYTES: usize = 32;
 /// How many successors a name keeps, since a service alternates between a few kinds of line.
 const WAY_COUNT: usize = 3;
+const CONSTANT_COUNT: usize = 64;
 
 /// The syntax that keys are written in. A prediction made in one must not be used in another.
 #[derive(Clone, Copy)]
@@ -71,6 +72,8 @@ impl Prediction {
 
 pub struct NameTable {
     configured: Vec<(Vec<u8>, Role)>,
+    /// Direct-mapped by address: the names that the tables supply.
+    constants: [(&'static str, Meaning); CONSTANT_COUNT],
     known: HashMap<Box<[u8]>, (Meaning, NameId)>,
     /// By [`NameId`] and [`KeySyntax`]: the keys that followed, the most recently learned first.
     successors: Vec<[[Prediction; WAY_COUNT]; 3]>,
@@ -80,6 +83,7 @@ impl NameTable {
     pub fn new(configured: Vec<(Vec<u8>, Role)>) -> NameTable {
         NameTable {
             configured,
+            constants: [("", Meaning::NONE); CONSTANT_COUNT],
             known: HashMap::default(),
             successors: vec![[[Prediction::NONE; WAY_COUNT]; 3]; 2],
         }
@@ -93,6 +97,17 @@ impl NameTable {
             .copied()
             .unwrap_or_else(|| self.insert(name));
         Key { name, meaning, id }
+    }
+
+    /// Like [`NameTable::look_up`], without hashing `name`.
+    #[inline(always)]
+    pub fn look_up_constant(&mut self, name: &'static str) -> Meaning {
+        let index = (name.as_ptr().addr() as u32).wrapping_mul(0x9e37_79b1) as usize
+            >> (u32::BITS - CONSTANT_COUNT.ilog2());
+        if !std::ptr::eq(self.constants[index].0, name) {
+            self.constants[index] = (name, self.look_up(name.as_bytes()).meaning);
+        }
+        self.constants[index].1
     }
 
     #[cold]

@@ -51,6 +51,8 @@ pub struct Record<'a> {
     pub arena: &'a Bump,
     pub names: &'a mut NameTable,
     pub fields: ArenaVec<'a, Field<'a>>,
+    /// Stands for `fields` if that is empty, which saves copying the fields that a skeleton has created.
+    pub skeleton_fields: &'a [Field<'a>],
     pub canonical: Canonical<'a>,
     /// Further trace IDs, which may repeat. Each counts unless the first trace ID outranks it.
     pub more_trace_ids: ArenaVec<'a, (&'a [u8], Rank)>,
@@ -76,6 +78,7 @@ impl<'a> Record<'a> {
             arena,
             names,
             fields: ArenaVec::with_capacity_in(32, arena),
+            skeleton_fields: &[],
             canonical: Canonical::default(),
             more_trace_ids: ArenaVec::new_in(arena),
             suppliers: Suppliers::default(),
@@ -162,6 +165,15 @@ impl<'a> Record<'a> {
     pub fn add_named(&mut self, name: &'a [u8], value: &'a [u8], is_derived: bool) {
         let meaning = self.names.look_up(name).meaning;
         self.add(name, value, is_derived, meaning);
+    }
+
+    /// Adds a derived field that its position names, unless its value is empty or `-`.
+    #[inline]
+    pub fn add_column_value(&mut self, name: &'static str, value: &'a [u8]) {
+        if !matches!(value, [] | [b'-']) {
+            let meaning = self.names.look_up_constant(name);
+            self.add(name.as_bytes(), value, true, meaning);
+        }
     }
 
     /// Adds a field. Past [`MAX_FIELD_COUNT`], only a field that supplies a canonical one is kept, so the

@@ -68,7 +68,15 @@ fn is_detail(line: &[u8]) -> bool {
 /// A cheap test that is true whenever [`is_continuation`] is.
 #[inline(never)]
 pub fn may_continue(line: &[u8]) -> bool {
-    is_detail(line) || find_payload(line).is_some_and(is_continuing_payload)
+    let start = &line[..line.len().min(MAX_PREFIX_BYTES)];
+    let has_detail_word = |colon: usize| ends_with_any(&line[..colon], &DETAIL_WORDS);
+    find_sequence(line, *b": ").is_some_and(|colon| {
+        is_continuing_payload(&line[colon + 2..])
+            || start
+                .get(colon..)
+                .and_then(|rest| find_sequence(rest, DETAIL_SEPARATOR))
+                .is_some_and(|offset| has_detail_word(colon + offset))
+    })
 }
 
 /// Whether `line`, which has a header of its own, is part of the record that starts with `head`.

@@ -6,7 +6,6 @@ use crate::fields::rank::priority;
 use crate::fields::record::Record;
 use crate::scan::find_any;
 use crate::tables::names::{COLUMN_ALIASES, COLUMN_DIRECTIVES};
-use crate::text::layout::add_value;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use serde::{Deserialize, Serialize};
@@ -109,8 +108,12 @@ impl Columns {
             return false;
         };
         for ((name, alias), cell) in self.names.iter().zip(cells) {
-            for name in [name].into_iter().chain(alias) {
-                add_value(record, name.as_bytes(), cell);
+            for name in [name]
+                .into_iter()
+                .chain(alias)
+                .filter(|_| !matches!(cell, [] | [b'-']))
+            {
+                record.add_named(name.as_bytes(), cell, true);
             }
         }
         true

@@ -4,23 +4,24 @@ use crate::scan::{
     find_any, find_closing_quote, is_word_byte, measure_alphanumeric_suffix, skip_while,
 };
 use crate::tables::names::CLIENT_OBJECTS;
+use crate::text::free_text::FreeText;
 use std::ops::Range;
 
 /// How far back a URL's start is searched.
 const MAX_URL_BYTES: usize = 256;
 
 /// Scans one text from left to right.
-pub struct ClientText {
-    /// A quote here encloses the whole message, which the program wrote.
-    free_start: usize,
+pub struct ClientText<'a> {
+    /// A quote at its start encloses the whole message, which the program wrote.
+    pub free_text: FreeText<'a>,
     /// By kind of quote: no quote before this index is closed.
     unclosed_ends: [usize; 2],
 }
 
-impl ClientText {
-    pub fn new(free_start: usize) -> ClientText {
+impl<'a> ClientText<'a> {
+    pub fn new(free_text: FreeText<'a>) -> ClientText<'a> {
         ClientText {
-            free_start,
+            free_text,
             unclosed_ends: [0; 2],
         }
     }
@@ -46,7 +47,10 @@ impl ClientText {
         let is_opening = !text[..index]
             .last()
             .is_some_and(|&byte| is_word_byte(byte) && byte.is_ascii());
-        if !is_opening || is_cell || index == self.free_start && is_double || index < *unclosed_end
+        if !is_opening
+            || is_cell
+            || index < *unclosed_end
+            || is_double && self.free_text.starts_at(index)
         {
             return None;
         }
@@ -103,9 +107,9 @@ pub fn is_url_part(text: &[u8], index: usize) -> bool {
     word.ends_with(b"&") || word.contains(&b'?') || word.ends_with(b"/") && word.len() > 1
 }
 
-/// Whether a client may have chosen the word at `index` of `text`, whose free text starts at `free_start`.
-pub fn contains(text: &[u8], free_start: usize, index: usize) -> bool {
-    let (mut client_text, mut start) = (ClientText::new(free_start), 0);
+/// Whether a client may have chosen the word at `index` of `text`.
+pub fn contains(text: &[u8], free_text: FreeText<'_>, index: usize) -> bool {
+    let (mut client_text, mut start) = (ClientText::new(free_text), 0);
     while let separator = find_any(&text[..index], start, *b"=:\"'")
         && separator < index
     {

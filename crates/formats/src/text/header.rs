@@ -1,9 +1,7 @@
 //! Finds the timestamp, level and start of the message of a text line, by form and not by layout.
 
 use crate::Level;
-use crate::scan::{
-    find_any, find_closing_quote, is_blank, is_word_byte, parse_decimal, skip_while,
-};
+use crate::scan::{find_any, is_blank, is_word_byte, parse_decimal, skip_while};
 use crate::tables::equals_any;
 use crate::tables::layouts::{CSV_CODE_WIDTH, SERVICE_MARKER, SERVICE_THREAD_WIDTH};
 use crate::tables::levels::{LETTERS, LEVEL_PREFIX_WORDS};
@@ -31,6 +29,8 @@ pub struct TimeRules {
 #[derive(Default)]
 pub struct Header<'a> {
     rules: TimeRules,
+    /// Punctuation ends the header, so all that follows is free text.
+    pub is_closed: bool,
     /// The timestamp ends the line, so the message precedes it.
     pub is_time_trailing: bool,
     pub time: Option<(Timestamp, Range<usize>)>,
@@ -107,33 +107,6 @@ impl<'a> Header<'a> {
             && words.count() <= 1
     }
 
-    /// Where the free text of the message starts: after the groups, names and pairs that a logger puts before it.
-    pub fn find_free_text(&self, line: &[u8]) -> usize {
-        let line = &line[..line.len().min(MAX_HEADER_BYTES)];
-        let mut index = self.message_start;
-        loop {
-            index = skip_separators(line, index);
-            if matches!(
-                line[index..],
-                [] | [b'"' | b'\'', ..] | [b'{', b'"' | b'\'', ..]
-            ) {
-                return index;
-            }
-            let column = Column::parse(line, index);
-            // A single word before a group is a logger's name.
-            if column.is_prose() && !line[column.end..].starts_with(b" [") {
-                return index;
-            }
-            index = match find_any(column.whole, 0, [b'"']) {
-                quote if quote == column.whole.len() || column.is_bracketed => column.end,
-                quote => match find_closing_quote(line, index + quote + 1) {
-                    Some((closing, _)) => closing + 1,
-                    None => return index,
-                },
-            };
-        }
-    }
-
     /// Returns the length of syslog's `<PRI>`, and whether it has RFC 5424's version.
     #[inline(always)]
     fn parse_priority_and_time(&mut self, line: &'a [u8]) -> (usize, bool) {
@@ -166,6 +139,7 @@ impl<'a> Header<'a> {
             time_end
         };
         self.message_start = skip_while(line, end, is_blank);
+        self.is_closed = bracket < line.len();
         Some(())
     }
 

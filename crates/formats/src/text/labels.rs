@@ -11,13 +11,14 @@ use crate::id::classify::is_hex_groups;
 use crate::id::is_uuid;
 use crate::id::key::decode_base64;
 use crate::scan::{
-    find_any, find_closing_quote, is_word_byte, measure_alphanumeric_suffix, skip_alphanumeric,
-    skip_while,
+    find_any, find_closing_quote, is_word_byte, mask_any, measure_alphanumeric_suffix, search_each,
+    skip_alphanumeric, skip_while,
 };
 use crate::structured::json_scanner::Scalar;
 use crate::structured::logfmt::KEY_PUNCTUATION;
 use crate::tables::ids::{NULL_VALUES, ROOT_MEMBER, UUID_PREFIX};
 use crate::text::client_text::{self, ClientText};
+use crate::text::free_text::FreeText;
 use crate::{LineFormat, Role};
 use std::ops::Range;
 
@@ -33,61 +34,80 @@ const MAX_PAIR_GAP: usize = 2;
 /// The most IDs without a label that are checked in one text.
 const MAX_UNLABELLED_IDS: usize = 8;
 
-/// Adds every pair and labelled ID of `text`, whose free text starts at `free_start`. The logger wrote what
-/// precedes that.
-pub fn add_pairs_and_ids<'a>(record: &mut Record<'a>, text: &'a [u8], free_start: usize) {
+/// Adds every pair and labelled ID of `text`. The logger wrote what precedes `free_text`.
+pub fn add_pairs_and_ids<'a>(record: &mut Record<'a>, text: &'a [u8], free_text: FreeText<'_>) {
     let outer_origin = record.origin;
-    let mut client_text = ClientText::new(free_start);
+    let mut client_text = ClientText::new(free_text);
     let mut position = Position {
         index: 0,
         previous: NameId::START,
     };
     let mut pair_end = None;
-    while !record.is_full() {
-        let separator = find_any(text, position.index, *b"=:\"'");
-        if separator == text.len() {
-            break;
-        }
+    while let Some(separator) = find_separator(text, position.index).filter(|_| !record.is_full()) {
         if let Some(range) = client_text.find_range(text, separator) {
             position.index = text.len().min(range.end + 1);
-            if outer_origin != Origin::Client {
+            if outer_origin != Origin::Client
+                && find_any(&text[..range.end], range.start, [b'=']) < range.end
+            {
                 record.with_origin(Origin::Client, |record| {
-                    add_pairs_and_ids(record, &text[range], 0)
+                    add_pairs_and_ids(record, &text[range], FreeText::ALL)
                 });
             }
             continue;
         }
-        if separator >= free_start
-            && record.origin > Origin::Message
-            && pair_end.is_none_or(|end| {
-                text[separator] != b'=' || find_key_start(text, separator) > end + MAX_PAIR_GAP
-            })
-        {
-            record.origin = Origin::Message;
-        }
+        let mut enter_free_text = |record: &mut Record<'a>| {
+            if record.origin > Origin::Message && client_text.free_text.contains(separator) {
+                record.origin = Origin::Message;
+            }
+        };
         if text[separator] == b'='
             && let Some(key) = find_key(record, text, position.index..separator, position.previous)
-            && let Some(index) = add_pair(record, key, text, separator)
         {
-            position = Position {
-                index,
-                previous: key.id,
-            };
-            position = predicted::add_pairs(
-                record,
-                KeySyntax::Text,
-                text,
-                position,
-                true,
-                find_plain_value_end,
-            );
-            pair_end = Some(position.index);
-        } else {
-            position.index = add_labelled_id(record, text, separator).unwrap_or(separator + 1);
+            if pair_end.is_none_or(|end| separator - key.name.len() > end + MAX_PAIR_GAP) {
+                enter_free_text(record);
+            }
+            if let Some(index) = add_pair(record, key, text, separator) {
+                position = Position {
+                    index,
+                    previous: key.id,
+                };
+                position = predicted::add_pairs(
+                    record,
+                    KeySyntax::Text,
+                    text,
+                    position,
+                    true,
+                    find_plain_value_end,
+                );
+                pair_end = Some(position.index);
+                continue;
+            }
+        }
+        position.index = separator + 1;
+        if let Some(key_end) = find_label_end(text, separator) {
+            enter_free_text(record);
+            position.index =
+                add_id_after_label(record, text, key_end, separator).unwrap_or(position.index);
         }
     }
     record.origin = outer_origin;
-    add_unlabelled_id(record, text, free_start);
+    add_unlabelled_id(record, text, client_text.free_text);
+}
+
+/// The index of the next quote or `=`, or of a `:` that may follow the label of an ID or an object.
+#[inline(always)]
+fn find_separator(text: &[u8], start: usize) -> Option<usize> {
+    let is_relevant = |&index: &usize| {
+        text[index] != b':'
+            || find_label_end(text, index).is_some()
+            || matches!(text[index + 1..], [b'{', ..] | [b' ', b'{', ..])
+    };
+    search_each(
+        text,
+        start,
+        |block| mask_any(block, *b"=:\"'"),
+        |index| Some(index).filter(is_relevant),
+    )
 }
 
 /// The end of the value at `start`, if it has no punctuation for [`cut_bare_value`] to decide on.
@@ -113,17 +133,16 @@ pub fn add_message_ids(record: &mut Record<'_>) {
 }
 
 fn add_ids<'a>(record: &mut Record<'a>, text: &'a [u8]) {
-    let (mut client_text, mut index) = (ClientText::new(0), 0);
-    while let separator = find_any(text, index, *b"=:\"'")
-        && separator < text.len()
-        && !record.is_full()
-    {
+    let (mut client_text, mut index) = (ClientText::new(FreeText::ALL), 0);
+    while let Some(separator) = find_separator(text, index).filter(|_| !record.is_full()) {
         index = match client_text.find_range(text, separator) {
             Some(range) => range.end + 1,
-            None => add_labelled_id(record, text, separator).unwrap_or(separator + 1),
+            None => find_label_end(text, separator)
+                .and_then(|key_end| add_id_after_label(record, text, key_end, separator))
+                .unwrap_or(separator + 1),
         };
     }
-    add_unlabelled_id(record, text, 0);
+    add_unlabelled_id(record, text, FreeText::ALL);
 }
 
 /// Where the key that ends at `end` starts.
@@ -269,17 +288,15 @@ fn cut_bare_value(text: &[u8], start: usize) -> Option<&[u8]> {
     Some(value.strip_suffix(b".").unwrap_or(value))
 }
 
-/// Adds the ID after the `:` or `=` at `separator` if its label names one, and returns where it ends.
+/// The end of the label before the `:` or `=` at `separator`, if it may name an ID.
 #[inline(always)]
-fn add_labelled_id<'a>(record: &mut Record<'a>, text: &'a [u8], separator: usize) -> Option<usize> {
-    matches!(text[separator], b':' | b'=').then_some(())?;
+fn find_label_end(text: &[u8], separator: usize) -> Option<usize> {
     let key_end = separator - usize::from(matches!(text[..separator].last()?, b'"' | b'\'' | b' '));
-    if !may_end_id_name(*text[..key_end].last()?) {
-        return None;
-    }
-    add_id_after_label(record, text, key_end, separator)
+    (may_end_id_name(*text[..key_end].last_chunk()?) && matches!(text[separator], b':' | b'='))
+        .then_some(key_end)
 }
 
+/// Adds the ID after `separator` if the label that ends at `key_end` names one, and returns where it ends.
 fn add_id_after_label<'a>(
     record: &mut Record<'a>,
     text: &'a [u8],
@@ -357,7 +374,7 @@ fn find_id(text: &[u8]) -> Option<&[u8]> {
 }
 
 /// Adds an ID that its own form identifies: a `traceparent` value, a trace's root, or a UUID with its prefix.
-fn add_unlabelled_id<'a>(record: &mut Record<'a>, text: &'a [u8], free_start: usize) {
+fn add_unlabelled_id<'a>(record: &mut Record<'a>, text: &'a [u8], mut free_text: FreeText<'_>) {
     const MIN_BYTES_AFTER_DASH: usize = 33;
     if record.has(Role::TraceId) || record.origin == Origin::Client {
         return;
@@ -393,7 +410,15 @@ fn add_unlabelled_id<'a>(record: &mut Record<'a>, text: &'a [u8], free_start: us
         b'-',
         &text[..text.len().saturating_sub(MIN_BYTES_AFTER_DASH)],
     );
-    for (range, meaning) in dashes.filter_map(find_candidate).take(MAX_UNLABELLED_IDS) {
+    let may_be_id = |&dash: &usize| {
+        dash > 0
+            && [b'0', b'1', UUID_PREFIX.as_bytes()[UUID_PREFIX.len() - 2]].contains(&text[dash - 1])
+    };
+    for (range, meaning) in dashes
+        .filter(may_be_id)
+        .filter_map(find_candidate)
+        .take(MAX_UNLABELLED_IDS)
+    {
         let neighbours = [text[..range.start].last(), text.get(range.end)];
         // A proxy writes a header as a whole quoted column.
         let is_column = record.format == LineFormat::Access && neighbours[0] == Some(&b'"');
@@ -401,14 +426,14 @@ fn add_unlabelled_id<'a>(record: &mut Record<'a>, text: &'a [u8], free_start: us
             .into_iter()
             .flatten()
             .any(|&byte| is_word_byte(byte))
-            || !is_column && client_text::contains(text, free_start, range.start)
+            || !is_column && client_text::contains(text, free_text, range.start)
         {
             continue;
         }
-        let origin = if range.start < free_start {
-            record.origin
-        } else {
+        let origin = if free_text.contains(range.start) {
             Origin::Message
+        } else {
+            record.origin
         };
         return record.with_origin(origin, |record| {
             record.add(b"", &text[range], true, meaning)

@@ -96,7 +96,7 @@ fn add_captures<'a>(record: &mut Record<'a>, captures: &[(&'static Slot, &'a [u8
             _ => slot
                 .names
                 .iter()
-                .for_each(|name| add_value(record, name.as_bytes(), value)),
+                .for_each(|name| record.add_column_value(name, value)),
         }
     }
 }
@@ -119,14 +119,6 @@ fn add_canonical_value<'a>(record: &mut Record<'a>, name: &str, class: Class, va
     };
     if let Some(level) = level {
         record.add_level(value, level, Rank::new(record.origin, priority::HEADER));
-    }
-}
-
-/// Adds a derived field, unless its value is empty or `-`.
-#[inline]
-pub fn add_value<'a>(record: &mut Record<'a>, name: &'a [u8], value: &'a [u8]) {
-    if !matches!(value, [] | [b'-']) {
-        record.add_named(name, value, true);
     }
 }
 
@@ -182,7 +174,7 @@ pub fn add_request_fields<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option
             ("request_path", find_path(url)),
             ("protocol", protocol),
         ] {
-            add_value(record, name.as_bytes(), value);
+            record.add_column_value(name, value);
         }
     }
     if end < line.len() {
@@ -193,8 +185,11 @@ pub fn add_request_fields<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option
             .unwrap_or(end);
     }
     add_captures(record, &captures);
-    add_unique_column(record, &line[end..]);
-    add_unique_column(record, &line[before.len()..headers_end]);
+    for columns in [&line[end..], &line[before.len()..headers_end]] {
+        if !columns.is_empty() {
+            add_unique_column(record, columns);
+        }
+    }
     Some(before.len()..end)
 }
 
@@ -238,7 +233,7 @@ pub fn add_unique_column<'a>(record: &mut Record<'a>, columns: &'a [u8]) {
             }
         };
         if is_unique_column(column) {
-            return record.add_named(b"request_id", column, true);
+            return record.add_column_value("request_id", column);
         }
     }
 }
@@ -260,7 +255,7 @@ pub fn add_comment_fields<'a>(record: &mut Record<'a>, text: &'a [u8]) {
                 .filter(|name| skip_alphanumeric(name, 0, *b"_@") == name.len())
                 && let Some(value) = words.next_if(|word| !word.ends_with(b":"))
             {
-                record.with_origin(Origin::Client, |record| add_value(record, name, value));
+                record.with_origin(Origin::Client, |record| record.add_named(name, value, true));
             }
         }
     }

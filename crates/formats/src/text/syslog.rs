@@ -5,6 +5,7 @@ use crate::scan::{find_any, find_closing_quote, parse_decimal, skip_alphanumeric
 use crate::tables::layouts::CONTROL_ESCAPES;
 use crate::tables::levels::USUAL_SCALE;
 use crate::tables::starts_with_any;
+use crate::text::free_text::FreeText;
 use crate::text::labels;
 use crate::time::timestamp::{Date, Timestamp, Zone};
 use crate::{Level, Resolution};
@@ -109,21 +110,25 @@ impl<'a> SyslogHeader<'a> {
 
 /// A daemon writes a message's tabs and line breaks as [`CONTROL_ESCAPES`], which would join the words
 /// beside them. If `text` has such escapes, adds the parts between them with their pairs, and returns true.
-pub fn add_escaped_lines<'a>(record: &mut Record<'a>, text: &'a [u8], free_start: usize) -> bool {
+pub fn add_escaped_lines<'a>(
+    record: &mut Record<'a>,
+    text: &'a [u8],
+    free_text: FreeText<'_>,
+) -> bool {
     const ESCAPE_LENGTH: usize = 4;
     let is_escape = |&index: &usize| starts_with_any(&text[index..], &CONTROL_ESCAPES);
     let mut escapes = memchr::memchr_iter(b'#', text).filter(is_escape);
     let Some(mut previous) = escapes.next() else {
         return false;
     };
-    labels::add_pairs_and_ids(record, &text[..previous], free_start);
+    labels::add_pairs_and_ids(record, &text[..previous], free_text);
     for end in escapes.chain([text.len()]) {
         let part = &text[previous + ESCAPE_LENGTH..end];
         if record.is_full() {
             break;
         }
         record.add_column(part);
-        labels::add_pairs_and_ids(record, part, 0);
+        labels::add_pairs_and_ids(record, part, FreeText::ALL);
         previous = end;
     }
     true

@@ -7,7 +7,9 @@
 //! supply those canonical fields. [`Class`] lists the classes.
 
 use crate::id::is_uuid;
-use crate::scan::{find_any, find_closing_quote, is_blank, skip_alphanumeric, skip_while};
+use crate::scan::{
+    find_any, find_closing_quote, find_last, is_blank, skip_alphanumeric, skip_while,
+};
 use bumpalo::collections::Vec as ArenaVec;
 
 /// Every class treats all digits alike, which skeletons rely on.
@@ -52,6 +54,8 @@ pub struct Slot {
 struct Column {
     prefix: &'static [u8],
     slots: Vec<Slot>,
+    /// The last byte of every match, if it is fixed.
+    last_byte: Option<u8>,
     is_optional: bool,
     is_repeated: bool,
 }
@@ -114,9 +118,7 @@ impl Slot {
                 let word = &line[start..find_word_end(start)];
                 return Some((word.strip_suffix(b"~").unwrap_or(word), start + word.len()));
             }
-            Class::Host => {
-                start + memchr::memrchr(b':', &line[start..find_any(line, start, [b' '])])?
-            }
+            Class::Host => start + find_last(&line[start..find_any(line, start, [b' '])], b':')?,
             Class::Number => {
                 let digits_start = start + usize::from(matches!(line.get(start)?, b'-' | b'+'));
                 skip_while(line, digits_start, |byte| {
@@ -173,7 +175,11 @@ impl Slot {
 /// The end of `literal`, if `line` has it at `start`.
 #[inline(always)]
 fn match_literal(line: &[u8], start: usize, literal: &[u8]) -> Option<usize> {
-    let text = line.get(start..start + literal.len())?;
+    let text = match literal {
+        [] => return Some(start),
+        [byte] => return (line.get(start) == Some(byte)).then_some(start + 1),
+        _ => line.get(start..start + literal.len())?,
+    };
     text.iter()
         .zip(literal)
         .all(|(left, right)| left == right)
@@ -195,18 +201,14 @@ impl Column {
         Column {
             prefix: parts.next().unwrap_or_default().as_bytes(),
             slots: parts.map(compile_slot).collect(),
+            last_byte: text
+                .trim_end_matches(['?', '*'])
+                .bytes()
+                .last()
+                .filter(|&byte| byte != b'}'),
             is_optional: text.ends_with(['?', '*']),
             is_repeated: text.ends_with('*'),
         }
-    }
-
-    /// The last byte of every match, if it is fixed.
-    fn get_last_byte(&self) -> Option<u8> {
-        self.slots
-            .last()
-            .map_or(self.prefix, |slot| slot.suffix)
-            .last()
-            .copied()
     }
 
     /// Returns the end of the column at `start`. After a mismatch, `captures` may have some of its values.
@@ -256,7 +258,7 @@ impl Template {
         self.columns
             .first()
             .filter(is_word)
-            .and_then(Column::get_last_byte)
+            .and_then(|column| column.last_byte)
             .is_none_or(|last| last == byte)
     }
 
@@ -299,17 +301,14 @@ impl Template {
         let initial_count = captures.len();
         let is_match = self.columns.iter().rev().all(|column| {
             if column
-                .get_last_byte()
+                .last_byte
                 .is_some_and(|last| line.last() != Some(&last))
             {
                 return false;
             }
             let start = match column.prefix {
-                b"[" => line.iter().rposition(|&byte| byte == b'[').unwrap_or(0),
-                _ => line
-                    .iter()
-                    .rposition(|&byte| byte == b' ')
-                    .map_or(0, |space| space + 1),
+                b"[" => find_last(line, b'[').unwrap_or(0),
+                _ => find_last(line, b' ').map_or(0, |space| space + 1),
             };
             let count = captures.len();
             let is_match = column.match_at(line, start, captures) == Some(line.len());

@@ -18,6 +18,7 @@ const MAX_FILE_DATE_DISTANCE: u32 = 32;
 /// In the hour that daylight saving repeats, a larger step back starts the second pass. A smaller one is
 /// taken for threads that wrote out of order.
 const REORDER_TOLERANCE: Micros = 5 * MICROS_PER_SECOND;
+const CACHED_DATE_COUNT: usize = 32;
 const MICROS_PER_MINUTE: Micros = 60 * MICROS_PER_SECOND;
 
 /// What a frame's time can depend on. The default is the state at the start of a file.
@@ -96,8 +97,8 @@ pub struct Clock {
     modified: Micros,
     /// The date in the file's name, in days since the epoch.
     file_date: Option<i32>,
-    /// The last date without a year, and its days since the epoch.
-    cached_date: Option<(Date, i32)>,
+    /// Direct-mapped: dates without a year, and their days since the epoch.
+    cached_dates: [(Date, i32); CACHED_DATE_COUNT],
     pub state: ReadState,
     /// Some timestamp had several readings, so its time may depend on the timestamps before it.
     pub has_used_context: bool,
@@ -114,7 +115,7 @@ impl Clock {
             file_date: format.file_date.and_then(|date| {
                 count_days(date.year() as u32, date.month() as u32, date.day() as u32)
             }),
-            cached_date: None,
+            cached_dates: [(Date::Absent, 0); CACHED_DATE_COUNT],
             state,
             has_used_context: false,
             cached_offsets: (Micros::MIN, [0; 2]),
@@ -183,10 +184,11 @@ impl Clock {
         match date {
             Date::Days(days) => Some(days),
             Date::WithoutYear { month, day } => {
-                if self.cached_date.is_none_or(|(cached, _)| cached != date) {
-                    self.cached_date = Some((date, self.infer_year(month, day)?));
+                let index = usize::from(month + day) % CACHED_DATE_COUNT;
+                if self.cached_dates[index].0 != date {
+                    self.cached_dates[index] = (date, self.infer_year(month, day)?);
                 }
-                self.cached_date.map(|(_, days)| days)
+                Some(self.cached_dates[index].1)
             }
             Date::Ambiguous(readings) => {
                 let readings = readings.map(|days| (days > 0).then_some(i32::from(days)));
@@ -213,6 +215,7 @@ impl Clock {
 
     /// The day that is next to the modification time, or else near the date in the file's name, or else the last that
     /// is not long after the modification time and not in the future.
+    #[cold]
     fn infer_year(&self, month: u8, day: u8) -> Option<i32> {
         let list_candidates = |reference: i32| {
             let year = Offset::UTC

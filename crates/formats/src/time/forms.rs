@@ -49,6 +49,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// Runs `parse`, and restores the position if it fails.
+    #[inline(always)]
     fn attempt<T>(&mut self, parse: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
         let mut copy = *self;
         let value = parse(&mut copy)?;
@@ -108,6 +109,7 @@ impl<'a> Cursor<'a> {
 
     #[inline(always)]
     fn take_month_name(&mut self) -> Option<u32> {
+        self.text.get(self.index).filter(|&&byte| byte >= b'A')?;
         let word = self.peek_word();
         let month = MONTHS.get(word)?;
         self.take_word(word);
@@ -264,7 +266,7 @@ impl<'a> Cursor<'a> {
 
     pub fn parse_any_form(&mut self) -> Option<Timestamp> {
         if !self.text.first()?.is_ascii_digit() {
-            return self.parse_after_word();
+            return (self.text[0] >= b'A').then(|| self.parse_after_word())?;
         }
         if self.text.iter().take(3).any(|&byte| byte == b':') {
             return self.parse_time_first();
@@ -277,19 +279,26 @@ impl<'a> Cursor<'a> {
         let word = self.peek_word();
         self.text
             .get(word.len())
+            .filter(|_| word.len() > 1)
             .filter(|byte| b" ,.-/".contains(byte))?;
-        let parse_from_month = |cursor: &mut Self| {
-            let month = cursor.take_month_name()?;
-            cursor.parse_after_month(month)
-        };
-        self.attempt(parse_from_month).or_else(|| {
-            WEEKDAYS.get(word)?;
-            self.take_word(word);
-            self.take_gap()?;
-            self.attempt(parse_from_month)
-                .or_else(|| self.attempt(Self::parse_numeric_start))
-                .or_else(|| self.parse_time_first())
+        if let Some(month) = MONTHS.get(word)
+            && let Some(timestamp) = self.attempt(|cursor| {
+                cursor.take_word(word);
+                cursor.parse_after_month(month.into())
+            })
+        {
+            return Some(timestamp);
+        }
+        WEEKDAYS.get(word)?;
+        self.take_word(word);
+        self.take_gap()?;
+        self.attempt(|cursor| {
+            cursor
+                .take_month_name()
+                .and_then(|month| cursor.parse_after_month(month))
         })
+        .or_else(|| self.attempt(Self::parse_numeric_start))
+        .or_else(|| self.parse_time_first())
     }
 
     /// A time of day, which a date with a year may follow.
@@ -399,6 +408,7 @@ impl<'a> Cursor<'a> {
             (8, _) => return unpack(0).map(Date::Days),
             (6, b' ') => return unpack(2000).map(Date::Days),
             (4, b' ') if first <= 1231 => return make_yearless_date(first / 100, first % 100),
+            (3 | 5.., _) => return None,
             (_, 0x80..) => return self.take_date_with_units(first),
             _ => {}
         }

@@ -161,7 +161,9 @@ impl<'a> Projector<'a> {
             let others = matching.map(|(_, template)| template).filter(|template| {
                 matches!(target, Target::Named(_))
                     && template.field.name == first.field.name
-                    && (template.field.targets ^ first.field.targets) & (FieldKey::ANY_VALUE | FieldKey::MENTION) == 0
+                    && (template.field.targets ^ first.field.targets)
+                        & (FieldKey::ANY_VALUE | FieldKey::MENTION)
+                        == 0
             });
             let elements: Vec<&Template> = [first].into_iter().chain(others).collect();
             if elements.iter().all(|template| template.kind == Kind::Exact) {
