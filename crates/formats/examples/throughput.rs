@@ -12,9 +12,10 @@ use std::time::{Duration, Instant};
 const RUN_COUNT: usize = 15;
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let format = Arc::new(Format::new(&FormatConfig::default())?);
+    let format = Format::new(&FormatConfig::default())?;
     for path in std::env::args().skip(1) {
         let bytes = std::fs::read(&path)?;
+        let format = format.for_file(&bytes);
         let mut runs: Vec<_> = (0..RUN_COUNT).map(|_| time_read(&format, &bytes)).collect();
         runs.sort();
         let [best, median] =

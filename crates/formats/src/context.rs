@@ -134,6 +134,9 @@ impl FileLayout {
             .collect();
         let mut names = NameTable::new(Vec::new());
         let mentions_service = |line: &[u8]| {
+            if memchr::memchr2(b'=', b'{', line).is_none() {
+                return false;
+            }
             let mut record = Record::new(&arena, &mut names);
             record.has_service_in_message = true;
             text::add_fields(&mut record, &layout, line, line.len());

@@ -165,6 +165,14 @@ pub fn find_sequence<const N: usize>(bytes: &[u8], sequence: [u8; N]) -> Option<
     )
 }
 
+/// Whether `bytes` has an upper-case ASCII letter.
+#[inline(always)]
+pub fn has_uppercase(bytes: &[u8]) -> bool {
+    find_match(bytes, 0, |block| {
+        match_range(block, b'A', b'Z').to_bitmask()
+    }) < bytes.len()
+}
+
 /// The index of the first ASCII digit at or after `start`, or `bytes.len()`.
 #[inline(always)]
 pub fn find_digit(bytes: &[u8], start: usize) -> usize {

@@ -59,7 +59,7 @@ pub struct Skeleton {
 }
 
 /// The message, the service, and the trace, span, parent span and request IDs.
-type CanonicalRanges = [Option<Range<usize>>; 6];
+type CanonicalRanges = [Option<Range<u16>>; 6];
 
 struct FieldPattern {
     name: Box<[u8]>,
@@ -128,7 +128,8 @@ fn locate_canonical_values(canonical: &Canonical<'_>, text: &[u8]) -> Option<Can
         request_id,
     ]) {
         if let Some(value) = value {
-            *range = Some(locate(text, value)?);
+            let located = locate(text, value)?;
+            *range = Some(located.start as u16..located.end as u16);
         }
     }
     Some(ranges)
@@ -291,7 +292,7 @@ impl Skeleton {
         let get_value = |index: usize| {
             self.canonical_ranges[index]
                 .clone()
-                .map(|range| &text[range])
+                .map(|range| &text[range.start.into()..range.end.into()])
         };
         (canonical.message, canonical.service) = (get_value(0), get_value(1));
         (

@@ -72,16 +72,16 @@ fn fold_word(word: &[u8]) -> Option<u128> {
 
 #[inline(always)]
 pub fn starts_with_any(text: &[u8], prefixes: &[&str]) -> bool {
-    prefixes
-        .iter()
-        .any(|prefix| text.starts_with(prefix.as_bytes()))
+    prefixes.iter().any(|prefix| {
+        text.first() == prefix.as_bytes().first() && text.starts_with(prefix.as_bytes())
+    })
 }
 
 #[inline(always)]
 pub fn ends_with_any(text: &[u8], suffixes: &[&str]) -> bool {
     suffixes
         .iter()
-        .any(|suffix| text.ends_with(suffix.as_bytes()))
+        .any(|suffix| text.last() == suffix.as_bytes().last() && text.ends_with(suffix.as_bytes()))
 }
 
 #[inline(always)]

@@ -1,7 +1,7 @@
 //! Parses timestamps and converts them to UTC.
 
 pub mod clock;
+mod fast;
 mod forms;
-mod iso;
 pub mod suffix;
 pub mod timestamp;

@@ -1,6 +1,6 @@
 //! Decodes logged values into the canonical fields.
 
-use crate::fields::meaning::{Encoding, Meaning};
+use crate::fields::meaning::{Encoding, Meaning, WIDE_ID_BYTES};
 use crate::fields::rank::priority;
 use crate::id::carrier::Carrier;
 use crate::id::classify::{is_global, is_long_id, is_protocol_id};
@@ -11,9 +11,6 @@ use crate::tables::levels::{SEVERITY_SCALE, TENS_SCALE, USUAL_SCALE};
 use crate::time::timestamp::Timestamp;
 use crate::{Level, Micros, Resolution, Role};
 use bumpalo::Bump;
-
-/// The length of 128 bits in hex.
-const WIDE_ID_BYTES: usize = 32;
 
 /// The canonical values of an event.
 #[derive(Clone, Copy, Default)]

@@ -72,6 +72,8 @@ impl Meaning {
     }
 }
 
+/// The length of 128 bits in hex.
+pub const WIDE_ID_BYTES: usize = 32;
 pub const MAX_KNOWN_NAME_BYTES: usize = 96;
 
 type NameIndex = HashMap<&'static [u8], Meaning>;

@@ -298,6 +298,7 @@ impl<'a> Trial<'a> {
                 _ => parse_level_line(line).is_some(),
             }
             || self.file.has_prefixed_records
+                && measure_indent(line) == 0
                 && prefixed::is_continuation(&state.head, line, self.file.time_rules)
         {
             return true;

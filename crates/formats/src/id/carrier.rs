@@ -1,6 +1,7 @@
 //! Cuts the IDs from a propagation header.
 
 use super::classify::is_present;
+use super::key::is_canonical;
 use super::{MAX_ID_BYTES, is_hex_id, is_unpadded_id, is_uuid};
 use crate::tables::ids::{PARENT_MEMBER, RESOURCE_PREFIX, ROOT_MEMBER, VALUE_LABELS};
 
@@ -42,22 +43,25 @@ impl<'a> Carrier<'a> {
         let parse_one = |value: &'a [u8]| {
             let (header, rest) = value.trim_ascii().split_at_checked(TRACEPARENT_BYTES)?;
             let (version, trace_id, caller) = (&header[..2], &header[3..35], &header[36..52]);
-            let is_valid_byte = |(index, &byte): (usize, &u8)| match index {
-                2 | 35 | 52 => byte == b'-',
-                _ => byte.is_ascii_hexdigit(),
-            };
-            let is_valid = header.iter().enumerate().all(is_valid_byte)
+            let is_hex = |digits: &[u8]| digits.iter().all(u8::is_ascii_hexdigit);
+            let is_id =
+                |id: &[u8]| is_canonical(id) || is_hex(id) && id.iter().any(|&byte| byte != b'0');
+            let is_valid = [header[2], header[35], header[52]] == [b'-'; 3]
+                && is_hex(version)
+                && is_hex(&header[53..])
                 && !version.eq_ignore_ascii_case(b"ff")
                 && (rest.is_empty() || version != b"00" && rest[0] == b'-')
-                && [trace_id, caller]
-                    .iter()
-                    .all(|id| id.iter().any(|&byte| byte != b'0'));
+                && is_id(trace_id)
+                && is_id(caller);
             is_valid.then_some(Carrier {
                 trace_id,
                 span_id: None,
                 parent_span_id: Some(caller),
             })
         };
+        if value.len() == TRACEPARENT_BYTES {
+            return parse_one(value);
+        }
         let mut copies = value.split(|&byte| byte == b',').map(parse_one);
         let first = copies.next()??;
         copies

@@ -1,8 +1,6 @@
 //! Finds the parts of a message that a client may have chosen: quoted strings, URLs and logged request bodies.
 
-use crate::scan::{
-    find_any, find_closing_quote, is_word_byte, measure_alphanumeric_suffix, skip_while,
-};
+use crate::scan::{find_any, find_closing_quote, measure_alphanumeric_suffix, skip_while};
 use crate::tables::names::CLIENT_OBJECTS;
 use crate::text::free_text::FreeText;
 use std::ops::Range;
@@ -38,20 +36,16 @@ impl<'a> ClientText<'a> {
 
     #[inline(never)]
     fn find_quoted_range(&mut self, text: &[u8], index: usize) -> Option<Range<usize>> {
+        if text[..index].last().is_some_and(u8::is_ascii_alphanumeric) {
+            return None;
+        }
         let is_double = text[index] == b'"';
         let unclosed_end = &mut self.unclosed_ends[usize::from(is_double)];
         // The cells of a CSV row are the logger's. Such a row goes on with a separator after its timestamp.
         let is_cell = is_double
             && matches!(text, [b',' | b';', ..] | [b'"', b',' | b';', ..])
             && matches!(text[..index], [] | [.., b',' | b';']);
-        let is_opening = !text[..index]
-            .last()
-            .is_some_and(|&byte| is_word_byte(byte) && byte.is_ascii());
-        if !is_opening
-            || is_cell
-            || index < *unclosed_end
-            || is_double && self.free_text.starts_at(index)
-        {
+        if is_cell || index < *unclosed_end || is_double && self.free_text.starts_at(index) {
             return None;
         }
         let line_end = || find_any(text, index, [b'\n']);

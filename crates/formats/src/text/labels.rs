@@ -1,7 +1,7 @@
 //! Finds `key=value` pairs and labelled IDs in free text. All are derived fields.
 
 use crate::escape::unescape_syslog_parameter;
-use crate::fields::meaning::{Encoding, Meaning, may_end_id_name};
+use crate::fields::meaning::{Encoding, Meaning, WIDE_ID_BYTES, may_end_id_name};
 use crate::fields::name_table::{Key, KeySyntax, NameId};
 use crate::fields::predicted::{self, Position};
 use crate::fields::rank::{Origin, Rank, priority};
@@ -328,7 +328,10 @@ fn add_id_after_label<'a>(
     let start = skip_while(text, separator + 1, |byte| {
         matches!(byte, b' ' | b'"' | b'\'' | b'[' | b'>')
     });
-    let mut end = start + find_id(&text[start..])?.len();
+    let mut end = start
+        + find_id(&text[start..])
+            .filter(|id| meaning.encoding != Encoding::WideId || id.len() >= WIDE_ID_BYTES)?
+            .len();
     record.add(key, &text[start..end], true, meaning);
     // Further traces of a list have the length of the first.
     while meaning.role == Role::TraceId

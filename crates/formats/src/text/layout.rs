@@ -147,7 +147,8 @@ pub fn add_request_fields<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option
     let mut before = line[..quote].strip_suffix(b" ")?;
     let (closing, _) = find_closing_quote(line, quote + 1)?;
     let request = split_request(&line[quote + 1..closing]);
-    if request.is_none() && line.get(closing + 1).is_some_and(|&byte| byte != b' ') {
+    // A malformed request ends the line or precedes a status.
+    if request.is_none() && !matches!(line[closing + 1..], [] | [b' ', b'0'..=b'9', ..]) {
         return None;
     }
     // Captured headers, in braces, may precede the request.

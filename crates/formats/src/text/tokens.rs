@@ -2,7 +2,7 @@
 
 use crate::Level;
 use crate::id::{is_hex_id, is_uuid};
-use crate::scan::{find_any, skip_alphanumeric, skip_while};
+use crate::scan::{find_any, has_uppercase, skip_alphanumeric, skip_while};
 use crate::tables::levels::{
     INFO_COLUMN_SUFFIXES, MARKED_COLUMNS, MARKED_FIRST_COLUMNS, MESSAGE_WORDS, Usage,
 };
@@ -171,7 +171,8 @@ impl<'a> Column<'a> {
     #[inline]
     pub fn find_inner_level(&self, is_header: bool) -> Option<LevelColumn<'a>> {
         const MIN_BYTES: usize = "*ERR*".len();
-        let text = Some(self.whole).filter(|text| text.len() >= MIN_BYTES)?;
+        let text = Some(self.whole)
+            .filter(|text| text.len() >= MIN_BYTES && (is_header || has_uppercase(text)))?;
         let is_separator = |byte: u8| {
             matches!(
                 byte,

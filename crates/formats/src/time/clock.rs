@@ -98,7 +98,7 @@ pub struct Clock {
     /// The date in the file's name, in days since the epoch.
     file_date: Option<i32>,
     /// Direct-mapped: dates without a year, and their days since the epoch.
-    cached_dates: [(Date, i32); CACHED_DATE_COUNT],
+    cached_dates: [(Date, Option<i32>); CACHED_DATE_COUNT],
     pub state: ReadState,
     /// Some timestamp had several readings, so its time may depend on the timestamps before it.
     pub has_used_context: bool,
@@ -115,7 +115,7 @@ impl Clock {
             file_date: format.file_date.and_then(|date| {
                 count_days(date.year() as u32, date.month() as u32, date.day() as u32)
             }),
-            cached_dates: [(Date::Absent, 0); CACHED_DATE_COUNT],
+            cached_dates: [(Date::Absent, None); CACHED_DATE_COUNT],
             state,
             has_used_context: false,
             cached_offsets: (Micros::MIN, [0; 2]),
@@ -186,9 +186,9 @@ impl Clock {
             Date::WithoutYear { month, day } => {
                 let index = usize::from(month + day) % CACHED_DATE_COUNT;
                 if self.cached_dates[index].0 != date {
-                    self.cached_dates[index] = (date, self.infer_year(month, day)?);
+                    self.cached_dates[index] = (date, self.infer_year(month, day));
                 }
-                Some(self.cached_dates[index].1)
+                self.cached_dates[index].1
             }
             Date::Ambiguous(readings) => {
                 let readings = readings.map(|days| (days > 0).then_some(i32::from(days)));

@@ -2,6 +2,7 @@
 
 use crate::scan::{is_word_byte, skip_while};
 use crate::tables::times::{DATE_UNITS, MONTHS, WEEKDAYS};
+use crate::time::fast::parse_named_month_seconds;
 use crate::time::suffix::{Certainty, SuffixRules, parse_half_day, parse_zone};
 use crate::time::timestamp::{Date, MICROS_PER_SECOND, Timestamp, Zone, count_days, count_seconds};
 use crate::{Micros, Resolution};
@@ -20,7 +21,8 @@ fn collect_readings(readings: [Option<i32>; 3]) -> Option<Date> {
     })))
 }
 
-fn make_yearless_date(month: u32, day: u32) -> Option<Date> {
+#[inline(always)]
+pub fn make_yearless_date(month: u32, day: u32) -> Option<Date> {
     const LEAP_YEAR: u32 = 2000;
     count_days(LEAP_YEAR, month, day).map(|_| Date::WithoutYear {
         month: month as u8,
@@ -265,6 +267,11 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn parse_any_form(&mut self) -> Option<Timestamp> {
+        if let Some((date, seconds, length)) = parse_named_month_seconds(self.text) {
+            self.index = length;
+            let timestamp = self.finish(date, seconds);
+            return self.add_trailing_year(timestamp);
+        }
         if !self.text.first()?.is_ascii_digit() {
             return (self.text[0] >= b'A').then(|| self.parse_after_word())?;
         }

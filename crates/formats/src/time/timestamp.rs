@@ -1,8 +1,8 @@
 //! Recognises timestamps by their form. [`crate::time::clock`] supplies what they leave out.
 
 use crate::scan::{parse_decimal, skip_while};
+use crate::time::fast::{parse_iso_seconds, parse_utc};
 use crate::time::forms::Cursor;
-use crate::time::iso::{parse_iso_seconds, parse_utc};
 use crate::time::suffix::SuffixRules;
 use crate::{Micros, Resolution};
 

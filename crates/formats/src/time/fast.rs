@@ -1,5 +1,7 @@
-//! Fast paths for ISO 8601, the form that most services write.
+//! Fast paths for the forms that most logs have: those of ISO 8601, syslog and the Common Log Format.
 
+use crate::tables::times::MONTHS;
+use crate::time::forms::make_yearless_date;
 use crate::time::timestamp::{Date, MICROS_PER_SECOND, Timestamp, Zone, count_days, count_seconds};
 use crate::{Micros, Resolution};
 
@@ -81,4 +83,65 @@ pub fn parse_iso_seconds(text: &[u8]) -> Option<(i32, u32)> {
         days,
         count_seconds(get_pair(time, 0), get_pair(time, 3), get_pair(time, 6))?,
     ))
+}
+
+#[inline(always)]
+fn parse_two_digits(tens: u8, ones: u8) -> Option<u32> {
+    (tens.is_ascii_digit() && ones.is_ascii_digit())
+        .then(|| u32::from(tens - b'0') * 10 + u32::from(ones - b'0'))
+}
+
+/// Parses `Mar  5 10:00:00` or `05/Mar/2024:10:00:00`. Returns the date, the seconds of the day and the length.
+#[inline(always)]
+pub fn parse_named_month_seconds(text: &[u8]) -> Option<(Date, u32, usize)> {
+    let (date, length) = match *text {
+        [
+            b'A'..=b'Z',
+            b'a'..=b'z',
+            b'a'..=b'z',
+            b' ',
+            tens,
+            ones,
+            b' ',
+            ..,
+        ] => {
+            let day = parse_two_digits(if tens == b' ' { b'0' } else { tens }, ones)?;
+            (make_yearless_date(MONTHS.get(&text[..3])?.into(), day)?, 7)
+        }
+        [
+            tens,
+            ones,
+            b'/',
+            b'A'..=b'Z',
+            _,
+            _,
+            b'/',
+            a,
+            b,
+            c,
+            d,
+            b':',
+            ..,
+        ] => {
+            let year = parse_two_digits(a, b)? * 100 + parse_two_digits(c, d)?;
+            (
+                Date::Days(count_days(
+                    year,
+                    MONTHS.get(&text[3..6])?.into(),
+                    parse_two_digits(tens, ones)?,
+                )?),
+                12,
+            )
+        }
+        _ => return None,
+    };
+    let [a, b, b':', c, d, b':', e, f, ref rest @ ..] = text[length..] else {
+        return None;
+    };
+    let seconds = count_seconds(
+        parse_two_digits(a, b)?,
+        parse_two_digits(c, d)?,
+        parse_two_digits(e, f)?,
+    )?;
+    (!rest.first().is_some_and(u8::is_ascii_digit)).then_some((date, seconds, length + 8))
 }
