@@ -190,6 +190,21 @@ fn decode_output<'a>(content: Scalar<'a>, arena: &'a Bump) -> &'a [u8] {
     decode_text(text, text.contains(&ESCAPE), arena)
 }
 
+#[inline]
+fn is_crash_head(line: &[u8]) -> bool {
+    static FIRST_BYTES: LazyLock<[bool; 256]> = LazyLock::new(|| {
+        std::array::from_fn(|byte| {
+            TRACE_HEADS
+                .iter()
+                .chain(&CRASH_HEADS)
+                .any(|head| usize::from(head.as_bytes()[0]) == byte)
+        })
+    });
+    line.first()
+        .is_some_and(|&byte| FIRST_BYTES[usize::from(byte)])
+        && (starts_with_any(line, &TRACE_HEADS) || starts_with_any(line, &CRASH_HEADS))
+}
+
 fn measure_indent(line: &[u8]) -> usize {
     skip_while(line, 0, is_blank)
 }
@@ -268,9 +283,7 @@ impl<'a> Trial<'a> {
             head: head[..head.len().min(KEPT_HEAD_BYTES)].to_vec(),
             kind,
             awaits_second_line,
-            is_in_trace: stack_trace::is_trace_start(head)
-                || starts_with_any(head, &TRACE_HEADS)
-                || starts_with_any(head, &CRASH_HEADS),
+            is_in_trace: stack_trace::is_trace_start(head) || is_crash_head(head),
             message_line_budget: if stack_trace::is_exception_head(head) {
                 MAX_MESSAGE_LINES
             } else {
@@ -327,9 +340,7 @@ impl<'a> Trial<'a> {
             }
             HeadKind::Block => true,
             HeadKind::Timestamped { is_time_leading } => {
-                !starts_with_any(line, &TRACE_HEADS)
-                    && !starts_with_any(line, &CRASH_HEADS)
-                    && !self.starts_event(line, is_time_leading)
+                !is_crash_head(line) && !self.starts_event(line, is_time_leading)
             }
             HeadKind::Other => {
                 let is_message = state.message_line_budget > 0 && !text.starts_with(b"{");

@@ -35,12 +35,15 @@ fn find_payload(line: &[u8]) -> Option<&[u8]> {
 fn is_continuing_payload(payload: &[u8]) -> bool {
     match payload {
         [b'[', rest @ ..] => {
+            if let [.., b'-', b'1'] = rest[..find_any(rest, 0, [b']'])] {
+                return false;
+            }
             let dash = skip_while(rest, 0, |byte| byte.is_ascii_digit());
             let end = skip_while(rest, dash + 1, |byte| byte.is_ascii_digit());
             dash > 0
                 && rest.get(dash) == Some(&b'-')
                 && rest.get(end) == Some(&b']')
-                && !matches!(rest[dash + 1..end], [] | [b'1'])
+                && end > dash + 1
         }
         [b' ' | b'\t' | b'#', ..] => {
             let unescaped = payload

@@ -1,6 +1,6 @@
 //! Recognises timestamps by their form. [`crate::time::clock`] supplies what they leave out.
 
-use crate::scan::{parse_decimal, skip_while};
+use crate::scan::{is_word_byte, parse_decimal, skip_while};
 use crate::time::fast::{parse_iso_seconds, parse_utc};
 use crate::time::forms::Cursor;
 use crate::time::suffix::SuffixRules;
@@ -61,6 +61,8 @@ impl Timestamp {
 
     /// Parses the calendar timestamp or time of day that `text` starts with, and returns its length too.
     pub fn parse_prefix(text: &[u8], rules: SuffixRules) -> Option<(Timestamp, usize)> {
+        // No timestamp starts with punctuation.
+        text.first().filter(|&&byte| is_word_byte(byte))?;
         parse_utc(text).or_else(|| Timestamp::parse_other_prefix(text, rules))
     }
 
