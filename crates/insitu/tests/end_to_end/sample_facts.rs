@@ -201,12 +201,13 @@ fn postgres() {
     let facts = [
         ("search", "service:pg_vacuums", 3_544),
         ("search", "\"automatic vacuum\"", 2_094),
-        ("search", "path:*pg-syslog*", 59_921),
+        ("search", "path:*pg-syslog*", 59_896),
         ("search", "service:postgres pid:10864", 29_942),
         ("search", "\"postgres[10864]\"", 29_942),
     ];
     check_facts("postgres", &facts, |client| {
-        assert_eq!(count_lines(client, "service:pg_vacuums"), 32_405)
+        assert_eq!(count_lines(client, "service:pg_vacuums"), 32_405);
+        assert_eq!(count_lines(client, "path:*pg-syslog*"), 59_921);
     });
 }
 

@@ -63,7 +63,7 @@ impl Filter {
                 !get_values(name, event, file).is_empty()
                     || event.fields().any(|field| is_member(field.name))
             }
-            Filter::Field(name, test) => get_values(name, event, file)
+            Filter::Field(name, test) => get_filtered_values(name, event, file)
                 .iter()
                 .any(|value| test.passes(value)),
         }
@@ -132,6 +132,7 @@ pub fn get_values<'a>(name: &str, event: &Event<'a>, file: &'a LogFile) -> Vec<&
         _ => event
             .fields()
             .filter(|field| is_spelling(field.name, name))
+            .filter(|field| !(field.is_mention && file.fields.contains_key(name)))
             .map(|field| field.value)
             .collect(),
     };
@@ -140,4 +141,16 @@ pub fn get_values<'a>(name: &str, event: &Event<'a>, file: &'a LogFile) -> Vec<&
     } else {
         own
     }
+}
+
+/// The values that a filter sees: those of [`get_values`], and the pairs in the message that a label outranks.
+fn get_filtered_values<'a>(name: &str, event: &Event<'a>, file: &'a LogFile) -> Vec<&'a [u8]> {
+    let mut values = get_values(name, event, file);
+    if file.fields.contains_key(name) && !["service", "node", "path"].contains(&name) {
+        let mentions = event
+            .fields()
+            .filter(|field| field.is_mention && is_spelling(field.name, name));
+        values.extend(mentions.map(|field| field.value));
+    }
+    values
 }

@@ -78,13 +78,16 @@ pub fn find_streams(node: &str, directory: &Path) -> Result<Vec<Stream>> {
     }
     let mut streams = BTreeMap::new();
     for source in &config.source {
-        let format = Arc::new(Format::new(&FormatConfig {
+        let mut format = Format::new(&FormatConfig {
             format: source.format.clone(),
             pattern: source.pattern.clone(),
             fields: source.fields.clone(),
             timezone: source.timezone.clone(),
             date_order: source.date_order.clone(),
-        })?);
+        })?;
+        if source.service.is_some() {
+            format = format.with_configured_service();
+        }
         for (live_path, paths) in group_files(directory, &source.paths)? {
             let mut stream = Vec::new();
             for path in paths {
@@ -94,9 +97,9 @@ pub fn find_streams(node: &str, directory: &Path) -> Result<Vec<Stream>> {
                 let modified =
                     jiff::Timestamp::try_from(fs::metadata(&path)?.modified()?)?.as_microsecond();
                 let file = LogFile {
+                    format: format.with_path(&path),
                     path,
                     fields,
-                    format: format.clone(),
                     modified,
                 };
                 stream.push((

@@ -63,7 +63,11 @@ impl StreamSample {
                 .filter(|_| !is_end)
                 .unwrap_or(bytes.len());
             let state = ReadState::assume_last_day(generation.modified);
-            let mut reader = EventReader::new(format.for_file(&bytes), generation.modified, state);
+            let mut reader = EventReader::new(
+                format.with_path(&generation.path).for_file(&bytes),
+                generation.modified,
+                state,
+            );
             reader.read(&bytes[..length], true, |event| {
                 sample.add_event(event, example_count);
                 ControlFlow::Continue(())
