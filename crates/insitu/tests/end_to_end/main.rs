@@ -14,6 +14,7 @@ mod logrotate;
 mod notices;
 mod operations;
 mod output;
+mod parsing;
 mod partial_answers;
 mod promises;
 mod properties;

@@ -1,0 +1,116 @@
+//! What parsing takes from a file's path, its modification time and its source's config.
+
+use crate::support::{share_machine, start_cluster};
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+fn write_log(logs: &Path, path: &str, text: &str) -> fs::File {
+    let path = logs.join("node").join(path);
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(&path, text).unwrap();
+    fs::File::open(path).unwrap()
+}
+
+/// Starts a cluster on `logs`, and checks that the NDJSON output of each command has its text.
+fn check_outputs(logs: &Path, cases: &[(&[&str], &str)]) {
+    let _machine = share_machine();
+    let cluster = start_cluster(logs);
+    for (arguments, expected) in cases {
+        let output = cluster
+            .client
+            .run(&[arguments, &["--output=ndjson"][..]].concat())
+            .unwrap();
+        let output = String::from_utf8_lossy(&output.stdout);
+        assert!(output.contains(expected), "{arguments:?}: {output}");
+    }
+}
+
+#[test]
+fn a_growing_file_in_another_zone_has_a_notice() {
+    let logs = tempfile::tempdir().unwrap();
+    write_log(
+        logs.path(),
+        "insitu.toml",
+        "[[source]]\ntimezone = \"UTC\"\n",
+    );
+    let now = jiff::Timestamp::now();
+    let format_line = |minutes: i64| {
+        (now + jiff::SignedDuration::from_mins(minutes))
+            .strftime("%F %T INFO served\n")
+            .to_string()
+    };
+    write_log(logs.path(), "east.log", &format_line(330));
+    write_log(logs.path(), "idle.log", &format_line(-310));
+    let notices = "east.log, timestamps without a time zone are read as UTC, which puts the newest line 5.5 h after it was written; set the source's `timezone`\"]";
+    check_outputs(logs.path(), &[(&["search", "served"], notices)]);
+}
+
+#[test]
+fn a_copy_takes_the_date_in_its_name() {
+    let logs = tempfile::tempdir().unwrap();
+    write_log(
+        logs.path(),
+        "insitu.toml",
+        "[[source]]\ntimezone = \"UTC\"\n",
+    );
+    let set_time = |file: fs::File, time: &str| {
+        let seconds = time.parse::<jiff::Timestamp>().unwrap().as_second();
+        file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds as u64))
+            .unwrap();
+    };
+    let copy = write_log(
+        logs.path(),
+        "api.2024-03-05.log",
+        "23:00:00 INFO first\n01:00:00 INFO copied\n",
+    );
+    set_time(copy, "2024-06-01T12:34:00Z");
+    // Its name has the day of the rotation, and its modification time is that of its last line.
+    let rotated = write_log(
+        logs.path(),
+        "web.log-20240306",
+        "16:00:00 INFO first\n17:00:00 INFO rotated\n",
+    );
+    set_time(rotated, "2024-03-05T17:00:01Z");
+    check_outputs(
+        logs.path(),
+        &[
+            (&["search", "--since=all", "copied"], "2024-03-06T01:00:00"),
+            (&["search", "--since=all", "rotated"], "2024-03-05T17:00:00"),
+        ],
+    );
+}
+
+#[test]
+fn a_pair_in_a_message_hides_neither_a_path_field_nor_the_service() {
+    let logs = tempfile::tempdir().unwrap();
+    write_log(
+        logs.path(),
+        "insitu.toml",
+        "[[source]]\npaths = [\"**/*.log\"]\nservice = \"operator\"\n",
+    );
+    let line = "2024-03-05T10:00:00Z stderr F INFO scaled namespace=shop service=cart\n";
+    write_log(
+        logs.path(),
+        "pods/system_operator-0_0b7c1d52-41e9-4f0a-9d36-8a5e2c7f1b94/manager/0.log",
+        &line.repeat(2),
+    );
+    check_outputs(
+        logs.path(),
+        &[
+            (
+                &[
+                    "stats",
+                    "--since=all",
+                    "namespace:system namespace:shop container:manager service:operator",
+                ],
+                "\"total\":2",
+            ),
+            (&["stats", "--since=all", "service:cart"], "\"total\":0"),
+            (
+                &["stats", "--since=all", "--by=namespace", "*"],
+                "\"namespace\":\"system\"",
+            ),
+        ],
+    );
+}
