@@ -45,7 +45,12 @@ fn invariants_hold_on_spliced_lines() {
                     .bytes(),
             );
         }
-        check_invariants(&format, 0, &bytes, random.random_range(1..200));
+        check_invariants(
+            &format.for_file(&bytes),
+            0,
+            &bytes,
+            random.random_range(1..200),
+        );
     }
 }
 

@@ -105,6 +105,7 @@ fn extract_fields<'a>(regex: &'a Regex, event: &Event<'a>) -> Vec<Field<'a>> {
             value,
             role: Role::Other,
             is_derived: true,
+            is_mention: false,
         })
     });
     event.fields().chain(extracted).collect()
