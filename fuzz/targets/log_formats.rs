@@ -25,7 +25,7 @@ static FORMATS: LazyLock<[Arc<Format>; 2]> = LazyLock::new(|| {
 });
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let format = &FORMATS[usize::from(bytes.len().is_multiple_of(8))];
+    let format = &FORMATS[usize::from(bytes.len().is_multiple_of(8))].for_file(bytes);
     invariants::check_invariants(format, MODIFIED, bytes, bytes.len() % 61);
     let (previous_frame, head) = bytes.split_at(bytes.len() / 2);
     for previous_frame in [Some(previous_frame), None] {

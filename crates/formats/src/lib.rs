@@ -55,7 +55,7 @@ pub use context::{CONTEXT_BYTES, FileContext};
 pub use escape::{strip_color, unescape};
 pub use event::{EnvelopeFormat, Event, Field, LineFormat, Micros, Resolution, Role, TimeSource};
 pub use format::{Format, FormatConfig, FormatError, PARSER_VERSION};
-pub use id::key::{fingerprint_trace_id, normalize_trace_id};
+pub use id::key::{fingerprint_trace_id, list_id_literals, normalize_trace_id};
 pub use level::Level;
 pub use path::find_path_fields;
 pub use reader::EventReader;

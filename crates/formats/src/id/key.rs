@@ -150,6 +150,14 @@ pub(crate) fn decode_base64(id: &[u8]) -> Option<u128> {
     Some(u128::from_be_bytes(*bytes.first_chunk()?) >> (8 * (16 - length)))
 }
 
+/// Texts of which every logged spelling of the 64-bit `id` has one, ignoring letter case: its decimal digits, and the
+/// longest run of letters and digits in its base64. Its hex digits are left out.
+pub fn list_id_literals(id: u64) -> [Vec<u8>; 2] {
+    let encoded = STANDARD.encode(id.to_be_bytes()).to_ascii_lowercase();
+    let run = encoded.split(['+', '/', '=']).max_by_key(|run| run.len());
+    [id.to_string().into_bytes(), run.unwrap_or_default().into()]
+}
+
 fn decode_ulid(id: &[u8]) -> Option<u128> {
     const ALPHABET: &[u8] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
     (id.len() == 26 && !is_hex_with_dashes(id)).then_some(())?;

@@ -10,7 +10,6 @@ const MAX_URL_BYTES: usize = 256;
 
 /// Scans one text from left to right.
 pub struct ClientText<'a> {
-    /// A quote at its start encloses the whole message, which the program wrote.
     pub free_text: FreeText<'a>,
     /// By kind of quote: no quote before this index is closed.
     unclosed_ends: [usize; 2],
@@ -45,7 +44,7 @@ impl<'a> ClientText<'a> {
         let is_cell = is_double
             && matches!(text, [b',' | b';', ..] | [b'"', b',' | b';', ..])
             && matches!(text[..index], [] | [.., b',' | b';']);
-        if is_cell || index < *unclosed_end || is_double && self.free_text.starts_at(index) {
+        if is_cell || index < *unclosed_end {
             return None;
         }
         let line_end = || find_any(text, index, [b'\n']);
@@ -65,7 +64,10 @@ impl<'a> ClientText<'a> {
         if end.is_none() {
             *unclosed_end = if is_double { text.len() } else { line_end() };
         }
-        Some(index + 1..end?)
+        // The program wrote a message that is one quoted string.
+        let is_whole_message =
+            self.free_text.is_message_start(index) && text[end? + 1..].trim_ascii().is_empty();
+        (!is_whole_message).then_some(index + 1..end?)
     }
 }
 

@@ -3,6 +3,9 @@
 use crate::scan::{find_any, find_closing_quote};
 use crate::text::tokens::{Column, skip_separators};
 
+/// The most bytes of a message that precede its free text.
+const MAX_CONTEXT_BYTES: usize = 1024;
+
 /// The start of the free text, which is searched only as far as a caller asks.
 #[derive(Clone, Copy)]
 pub struct FreeText<'a> {
@@ -10,6 +13,7 @@ pub struct FreeText<'a> {
     line: Option<&'a [u8]>,
     /// The free text starts here or later.
     start: usize,
+    message_start: usize,
 }
 
 impl<'a> FreeText<'a> {
@@ -19,14 +23,19 @@ impl<'a> FreeText<'a> {
     pub const NONE: FreeText<'static> = FreeText::at(usize::MAX);
 
     pub const fn at(start: usize) -> FreeText<'a> {
-        FreeText { line: None, start }
+        FreeText {
+            line: None,
+            start,
+            message_start: start,
+        }
     }
 
     /// The free text of the message that starts at `message_start` of `line`.
     pub fn after(line: &'a [u8], message_start: usize) -> FreeText<'a> {
         FreeText {
-            line: Some(line),
+            line: Some(&line[..line.len().min(message_start + MAX_CONTEXT_BYTES)]),
             start: message_start,
+            message_start,
         }
     }
 
@@ -38,9 +47,8 @@ impl<'a> FreeText<'a> {
         self.start <= index
     }
 
-    #[inline(always)]
-    pub fn starts_at(&mut self, index: usize) -> bool {
-        self.contains(index) && self.start == index
+    pub fn is_message_start(&self, index: usize) -> bool {
+        self.message_start == index
     }
 
     /// Skips the logger's columns, up to the first that ends after `index`.

@@ -313,7 +313,7 @@ impl Template {
             let count = captures.len();
             let is_match = column.match_at(line, start, captures) == Some(line.len());
             captures[count..].reverse();
-            line = &line[..start.saturating_sub(1)];
+            line = line[..start].strip_suffix(b" ").unwrap_or(&line[..start]);
             is_match
         });
         captures[initial_count..].reverse();

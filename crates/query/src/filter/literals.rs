@@ -90,18 +90,22 @@ fn get_predicate_literals(
     }
 }
 
-/// A span ID in hex may be logged in decimal, as Datadog does. So only a whole ID has known spellings.
+/// A span ID in hex may be logged in decimal or base64. So only a whole ID has known spellings.
 fn list_span_id_spellings(test: &Test) -> Option<Alternatives> {
     let Test::Equals(equals) = test else {
         return None;
     };
     let id = equals
         .as_exact()
-        .filter(|id| !id.is_empty() && id.iter().all(u8::is_ascii_alphanumeric))?;
+        .filter(|id| (1..32).contains(&id.len()) && id.iter().all(u8::is_ascii_alphanumeric))?;
     let number = u64::from_str_radix(str::from_utf8(id).ok()?, 16).ok();
     Some(
         std::iter::once(id.to_vec())
-            .chain(number.map(|number| number.to_string().into_bytes()))
+            .chain(
+                number
+                    .into_iter()
+                    .flat_map(insitu_formats::list_id_literals),
+            )
             .collect(),
     )
 }
