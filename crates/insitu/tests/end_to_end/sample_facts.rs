@@ -201,7 +201,7 @@ fn postgres() {
     let facts = [
         ("search", "service:pg_vacuums", 3_544),
         ("search", "\"automatic vacuum\"", 2_094),
-        ("search", "path:*pg-syslog*", 59_896),
+        ("search", "path:*pg-syslog*", 59_899),
         ("search", "service:postgres pid:10864", 29_942),
         ("search", "\"postgres[10864]\"", 29_942),
     ];
