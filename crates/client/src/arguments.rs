@@ -2,12 +2,14 @@
 
 mod commands;
 mod common;
+mod links;
 
 pub use commands::{
     CancelArguments, ContextArguments, FieldsArguments, QueriesArguments, SearchArguments,
     StatsArguments, StatusArguments, TraceArguments, TracesArguments, ValuesArguments,
 };
 pub use common::{CommonArguments, Limit};
+pub use links::LinkArguments;
 
 use crate::Query;
 use insitu_query::syntax::SyntaxError;

@@ -8,8 +8,10 @@ pub mod arguments;
 mod diagnosis;
 mod follow;
 mod indexing;
+mod link_notices;
 mod nearby;
 mod runner;
+mod shared_lines;
 
 pub use tokio_util::sync::CancellationToken;
 
@@ -77,6 +79,15 @@ pub async fn run_query(
     };
     let mut request = query.request.clone();
     request.options.revisions &= query.extension.is_none();
+    let fields = &mut request.options.fields;
+    if matches!(
+        request.operation,
+        Operation::Traces { .. } | Operation::Trace { .. }
+    ) && fields.links.is_empty()
+        && !fields.no_link
+    {
+        fields.links = client.list_default_links();
+    }
     let request = &request;
     let run = async {
         let mut seen = diagnosis::SeenFields::default();
@@ -95,6 +106,8 @@ pub async fn run_query(
             }
         };
         diagnosis::explain_result(&runner, request, &seen, &mut summary).await;
+        // The default links of the client config serve many queries, and most need none of them.
+        link_notices::explain_links(&runner, &query.request, &mut summary).await;
         runner.send(vec![Record::Summary(Box::new(summary))]).await
     };
     tokio::select! {

@@ -1,5 +1,6 @@
 //! Runs the requests of one query.
 
+use crate::shared_lines::SharedLines;
 use futures::FutureExt;
 use insitu_cluster::{Client, ClientError};
 use insitu_model::record::{Record, Summary};
@@ -55,6 +56,7 @@ impl Runner<'_> {
     ) -> Result<Summary, Stop> {
         let mut response = self.client.run(request);
         let mut is_interrupted = false;
+        let mut shared_lines = SharedLines::default();
         loop {
             let mut next = tokio::select! {
                 biased;
@@ -76,7 +78,8 @@ impl Runner<'_> {
                     Some(Ok(Some(Record::Summary(summary)))) if summary.is_final => {
                         break Some(Ok(*summary));
                     }
-                    Some(Ok(Some(record))) => {
+                    Some(Ok(Some(mut record))) => {
+                        shared_lines.mark_record(&mut record);
                         event_count += if let Record::Trace(trace) = &record {
                             trace.events.len()
                         } else {

@@ -33,7 +33,9 @@ pub use collector::{JoinResult, Winner};
 pub use evaluator::{Match, MatchContext, Verdict, find_match, find_match_with_duration};
 pub use id_filter::IdFilter;
 pub use owner::{JoinRequest, count_useful_threads, join_batches, join_passes, read_fingerprints};
-pub use steps::{choose_source_steps, get_existence_steps, get_negated_window, get_step_scans};
+pub use steps::{
+    choose_source_steps, could_match, get_existence_steps, get_negated_window, get_step_scans,
+};
 pub use trace_facts::measure_duration;
 
 /// A batch or filter that its encoder cannot have produced.

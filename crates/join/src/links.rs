@@ -51,12 +51,18 @@ pub struct LinkContext<'a> {
     pub margin: Micros,
     /// Contains the events to link.
     pub window: Window,
+    /// A node that has not finished its range gives no link for a pair before this time.
+    pub frontier: Micros,
 }
 
 impl LinkContext<'_> {
     /// The range that decides the links: the margin around the events, in whole hours.
     pub fn get_pair_window(&self) -> Window {
-        round_to_hours(self.window.widen(self.margin, self.margin))
+        let window = self.window.widen(self.margin, self.margin);
+        round_to_hours(Window {
+            since: window.since.max(self.frontier),
+            ..window
+        })
     }
 }
 

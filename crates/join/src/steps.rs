@@ -99,7 +99,7 @@ pub(crate) fn get_repeated_steps(expression: &Expression) -> StepMask {
 }
 
 /// Whether a trace with events of exactly these steps could match.
-pub(crate) fn could_match(expression: &Expression, steps: StepMask) -> bool {
+pub fn could_match(expression: &Expression, steps: StepMask) -> bool {
     match expression {
         Expression::Sequence(sequence) => sequence
             .groups

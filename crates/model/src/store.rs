@@ -143,6 +143,7 @@ pub struct TupleRun {
     /// The stream's index in the snapshot.
     pub stream: u32,
     /// `position + i` orders tuple `i` among all tuples of the stream: the ranges of two runs do not overlap.
+    /// It is below 2^59.
     pub position: u64,
     pub tuples: Vec<Tuple>,
     /// Empty, or with `group_by` one value per tuple.

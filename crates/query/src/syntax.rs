@@ -1,6 +1,7 @@
 //! Query text to filters and patterns, by recursive descent. docs/query-language.md has the grammar.
 
 mod cursor;
+mod duration;
 mod filter;
 mod list;
 mod pattern;

@@ -1,15 +1,18 @@
 //! The arguments of each query command.
 
 use super::common::{CommonArguments, parse_positive_duration};
-use super::{ArgumentError, BuildQuery};
+use super::{ArgumentError, BuildQuery, LinkArguments};
 use crate::{Extension, Query};
 use insitu_model::aggregate::{AggregateSpec, GroupBy};
+use insitu_model::facts::FIRST_ERROR_PREFIX;
 use insitu_model::ndjson::parse_line_id;
 use insitu_model::record::LineKey;
 use insitu_model::request::Operation;
+use insitu_query::Micros;
+use insitu_query::ids::KEY_RANK;
+use insitu_query::pattern::MAX_STEPS;
 use insitu_query::syntax::{parse_filter, parse_pattern};
 use insitu_query::time::{Window, parse_time};
-use insitu_query::{Micros, normalize_trace_id};
 use jiff::ZonedDateTime;
 
 const MAX_CONTEXT: i64 = 1_000;
@@ -93,7 +96,8 @@ pub struct TracesArguments {
     /// Filters in braces joined by times, then, within, and, and not, or, as in '{retrying} then {level:error}'
     #[arg(value_name = "PATTERN", required = true)]
     pub query: Vec<String>,
-    /// Count all matching traces by this field of their latest matching event. Lists none without --limit
+    /// Count all matching traces by this field of their latest matching event, or else of their first event that has it.
+    /// first_error.FIELD takes it from the error where the failure began. Lists none without --limit
     #[arg(long, value_name = "FIELD")]
     pub by: Option<String>,
     /// Count all matching traces in time buckets of this width. Lists none without --limit
@@ -102,18 +106,34 @@ pub struct TracesArguments {
     /// Return only the N largest groups
     #[arg(long, value_name = "N", requires = "by")]
     pub top: Option<u32>,
+    /// Leave out the matches that are only possible
+    #[arg(long)]
+    pub certain: bool,
     #[command(flatten)]
     pub common: CommonArguments,
+    #[command(flatten)]
+    pub links: LinkArguments,
 }
 
 impl BuildQuery for TracesArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
         let pattern = self.query.join(" ");
-        if let Err(error) = parse_pattern(&pattern) {
-            return Err(ArgumentError::Syntax {
-                text: pattern,
-                error,
-            });
+        let parsed = parse_pattern(&pattern).map_err(|error| ArgumentError::Syntax {
+            text: pattern.clone(),
+            error,
+        })?;
+        let error_field =
+            (self.by.as_deref()).and_then(|name| name.trim().strip_prefix(FIRST_ERROR_PREFIX));
+        if error_field == Some("") || self.by.as_deref() == FIRST_ERROR_PREFIX.strip_suffix('.') {
+            return Err(ArgumentError::Invalid(
+                "--by first_error needs a field, as in first_error.service".to_owned(),
+            ));
+        }
+        if error_field.is_some() && parsed.steps.len() == MAX_STEPS {
+            return Err(ArgumentError::Invalid(format!(
+                "with --by first_error, a pattern has at most {} steps",
+                MAX_STEPS - 1
+            )));
         }
         if self.by.as_ref().is_some_and(|field| field.contains(',')) {
             return Err(ArgumentError::Invalid(
@@ -130,6 +150,8 @@ impl BuildQuery for TracesArguments {
         let mut request = self
             .common
             .build_request(Operation::Traces { pattern, aggregate }, now)?;
+        self.links.apply_to(&mut request)?;
+        request.options.only_certain = self.certain;
         if request.operation.get_aggregate().is_some() && self.common.limit.is_none() {
             request.options.limit = Some(0);
         }
@@ -142,7 +164,7 @@ impl BuildQuery for TracesArguments {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct TraceArguments {
-    /// The trace or request ID, in any spelling. The default window is the whole retention
+    /// Any ID of the request, in any spelling, or the value of --key. The default window is the whole retention
     #[arg(value_name = "ID")]
     pub query: String,
     /// Also return the untraced events that match FILTER on the same nodes in the same seconds
@@ -150,24 +172,32 @@ pub struct TraceArguments {
     pub nearby: Option<String>,
     #[command(flatten)]
     pub common: CommonArguments,
+    #[command(flatten)]
+    pub links: LinkArguments,
 }
 
 impl BuildQuery for TraceArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
         let trace_id = self.query.trim().to_owned();
-        if normalize_trace_id(trace_id.as_bytes()).is_none() {
-            return Err(ArgumentError::Invalid(format!(
-                "{trace_id:?} is not a trace ID"
-            )));
-        }
         let filter = self
             .nearby
             .is_some()
             .then(|| check_filter(self.nearby.as_slice()))
             .transpose()?;
-        let request = self
-            .common
-            .build_request(Operation::Trace { trace_id }, now)?;
+        let operation = Operation::Trace {
+            trace_id: trace_id.clone(),
+        };
+        let mut request = self.common.build_request(operation, now)?;
+        let ids = self.links.apply_to(&mut request)?.ids;
+        if (ids.list_ranks()).all(|rank| ids.parse_id(0, rank, trace_id.as_bytes()).is_none()) {
+            return Err(ArgumentError::Invalid(match ids.has_trace_key() {
+                true => format!("{trace_id:?} is not a trace ID"),
+                false => format!(
+                    "{trace_id:?} stands for no value of {}",
+                    ids.get_name(KEY_RANK)
+                ),
+            }));
+        }
         Ok(Query {
             request,
             extension: filter.map(|filter| Extension::Nearby { filter }),

@@ -1,6 +1,7 @@
 //! The flags that every query command has.
 
 use super::ArgumentError;
+use insitu_model::links::{FieldOptions, QueryFields};
 use insitu_model::request::{Operation, Options, PlanOverrides, Request, SemiJoin};
 use insitu_query::Micros;
 use insitu_query::time::{DAY, HOUR, TimeError, Window, parse_duration, parse_time, to_timestamp};
@@ -43,6 +44,9 @@ pub struct CommonArguments {
     /// Number of events past which a timeline is truncated [default: 100000]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub max_timeline_events: Option<u32>,
+    /// Make the named groups of this regex, matched in the message, fields for this query. Can be repeated
+    #[arg(long, value_name = "REGEX", allow_hyphen_values = true)]
+    pub extract: Vec<String>,
     /// Also print the plan that ran, with time and bytes per round
     #[arg(long)]
     pub explain: bool,
@@ -121,6 +125,11 @@ impl CommonArguments {
             aggregate.align_buckets(now.time_zone(), window, now.timestamp().as_microsecond());
         }
         let defaults = Options::default();
+        let fields = FieldOptions {
+            extracts: self.extract.clone(),
+            ..FieldOptions::default()
+        };
+        QueryFields::parse(&fields).map_err(ArgumentError::Invalid)?;
         let options = Options {
             limit: self.limit.map_or(defaults.limit, |limit| limit.0),
             lookback: self.lookback.unwrap_or(defaults.lookback),
@@ -132,7 +141,7 @@ impl CommonArguments {
             max_timeline_events: self
                 .max_timeline_events
                 .unwrap_or(defaults.max_timeline_events),
-            fields: Default::default(),
+            fields,
             only_certain: false,
             explain: self.explain,
             revisions: false,

@@ -34,6 +34,11 @@ pub trait ClientInventory: Send + Sync {
 
     /// What every summary should say about the client's own files, such as a credential that expires soon.
     fn list_notices(&self) -> Vec<String>;
+
+    /// See [`super::Client::list_default_links`].
+    fn list_default_links(&self) -> Vec<String> {
+        Vec::new()
+    }
 }
 
 /// The coordinator's half of the exchange, before it starts the query of a client with `client_version`. Returns

@@ -106,6 +106,14 @@ impl Client {
         Client(Arc::new(Mutex::new(state)))
     }
 
+    /// The fields that link events to traces in a query that names none.
+    pub fn list_default_links(&self) -> Vec<String> {
+        let state = self.0.lock();
+        (state.inventory.iter())
+            .flat_map(|pinned| pinned.store.list_default_links())
+            .collect()
+    }
+
     fn get_current_state(&self) -> Arc<ClientState> {
         let mut state = self.0.lock();
         if let Some(pinned) = &state.inventory

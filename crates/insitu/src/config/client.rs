@@ -25,6 +25,8 @@ struct ClientFile {
     inventory: PathBuf,
     /// Empty means every node of the inventory.
     coordinators: Vec<String>,
+    /// The default of `--link`.
+    link: Vec<String>,
 }
 
 impl Default for ClientFile {
@@ -34,6 +36,7 @@ impl Default for ClientFile {
             credential,
             inventory,
             coordinators: Vec::new(),
+            link: Vec::new(),
         }
     }
 }
@@ -43,6 +46,7 @@ pub struct ClientSetup {
     pub credential: Credential,
     /// The names of the nodes to use. Empty means all that are not retired.
     coordinators: Vec<String>,
+    default_links: Vec<String>,
     /// The newer of the configured inventory and the one at `adopted_path`.
     inventory: RwLock<SignedInventory>,
     /// Where an inventory from a coordinator is stored.
@@ -68,6 +72,7 @@ impl ClientSetup {
         Ok(ClientSetup {
             credential,
             coordinators: file.coordinators,
+            default_links: file.link,
             inventory: RwLock::new(adopted.unwrap_or(installed)),
             adopted_path,
             import_error: RwLock::default(),
@@ -159,6 +164,10 @@ impl ClientInventory for ClientSetup {
             .filter(|node| !has_listed_node || self.is_listed(node))
             .map(|node| (node.name.clone(), node.address.clone()))
             .collect()
+    }
+
+    fn list_default_links(&self) -> Vec<String> {
+        self.default_links.clone()
     }
 
     fn list_notices(&self) -> Vec<String> {

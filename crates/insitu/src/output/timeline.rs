@@ -16,6 +16,7 @@ use std::io::{self, Write};
 
 const BAR_WIDTH: usize = 16;
 const MAX_NAMED_SERVICES: usize = 3;
+const MAX_NAMED_IDS: usize = 4;
 const MAX_INDENT: usize = 8;
 
 /// The width of the marker, offset, bar and level columns with their separators.
@@ -61,7 +62,13 @@ pub fn write_timeline(
     trace: &Trace,
     max_rows: Option<usize>,
 ) -> io::Result<()> {
-    let mut parse_text = |line| {
+    let mut parse_text = |line: &Line| {
+        if let Some(trace_id) = line.get_shared_with() {
+            return EventText {
+                message: format!("(shared line, shown above in trace {trace_id})"),
+                ..EventText::default()
+            };
+        }
         let mut text = parser.parse_line(line);
         if max_rows.is_some() {
             text.remove_ids(line);
@@ -217,6 +224,16 @@ fn write_heading(
         format_trace_duration(trace),
         describe_events(trace.events.iter()),
     )?;
+    if let [_, others @ ..] = &trace.list_ids()[..]
+        && !others.is_empty()
+    {
+        let mut text = others[..others.len().min(MAX_NAMED_IDS)].join(", ");
+        if others.len() > MAX_NAMED_IDS {
+            text += &format!(" and {} more", others.len() - MAX_NAMED_IDS);
+        }
+        let text = format!("linked IDs: {}", escape_text(&text));
+        writeln!(output, "{}", terminal.paint(DIM, text))?;
+    }
     if trace.certainty == Certainty::Possible {
         let reason = trace
             .reason

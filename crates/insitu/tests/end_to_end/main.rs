@@ -10,6 +10,7 @@ mod index_faults;
 mod isolation;
 mod language;
 mod last_lines;
+mod links;
 mod logrotate;
 mod notices;
 mod operations;

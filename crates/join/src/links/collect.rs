@@ -1,6 +1,6 @@
 //! Turns one node's pairs into links, and leaves out those of constants.
 
-use super::{Link, MAX_LINK_COUNT, TooManyLinks};
+use super::{Link, LinkContext, MAX_LINK_COUNT, TooManyLinks};
 use foldhash::HashSet;
 use insitu_model::links::Pair;
 use insitu_query::Micros;
@@ -9,11 +9,17 @@ use insitu_query::time::{HOUR, Window};
 
 /// A child with more parents on one node in one UTC hour is a constant, and that hour gives no link for it.
 pub const MAX_PARENT_COUNT: usize = 100;
+/// For a pair that counts only towards a constant.
+const NO_TIMES: Window = Window {
+    since: Micros::MAX,
+    until: Micros::MAX,
+};
 const MIN_COMPACTED_LENGTH: usize = 1 << 12;
 
 /// Takes pairs in any order. Its memory grows with the links, and not with repeated pairs or constants.
 pub(super) struct LinkCollector {
     margin: Micros,
+    frontier: Micros,
     max_parent_count: usize,
     /// Each with the hour of its pairs.
     links: Vec<(Micros, Link)>,
@@ -24,9 +30,10 @@ pub(super) struct LinkCollector {
 }
 
 impl LinkCollector {
-    pub fn new(margin: Micros, max_parent_count: usize) -> LinkCollector {
+    pub fn new(context: LinkContext<'_>, max_parent_count: usize) -> LinkCollector {
         LinkCollector {
-            margin,
+            margin: context.margin,
+            frontier: context.frontier,
             max_parent_count,
             links: Vec::new(),
             compacted_length: 0,
@@ -51,7 +58,10 @@ impl LinkCollector {
                     since: time,
                     until: time.saturating_add(1),
                 };
-                let times = instant.widen(self.margin, self.margin);
+                let times = match time >= self.frontier {
+                    true => instant.widen(self.margin, self.margin),
+                    false => NO_TIMES,
+                };
                 self.links.push((
                     hour,
                     Link {
@@ -73,7 +83,8 @@ impl LinkCollector {
         if self.is_full {
             return Err(TooManyLinks);
         }
-        Ok(self.links.into_iter().map(|(_, link)| link).collect())
+        let links = self.links.into_iter().map(|(_, link)| link);
+        Ok(links.filter(|link| link.times != NO_TIMES).collect())
     }
 
     fn compact_links(&mut self) {
@@ -82,7 +93,8 @@ impl LinkCollector {
         self.links.dedup_by(|next, merged| {
             let is_adjacent = (get_group(next), next.1.parent)
                 == (get_group(merged), merged.1.parent)
-                && next.1.times.since <= merged.1.times.until;
+                && next.1.times.since <= merged.1.times.until
+                && (next.1.times == NO_TIMES) == (merged.1.times == NO_TIMES);
             if is_adjacent {
                 merged.1.times = merged.1.times.unite(next.1.times);
             }

@@ -7,8 +7,8 @@ use insitu_query::Micros;
 use insitu_query::ids::{Id, IdFields, KEY_RANK, RankMask};
 
 /// A resolved run may have many tuples for one event. Runs are at least one position per byte apart, so this shift
-/// keeps them apart with up to 64 traces per byte of an event.
-const POSITION_SHIFT: u32 = 6;
+/// keeps them apart with up to 32 traces per byte of an event. Positions leave these bits free.
+const POSITION_SHIFT: u32 = 5;
 
 /// A set of links.
 #[derive(Clone, Debug, Default)]

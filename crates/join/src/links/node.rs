@@ -116,7 +116,7 @@ fn find_links(
         true => usize::MAX,
         false => MAX_PARENT_COUNT,
     };
-    let collector = Mutex::new(LinkCollector::new(context.margin, max_parent_count));
+    let collector = Mutex::new(LinkCollector::new(context, max_parent_count));
     let (listed, filter) = match children {
         Children::All => (None, None),
         Children::Listed(fingerprints) => (Some(fingerprints), None),
@@ -139,7 +139,7 @@ fn find_children(
     child_ranks: RankMask,
 ) -> Result<LinkReply, TooManyLinks> {
     let parent_set: HashSet<Id> = parents.iter().copied().collect();
-    let candidates = Mutex::new(LinkCollector::new(context.margin, usize::MAX));
+    let candidates = Mutex::new(LinkCollector::new(context, usize::MAX));
     let found_parents = Mutex::new(BTreeMap::new());
     let pair_times = Mutex::new(None::<Window>);
     snapshot.visit_events(parents, context.get_pair_window(), &[], &|event| {

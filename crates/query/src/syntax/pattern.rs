@@ -1,6 +1,7 @@
 //! Patterns: steps joined by `times`, `then`, `within`, `and`, `and not` and `or`.
 
 use super::cursor::{Cursor, Parsed};
+use super::duration::{is_at_duration, parse_duration_test};
 use super::{MAX_TIMES, SyntaxError, filter};
 use crate::pattern::{Expression, Group, MAX_STEPS, Pattern, Sequence, Step, Within};
 use crate::time::parse_duration;
@@ -8,6 +9,13 @@ use crate::time::parse_duration;
 pub(super) fn parse_pattern(cursor: &mut Cursor<'_>) -> Parsed<Pattern> {
     let mut steps = Vec::new();
     let root = parse_disjunction(cursor, &mut steps)?;
+    // The events that decide a duration take one step.
+    if root.has_duration() && steps.len() == MAX_STEPS {
+        return Err(cursor.fail(format!(
+            "a pattern with `duration` has at most {} steps",
+            MAX_STEPS - 1
+        )));
+    }
     Ok(Pattern { steps, root })
 }
 
@@ -22,9 +30,15 @@ fn parse_disjunction(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<E
 fn parse_conjunction(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expression> {
     let mut left = parse_chain(cursor, steps)?;
     while cursor.accept("and") {
-        let is_negated = cursor.accept("not");
+        let mut is_negated = cursor.accept("not");
         let first_step = steps.len();
-        let right = Box::new(parse_chain(cursor, steps)?);
+        let right = Box::new(if is_at_duration(cursor) {
+            let (min_duration, is_upper_bound) = parse_duration_test(cursor)?;
+            is_negated ^= is_upper_bound;
+            Expression::MinDuration(min_duration)
+        } else {
+            parse_chain(cursor, steps)?
+        });
         steps[first_step..]
             .iter_mut()
             .for_each(|step| step.is_negated |= is_negated);
@@ -139,6 +153,11 @@ fn parse_operand(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expre
     if cursor.is_at(&["not"]) {
         return Err(
             cursor.fail("an absence needs a pattern that is present, as in {a} and not {b}")
+        );
+    }
+    if is_at_duration(cursor) {
+        return Err(
+            cursor.fail("a duration follows a pattern and `and`, as in {*} and duration>1s")
         );
     }
     if steps.len() == MAX_STEPS {

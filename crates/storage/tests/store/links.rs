@@ -208,6 +208,7 @@ impl<'a> Fleet<'a> {
             fingerprint_seed: SEED,
             margin,
             window,
+            frontier: Micros::MIN,
         };
         Fleet { snapshots, context }
     }

@@ -1,0 +1,452 @@
+//! One request with several IDs is one trace. `docs/linked-ids.md` has the rule.
+
+use crate::support::{FLEET_START, find_sample, share_machine, start_cluster};
+use insitu_testkit::LocalCluster;
+use insitu_testkit::time::{MINUTE, SECOND, format_time};
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::sync::RwLockReadGuard;
+
+const T: &str = "4bf92f3577b34da6a3ce929d0e0e4736";
+const U: &str = "0af7651916cd43dd8448eb211c80319c";
+const R: &str = "c41b9d0e-77a2-4358-a1de-40ab93c7e215";
+const S: &str = "2d94b7e1-a60c-4835-971f-e4a8c03b5d72";
+
+/// The hidden flags of each way to link and join.
+const PLANS: [&[&str]; 4] = [
+    &[],
+    &["--plan-semi-join=sorted-set"],
+    &["--plan-owner-count=3"],
+    &[
+        "--plan-owner-count=2",
+        "--plan-semi-join=bloom",
+        "--plan-direct-shuffle=false",
+    ],
+];
+
+/// The node, the minute from the start, and the line after its timestamp. In the line, `T` and `U` stand for a
+/// pair with a trace ID, and `R` and `S` for one with a request ID.
+type Event<'a> = (&'a str, i64, &'a str);
+
+struct Fleet {
+    cluster: LocalCluster,
+    _logs: Option<tempfile::TempDir>,
+    _machine: RwLockReadGuard<'static, ()>,
+}
+
+/// The trace records, the rows and the summary.
+#[derive(Debug)]
+struct Answer {
+    traces: Vec<Value>,
+    rows: BTreeMap<String, u64>,
+    summary: Value,
+}
+
+impl Answer {
+    /// The total and the certain count.
+    fn get_counts(&self) -> (u64, u64) {
+        let count = &self.summary["count"];
+        (
+            count["total"].as_u64().unwrap(),
+            count["certain"].as_u64().unwrap(),
+        )
+    }
+
+    /// Each trace's ID, with the numbers of its own and its shared events.
+    fn list_sizes(&self) -> Vec<(&str, usize, usize)> {
+        let count = |list: &Value| list.as_array().map_or(0, Vec::len);
+        Vec::from_iter(self.traces.iter().map(|trace| {
+            (
+                trace["trace_id"].as_str().unwrap(),
+                count(&trace["events"]),
+                count(&trace["shared_events"]),
+            )
+        }))
+    }
+}
+
+impl Fleet {
+    fn start(events: &[Event<'_>]) -> Fleet {
+        let machine = share_machine();
+        let logs = tempfile::tempdir().unwrap();
+        let mut texts: BTreeMap<&str, String> = BTreeMap::new();
+        for (&(node, minute, line), index) in events.iter().zip(0..) {
+            let words = line.split(' ').map(|word| match word {
+                "T" => format!("trace_id={T}"),
+                "U" => format!("trace_id={U}"),
+                "R" => format!("request_id={R}"),
+                "S" => format!("request_id={S}"),
+                word => word.to_owned(),
+            });
+            let time = format_time(FLEET_START + minute * MINUTE + index * SECOND / 1_000);
+            *texts.entry(node).or_default() +=
+                &format!("{time} {}\n", Vec::from_iter(words).join(" "));
+        }
+        for (node, text) in texts {
+            std::fs::create_dir(logs.path().join(node)).unwrap();
+            std::fs::write(logs.path().join(node).join(format!("{node}.log")), text).unwrap();
+        }
+        Fleet {
+            cluster: start_cluster(logs.path()),
+            _logs: Some(logs),
+            _machine: machine,
+        }
+    }
+
+    #[track_caller]
+    fn run_once(&self, arguments: &[&str]) -> Answer {
+        let mut arguments = [arguments, &["--output=ndjson"]].concat();
+        if !arguments
+            .iter()
+            .any(|argument| argument.starts_with("--since"))
+        {
+            arguments.push("--since=all");
+        }
+        let output = self.cluster.client.run(&arguments).unwrap();
+        assert!(
+            matches!(output.exit_code, 0 | 3),
+            "{arguments:?}: {}",
+            output.stderr
+        );
+        let records = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+        let mut records = Vec::from_iter(records.map(Result::unwrap));
+        let summary = records.pop().unwrap();
+        let rows = records
+            .extract_if(.., |record| record["type"] == "row")
+            .map(|row| {
+                let group = row["group"].as_object().unwrap().values().next().unwrap();
+                (
+                    group.as_str().unwrap_or("(absent)").to_owned(),
+                    row["count"].as_u64().unwrap(),
+                )
+            });
+        Answer {
+            rows: rows.collect(),
+            traces: records,
+            summary,
+        }
+    }
+
+    /// Asserts that every plan gives the same answer.
+    #[track_caller]
+    fn run(&self, arguments: &[&str]) -> Answer {
+        let answer = self.run_once(arguments);
+        for plan in &PLANS[1..] {
+            let other = self.run_once(&[arguments, plan].concat());
+            assert_eq!(
+                (other.get_counts(), other.list_sizes(), &other.rows),
+                (answer.get_counts(), answer.list_sizes(), &answer.rows),
+                "{arguments:?} {plan:?}"
+            );
+        }
+        answer
+    }
+
+    #[track_caller]
+    fn count(&self, arguments: &[&str]) -> u64 {
+        self.run(&[&["traces"], arguments].concat()).get_counts().0
+    }
+}
+
+fn format_since(minute: i64) -> String {
+    format!("--since={}", format_time(FLEET_START + minute * MINUTE))
+}
+
+#[test]
+fn a_request_id_joins_its_trace_through_a_line_that_matches_no_step() {
+    let fleet = Fleet::start(&[
+        ("proxy", 0, "INFO served status=500 R"),
+        ("proxy", 0, "INFO served status=200 S"),
+        ("front", 0, "INFO started currency=GBP T R"),
+        ("back", 0, "ERROR failed T"),
+    ]);
+    let answer = fleet.run(&["traces", "{status:500} and {failed}"]);
+    assert_eq!(answer.list_sizes(), [(T, 3, 0)]);
+    assert_eq!(answer.traces[0]["ids"], json!([T, R]));
+    assert_eq!(
+        fleet.run(&["traces", "{*}"]).list_sizes(),
+        [(T, 3, 0), (S, 1, 0)]
+    );
+    assert_eq!(fleet.count(&["{failed} and not {status:500}"]), 0);
+    assert_eq!(fleet.count(&["{status:500} and not {failed}"]), 0);
+    assert_eq!(fleet.count(&["{*}", "--no-link"]), 3);
+    for id in [T, R] {
+        assert_eq!(fleet.run(&["trace", id]).list_sizes(), [(T, 3, 0)]);
+    }
+    assert_eq!(
+        fleet.run(&["trace", R, "--no-link"]).list_sizes(),
+        [(R, 1, 0)]
+    );
+    assert_eq!(
+        fleet.run(&["traces", "{failed}", "--by=status"]).rows,
+        [("500".into(), 1)].into()
+    );
+    let rows = fleet.run(&["traces", "{served}", "--by=currency"]).rows;
+    assert_eq!(rows, [("GBP".into(), 1), ("(absent)".into(), 1)].into());
+    let rows = fleet
+        .run(&["traces", "{status:500}", "--by=first_error.node"])
+        .rows;
+    assert_eq!(rows, [("back".into(), 1)].into());
+    assert_eq!(
+        fleet
+            .run_once(&["search", &format!("request_id:{R}")])
+            .get_counts()
+            .0,
+        2
+    );
+}
+
+#[test]
+fn a_retried_request_shares_the_proxys_line() {
+    let fleet = Fleet::start(&[
+        ("proxy", 0, "INFO a R"),
+        ("first", 0, "INFO started T R"),
+        ("first", 0, "INFO again T R"),
+        ("second", 0, "INFO b U R"),
+    ]);
+    let answer = fleet.run(&["trace", R]);
+    assert_eq!(answer.list_sizes(), [(U, 2, 0), (T, 2, 1)]);
+    assert_eq!(
+        answer.traces[1]["shared_events"][0]["id"],
+        answer.traces[0]["events"][0]["id"]
+    );
+    assert_eq!(
+        fleet.run(&["traces", "{a} and not {b}"]).list_sizes(),
+        [(T, 3, 0)]
+    );
+    assert_eq!(fleet.count(&["{a} times 2"]), 0);
+    assert_eq!(
+        fleet
+            .run(&["traces", "{a}", "--key=request_id"])
+            .list_sizes(),
+        [(R, 4, 0)]
+    );
+    let text = fleet.cluster.client.run(&["trace", R]).unwrap().stdout;
+    assert!(
+        String::from_utf8(text)
+            .unwrap()
+            .contains(&format!("shown above in trace {U}"))
+    );
+}
+
+#[test]
+fn a_pair_links_only_within_the_margin_but_from_outside_the_window() {
+    let fleet = Fleet::start(&[
+        ("pairs", 2, "INFO linked T R"),
+        ("proxy", 4, "INFO b R"),
+        ("app", 6, "INFO a T"),
+        ("proxy", 7, "INFO late R"),
+        ("pairs", 5, "INFO linked U S"),
+        ("proxy", 9, "INFO c S"),
+    ]);
+    let options = [&format_since(6), "--margin=130s", "--lookback=0s"];
+    assert_eq!(
+        fleet.count(&[&["{a} and not {b}"], &options[..]].concat()),
+        0
+    );
+    let answer = fleet.run(&[&["traces", "{a or late}"], &options[..]].concat());
+    assert_eq!(answer.list_sizes(), [(R, 1, 0), (T, 2, 0)]);
+    assert_eq!(
+        fleet.run(&["trace", R, "--margin=1s"]).list_sizes(),
+        [(T, 4, 0)]
+    );
+    // The only line with the trace ID is outside the timeline.
+    let answer = fleet.run(&[
+        "traces",
+        "{c}",
+        &format_since(9),
+        "--margin=5m",
+        "--lookback=0s",
+    ]);
+    assert_eq!(answer.list_sizes(), [(U, 2, 0)]);
+}
+
+#[test]
+fn a_value_with_over_100_parents_in_an_hour_links_nothing() {
+    for (parent_count, expected) in [(100, 100), (101, 1)] {
+        let lines = Vec::from_iter(
+            (1..=parent_count)
+                .map(|number| format!("INFO started trace_id={number:x<32} R").replace('x', "e")),
+        );
+        let mut events = Vec::from_iter(
+            lines
+                .iter()
+                .zip(0..)
+                .map(|(line, index)| ("app", index % 2 * 50, line.as_str())),
+        );
+        events.push(("proxy", 50, "INFO a R"));
+        let fleet = Fleet::start(&events);
+        assert_eq!(
+            fleet.count(&["{a}", &format_since(49), "--limit=3"]),
+            expected
+        );
+    }
+}
+
+#[test]
+fn an_unpaired_request_id_is_only_possible_while_a_node_is_missing() {
+    let mut fleet = Fleet::start(&[
+        ("proxy", 0, "INFO a R"),
+        ("proxy", 0, "INFO a S"),
+        ("lost", 0, "INFO linked T R"),
+        ("app", 0, "INFO linked U S"),
+    ]);
+    assert_eq!(fleet.run(&["traces", "{a}"]).get_counts(), (2, 2));
+    fleet.cluster.kill_agent("lost").unwrap();
+    fleet.cluster.client.stall_timeout = None;
+    let answer = fleet.run(&["traces", "{a}"]);
+    assert_eq!(answer.get_counts(), (2, 1));
+    assert_eq!(answer.summary["count"]["exact"], false);
+    assert_eq!(
+        (&answer.traces[1]["trace_id"], &answer.traces[1]["match"]),
+        (&json!(R), &json!("possible"))
+    );
+    let answer = fleet.run(&["traces", "{a}", "--certain"]);
+    assert_eq!(
+        (answer.get_counts(), answer.list_sizes()),
+        ((1, 1), vec![(U, 2, 0)])
+    );
+}
+
+#[test]
+fn link_fields_follow_a_chain_from_the_key_outwards() {
+    let fleet = Fleet::start(&[
+        ("app", 0, "INFO enqueued T task_id=7"),
+        ("worker", 1, "INFO submitted task_id=7 queue_id=9"),
+        ("mail", 3, "WARN deferred queue_id=9"),
+        ("mail", 5, "WARN deferred queue_id=7"),
+        ("worker", 9, "INFO cleaned task_id=7"),
+    ]);
+    let links = ["--link=task_id", "--link=queue_id"];
+    let run = |arguments: &[&str]| fleet.run(&[arguments, &links].concat());
+    let answer = run(&["traces", "{enqueued} then {deferred}"]);
+    assert_eq!(answer.list_sizes(), [(T, 4, 0)]);
+    assert_eq!(answer.traces[0]["ids"], json!([T, "7", "9"]));
+    assert_eq!(answer.summary["notices"], json!([]));
+    assert_eq!(run(&["trace", "9"]).list_sizes(), [(T, 4, 0)]);
+    assert_eq!(run(&["traces", "{*} and duration>1s"]).get_counts().0, 0);
+    assert_eq!(fleet.count(&["{*} and duration>7m", "--key=task_id"]), 1);
+
+    let reversed = fleet.run(&["traces", "{enqueued} then {deferred}", links[1], links[0]]);
+    assert_eq!(reversed.get_counts().0, 0);
+    assert!(
+        reversed.summary["notices"]
+            .to_string()
+            .contains("use --link task_id --link queue_id")
+    );
+
+    let config = std::fs::read_to_string(&fleet.cluster.client.config).unwrap();
+    std::fs::write(
+        &fleet.cluster.client.config,
+        format!("link = [\"task_id\"]\n{config}"),
+    )
+    .unwrap();
+    assert_eq!(fleet.run(&["trace", T]).list_sizes(), [(T, 3, 0)]);
+    assert_eq!(
+        fleet.run(&["trace", T, "--no-link"]).list_sizes(),
+        [(T, 1, 0)]
+    );
+}
+
+#[test]
+fn a_64_bit_id_belongs_to_each_128_bit_id_that_ends_in_it() {
+    let other = format!("1111222233334444{}", &T[16..]);
+    let fleet = Fleet::start(&[
+        ("old", 0, &format!("INFO received trace_id={}", &T[16..])),
+        ("new", 0, "INFO charged T"),
+        ("new", 200, &format!("INFO charged trace_id={other}")),
+        ("new", 0, "INFO alone U"),
+    ]);
+    assert_eq!(
+        fleet
+            .run(&["traces", "{received} and {charged}"])
+            .list_sizes(),
+        [(T, 2, 0)]
+    );
+    assert_eq!(fleet.count(&["{charged} times 2"]), 0);
+    assert_eq!(
+        fleet.run(&["trace", &T[16..]]).list_sizes(),
+        [(&other[..], 2, 0), (T, 1, 1)]
+    );
+    assert_eq!(fleet.run(&["trace", &U[16..]]).list_sizes(), [(U, 1, 0)]);
+}
+
+#[test]
+fn extracted_fields_serve_filters_groups_and_keys() {
+    let fleet = Fleet::start(&[
+        ("app", 0, "INFO Order ORD-1 enqueued T"),
+        ("app", 0, "INFO Order ORD-2 enqueued U"),
+        ("worker", 1, "INFO Shipped ORD-1 with ord-2"),
+        ("worker", 1, "INFO Billed order=ORD-1"),
+    ]);
+    let run = |arguments: &[&str]| {
+        fleet.run(&[arguments, &[r"--extract=(?i)(?<order>ORD-\d+)"]].concat())
+    };
+    assert_eq!(run(&["stats", "order:*", "--by=order"]).rows["ORD-1"], 3);
+    assert_eq!(
+        run(&["stats", "not order:ORD-1", "--by=node"]).rows,
+        [("app".into(), 1)].into()
+    );
+    assert_eq!(run(&["fields"]).rows["order"], 4);
+    let lost = "{enqueued} and not {Shipped}";
+    assert_eq!(
+        run(&["traces", lost, "--key=order"]).list_sizes(),
+        [("ORD-2", 1, 0)]
+    );
+    assert_eq!(
+        run(&["traces", lost, "--link=order"]).list_sizes(),
+        [(U, 1, 0)]
+    );
+    assert_eq!(
+        run(&["trace", "ORD-1", "--key=order"]).list_sizes(),
+        [("ORD-1", 3, 0)]
+    );
+    for regex in ["ORD", "(?<level>a)", "(?<a>"] {
+        let output = fleet
+            .cluster
+            .client
+            .run(&["search", "*", "--extract", regex])
+            .unwrap();
+        assert!(
+            output.exit_code == 2 && output.stderr.contains("--extract"),
+            "{}",
+            output.stderr
+        );
+    }
+}
+
+#[test]
+fn the_facts_of_the_recorded_stack_hold() {
+    let Some(logs) = find_sample("real-stack") else {
+        return;
+    };
+    let fleet = Fleet {
+        _machine: share_machine(),
+        cluster: start_cluster(&logs),
+        _logs: None,
+    };
+    let extract = r"--extract=(?<order_id>ORD-\d+)";
+    let lost = r#"{enqueued} and not {"Shipment created"}"#;
+    for is_indexed in [false, true] {
+        if is_indexed {
+            fleet.cluster.client.wait_until_indexed().unwrap();
+        }
+        assert_eq!(fleet.count(&["{*}", "--limit=0"]), 15_579);
+        assert_eq!(
+            fleet.count(&["{node:lb-1 status:500} and {Traceback}", "--limit=0"]),
+            229
+        );
+        assert_eq!(
+            fleet.count(&[lost, extract, "--key=order_id", "--settle=0s"]),
+            60
+        );
+        let answer = fleet.run_once(&["traces", lost, extract, "--link=order_id"]);
+        assert_eq!(answer.traces.len(), 60);
+        assert!(
+            answer
+                .traces
+                .iter()
+                .all(|trace| trace["events"].to_string().contains(r#""node":"lb-1""#))
+        );
+    }
+}
