@@ -1,11 +1,14 @@
 //! A request's operation with its text parsed.
 
 use insitu_join::get_negated_window;
+use insitu_model::facts::FactSpec;
+use insitu_model::links::QueryFields;
 use insitu_model::request::{Operation, Request};
 use insitu_query::filter::{Filter, Test};
 use insitu_query::pattern::Pattern;
 use insitu_query::syntax::{SyntaxError, parse_filter, parse_pattern};
 use insitu_query::time::Window;
+use std::sync::Arc;
 
 /// A node reads all context lines of a match at once.
 const MAX_CONTEXT_LINES: u32 = 10_000;
@@ -16,9 +19,18 @@ pub(crate) enum StatementError {
     Syntax(#[from] SyntaxError),
     #[error("a context of {0} lines exceeds the limit of {MAX_CONTEXT_LINES}")]
     Context(u32),
+    #[error("{0}")]
+    Options(String),
 }
 
-pub(crate) enum Statement {
+pub(crate) struct Statement {
+    body: Body,
+    pub fields: Arc<QueryFields>,
+    /// Empty unless the query has a pattern.
+    pub facts: FactSpec,
+}
+
+enum Body {
     Filter(Filter),
     Pattern(Pattern),
     /// The operation has no text to parse.
@@ -26,23 +38,42 @@ pub(crate) enum Statement {
 }
 
 impl Statement {
-    pub fn parse(operation: &Operation) -> Result<Statement, StatementError> {
-        match operation {
+    pub fn parse(request: &Request) -> Result<Statement, StatementError> {
+        let fields =
+            QueryFields::parse(&request.options.fields).map_err(StatementError::Options)?;
+        let mut facts = FactSpec::default();
+        let body = match &request.operation {
             Operation::Search { context: count, .. } | Operation::Context { count, .. }
                 if *count > MAX_CONTEXT_LINES =>
             {
-                Err(StatementError::Context(*count))
+                return Err(StatementError::Context(*count));
             }
             Operation::Search { filter, .. } | Operation::Stats { filter, .. } => {
-                Ok(Statement::Filter(parse_filter(filter)?))
+                let mut filter = parse_filter(filter)?;
+                fields.extracts.bind_filter(&mut filter);
+                Body::Filter(filter)
             }
-            Operation::Traces { pattern, .. } => Ok(Statement::Pattern(parse_pattern(pattern)?)),
-            _ => Ok(Statement::Plain),
-        }
+            Operation::Traces { pattern, aggregate } => {
+                let mut pattern = parse_pattern(pattern)?;
+                (pattern.steps.iter_mut())
+                    .for_each(|step| fields.extracts.bind_filter(&mut step.filter));
+                facts = FactSpec::new(&pattern, aggregate.as_ref());
+                facts
+                    .check_step_count(&pattern)
+                    .map_err(StatementError::Options)?;
+                Body::Pattern(pattern)
+            }
+            _ => Body::Plain,
+        };
+        Ok(Statement {
+            body,
+            fields: Arc::new(fields),
+            facts,
+        })
     }
 
     pub fn get_filter(&self) -> Option<&Filter> {
-        if let Statement::Filter(filter) = self {
+        if let Body::Filter(filter) = &self.body {
             Some(filter)
         } else {
             None
@@ -50,7 +81,7 @@ impl Statement {
     }
 
     pub fn get_pattern(&self) -> Option<&Pattern> {
-        if let Statement::Pattern(pattern) = self {
+        if let Body::Pattern(pattern) = &self.body {
             Some(pattern)
         } else {
             None
@@ -59,10 +90,10 @@ impl Statement {
 
     /// The filter, or that of each step.
     pub fn list_filters(&self) -> Vec<&Filter> {
-        match self {
-            Statement::Filter(filter) => vec![filter],
-            Statement::Pattern(pattern) => pattern.steps.iter().map(|step| &step.filter).collect(),
-            Statement::Plain => Vec::new(),
+        match &self.body {
+            Body::Filter(filter) => vec![filter],
+            Body::Pattern(pattern) => pattern.steps.iter().map(|step| &step.filter).collect(),
+            Body::Plain => Vec::new(),
         }
     }
 
@@ -81,10 +112,12 @@ impl Statement {
 
     /// The range that decides which events or traces match `request`.
     pub fn get_searched_window(&self, request: &Request) -> Window {
-        match self {
-            Statement::Pattern(_) if self.has_absence() => get_timeline_window(request),
-            Statement::Pattern(_) => request.window.widen(request.options.lookback, 0),
-            Statement::Filter(_) | Statement::Plain => request.window,
+        match self.body {
+            Body::Pattern(_) if self.has_absence() || self.facts.is_encoded() => {
+                get_timeline_window(request)
+            }
+            Body::Pattern(_) => request.window.widen(request.options.lookback, 0),
+            Body::Filter(_) | Body::Plain => request.window,
         }
     }
 }

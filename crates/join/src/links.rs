@@ -12,6 +12,7 @@
 
 mod collect;
 mod graph;
+mod keyless;
 mod lines;
 mod members;
 mod node;
@@ -20,7 +21,8 @@ mod parents;
 mod time_set;
 
 pub use collect::MAX_PARENT_COUNT;
-pub use graph::{LinkGraph, list_keyless_ids};
+pub use graph::LinkGraph;
+pub use keyless::{KeylessCollector, KeylessTuples};
 pub use lines::visit_trace_lines;
 pub use members::{Member, MemberSearch};
 pub use node::{MAX_LINK_COUNT, TooManyLinks, answer_request, pack_partitions};

@@ -8,7 +8,7 @@ use crate::timeline::find_logged_duration;
 use insitu_formats::Event;
 use insitu_query::extract::build_predicate;
 use insitu_query::filter::{Filter, Test};
-use insitu_query::pattern::Pattern;
+use insitu_query::pattern::{MAX_STEPS, Pattern};
 use insitu_query::syntax::parse_filter;
 use insitu_query::{Level, Micros};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,17 @@ impl FactSpec {
             field: error_field.or(name).map(Into::into),
             needs_errors: error_field.is_some(),
             needs_durations: pattern.root.has_duration(),
+        }
+    }
+
+    /// Fails if the auxiliary step is needed, and `pattern` leaves no room for it.
+    pub fn check_step_count(&self, pattern: &Pattern) -> Result<(), String> {
+        match self.is_encoded() && pattern.steps.len() == MAX_STEPS {
+            true => Err(format!(
+                "with `duration` or --by first_error, a pattern has at most {} steps",
+                MAX_STEPS - 1
+            )),
+            false => Ok(()),
         }
     }
 

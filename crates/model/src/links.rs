@@ -69,13 +69,14 @@ pub trait LinkSnapshot {
         visit: &(dyn Fn(&[Pair]) + Sync),
     );
 
-    /// Visits each event in `window` that has a primary ID among `ids`, once. [`Line::steps`] is set from `steps`.
+    /// Visits each event in `window` that has a primary ID among `ids`, once, and stops soon after `visit` breaks.
+    /// [`Line::steps`] is set from `steps`.
     fn visit_events(
         &self,
         ids: &[Id],
         window: Window,
         steps: &[StepScan],
-        visit: &(dyn Fn(&FoundEvent<'_>) + Sync),
+        visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
     );
 }
 

@@ -61,7 +61,7 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
                 logged.is_primary && fingerprints.contains(&logged.id.fingerprint)
             });
             let lines = found.map(|logged| (logged.id.fingerprint, (event.create_line)()));
-            let _ = emit(lines.collect());
+            emit(lines.collect())
         });
     }
 
@@ -135,6 +135,17 @@ pub const LOG_ID_BITS: u32 = 16;
 /// The part of a [`TupleRun::stream`] or [`Line::stream`] that identifies its log.
 pub fn get_log_id(stream: u32) -> u32 {
     stream % (1 << LOG_ID_BITS)
+}
+
+impl Tuple {
+    /// Its trace, or before it is resolved its primary ID.
+    #[inline]
+    pub fn get_id(&self) -> Id {
+        Id {
+            rank: self.origin.rank,
+            fingerprint: self.fingerprint,
+        }
+    }
 }
 
 /// Tuples of one stream in file order, at most [`MAX_RUN_TUPLES`].

@@ -200,7 +200,7 @@ impl LinkSnapshot for NodeSnapshot {
         ids: &[Id],
         window: Window,
         steps: &[StepScan],
-        visit: &(dyn Fn(&FoundEvent<'_>) + Sync),
+        visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
     ) {
         self.find_events(ids, window, steps, visit);
     }

@@ -4,13 +4,12 @@ use super::common::{CommonArguments, parse_positive_duration};
 use super::{ArgumentError, BuildQuery, LinkArguments};
 use crate::{Extension, Query};
 use insitu_model::aggregate::{AggregateSpec, GroupBy};
-use insitu_model::facts::FIRST_ERROR_PREFIX;
+use insitu_model::facts::{FIRST_ERROR_PREFIX, FactSpec};
 use insitu_model::ndjson::parse_line_id;
 use insitu_model::record::LineKey;
 use insitu_model::request::Operation;
 use insitu_query::Micros;
 use insitu_query::ids::KEY_RANK;
-use insitu_query::pattern::MAX_STEPS;
 use insitu_query::syntax::{parse_filter, parse_pattern};
 use insitu_query::time::{Window, parse_time};
 use jiff::ZonedDateTime;
@@ -129,12 +128,6 @@ impl BuildQuery for TracesArguments {
                 "--by first_error needs a field, as in first_error.service".to_owned(),
             ));
         }
-        if error_field.is_some() && parsed.steps.len() == MAX_STEPS {
-            return Err(ArgumentError::Invalid(format!(
-                "with --by first_error, a pattern has at most {} steps",
-                MAX_STEPS - 1
-            )));
-        }
         if self.by.as_ref().is_some_and(|field| field.contains(',')) {
             return Err(ArgumentError::Invalid(
                 "traces --by takes one field name".to_owned(),
@@ -146,6 +139,8 @@ impl BuildQuery for TracesArguments {
             top: self.top,
             ..AggregateSpec::default()
         };
+        (FactSpec::new(&parsed, Some(&spec)).check_step_count(&parsed))
+            .map_err(ArgumentError::Invalid)?;
         let aggregate = Some(spec).filter(|spec| *spec != AggregateSpec::default());
         let mut request = self
             .common

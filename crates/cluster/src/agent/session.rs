@@ -72,7 +72,7 @@ impl VerifiedQuery {
         let verified = verified.map_err(|error| Refusal::new(GapReason::Unauthorized, error))?;
         let query: Query =
             decode(&verified.payload).map_err(|error| Refusal::new(GapReason::Version, error))?;
-        let statement = Statement::parse(&query.request.operation)
+        let statement = Statement::parse(&query.request)
             .map_err(|error| Refusal::new(GapReason::Version, error))?;
         Ok(VerifiedQuery {
             user: verified.user,

@@ -96,7 +96,7 @@ impl Failover {
     }
 
     pub async fn run(mut self, output: &BatchSender) -> Result<(), ClientError> {
-        let statement = Statement::parse(&self.request.operation);
+        let statement = Statement::parse(&self.request);
         let statement = Arc::new(statement.map_err(|error| ClientError(error.to_string()))?);
         loop {
             self.hedge_silent_attempts()?;

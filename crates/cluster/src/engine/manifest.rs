@@ -9,6 +9,7 @@ use crate::protocol::{LeafReport, Loss, NodeIndex};
 use crate::statement::{get_timeline_window, is_administrative};
 use insitu_join::ClockOffset;
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
+use insitu_model::links::IdPresence;
 use insitu_model::request::Operation;
 use insitu_query::Micros;
 use insitu_query::time::Window;
@@ -40,6 +41,7 @@ struct NodeState {
     /// The start of the node's range if it has not finished, and the reason of the gap before.
     frontier: Option<(Micros, GapReason)>,
     clock_offset: Option<ClockOffset>,
+    ids: IdPresence,
     gaps: Vec<Gap>,
     assumed: BTreeSet<String>,
 }
@@ -157,6 +159,25 @@ impl Manifest {
         (0..).zip(&self.nodes).map(get_offset).collect()
     }
 
+    /// Of all counted nodes.
+    pub fn get_id_presence(&self) -> IdPresence {
+        let presences = self.nodes.iter().map(|state| state.ids);
+        presences.fold(IdPresence::default(), IdPresence::unite)
+    }
+
+    /// Of each live node.
+    pub fn list_id_presences(&self) -> Vec<(NodeIndex, IdPresence)> {
+        let nodes = self.list_live_nodes().into_iter();
+        nodes
+            .map(|node| (node, self.nodes[node as usize].ids))
+            .collect()
+    }
+
+    /// Declares that the count depends on events that match no step, such as pairs, so that every gap affects it.
+    pub fn require_all_nodes(&mut self) {
+        (self.nodes.iter_mut()).for_each(|state| state.has_no_tuples = false);
+    }
+
     /// From now on, a node that misses a round stays counted.
     pub fn freeze_count(&mut self) {
         self.is_count_frozen = true;
@@ -184,6 +205,7 @@ impl Manifest {
         state.snapshot_time = Some(report.store.snapshot_time);
         state.frontier = report.frontier.map(|frontier| (frontier, reason));
         state.clock_offset.clone_from(&report.clock_offset);
+        state.ids = report.ids;
         self.add_report(node, report, None);
     }
 

@@ -66,6 +66,12 @@ pub(super) enum Decision {
         node_count: usize,
     },
     NoJoin,
+    /// The tuples of `node_count` nodes have IDs other than the key. Without `shuffle`, the coordinator links them.
+    Link {
+        id_count: u64,
+        node_count: usize,
+        shuffle: Option<Shuffle>,
+    },
     SemiJoin {
         kind: SemiJoin,
         filter_bytes: usize,
@@ -100,6 +106,20 @@ impl fmt::Display for Decision {
                 node_count,
             } => write!(formatter, "{tuple_count} tuples on {node_count} nodes"),
             Decision::NoJoin => write!(formatter, "a required step has none, so there is no join"),
+            Decision::Link {
+                id_count,
+                node_count,
+                shuffle,
+            } => {
+                write!(
+                    formatter,
+                    "{id_count} IDs of {node_count} nodes are linked on "
+                )?;
+                match shuffle {
+                    Some(shuffle) => write!(formatter, "{} owners", shuffle.owner_count),
+                    None => write!(formatter, "the coordinator"),
+                }
+            }
             Decision::SemiJoin {
                 kind,
                 filter_bytes,

@@ -30,6 +30,10 @@ const MAX_SENDER_TUPLES: u64 = 3_000_000;
 const MAX_SOURCE_TUPLES: u64 = 250_000;
 /// Fewer tuples cross a network in less time than an extra call for the source's takes.
 const MIN_TUPLES_FOR_SOURCE_CALL: u64 = 40_000;
+/// Up to this many IDs without the key, the coordinator links them all. Each node with pairs gets a filter of them.
+pub(super) const MAX_COORDINATOR_IDS: u64 = 250_000;
+/// The IDs that one owner links at a time.
+const MAX_OWNER_IDS: u64 = 250_000;
 const FILTER_BYTES_PER_ID: f64 = 1.2;
 /// A filter must be this much smaller than a node's other tuples, which pays if at most a fifth of them pass.
 const MIN_SAVING_FACTOR: f64 = 1.25;
@@ -227,6 +231,26 @@ pub(super) fn plan_shuffle(
     Some(Shuffle {
         owner_count: owner_count as u32,
         pass_count: pass_count as u32,
+    })
+}
+
+/// `None` makes the coordinator link all `id_count` IDs.
+pub(super) fn plan_link_shuffle(
+    overrides: &PlanOverrides,
+    id_count: u64,
+    node_count: usize,
+) -> Option<Shuffle> {
+    let owner_count = match overrides.owner_count {
+        Some(count @ 2..) => u64::from(count).min(MAX_OWNERS),
+        _ if id_count <= MAX_COORDINATOR_IDS => return None,
+        _ => (id_count
+            .div_ceil(MIN_OWNER_TUPLES)
+            .min(node_count.max(1) as u64))
+        .min(MAX_PLANNED_OWNERS),
+    };
+    Some(Shuffle {
+        owner_count: owner_count as u32,
+        pass_count: id_count.div_ceil(owner_count * MAX_OWNER_IDS).max(1) as u32,
     })
 }
 

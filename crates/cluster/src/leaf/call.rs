@@ -73,7 +73,11 @@ impl NodeCall {
             let report = leaf
                 .get_snapshot()
                 .get_report(operator.get_window(leaf).intersect(range));
-            Ok(leaf.build_block(mode, &reply, report))
+            let mut block = leaf.build_block(mode, &reply, report);
+            for (_, report) in block.reports.iter_mut().filter(|_| mode != CallMode::Later) {
+                report.ids = leaf.get_id_presence(range);
+            }
+            Ok(block)
         };
         self.session.leaf.call_store(read_block).await
     }

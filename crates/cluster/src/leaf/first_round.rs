@@ -198,6 +198,7 @@ impl<O: Operator> Scan<O> {
         let mut block = leaf.build_block(CallMode::First, &self.merger.reply, report);
         for (_, report) in &mut block.reports {
             report.frontier = frontier;
+            report.ids = leaf.get_id_presence(slicer.get_range());
         }
         Ok(block)
     }

@@ -5,11 +5,13 @@
 //! | `call` | Runs one operator, and reports the disk's liveness meanwhile |
 //! | `first_round`, `slicer` | Scan newest first, and keep what is finished |
 //! | `selections`, `trace_lines` | The tuples of a pattern, and the lines of traces |
+//! | `links` | What it keeps to link the tuples that lack the key |
 //! | `pull` | An owner's call to the senders of its partition |
 //! | `store_calls` | The blocking calls of all queries |
 
 mod call;
 mod first_round;
+mod links;
 mod pull;
 mod selections;
 mod slicer;
@@ -17,8 +19,9 @@ mod store_calls;
 mod trace_lines;
 
 pub(crate) use call::{LocalEvent, NodeCall, run_call, run_call_with_early_frames};
+pub(crate) use links::IdPartition;
 pub(crate) use pull::{OwnerOutput, Senders};
-pub(crate) use selections::{ENCODED_TUPLE_BYTES, SelectionKey};
+pub(crate) use selections::{ENCODED_TUPLE_BYTES, Selection, SelectionKey};
 pub(crate) use slicer::Slicing;
 pub(crate) use store_calls::StoreCalls;
 pub(crate) use trace_lines::TraceSet;
@@ -54,6 +57,7 @@ pub(crate) struct Leaf {
     first_round: OnceLock<Arc<first_round::FirstRound>>,
     /// Oldest first.
     selections: Mutex<Vec<Arc<selections::Selection>>>,
+    pub links: links::LinkState,
     pub partitions: tokio::sync::Mutex<PendingPass>,
 }
 
@@ -86,6 +90,7 @@ impl Leaf {
             reported_bytes: Mutex::default(),
             first_round: OnceLock::new(),
             selections: Mutex::default(),
+            links: links::LinkState::default(),
             partitions: tokio::sync::Mutex::default(),
         }
     }
@@ -100,9 +105,14 @@ impl Leaf {
 
     /// Blocks, so only a store call may use it.
     pub fn get_snapshot(&self) -> Arc<dyn Snapshot> {
+        let open_snapshot = || {
+            let snapshot = self.agent.store.open_snapshot(self.work.clone());
+            snapshot.bind_fields(self.statement.fields.clone());
+            snapshot
+        };
         self.snapshot
             .lock()
-            .get_or_insert_with(|| self.agent.store.open_snapshot(self.work.clone()))
+            .get_or_insert_with(open_snapshot)
             .clone()
     }
 

@@ -1,43 +1,66 @@
 //! The tuples that a node contributes to a join: selects them, keeps small sets, and encodes them for their owners.
 
-use super::Leaf;
+use super::{Leaf, narrow_window};
 use crate::agent::admission::Reservation;
 use crate::operators::select_tuples::SemiJoinFilter;
 use crate::protocol::{Frame, FrameKind};
+use crate::statement::Statement;
+use insitu_join::links::{KeylessCollector, KeylessTuples, LinkGraph};
 use insitu_join::{BatchWriter, IdFilter, filter_run, get_existence_steps};
-use insitu_model::aggregate::GroupBy;
 use insitu_model::coverage::GapReason;
+use insitu_model::facts::FactSpec;
 use insitu_model::store::{StepCounts, StepScan, Tuple, TupleRun};
 use insitu_query::Micros;
-use insitu_query::pattern::StepMask;
+use insitu_query::extract::build_predicate;
+use insitu_query::filter::{Filter, Test};
+use insitu_query::ids::{IdFields, KEY_RANK, RankMask};
+use insitu_query::pattern::{MAX_STEPS, StepMask};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::ops::{ControlFlow, Range};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 pub(crate) const ENCODED_TUPLE_BYTES: u64 = 11;
 /// A selection up to this size stays in memory, so that a rare step is scanned only once.
 const MAX_HELD_TUPLES: u64 = 1 << 17;
 /// The selections that a node keeps, with a filter and without. The coordinator uses only those of its last two passes,
-/// and the rest allows for calls that a replaced relay delivers late.
-const MAX_SELECTIONS: usize = 4;
+/// which have up to three without a filter, and the rest allows for calls that a replaced relay delivers late.
+const MAX_SELECTIONS: usize = 8;
 
 /// Together with the call's range, it names a selection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct SelectionKey {
     /// The start of the window, which the tuple budget may have moved.
     pub since: Micros,
+    /// The auxiliary step selects the events that have the field of `--by`.
+    pub has_other_values: bool,
+    /// Names the links that resolve the tuples without the key. With `None`, those keep their own IDs.
+    pub link_set: Option<u64>,
     /// `None` for all tuples.
     pub filter_hash: Option<u64>,
+}
+
+impl SelectionKey {
+    /// The tuples of the first round.
+    pub fn new(since: Micros) -> SelectionKey {
+        SelectionKey {
+            since,
+            has_other_values: false,
+            link_set: None,
+            filter_hash: None,
+        }
+    }
 }
 
 pub(crate) struct Selection {
     key: SelectionKey,
     range: Window,
     scans: Vec<StepScan>,
+    graph: Option<Arc<LinkGraph>>,
     filter: Option<(StepMask, IdFilter)>,
+    keyless: OnceLock<KeylessTuples>,
     pub step_counts: Vec<u64>,
     /// An upper bound.
     pub tuple_count: u64,
@@ -48,6 +71,27 @@ pub(crate) struct Selection {
 impl Selection {
     pub fn is_held(&self) -> bool {
         self.held_runs.is_some()
+    }
+
+    /// False if the filter drops every tuple that `tuple`, as the snapshot gives it, is resolved to.
+    fn may_keep(&self, fields: &IdFields, tuple: &Tuple) -> bool {
+        let Some((_, filter)) = self
+            .filter
+            .as_ref()
+            .filter(|(steps, _)| tuple.steps & steps == 0)
+        else {
+            return true;
+        };
+        let Some(graph) = self
+            .graph
+            .as_ref()
+            .filter(|_| tuple.origin.rank != KEY_RANK)
+        else {
+            return filter.contains(tuple.fingerprint);
+        };
+        let mut ids = vec![tuple.get_id()];
+        graph.resolve_ids(fields, tuple.time, &mut ids);
+        ids.iter().any(|id| filter.contains(id.fingerprint))
     }
 
     fn apply_filter<'a>(&self, run: &'a TupleRun) -> Cow<'a, TupleRun> {
@@ -99,7 +143,12 @@ impl Leaf {
         let mut selection = Selection {
             key,
             range,
-            scans: self.get_step_scans(key.since, range),
+            scans: self.list_scans(key, range),
+            graph: key
+                .link_set
+                .map(|id| self.get_link_graph(id, range))
+                .transpose()?,
+            keyless: OnceLock::new(),
             filter: filter.map(decode_filter).transpose()?,
             step_counts: Vec::new(),
             tuple_count: 0,
@@ -132,66 +181,159 @@ impl Leaf {
         Ok(selection)
     }
 
-    /// Also returns an upper bound on the number of selected tuples.
+    /// The pattern's steps, and then the auxiliary step if there is one.
+    fn list_scans(&self, key: SelectionKey, range: Window) -> Vec<StepScan> {
+        let mut scans = self.get_step_scans(key.since, range);
+        let Statement { fields, facts, .. } = &self.statement;
+        let filter = facts.build_filter(fields, key.has_other_values);
+        scans.extend(
+            filter
+                .filter(|_| scans.len() < MAX_STEPS)
+                .map(|filter| StepScan {
+                    filter,
+                    window: narrow_window(self.get_timeline_window(), range),
+                }),
+        );
+        scans
+    }
+
+    /// Also returns an upper bound on the number of selected tuples. Their facts may take a read of the log, so
+    /// those are read only for a selection that is small enough to hold.
     fn count_tuples(&self, selection: &Selection) -> (StepCounts, u64) {
-        if selection.filter.is_some() {
-            return self.scan_tuples(selection);
+        let facts = &self.statement.facts;
+        if self.find_held_source(selection).is_some() {
+            return self.scan_tuples(selection, facts);
         }
-        let has_groups = self.get_group_field().is_some();
-        let max_count = if has_groups { 0 } else { MAX_HELD_TUPLES };
-        let steps = self.get_snapshot().count_steps(&selection.scans, max_count);
-        let tuple_count = match &steps.runs {
-            Some(runs) => runs.iter().map(|run| run.tuples.len() as u64).sum(),
-            None => steps.counts.iter().sum(),
+        let (steps, tuple_count) = match selection.filter.is_some() || selection.graph.is_some() {
+            true => self.scan_tuples(selection, &FactSpec::default()),
+            false => {
+                let max_count = if facts.is_empty() { MAX_HELD_TUPLES } else { 0 };
+                let steps = self.get_snapshot().count_steps(&selection.scans, max_count);
+                let tuple_count = match &steps.runs {
+                    Some(runs) => runs.iter().map(|run| run.tuples.len() as u64).sum(),
+                    None => steps.counts.iter().sum(),
+                };
+                (steps, tuple_count)
+            }
         };
-        if has_groups && (1..=MAX_HELD_TUPLES).contains(&tuple_count) {
-            return self.scan_tuples(selection);
+        if !facts.is_empty() && (1..=MAX_HELD_TUPLES).contains(&tuple_count) {
+            return self.scan_tuples(selection, facts);
         }
         (steps, tuple_count)
     }
 
-    /// Like [`Self::count_tuples`], but visits every tuple. It starts from the selection without a filter if it can.
-    fn scan_tuples(&self, selection: &Selection) -> (StepCounts, u64) {
+    /// Like [`Self::count_tuples`], but visits every tuple.
+    fn scan_tuples(&self, selection: &Selection, facts: &FactSpec) -> (StepCounts, u64) {
         let steps = StepCounts {
             counts: vec![0; selection.scans.len()],
             runs: Some(Vec::new()),
         };
         let totals = Mutex::new((steps, 0));
-        let unfiltered_key = SelectionKey {
-            filter_hash: None,
-            ..selection.key
-        };
-        let unfiltered = self.find_selection(unfiltered_key, selection.range);
-        self.visit_runs(unfiltered.as_deref().unwrap_or(selection), &|run| {
-            let run = selection.apply_filter(run);
+        self.visit_runs(selection, facts, &|run| {
             let (StepCounts { counts, runs }, tuple_count) = &mut *totals.lock();
             run.add_step_counts(counts);
             *tuple_count += run.tuples.len() as u64;
             runs.take_if(|_| *tuple_count > MAX_HELD_TUPLES);
             if let Some(runs) = runs {
-                runs.push(run.into_owned());
+                runs.push(run.clone());
             }
         });
         totals.into_inner()
     }
 
-    /// The only way by which runs pass from the snapshot to a filter or an encoder.
-    fn visit_runs(&self, selection: &Selection, visit: &(dyn Fn(&TupleRun) + Sync)) {
+    /// A held selection that `selection` is made from, by its filter or by its links and its filter.
+    fn find_held_source(&self, selection: &Selection) -> Option<Arc<Selection>> {
+        let find_source = |link_set| {
+            let key = SelectionKey {
+                link_set,
+                filter_hash: None,
+                ..selection.key
+            };
+            self.find_selection(key, selection.range)
+                .filter(|source| source.is_held())
+        };
+        find_source(selection.key.link_set).or_else(|| find_source(None))
+    }
+
+    /// The only way by which runs pass from the snapshot to a filter or an encoder. Held runs have all their facts,
+    /// and others those of `facts`.
+    fn visit_runs(
+        &self,
+        selection: &Selection,
+        facts: &FactSpec,
+        visit: &(dyn Fn(&TupleRun) + Sync),
+    ) {
         if let Some((runs, _)) = &selection.held_runs {
             return runs.iter().for_each(visit);
         }
+        let source = self.find_held_source(selection);
+        let is_resolved = source.as_ref().is_some_and(|source| source.graph.is_some());
+        let fields = &self.statement.fields.ids;
+        let visit_selected =
+            |run: &TupleRun| match selection.graph.as_ref().filter(|_| !is_resolved) {
+                Some(graph) => visit(&selection.apply_filter(&graph.resolve_run(fields, run))),
+                None => visit(&selection.apply_filter(run)),
+            };
+        if let Some(source) = source {
+            return self.visit_runs(&source, facts, &visit_selected);
+        }
+        let is_needed = |tuple: &Tuple| selection.may_keep(fields, tuple);
         self.get_snapshot()
-            .read_tuples(&selection.scans, self.get_group_field(), &|run| {
-                visit(&selection.apply_filter(run));
+            .read_fact_tuples(&selection.scans, facts, &is_needed, &|run| {
+                visit_selected(run);
                 ControlFlow::Continue(())
             });
     }
 
-    fn get_group_field(&self) -> Option<&str> {
-        match &self.request.operation.get_aggregate()?.by {
-            GroupBy::Fields(fields) => fields.first().map(String::as_str),
-            GroupBy::Nothing | GroupBy::FieldName => None,
+    /// The ranks of the selected tuples that lack the key. For a selection that is not held, it may list too many.
+    pub fn find_keyless_ranks(&self, selection: &Selection) -> RankMask {
+        let ranks = match &selection.held_runs {
+            Some((runs, _)) => {
+                let tuples = runs.iter().flat_map(|run| &run.tuples);
+                tuples.fold(0, |ranks, tuple| ranks | 1 << tuple.origin.rank)
+            }
+            None => self.get_id_presence(selection.range).primary_ranks,
+        };
+        ranks & !(1 << KEY_RANK)
+    }
+
+    /// The first call reads the tuples.
+    pub fn find_keyless_tuples<'a>(&self, selection: &'a Selection) -> &'a KeylessTuples {
+        selection.keyless.get_or_init(|| {
+            let collector = Mutex::new(KeylessCollector::default());
+            self.visit_runs(selection, &FactSpec::default(), &|run| {
+                collector.lock().add_run(run)
+            });
+            collector.into_inner().finish()
+        })
+    }
+
+    /// The pattern's steps that have a tuple without a value for the field of `--by`.
+    pub fn find_ungrouped_steps(&self, selection: &Selection) -> StepMask {
+        let Statement { fields, facts, .. } = &self.statement;
+        let Some(name) = facts.field.as_ref().filter(|_| !facts.needs_errors) else {
+            return 0;
+        };
+        if let Some((runs, _)) = &selection.held_runs {
+            let tuples = runs
+                .iter()
+                .flat_map(|run| run.tuples.iter().zip(&run.groups));
+            let ungrouped =
+                tuples.filter(|(_, group)| facts.decode_facts(group.as_deref()).value.is_none());
+            return ungrouped.fold(0, |steps, (tuple, _)| steps | tuple.steps);
         }
+        let has_value = build_predicate(fields.extracts.find_target(name), Test::Present);
+        let mut scans = self.get_step_scans(selection.key.since, selection.range);
+        for scan in &mut scans {
+            scan.filter = Filter::And(vec![
+                scan.filter.clone(),
+                Filter::Not(Box::new(has_value.clone())),
+            ]);
+        }
+        let counts = self.get_snapshot().count_steps(&scans, 0).counts;
+        (counts.into_iter().enumerate()).fold(0, |steps, (step, count)| {
+            steps | StepMask::from(count > 0) << step
+        })
     }
 
     /// The selected tuples that have one of `steps`, for a single owner.
@@ -222,7 +364,7 @@ impl Leaf {
         };
         let partitions = partitions.start as usize..partitions.end as usize;
         let writer = BatchWriter::new(partition_count as usize, partitions, existence_steps, &emit);
-        self.visit_runs(selection, &|run| match steps {
+        self.visit_runs(selection, &self.statement.facts, &|run| match steps {
             StepMask::MAX => writer.push_run(run),
             _ => writer.push_run(&filter_run(run, |_, tuple| tuple.steps & steps != 0)),
         });

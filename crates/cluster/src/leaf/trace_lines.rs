@@ -1,11 +1,11 @@
 //! Reads the lines of the traces that qualified.
 
 use super::{Leaf, narrow_window};
+use insitu_join::links::{Member, visit_trace_lines};
 use insitu_model::record::Line;
 use insitu_model::request::Operation;
+use insitu_query::Micros;
 use insitu_query::time::Window;
-use insitu_query::{Micros, fingerprint_trace_id};
-use insitu_trust::Inventory;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
@@ -28,7 +28,7 @@ impl TraceSet {
         }
     }
 
-    fn list_fingerprints(&self) -> Vec<u64> {
+    pub fn list_fingerprints(&self) -> Vec<u64> {
         self.fingerprints
             .iter()
             .copied()
@@ -36,15 +36,12 @@ impl TraceSet {
             .collect()
     }
 
-    /// A lookup allows only its own trace.
-    pub fn is_allowed(&self, operation: &Operation, inventory: &Inventory) -> bool {
-        let Operation::Trace { trace_id } = operation else {
-            return matches!(operation, Operation::Traces { .. });
-        };
-        let allowed = fingerprint_trace_id(inventory.fingerprint_seed, trace_id.as_bytes());
-        self.list_fingerprints()
-            .into_iter()
-            .all(|fingerprint| Some(fingerprint) == allowed)
+    /// The traces of a lookup follow from the pairs of other nodes, so no node can check them.
+    pub fn is_allowed(operation: &Operation) -> bool {
+        matches!(
+            operation,
+            Operation::Traces { .. } | Operation::Trace { .. }
+        )
     }
 }
 
@@ -53,7 +50,7 @@ impl Leaf {
     /// breaks.
     pub fn fold_trace_lines<State: Send>(
         &self,
-        traces: &TraceSet,
+        (traces, members): (&TraceSet, &[Member]),
         range: Window,
         initial: State,
         add_line: impl Fn(&mut State, u64, Line) -> ControlFlow<()> + Sync,
@@ -61,35 +58,13 @@ impl Leaf {
         let state = Mutex::new(initial);
         let scans = self.get_step_scans(traces.since, range);
         let window = narrow_window(self.get_timeline_window(), range);
-        self.get_snapshot()
-            .read_traces(&traces.list_fingerprints(), window, &scans, &|lines| {
-                let mut state = state.lock();
-                lines
-                    .into_iter()
-                    .try_for_each(|(fingerprint, line)| add_line(&mut state, fingerprint, line))
-            });
+        visit_trace_lines(
+            &*self.get_snapshot(),
+            &self.statement.fields.ids,
+            (&traces.list_fingerprints(), members),
+            (window, &scans),
+            &|fingerprint, line| add_line(&mut state.lock(), fingerprint, line),
+        );
         state.into_inner()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn lookup_allows_only_its_own_trace() {
-        let inventory = Inventory::default();
-        let create_set = |trace_id: &str| {
-            TraceSet::new(
-                fingerprint_trace_id(inventory.fingerprint_seed, trace_id.as_bytes()),
-                0,
-            )
-        };
-        let lookup = Operation::Trace {
-            trace_id: "abc123".into(),
-        };
-        assert!(create_set("abc123").is_allowed(&lookup, &inventory));
-        assert!(!create_set("abc124").is_allowed(&lookup, &inventory));
-        assert!(!create_set("abc123").is_allowed(&Operation::Status, &inventory));
     }
 }

@@ -5,6 +5,7 @@ use crate::leaf::{Leaf, NodeCall, TraceSet};
 use crate::protocol::Block;
 use crate::timelines::get_trace_event;
 use insitu_join::TraceEvent;
+use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
@@ -21,22 +22,27 @@ pub(crate) struct FetchStepEvents(pub TraceSet);
 impl Operator for FetchStepEvents {
     const TAG: u32 = 14;
     const ROUND: Round = Round::Fetch;
-    type Argument = ();
+    /// Those of the traces that the node may have events of.
+    type Argument = Vec<Member>;
     type Output = Vec<TraceEvent>;
 
-    fn is_allowed(&self, (): &(), operation: &Operation, inventory: &Inventory) -> bool {
-        self.0.is_allowed(operation, inventory)
+    fn is_allowed(&self, _: &Vec<Member>, operation: &Operation, _: &Inventory) -> bool {
+        TraceSet::is_allowed(operation)
     }
 
-    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
-        let read_events = |operator: &Self, leaf: &Leaf, range| {
-            let events =
-                leaf.fold_trace_lines(&operator.0, range, Vec::new(), |events, _, line| {
+    async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+        let read_events = move |operator: &Self, leaf: &Leaf, range| {
+            let events = leaf.fold_trace_lines(
+                (&operator.0, &members),
+                range,
+                Vec::new(),
+                |events, _, line| {
                     if line.steps != 0 && events.len() < MAX_STEP_EVENTS {
                         events.push(get_trace_event(leaf.node, &line));
                     }
                     ControlFlow::Continue(())
-                });
+                },
+            );
             Ok(events.into())
         };
         call.read_store(self, read_events).await

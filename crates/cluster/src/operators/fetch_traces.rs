@@ -4,6 +4,7 @@ use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, TraceSet};
 use crate::protocol::Block;
 use crate::timelines::{LineWriter, measure_line};
+use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
@@ -48,15 +49,19 @@ impl FetchedLines {
 impl Operator for FetchTraces {
     const TAG: u32 = 12;
     const ROUND: Round = Round::Fetch;
-    type Argument = ();
+    /// Those of the traces that the node may have events of.
+    type Argument = Vec<Member>;
     type Output = FetchedLines;
 
-    fn is_allowed(&self, (): &(), operation: &Operation, inventory: &Inventory) -> bool {
-        self.traces.is_allowed(operation, inventory)
+    fn is_allowed(&self, _: &Vec<Member>, operation: &Operation, _: &Inventory) -> bool {
+        TraceSet::is_allowed(operation)
     }
 
-    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
-        call.read_store(self, fetch_lines).await
+    async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+        call.read_store(self, move |operator, leaf, range| {
+            fetch_lines(operator, &members, leaf, range)
+        })
+        .await
     }
 
     fn merge(&self, reply: &mut Reply<FetchedLines>, other: FetchedLines, _: &[Node]) {
@@ -82,13 +87,14 @@ fn limit_lines(reply: &mut Reply<FetchedLines>, max_bytes: u64) {
 
 fn fetch_lines(
     operator: &FetchTraces,
+    members: &[Member],
     leaf: &Leaf,
     range: Window,
 ) -> Result<Reply<FetchedLines>, GapReason> {
     let max_bytes = operator.max_branch_bytes;
     let initial = (FetchedLines::default(), LineWriter::new(leaf.node));
     let (output, writer) = leaf.fold_trace_lines(
-        &operator.traces,
+        (&operator.traces, members),
         range,
         initial,
         |(output, writer), fingerprint, line| {

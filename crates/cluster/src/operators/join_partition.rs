@@ -88,11 +88,11 @@ pub(crate) async fn join_batches(
     let next_pass = AtomicUsize::new(0);
     let join_share = Arc::new(move || {
         let request = JoinRequest {
-            only_certain: false,
             context: join.matcher.get_context(leaf.statement.get_pattern()?),
             limit,
             max_match_time: join.max_match_time,
             aggregate: leaf.request.operation.get_aggregate(),
+            only_certain: leaf.request.options.only_certain,
             work: &leaf.work,
         };
         let result = join_passes(&request, &borrow_batches(&batches), &next_pass).ok()?;

@@ -4,6 +4,7 @@ use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, TraceSet};
 use crate::protocol::Block;
 use crate::timelines::TraceSize;
+use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
@@ -18,17 +19,18 @@ pub(crate) struct MeasureTraces(pub TraceSet);
 impl Operator for MeasureTraces {
     const TAG: u32 = 13;
     const ROUND: Round = Round::Fetch;
-    type Argument = ();
+    /// Those of the traces that the node may have events of.
+    type Argument = Vec<Member>;
     /// By fingerprint.
     type Output = BTreeMap<u64, TraceSize>;
 
-    fn is_allowed(&self, (): &(), operation: &Operation, inventory: &Inventory) -> bool {
-        self.0.is_allowed(operation, inventory)
+    fn is_allowed(&self, _: &Vec<Member>, operation: &Operation, _: &Inventory) -> bool {
+        TraceSet::is_allowed(operation)
     }
 
-    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
-        call.read_store(self, |operator, leaf, range| {
-            Ok(measure_traces(leaf, &operator.0, range).into())
+    async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+        call.read_store(self, move |operator, leaf, range| {
+            Ok(measure_traces(leaf, (&operator.0, &members), range).into())
         })
         .await
     }
@@ -46,7 +48,7 @@ impl Operator for MeasureTraces {
 
 pub(super) fn measure_traces(
     leaf: &Leaf,
-    traces: &TraceSet,
+    traces: (&TraceSet, &[Member]),
     range: Window,
 ) -> BTreeMap<u64, TraceSize> {
     leaf.fold_trace_lines(

@@ -3,17 +3,22 @@
 //!
 //! To add one, implement [`Operator`] with a new tag, and list it in [`decode_task`].
 
+pub(crate) mod add_links;
 pub(crate) mod aggregate;
 pub(crate) mod count_lines;
 pub(crate) mod fetch_step_events;
 pub(crate) mod fetch_traces;
 pub(crate) mod find_lines;
+pub(crate) mod find_links;
 pub(crate) mod get_status;
 pub(crate) mod join_partition;
+pub(crate) mod link_partition;
+pub(crate) mod list_keyless_ids;
 pub(crate) mod list_queries;
 pub(crate) mod measure_traces;
 pub(crate) mod probe;
 pub(crate) mod read_lines;
+pub(crate) mod read_link_partition;
 pub(crate) mod read_partition;
 pub(crate) mod read_tuples;
 pub(crate) mod sample_trace;
@@ -107,17 +112,23 @@ pub(crate) fn decode_task(task: &Task) -> Result<Box<dyn AnyOperator>, WireError
         };
     }
     decode_one_of!(
+        add_links::AddLinks,
         aggregate::AggregateLines,
         count_lines::CountLines,
         fetch_step_events::FetchStepEvents,
         fetch_traces::FetchTraces,
         find_lines::FindLines,
+        find_links::FindLinks<false>,
+        find_links::FindLinks<true>,
         get_status::GetStatus,
         join_partition::JoinPartition,
+        link_partition::LinkPartition,
+        list_keyless_ids::ListKeylessIds,
         list_queries::ListQueries,
         measure_traces::MeasureTraces,
         probe::Probe,
         read_lines::ReadLines,
+        read_link_partition::ReadLinkPartition,
         read_partition::ReadPartition,
         read_tuples::ReadTuples,
         sample_trace::SampleTrace,

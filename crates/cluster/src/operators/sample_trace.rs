@@ -6,6 +6,7 @@ use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, TraceSet};
 use crate::protocol::{Block, NodeIndex};
 use crate::timelines::{LineWriter, measure_line};
+use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::Line;
 use insitu_model::request::Operation;
@@ -35,15 +36,19 @@ struct Sample {
 impl Operator for SampleTrace {
     const TAG: u32 = 15;
     const ROUND: Round = Round::Fetch;
-    type Argument = ();
+    /// Those of the traces that the node may have events of.
+    type Argument = Vec<Member>;
     type Output = FetchedLines;
 
-    fn is_allowed(&self, (): &(), operation: &Operation, inventory: &Inventory) -> bool {
-        self.trace.is_allowed(operation, inventory)
+    fn is_allowed(&self, _: &Vec<Member>, operation: &Operation, _: &Inventory) -> bool {
+        TraceSet::is_allowed(operation)
     }
 
-    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
-        call.read_store(self, sample_lines).await
+    async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+        call.read_store(self, move |operator, leaf, range| {
+            sample_lines(operator, &members, leaf, range)
+        })
+        .await
     }
 
     fn merge(&self, reply: &mut Reply<FetchedLines>, other: FetchedLines, _: &[Node]) {
@@ -57,10 +62,11 @@ impl Operator for SampleTrace {
 
 fn sample_lines(
     operator: &SampleTrace,
+    members: &[Member],
     leaf: &Leaf,
     range: Window,
 ) -> Result<Reply<FetchedLines>, GapReason> {
-    let (_, size) = measure_traces(leaf, &operator.trace, range)
+    let (_, size) = measure_traces(leaf, (&operator.trace, members), range)
         .pop_first()
         .unwrap_or_default();
     let max_count = (size.event_count as f64 * operator.fraction).ceil() as usize;
@@ -71,7 +77,7 @@ fn sample_lines(
         oldest: BTreeMap::new(),
     };
     let sample = leaf.fold_trace_lines(
-        &operator.trace,
+        (&operator.trace, members),
         range,
         initial,
         |sample, fingerprint, line| {

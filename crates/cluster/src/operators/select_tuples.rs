@@ -1,21 +1,27 @@
 //! Selects and counts each node's tuples for the join. With a filter, that is the semi-join.
 
+use super::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall, SelectionKey, Slicing};
+use crate::leaf::{IdPartition, Leaf, NodeCall, SelectionKey, Slicing};
 use crate::protocol::{Block, NodeIndex};
 use bytes::Bytes;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
-use insitu_query::Micros;
+use insitu_query::ids::RankMask;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use serde::{Deserialize, Serialize};
 
+/// This many IDs without the key come with inline tuples, which saves a round if they are linked.
+const MAX_INLINE_IDS: u64 = 2_048;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SelectTuples {
     /// Names the selection in later calls.
     pub key: SelectionKey,
+    /// In increasing order. The other nodes have no link set, whatever `key` says.
+    pub linked_nodes: Vec<NodeIndex>,
     pub filter: Option<SemiJoinFilter>,
     /// A node with at most this many tuples sends them with its reply.
     pub max_inline_tuples: u64,
@@ -39,6 +45,12 @@ pub(crate) struct NodeTuples {
     pub tuple_count: u64,
     /// All of them are in the reply's frames.
     pub is_inline: bool,
+    /// Contains the ranks of those that lack the key. This and the next two are set only without links and a filter.
+    pub keyless_ranks: RankMask,
+    /// Set if they are inline.
+    pub keyless_ids: Option<KeylessIds>,
+    /// The steps of those that lack a value for the field of `--by`.
+    pub ungrouped_steps: StepMask,
 }
 
 impl NodeTuples {
@@ -53,9 +65,10 @@ impl NodeTuples {
 }
 
 impl SelectTuples {
-    /// The tuples of a window that starts at `since`, of which `filter` keeps some.
+    /// The tuples of `key`, of which `filter` keeps some.
     pub fn new(
-        since: Micros,
+        key: SelectionKey,
+        linked_nodes: Vec<NodeIndex>,
         filter: Option<SemiJoinFilter>,
         max_inline_tuples: u64,
         max_relayed_tuples: u64,
@@ -65,11 +78,12 @@ impl SelectTuples {
             std::hash::BuildHasher::hash_one(&hasher, (filter.source_steps, &filter.encoded_ids))
         };
         let key = SelectionKey {
-            since,
             filter_hash: filter.as_ref().map(hash_filter),
+            ..key
         };
         SelectTuples {
             key,
+            linked_nodes,
             filter,
             max_inline_tuples,
             max_relayed_tuples,
@@ -96,6 +110,13 @@ impl Operator for SelectTuples {
         reply.output.extend(other);
     }
 
+    fn get_window(&self, leaf: &Leaf) -> Window {
+        match self.key.has_other_values {
+            true => leaf.get_timeline_window(),
+            false => leaf.get_searched_window(),
+        }
+    }
+
     /// Keeps the tuples of the nodes with the fewest, which are the likeliest sources of a semi-join.
     fn reduce(&self, reply: &mut Reply<Self::Output>) {
         reply.output.sort_by_key(|tuples| tuples.tuple_count);
@@ -104,6 +125,7 @@ impl Operator for SelectTuples {
             relayed_count += tuples.tuple_count;
             if relayed_count > self.max_relayed_tuples {
                 tuples.is_inline = false;
+                tuples.keyless_ids = None;
                 reply
                     .frames
                     .retain(|frame| frame.header.node != tuples.node);
@@ -112,12 +134,15 @@ impl Operator for SelectTuples {
     }
 }
 
-fn select_tuples(
+pub(super) fn select_tuples(
     operator: &SelectTuples,
     leaf: &Leaf,
     range: Window,
 ) -> Result<Reply<Vec<NodeTuples>>, GapReason> {
-    let selection = leaf.select_tuples(operator.key, range, operator.filter.as_ref())?;
+    let mut key = operator.key;
+    key.link_set
+        .take_if(|_| operator.linked_nodes.binary_search(&leaf.node).is_err());
+    let selection = leaf.select_tuples(key, range, operator.filter.as_ref())?;
     let mut reply = Reply::<Vec<NodeTuples>>::default();
     if selection.tuple_count == 0 {
         return Ok(reply);
@@ -126,12 +151,29 @@ fn select_tuples(
     if is_inline {
         reply.frames = leaf.encode_steps(&selection, StepMask::MAX);
     }
-    reply.output.push(NodeTuples {
+    let mut tuples = NodeTuples {
         node: leaf.node,
-        key: operator.key,
+        key,
         step_counts: selection.step_counts.clone(),
         tuple_count: selection.tuple_count,
         is_inline,
-    });
+        keyless_ranks: 0,
+        keyless_ids: None,
+        ungrouped_steps: 0,
+    };
+    if operator.key.link_set.is_none() && operator.filter.is_none() {
+        tuples.keyless_ranks = leaf.find_keyless_ranks(&selection);
+        if is_inline && tuples.keyless_ranks != 0 {
+            let list = ListKeylessIds {
+                partition: IdPartition::ALL,
+                max_count: MAX_INLINE_IDS,
+            };
+            tuples.keyless_ids = list.list_ids(leaf, &selection);
+        }
+        if !key.has_other_values {
+            tuples.ungrouped_steps = leaf.find_ungrouped_steps(&selection);
+        }
+    }
+    reply.output.push(tuples);
     Ok(reply)
 }

@@ -4,6 +4,7 @@ use super::{Frame, NodeIndex};
 use bytes::Bytes;
 use insitu_join::ClockOffset;
 use insitu_model::coverage::GapReason;
+use insitu_model::links::IdPresence;
 use insitu_model::store::SnapshotReport;
 use insitu_query::Micros;
 use serde::{Deserialize, Serialize};
@@ -77,6 +78,8 @@ pub(crate) struct LeafReport {
     pub frontier: Option<Micros>,
     /// The node's clock minus the coordinator's. Only the first round has it.
     pub clock_offset: Option<ClockOffset>,
+    /// Only the first round of a query for traces has it.
+    pub ids: IdPresence,
 }
 
 /// In increasing order of silence. None is permanent: a node that answers again is responsive.

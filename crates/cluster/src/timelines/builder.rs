@@ -7,12 +7,13 @@ use crate::runtime::{JobKind, Runtime, run_blocking};
 use crate::statement::Statement;
 use compact_str::CompactString;
 use foldhash::HashMap;
-use insitu_join::{Match, TraceEvent, Winner, find_match};
+use insitu_join::{Match, TraceEvent, Winner, find_match_with_duration, measure_duration};
 use insitu_model::record::{Certainty, ContentFields, Line, Trace};
 use insitu_model::request::{Operation, Request};
 use insitu_model::timeline::{NodeClock, stitch_timeline};
+use insitu_query::Micros;
+use insitu_query::ids::IdFields;
 use insitu_query::pattern::Pattern;
-use insitu_query::{Micros, normalize_trace_id};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -47,13 +48,14 @@ pub(crate) async fn build_traces(
             .try_for_each(|frame| decode_lines(frame, &mut lines));
         result.map(|()| lines)
     };
+    let trace_id = match &request.operation {
+        Operation::Trace { trace_id } => statement.fields.ids.normalize_key(trace_id.as_bytes()),
+        _ => None,
+    };
     let mut builder = TimelineBuilder {
         page,
         statement,
-        trace_id: match &request.operation {
-            Operation::Trace { trace_id } => normalize_trace_id(trace_id.as_bytes()),
-            _ => None,
-        },
+        trace_id,
         max_events: request.options.max_timeline_events as usize,
         node_indexes: HashMap::default(),
     };
@@ -150,13 +152,12 @@ async fn run_shares<T: Send + 'static, R: Send + 'static>(
 impl TimelineBuilder {
     /// One trace, unless different IDs share the winner's fingerprint.
     fn build_winner(&self, winner: Winner, lines: Vec<Line>) -> Vec<Trace> {
-        let mut by_id = group_by_trace_id(lines);
+        let mut by_id = group_by_trace_id(&self.statement.fields.ids, lines);
         let Some(pattern) = self.statement.get_pattern() else {
-            let lines = self
-                .trace_id
-                .as_ref()
-                .and_then(|trace_id| by_id.remove(trace_id));
-            return Vec::from_iter(lines.map(|lines| {
+            if let Some(trace_id) = self.trace_id.as_ref().filter(|id| by_id.contains_key(*id)) {
+                by_id.retain(|id, _| id == trace_id);
+            }
+            let build_trace = |lines: Vec<Line>| {
                 let match_time = lines
                     .iter()
                     .map(|line| line.key.time)
@@ -170,7 +171,8 @@ impl TimelineBuilder {
                     lines,
                     None,
                 )
-            }));
+            };
+            return by_id.into_values().map(build_trace).collect();
         };
         if by_id.is_empty() {
             return vec![self.build_trace(winner, Vec::new(), None)];
@@ -205,7 +207,19 @@ impl TimelineBuilder {
         };
         let events: Vec<TraceEvent> = lines.iter().map(get_event).collect();
         let Some(sample) = &self.page.sample else {
-            return find_match(self.page.matcher.get_context(pattern), &events);
+            let get_duration = |(event, line): (&TraceEvent, &Line)| {
+                let is_counted = line.ids.as_ref().is_none_or(|ids| !ids.is_from_link_field);
+                is_counted.then(|| (*event, line.duration.map_or(0, |duration| duration.length)))
+            };
+            let timed_events =
+                (events.iter().zip(lines)).filter(|_| self.statement.facts.needs_durations);
+            let duration =
+                measure_duration(&mut Vec::from_iter(timed_events.filter_map(get_duration)));
+            return find_match_with_duration(
+                self.page.matcher.get_context(pattern),
+                &events,
+                duration,
+            );
         };
         let found = sample.found.clone()?;
         let indexes: BTreeMap<&TraceEvent, usize> = events.iter().zip(0..).collect();
@@ -228,7 +242,8 @@ impl TimelineBuilder {
     }
 
     fn build_trace(&self, winner: Winner, mut lines: Vec<Line>, reason: Option<String>) -> Trace {
-        let trace_id = lines.first().and_then(|line| line.content.get_trace_id());
+        let trace_id = lines.iter().find_map(Line::get_trace_name);
+        let trace_id = trace_id.or(self.page.names.get(&winner.fingerprint).map(String::as_str));
         let trace_id = trace_id.map_or_else(
             || format!("unknown-{:016x}", winner.fingerprint),
             Into::into,
@@ -263,40 +278,40 @@ impl TimelineBuilder {
     }
 }
 
-/// By normalized ID. The lines of a group get one spelling of it.
-fn group_by_trace_id(lines: Vec<Line>) -> BTreeMap<Vec<u8>, Vec<Line>> {
-    let normalize = |line: &Line| {
-        line.content
-            .get_trace_id()
-            .and_then(|id| normalize_trace_id(id.as_bytes()))
-            .unwrap_or_default()
-    };
-    if let [first, others @ ..] = &lines[..]
-        && let first_id = first.content.get_trace_id()
-        && others
-            .iter()
-            .all(|line| line.content.get_trace_id() == first_id)
-    {
-        return BTreeMap::from([(normalize(first), lines)]);
+/// By the normalized ID that names their trace. The lines of a group get one spelling of it. A linked line has no such
+/// ID, and is in each group.
+fn group_by_trace_id(fields: &IdFields, mut lines: Vec<Line>) -> BTreeMap<Vec<u8>, Vec<Line>> {
+    let normalize = |name: &str| fields.normalize_key(name.as_bytes()).unwrap_or_default();
+    let mut names = lines.iter().filter_map(Line::get_trace_name);
+    let first_name = names.next().unwrap_or_default();
+    if !lines.is_empty() && names.all(|name| name == first_name) {
+        return BTreeMap::from([(normalize(first_name), lines)]);
     }
+    let linked_lines = Vec::from_iter(lines.extract_if(.., |line| line.get_trace_name().is_none()));
     let mut groups: BTreeMap<Vec<u8>, Vec<Line>> = BTreeMap::new();
     for line in lines {
-        groups.entry(normalize(&line)).or_default().push(line);
+        let name = normalize(line.get_trace_name().unwrap_or_default());
+        groups.entry(name).or_default().push(line);
     }
     for lines in groups.values_mut() {
         let mut size = TraceSize::default();
         lines.iter().for_each(|line| size.add_line(line));
-        let trace_id = Some(size.trace_id.as_str());
-        for line in lines
-            .iter_mut()
-            .filter(|line| line.content.get_trace_id() != trace_id)
-        {
-            line.content = ContentFields {
-                trace_id,
-                ..line.content.get_fields()
-            }
-            .into();
-        }
+        (lines.iter_mut()).for_each(|line| set_trace_name(line, &size.trace_id));
+        lines.extend(linked_lines.iter().cloned());
     }
     groups
+}
+
+fn set_trace_name(line: &mut Line, name: &str) {
+    let old_name = line.get_trace_name();
+    if old_name == line.content.get_trace_id() && old_name != Some(name) {
+        let fields = ContentFields {
+            trace_id: Some(name),
+            ..line.content.get_fields()
+        };
+        line.content = fields.into();
+    }
+    if let Some(ids) = &mut line.ids {
+        ids.trace = Some(name.into());
+    }
 }

@@ -3,6 +3,7 @@
 use crate::protocol::{Frame, FrameKind, MAX_TEXT_FRAME_BYTES, NodeIndex, WireError};
 use insitu_join::TraceEvent;
 use insitu_model::record::Line;
+use insitu_query::Micros;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
@@ -77,7 +78,7 @@ pub(crate) fn get_trace_event(node: NodeIndex, line: &Line) -> TraceEvent {
         position: line.position,
         steps: line.steps,
         resolution: line.resolution,
-        is_unpaired: false,
+        is_unpaired: line.ids.as_ref().is_some_and(|ids| ids.is_unpaired),
     }
 }
 
@@ -88,18 +89,22 @@ pub(crate) struct TraceSize {
     pub event_count: u64,
     /// By [`measure_line`].
     pub byte_count: u64,
+    /// That of the latest line.
+    pub last_time: Option<Micros>,
 }
 
 impl TraceSize {
     pub fn add_line(&mut self, line: &Line) {
+        self.last_time = self.last_time.max(Some(line.key.time));
         self.add(
-            line.content.get_trace_id().unwrap_or_default(),
+            line.get_trace_name().unwrap_or_default(),
             1,
             measure_line(line),
         );
     }
 
     pub fn merge(&mut self, other: &TraceSize) {
+        self.last_time = self.last_time.max(other.last_time);
         self.add(&other.trace_id, other.event_count, other.byte_count);
     }
 

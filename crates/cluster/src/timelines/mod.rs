@@ -14,12 +14,15 @@ pub(crate) use matcher::Matcher;
 use crate::protocol::Cursor;
 use insitu_join::{Match, TraceEvent, Winner};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// What the client needs besides the lines, to build the records of some traces.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TimelinePage {
     /// Newest first. The frames may also hold lines of other traces, which are ignored.
     pub winners: Vec<Winner>,
+    /// By fingerprint, for a trace whose own ID is on none of its lines.
+    pub names: BTreeMap<u64, String>,
     /// That of the join, with the clocks of all nodes.
     pub matcher: Matcher,
     /// See [`insitu_model::record::Trace::is_whole`].

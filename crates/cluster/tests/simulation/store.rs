@@ -275,7 +275,7 @@ impl LinkSnapshot for StoreSnapshot {
         ids: &[Id],
         window: Window,
         steps: &[StepScan],
-        visit: &(dyn Fn(&FoundEvent<'_>) + Sync),
+        visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
     ) {
         let ids: std::collections::HashSet<Id> = ids.iter().copied().collect();
         for (index, event) in self.logs.events.iter().enumerate() {
@@ -285,7 +285,7 @@ impl LinkSnapshot for StoreSnapshot {
             };
             if window.contains(event.time) && ids.contains(&id) {
                 let text = format_trace_id(event.trace);
-                visit(&FoundEvent {
+                let _ = visit(&FoundEvent {
                     time: event.time,
                     ids: &[LoggedId {
                         id,

@@ -54,12 +54,8 @@ impl LinkCollector {
         {
             let hour = time.div_euclid(HOUR);
             if !self.constants.contains(&(child, hour)) {
-                let instant = Window {
-                    since: time,
-                    until: time.saturating_add(1),
-                };
                 let times = match time >= self.frontier {
-                    true => instant.widen(self.margin, self.margin),
+                    true => Window::at(time).widen(self.margin, self.margin),
                     false => NO_TIMES,
                 };
                 self.links.push((

@@ -4,7 +4,7 @@ use super::Link;
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{Tuple, TupleRun};
 use insitu_query::Micros;
-use insitu_query::ids::{Id, IdFields, KEY_RANK, RankMask};
+use insitu_query::ids::{Id, IdFields, KEY_RANK};
 
 /// A resolved run may have many tuples for one event. Runs are at least one position per byte apart, so this shift
 /// keeps them apart with up to 32 traces per byte of an event. Positions leave these bits free.
@@ -15,19 +15,6 @@ const POSITION_SHIFT: u32 = 5;
 pub struct LinkGraph {
     /// Ordered by child. Each parent has a lower rank than its child.
     links: Vec<Link>,
-}
-
-/// The IDs of the tuples of `run` that have one of `ranks`.
-pub fn list_keyless_ids(run: &TupleRun, ranks: RankMask) -> impl Iterator<Item = Id> {
-    let ids = run.tuples.iter().map(get_id);
-    ids.filter(move |id| ranks >> id.rank & 1 == 1)
-}
-
-fn get_id(tuple: &Tuple) -> Id {
-    Id {
-        rank: tuple.origin.rank,
-        fingerprint: tuple.fingerprint,
-    }
 }
 
 impl LinkGraph {
@@ -111,7 +98,7 @@ impl LinkGraph {
         let mut index = 0;
         for tuples in run.tuples.chunk_by(|_, next| next.origin.is_same_event) {
             ids.clear();
-            ids.extend(tuples.iter().map(get_id));
+            ids.extend(tuples.iter().map(Tuple::get_id));
             if ids.iter().any(|id| id.rank != KEY_RANK) {
                 self.resolve_ids(fields, tuples[0].time, &mut ids);
             }

@@ -8,6 +8,7 @@ use insitu_model::record::{Line, LineIds};
 use insitu_model::store::StepScan;
 use insitu_query::ids::{Id, IdFields, KEY_RANK, LoggedId, is_unpaired_request};
 use insitu_query::time::Window;
+use std::ops::ControlFlow;
 
 /// Visits each line in `window` once for each of `traces` that it is in, with that trace's fingerprint.
 /// `members` is the result of a [`super::MemberSearch`] for them. [`Line::steps`] is set from `steps`.
@@ -16,14 +17,11 @@ pub fn visit_trace_lines(
     fields: &IdFields,
     (traces, members): (&[u64], &[Member]),
     (window, steps): (Window, &[StepScan]),
-    visit: &(dyn Fn(u64, Line) + Sync),
+    visit: &(dyn Fn(u64, Line) -> ControlFlow<()> + Sync),
 ) {
     const ALL_TIMES: &[Window] = &[Window::ALL];
     let mut traces_by_id: HashMap<Id, Vec<(u64, &[Window])>> = HashMap::default();
-    for member in members
-        .iter()
-        .filter(|member| traces.contains(&member.trace))
-    {
+    for member in members {
         (traces_by_id.entry(member.id).or_default()).push((member.trace, &member.times));
     }
     for id in list_own_ids(fields, traces) {
@@ -45,8 +43,9 @@ pub fn visit_trace_lines(
         for paths in paths.chunk_by(|left, right| left.0 == right.0) {
             let mut line = (event.create_line)();
             line.ids = list_line_ids(fields, event, paths, &line);
-            visit(paths[0].0, line);
+            visit(paths[0].0, line)?;
         }
+        ControlFlow::Continue(())
     });
 }
 

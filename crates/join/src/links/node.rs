@@ -12,6 +12,7 @@ use insitu_query::ids::{Id, IdField, Rank, RankMask};
 use insitu_query::time::{HOUR, Window};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 /// The most links that a node holds for one request, at 56 bytes each.
 pub const MAX_LINK_COUNT: usize = 2_000_000;
@@ -154,10 +155,7 @@ fn find_children(
         }));
         if !pairs.is_empty() {
             candidates.lock().add_pairs(pairs.into_iter());
-            let instant = Window {
-                since: event.time,
-                until: event.time.saturating_add(1),
-            };
+            let instant = Window::at(event.time);
             let times = &mut *pair_times.lock();
             *times = Some(times.map_or(instant, |times| times.unite(instant)));
         }
@@ -170,6 +168,7 @@ fn find_children(
                 .entry(logged.id)
                 .or_insert_with(get_text);
         }
+        ControlFlow::Continue(())
     });
     let window = round_to_hours(pair_times.into_inner().unwrap_or(Window::ALL));
     let candidates = candidates.into_inner().finish()?;

@@ -9,13 +9,6 @@ use crate::time::parse_duration;
 pub(super) fn parse_pattern(cursor: &mut Cursor<'_>) -> Parsed<Pattern> {
     let mut steps = Vec::new();
     let root = parse_disjunction(cursor, &mut steps)?;
-    // The events that decide a duration take one step.
-    if root.has_duration() && steps.len() == MAX_STEPS {
-        return Err(cursor.fail(format!(
-            "a pattern with `duration` has at most {} steps",
-            MAX_STEPS - 1
-        )));
-    }
     Ok(Pattern { steps, root })
 }
 

@@ -17,6 +17,7 @@ use insitu_query::ids::{Id, IdField, IdFields, IdKinds, KEY_RANK};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 struct EventSearch<'a> {
     snapshot: &'a NodeSnapshot,
@@ -25,7 +26,9 @@ struct EventSearch<'a> {
     fingerprints: FingerprintSet,
     window: Window,
     selection: Selection<'a>,
-    visit: &'a (dyn Fn(&FoundEvent<'_>) + Sync),
+    visit: &'a (dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
+    /// `visit` has broken.
+    is_stopped: AtomicBool,
 }
 
 impl NodeSnapshot {
@@ -35,7 +38,7 @@ impl NodeSnapshot {
         ids: &[Id],
         window: Window,
         steps: &[StepScan],
-        visit: &(dyn Fn(&FoundEvent<'_>) + Sync),
+        visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
     ) {
         let fields = &self.get_fields().ids;
         let list_fingerprints = |ids: &[Id]| Vec::from_iter(ids.iter().map(|id| id.fingerprint));
@@ -47,6 +50,7 @@ impl NodeSnapshot {
             window,
             selection: Selection::from_steps(steps, fields, Projection::default()),
             visit,
+            is_stopped: AtomicBool::new(false),
         };
         let (other_ids, indexed_ids): (Vec<Id>, Vec<Id>) = (ids.iter())
             .partition(|id| matches!(fields.get_field(id.rank), Some(IdField::Other(_))));
@@ -76,6 +80,7 @@ impl EventSearch<'_> {
         let mut lookup = TraceLookup::default();
         let mut reader = LocatedReader::new(&file.content, work);
         for block in &group.blocks {
+            self.check_stop()?;
             self.snapshot.report_progress()?;
             // The column has one ID for each row, which is its first trace ID or else its request ID.
             if !self.fields.has_trace_key() || block.times.ids.has_any(IdKinds::SEVERAL_TRACES) {
@@ -113,8 +118,15 @@ impl EventSearch<'_> {
             {
                 self.test_event(task.file, &located, || true);
             }
-            ControlFlow::Continue(())
+            self.check_stop()
         })
+    }
+
+    fn check_stop(&self) -> ControlFlow<()> {
+        match self.is_stopped.load(Relaxed) {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
     }
 
     /// Rejects most events without listing their IDs.
@@ -157,7 +169,7 @@ impl EventSearch<'_> {
         let ids = self.fields.list_ids(seed, located.event, file.get_fields());
         if (ids.iter()).any(|logged| logged.is_primary && self.ids.contains(&logged.id)) && is_new()
         {
-            (self.visit)(&FoundEvent {
+            let flow = (self.visit)(&FoundEvent {
                 time: located.locator.time,
                 ids: &ids,
                 create_line: &|| {
@@ -167,6 +179,7 @@ impl EventSearch<'_> {
                     line
                 },
             });
+            self.is_stopped.fetch_or(flow.is_break(), Relaxed);
         }
     }
 }

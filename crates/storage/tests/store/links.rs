@@ -248,18 +248,16 @@ impl<'a> Fleet<'a> {
         }
         let runs = runs.into_inner();
         let presence = self.get_presence();
-        let ids = Vec::from_iter(
-            runs.iter()
-                .flat_map(|run| list_keyless_ids(run, presence.get_linked_ranks())),
-        );
+        let mut collector = KeylessCollector::default();
+        runs.iter().for_each(|run| collector.add_run(run));
+        let ids = collector.finish().ids.unwrap();
         let mut search = ParentSearch::new(ids.clone(), presence.child_ranks);
         while let Some(request) = search.take_request() {
             search.add_reply(self.run_round(&request));
         }
         let mut graph = LinkGraph::default();
         let links = search.into_graph().select_links(ids.clone());
-        let listed_ids =
-            decode_ids(&encode_ids(&Vec::from_iter(BTreeSet::from_iter(ids)))).unwrap();
+        let listed_ids = decode_ids(&encode_ids(&ids)).unwrap();
         graph.add_links(decode_links(&encode_links(links, &listed_ids), &listed_ids).unwrap());
         let tuples = runs
             .iter()
@@ -280,8 +278,10 @@ impl<'a> Fleet<'a> {
         let members = search.finish().0;
         let lines = Mutex::new(Vec::new());
         for snapshot in &self.snapshots {
-            let add_line =
-                |trace, line: insitu_model::record::Line| lines.lock().push((trace, line.key.time));
+            let add_line = |trace, line: insitu_model::record::Line| {
+                lines.lock().push((trace, line.key.time));
+                ControlFlow::Continue(())
+            };
             visit_trace_lines(
                 &**snapshot,
                 fields,

@@ -4,6 +4,8 @@ mod administration;
 mod aggregates;
 mod line_merger;
 mod lines;
+mod links;
+mod members;
 mod selections;
 mod timelines;
 mod traces;

@@ -1,5 +1,6 @@
 //! The count round of a pattern query, and the semi-join that reduces what the nodes have selected.
 
+use super::links::{Links, link_tuples};
 use crate::engine::budget::BudgetSearch;
 use crate::engine::manifest::Manifest;
 use crate::engine::pass::Pass;
@@ -12,10 +13,12 @@ use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::{NodeTuples, SelectTuples, SemiJoinFilter};
 use crate::protocol::{Frame, NodeIndex};
 use crate::runtime::{JobKind, run_blocking};
-use insitu_join::{IdFilter, choose_source_steps, read_fingerprints};
+use insitu_join::links::MAX_LINK_COUNT;
+use insitu_join::{IdFilter, choose_source_steps, could_match, read_fingerprints};
+use insitu_model::coverage::GapReason;
 use insitu_model::request::SemiJoin;
 use insitu_query::Micros;
-use insitu_query::pattern::Pattern;
+use insitu_query::pattern::{MAX_STEPS, Pattern};
 use std::collections::BTreeMap;
 
 /// A Bloom filter from this many bytes of tuples is built on the network thread, in about the time of two thread
@@ -24,8 +27,9 @@ const MAX_QUICK_BUILD_BYTES: usize = 400 << 10;
 
 /// What the nodes have selected for the join.
 pub(super) struct Selections {
-    /// The start of the window, which the tuple budget may have moved.
-    pub since: Micros,
+    /// Without links and a filter.
+    pub key: SelectionKey,
+    pub links: Links,
     pub by_node: BTreeMap<NodeIndex, NodeTuples>,
     /// The tuples of the nodes that are marked inline.
     pub batches: Vec<Frame>,
@@ -34,9 +38,10 @@ pub(super) struct Selections {
 }
 
 impl Selections {
-    fn new(since: Micros, reply: Reply<Vec<NodeTuples>>, manifest: &Manifest) -> Selections {
+    fn new(key: SelectionKey, reply: Reply<Vec<NodeTuples>>, manifest: &Manifest) -> Selections {
         let mut selections = Selections {
-            since,
+            key,
+            links: Links::default(),
             by_node: BTreeMap::new(),
             batches: Vec::new(),
             step_counts: reply
@@ -54,6 +59,29 @@ impl Selections {
         self.by_node
             .extend(reply.output.into_iter().map(|tuples| (tuples.node, tuples)));
         self.batches.extend(reply.frames);
+    }
+
+    /// Replaces what the nodes that have links had selected without them.
+    pub fn replace_linked(&mut self, reply: Reply<Vec<NodeTuples>>) {
+        let is_unchanged = |node: &NodeIndex| self.links.nodes.binary_search(node).is_err();
+        self.by_node.retain(|node, _| is_unchanged(node));
+        self.batches
+            .retain(|batch| is_unchanged(&batch.header.node));
+        self.step_counts.retain(|(node, _)| is_unchanged(node));
+        let counts = reply
+            .output
+            .iter()
+            .map(|tuples| (tuples.node, tuples.step_counts.clone()));
+        self.step_counts.extend(counts);
+        self.add_reply(reply);
+    }
+
+    /// What the budget of `max_count` tuples is charged. A node's limit on IDs to link counts as the whole budget.
+    fn get_charged_count(&self, max_count: u64) -> u64 {
+        let scale =
+            |count: u64| (count as f64 / MAX_LINK_COUNT as f64 * max_count as f64).ceil() as u64;
+        self.count_tuples()
+            .max(self.links.excess_id_count.map_or(0, scale))
     }
 
     /// Drops the tuples of the nodes that have left `manifest` before the count, or that cannot send them any more.
@@ -95,49 +123,122 @@ pub(super) async fn select_within_budget(pass: &mut Pass<'_>, pattern: &Pattern)
     let window = pass.request.window;
     let max_count = pass.session.agent.config.limits.max_join_tuples;
     let node_count = pass.session.get_nodes().len();
+    let key = SelectionKey::new(window.since);
     let reply = pass
-        .scan(build_operator(pass, window.since, None, node_count))
+        .scan(build_operator(
+            pass,
+            key,
+            &Links::default(),
+            None,
+            node_count,
+        ))
         .await;
-    let mut selections = Selections::new(window.since, reply, &pass.manifest);
-    reduce_by_semi_join(pass, pattern, &mut selections).await;
+    let mut selections =
+        prepare_join(pass, pattern, Selections::new(key, reply, &pass.manifest)).await;
     let until = window.until.min(pass.session.start.parameters.started);
     let mut length = until.saturating_sub(pass.manifest.get_oldest_log_time());
     let mut search = BudgetSearch::new(max_count);
     while length > 0
-        && let Some(next_length) = search.choose_length(length, selections.count_tuples())
+        && let Some(next_length) =
+            search.choose_length(length, selections.get_charged_count(max_count))
     {
         length = next_length;
         let since = until - length;
         pass.manifest.move_since(since);
+        let cause = match selections.links.excess_id_count {
+            Some(_) => format!("a node has over {MAX_LINK_COUNT} IDs to link"),
+            None => format!("the steps match over {max_count} events"),
+        };
         pass.truncate(format!(
-            "the steps match over {max_count} events, so only the end of the window is searched"
+            "{cause}, so only the end of the window is searched"
         ));
-        let reply = pass
-            .gather_from_all(build_operator(pass, since, None, node_count))
-            .await;
-        selections = Selections::new(since, reply, &pass.manifest);
+        selections = select_again(pass, pattern, since).await;
+    }
+    if selections.links.excess_id_count.is_some() {
+        (selections.by_node.keys())
+            .for_each(|&node| pass.manifest.remove_node(node, GapReason::Budget));
+    }
+    selections
+}
+
+/// The tuples of the window from `since` on, after the first round.
+pub(super) async fn select_again(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    since: Micros,
+) -> Selections {
+    let selections = select_from_all(pass, SelectionKey::new(since)).await;
+    prepare_join(pass, pattern, selections).await
+}
+
+async fn select_from_all(pass: &mut Pass<'_>, key: SelectionKey) -> Selections {
+    let operator = build_operator(
+        pass,
+        key,
+        &Links::default(),
+        None,
+        pass.session.get_nodes().len(),
+    );
+    let reply = pass.gather_from_all(operator).await;
+    Selections::new(key, reply, &pass.manifest)
+}
+
+/// Adds the events that groups may need, links the tuples without the key, and reduces them by a semi-join.
+async fn prepare_join(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    mut selections: Selections,
+) -> Selections {
+    let nodes = selections.by_node.values();
+    let ungrouped_steps = nodes.fold(0, |steps, tuples| steps | tuples.ungrouped_steps);
+    if could_match(&pattern.root, ungrouped_steps) && pattern.steps.len() < MAX_STEPS {
+        let key = SelectionKey {
+            has_other_values: true,
+            ..selections.key
+        };
+        selections = select_from_all(pass, key).await;
+    }
+    if selections.key.has_other_values || pass.session.leaf.statement.facts.is_encoded() {
+        pass.manifest.require_all_nodes();
+    }
+    pass.summary.decisions = vec![Decision::Count {
+        tuple_count: selections.count_tuples(),
+        node_count: selections.by_node.len(),
+    }];
+    if choose_source_steps(&pattern.root, &selections.count_steps(pattern)).1 > 0 {
+        link_tuples(pass, &mut selections).await;
+    }
+    if selections.links.excess_id_count.is_none() {
         reduce_by_semi_join(pass, pattern, &mut selections).await;
     }
     selections
 }
 
-fn build_operator(
+/// `node_count` nodes share the limit on inline tuples.
+pub(super) fn build_operator(
     pass: &Pass<'_>,
-    since: Micros,
+    key: SelectionKey,
+    links: &Links,
     filter: Option<SemiJoinFilter>,
     node_count: usize,
 ) -> SelectTuples {
+    let key = SelectionKey {
+        link_set: links.set,
+        ..key
+    };
     let relay_count = pass.session.grid.get_fan_in().min(node_count.max(1) as u32);
     let (max_inline_tuples, max_relayed_tuples) =
         plan_inline_tuples(&pass.request.options.plan, node_count, relay_count);
-    SelectTuples::new(since, filter, max_inline_tuples, max_relayed_tuples)
+    SelectTuples::new(
+        key,
+        links.nodes.clone(),
+        filter,
+        max_inline_tuples,
+        max_relayed_tuples,
+    )
 }
 
 async fn reduce_by_semi_join(pass: &mut Pass<'_>, pattern: &Pattern, selections: &mut Selections) {
-    pass.summary.decisions = vec![Decision::Count {
-        tuple_count: selections.count_tuples(),
-        node_count: selections.by_node.len(),
-    }];
     let (source_steps, source_count) =
         choose_source_steps(&pattern.root, &selections.count_steps(pattern));
     if source_count == 0 {
@@ -160,7 +261,13 @@ async fn reduce_by_semi_join(pass: &mut Pass<'_>, pattern: &Pattern, selections:
     let filter_bytes = filter.encoded_ids.len();
     // The limit does not depend on the exact number of nodes, so that a late node leaves the request as it is.
     let node_count = selections.by_node.len().next_power_of_two();
-    let operator = build_operator(pass, selections.since, Some(filter), node_count);
+    let operator = build_operator(
+        pass,
+        selections.key,
+        &selections.links,
+        Some(filter),
+        node_count,
+    );
     selections
         .by_node
         .retain(|node, _| plan.targets.binary_search(node).is_err());

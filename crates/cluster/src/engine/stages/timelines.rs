@@ -1,20 +1,24 @@
 //! The fetch round: collects the winners' lines from every node within a byte budget, and forwards them.
 
+use super::members::{Members, find_members, find_traces_of_id};
 use crate::engine::pass::Pass;
 use crate::leaf::TraceSet;
-use crate::operators::Reply;
 use crate::operators::fetch_step_events::FetchStepEvents;
 use crate::operators::fetch_traces::{FetchTraces, FetchedLines};
 use crate::operators::measure_traces::MeasureTraces;
 use crate::operators::sample_trace::SampleTrace;
+use crate::operators::{Operator, Reply};
 use crate::protocol::{Cursor, NodeIndex};
 use crate::runtime::{JobKind, run_blocking};
 use crate::timelines::{Matcher, SampledMatch, TimelinePage, TraceSize};
-use insitu_join::{Clocks, Verdict, Winner, find_match};
+use insitu_join::links::{LinkGraph, Member};
+use insitu_join::{Clocks, Verdict, Winner, find_match_with_duration};
 use insitu_model::request::Operation;
+use insitu_query::Micros;
+use insitu_query::ids::KEY_RANK;
 use insitu_query::time::Window;
-use insitu_query::{Micros, fingerprint_trace_id};
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 const FIRST_PAGE_TRACES: usize = 128;
 /// Every node receives a page's fingerprints, so this bounds the page's traces times the nodes.
@@ -54,33 +58,60 @@ pub(super) fn build_matcher(
     }
 }
 
+/// The first round reads the lines that have `trace_id` itself, which are all unless some ID is linked.
 pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
-    let fingerprint =
-        fingerprint_trace_id(pass.session.inventory.fingerprint_seed, trace_id.as_bytes());
-    if fingerprint.is_none() {
+    let fields = &pass.session.leaf.statement.fields.ids;
+    let own_id = fields.parse_id(
+        pass.session.inventory.fingerprint_seed,
+        KEY_RANK,
+        trace_id.as_bytes(),
+    );
+    let own_traces = Vec::from_iter(own_id.map(|id| id.fingerprint));
+    if own_id.is_none() {
         pass.summary.notices.push(format!(
             "{trace_id:?} means \"no trace\", so no event has it as its ID"
         ));
     }
-    let winners = Vec::from_iter(fingerprint.map(|fingerprint| Winner {
+    let build_winner = |&fingerprint: &u64| Winner {
         match_time: Micros::MIN,
         fingerprint,
         verdict: Verdict::Certain,
-    }));
+    };
+    let own_winners = Vec::from_iter(own_traces.iter().map(build_winner));
     let matcher = build_matcher(pass, pass.request.window.since, None);
-    Fetch {
+    let mut fetch = Fetch {
         pass,
         matcher: &matcher,
+        members: Members::default(),
+    };
+    let reply = fetch.fetch_page(&own_winners).await;
+    let has_own_lines = reply.output.byte_count > 0;
+    let (traces, graph) = find_traces_of_id(fetch.pass, trace_id, has_own_lines).await;
+    let mut winners = Vec::from_iter(traces.iter().map(build_winner));
+    if winners.len() > 1 {
+        winners = fetch.order_lookup(&winners, &graph).await;
+        pass.set_total(winners.len() as u64);
+        emit_winners(pass, &winners, &matcher, &graph).await;
+        return;
     }
-    .emit_page(&winners, false)
-    .await;
+    fetch.members = find_members(fetch.pass, &traces, &graph).await;
+    let is_fetched =
+        traces.iter().all(|trace| own_traces.contains(trace)) && fetch.members.members.is_empty();
+    let reply = match is_fetched {
+        true => reply,
+        false => fetch.fetch_page(&winners).await,
+    };
+    fetch.pass.set_total(u64::from(reply.output.byte_count > 0));
+    fetch.emit_page(&winners, Some(reply)).await;
 }
 
 /// Emits the timelines of `winners`, which are newest first, up to the limit. Returns whether it did so in time.
+/// `graph` has the links that the join has used.
 pub(super) async fn emit_winners(
     pass: &mut Pass<'_>,
     mut winners: &[Winner],
     matcher: &Matcher,
+    graph: &LinkGraph,
 ) -> bool {
     let max_length = (MAX_PAGE_FINGERPRINTS / pass.session.get_nodes().len())
         .clamp(FIRST_PAGE_TRACES, MAX_PAGE_TRACES);
@@ -103,7 +134,17 @@ pub(super) async fn emit_winners(
         let ties_with_cursor = matches!(pass.get_cursor(), Some(Cursor::Trace { match_time, .. }) if *match_time == page[0].match_time);
         // Few ties are cheaper to fetch than to order first.
         let needs_ids = ties_with_cursor || page.len() > length + length / 4 + 1;
-        if !(Fetch { pass, matcher }).emit_page(page, needs_ids).await
+        let members = find_members(pass, &list_fingerprints(page), graph).await;
+        let mut fetch = Fetch {
+            pass,
+            matcher,
+            members,
+        };
+        let reply = match needs_ids {
+            true => None,
+            false => Some(fetch.fetch_page(page).await),
+        };
+        if !fetch.emit_page(page, reply).await
             || (!winners.is_empty() && pass.get_remaining_count() > 0 && !pass.may_start_page())
         {
             return false;
@@ -118,22 +159,33 @@ pub(super) async fn emit_winners(
 struct Fetch<'f, 'a> {
     pass: &'f mut Pass<'a>,
     matcher: &'f Matcher,
+    members: Members,
+}
+
+fn list_fingerprints(winners: &[Winner]) -> Vec<u64> {
+    winners.iter().map(|winner| winner.fingerprint).collect()
 }
 
 impl Fetch<'_, '_> {
-    /// Usually one round returns all lines. Otherwise one returns each trace's ID and size, and the lines follow in as
-    /// many rounds as the budget needs.
-    async fn emit_page(&mut self, page: &[Winner], needs_ids: bool) -> bool {
-        let page_bytes = PAGE_BYTES / self.pass.get_page_divisor() as u64;
-        if !needs_ids {
-            let fan_in = u64::from(self.pass.session.grid.get_fan_in());
-            let reply = self
-                .fetch_lines(page, page_bytes, (2 * page_bytes / fan_in).min(page_bytes))
-                .await;
-            if !reply.output.is_oversized {
-                self.forward_lines(page, reply, None).await;
-                return true;
-            }
+    fn get_page_bytes(&self) -> u64 {
+        PAGE_BYTES / self.pass.get_page_divisor() as u64
+    }
+
+    /// All lines of `page`, unless they exceed the budget.
+    async fn fetch_page(&mut self, page: &[Winner]) -> Reply<FetchedLines> {
+        let page_bytes = self.get_page_bytes();
+        let fan_in = u64::from(self.pass.session.grid.get_fan_in());
+        self.fetch_lines(page, page_bytes, (2 * page_bytes / fan_in).min(page_bytes))
+            .await
+    }
+
+    /// Usually `reply`, which is that of [`Self::fetch_page`], has all lines. Otherwise one round returns each trace's
+    /// ID and size, and the lines follow in as many rounds as the budget needs.
+    async fn emit_page(&mut self, page: &[Winner], reply: Option<Reply<FetchedLines>>) -> bool {
+        let page_bytes = self.get_page_bytes();
+        if let Some(reply) = reply.filter(|reply| !reply.output.is_oversized) {
+            self.forward_lines(page, reply, None).await;
+            return true;
         }
         let sized = self.measure_page(page).await;
         let max_events = u64::from(self.pass.request.options.max_timeline_events);
@@ -160,13 +212,58 @@ impl Fetch<'_, '_> {
         true
     }
 
-    /// The winners of `page` that the result has, in its order.
-    async fn measure_page(&mut self, page: &[Winner]) -> Vec<(Winner, TraceSize)> {
+    /// Those of `winners` that have lines, each with the time of its last, and newest first.
+    async fn order_lookup(&mut self, winners: &[Winner], graph: &LinkGraph) -> Vec<Winner> {
+        let mut ordered = Vec::new();
+        for page in winners.chunks(MAX_PAGE_TRACES) {
+            self.members = find_members(self.pass, &list_fingerprints(page), graph).await;
+            let sizes = self.measure_traces(page).await;
+            ordered.extend(page.iter().filter_map(|winner| {
+                Some(Winner {
+                    match_time: sizes.get(&winner.fingerprint)?.last_time?,
+                    ..*winner
+                })
+            }));
+        }
+        ordered.sort_unstable_by_key(|&winner| Reverse(winner));
+        ordered
+    }
+
+    /// By fingerprint, for the traces that have lines.
+    async fn measure_traces(&mut self, page: &[Winner]) -> BTreeMap<u64, TraceSize> {
         let mut sizes = self
-            .pass
-            .gather_from_all(MeasureTraces(self.build_trace_set(page)))
+            .gather(MeasureTraces(self.build_trace_set(page)), page)
             .await
             .output;
+        for (fingerprint, size) in sizes
+            .iter_mut()
+            .filter(|(_, size)| size.trace_id.is_empty())
+        {
+            size.trace_id = self
+                .members
+                .names
+                .get(fingerprint)
+                .cloned()
+                .unwrap_or_default();
+        }
+        sizes
+    }
+
+    /// Runs `operator` on all nodes, each with its members of `winners`.
+    async fn gather<O: Operator<Argument = Vec<Member>>>(
+        &mut self,
+        operator: O,
+        winners: &[Winner],
+    ) -> Reply<O::Output> {
+        let arguments = self
+            .members
+            .list_arguments(self.pass, &list_fingerprints(winners));
+        self.pass.gather(operator, arguments).await
+    }
+
+    /// The winners of `page` that the result has, in its order.
+    async fn measure_page(&mut self, page: &[Winner]) -> Vec<(Winner, TraceSize)> {
+        let mut sizes = self.measure_traces(page).await;
         let take_size = |winner: &Winner| {
             (
                 *winner,
@@ -224,7 +321,7 @@ impl Fetch<'_, '_> {
                 .map(|event| (event.node, event.stream, event.position))
                 .collect(),
         };
-        let reply = self.pass.gather_from_all(operator).await;
+        let reply = self.gather(operator, &[winner]).await;
         self.forward_lines(&[winner], reply, Some(sample)).await;
     }
 
@@ -234,15 +331,17 @@ impl Fetch<'_, '_> {
             return SampledMatch::default();
         }
         let events = self
-            .pass
-            .gather_from_all(FetchStepEvents(self.build_trace_set(&[winner])))
+            .gather(FetchStepEvents(self.build_trace_set(&[winner])), &[winner])
             .await
             .output;
         let leaf = session.leaf.clone();
         let matcher = self.matcher.clone();
         let find = move || {
-            let mut found =
-                find_match(matcher.get_context(leaf.statement.get_pattern()?), &events)?;
+            let context = matcher.get_context(leaf.statement.get_pattern()?);
+            // The join has tested the duration, which these events do not give.
+            let mut found = [0, Micros::MAX]
+                .into_iter()
+                .find_map(|duration| find_match_with_duration(context, &events, duration))?;
             let matched_events = found.events.iter().map(|&index| events[index]).collect();
             found.events = (0..found.events.len()).collect();
             Some(SampledMatch {
@@ -272,7 +371,7 @@ impl Fetch<'_, '_> {
             max_bytes,
             max_branch_bytes,
         };
-        self.pass.gather_from_all(operator).await
+        self.gather(operator, winners).await
     }
 
     async fn forward_lines(
@@ -286,15 +385,23 @@ impl Fetch<'_, '_> {
         if let Operation::Trace { .. } = pass.request.operation {
             // A lookup learns the clocks only with its lines.
             matcher.clocks.offsets = pass.manifest.list_clock_offsets(None);
-            pass.set_total(u64::from(reply.output.extent.is_some()));
             let margin = pass.request.options.margin;
-            if let Some(extent) = reply.output.extent {
+            if let Some(extent) = reply
+                .output
+                .extent
+                .filter(|_| pass.summary.count.total <= winners.len() as u64)
+            {
                 pass.manifest
                     .exclude_retired_outside(extent.widen(margin, margin));
             }
         }
         let page = TimelinePage {
             winners: winners.to_vec(),
+            names: (list_fingerprints(winners).into_iter())
+                .filter_map(|fingerprint| {
+                    Some((fingerprint, self.members.names.get(&fingerprint)?.clone()))
+                })
+                .collect(),
             matcher,
             is_whole: pass.manifest.is_complete(),
             sample,

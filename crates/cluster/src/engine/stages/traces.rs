@@ -1,7 +1,7 @@
 //! A pattern query: its join, and the pages of its winners.
 
 use super::aggregates::emit_rows;
-use super::selections::{Selections, select_within_budget};
+use super::selections::{Selections, select_again, select_within_budget};
 use super::timelines::{build_matcher, emit_winners};
 use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::Pass;
@@ -62,8 +62,13 @@ pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&Aggrega
         _ => Micros::MAX,
     };
     let mut page = join_tuples(pass, &mut selections, max_match_time).await;
+    // A node that has left the manifest takes its pairs with it.
+    while !(selections.links.sources.iter()).all(|&node| pass.manifest.is_counted(node)) {
+        selections = select_again(pass, pattern, selections.key.since).await;
+        page = join_tuples(pass, &mut selections, max_match_time).await;
+    }
     // The count and each match's certainty stand for the manifest at this point, whatever the fetch loses.
-    let mut matcher = build_matcher(pass, selections.since, None);
+    let mut matcher = build_matcher(pass, selections.key.since, None);
     pass.manifest.freeze_count();
     pass.manifest
         .check_clock_offsets(selections.by_node.keys().copied());
@@ -72,7 +77,13 @@ pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&Aggrega
     pass.summary.first_seen = page.result.first_match_time;
     let aggregate_result = std::mem::take(&mut page.result.aggregate);
     let undecided_count = page.result.undecided_count;
-    while emit_winners(pass, &page.result.winners, &matcher).await
+    while emit_winners(
+        pass,
+        &page.result.winners,
+        &matcher,
+        &selections.links.graph,
+    )
+    .await
         && pass.get_remaining_count() > 0
         && let Some(previous_min) = page.min_match_time
         && pass.may_start_page()
@@ -149,7 +160,7 @@ async fn join_tuples(
 fn build_join(pass: &Pass<'_>, selections: &Selections, bounds: PageBounds) -> Join {
     let nodes = Vec::from_iter(selections.by_node.keys().copied());
     Join {
-        matcher: build_matcher(pass, selections.since, Some(&nodes)),
+        matcher: build_matcher(pass, selections.key.since, Some(&nodes)),
         limit: bounds.limit,
         max_match_time: bounds.max_match_time,
     }

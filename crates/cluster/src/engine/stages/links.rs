@@ -1,0 +1,252 @@
+//! The rounds that give the tuples without the key their traces, between the count and the semi-join.
+//!
+//! The nodes list those tuples' IDs, and get back the links that lead from them to traces. Each then rewrites its own
+//! tuples, which keeps their file order. Few IDs go through the coordinator, and many through owners by hash.
+
+use super::selections::{Selections, build_operator};
+use crate::engine::owners::ManifestChanged;
+use crate::engine::pass::Pass;
+use crate::engine::plan::{Decision, Shuffle};
+use crate::engine::planner::{MAX_COORDINATOR_IDS, plan_link_shuffle};
+use crate::leaf::{IdPartition, SelectionKey};
+use crate::operators::add_links::AddLinks;
+use crate::operators::find_links::{FindLinks, decode_link_frames};
+use crate::operators::link_partition::{LinkPartition, ListedIds};
+use crate::operators::list_keyless_ids::{KeylessIds, ListKeylessIds};
+use crate::operators::select_tuples::SelectTuples;
+use crate::protocol::NodeIndex;
+use insitu_join::links::{LinkGraph, LinkReply, LinkRequest, MAX_LINK_COUNT, ParentSearch};
+use insitu_model::coverage::GapReason;
+use insitu_query::ids::{IdField, RankMask};
+use insitu_query::time::Window;
+use std::hash::BuildHasher;
+
+/// What the link rounds of a pass have found.
+#[derive(Default)]
+pub(super) struct Links {
+    /// See [`SelectionKey::link_set`].
+    pub set: Option<u64>,
+    /// The nodes that have that set, in increasing order.
+    pub nodes: Vec<NodeIndex>,
+    /// The nodes whose pairs it is made of.
+    pub sources: Vec<NodeIndex>,
+    /// Empty if owners have found the links.
+    pub graph: LinkGraph,
+    /// The most IDs of one node, if they are too many. No tuple is linked then.
+    pub excess_id_count: Option<u64>,
+}
+
+/// Replaces the selections that have tuples without the key.
+pub(super) async fn link_tuples(pass: &mut Pass<'_>, selections: &mut Selections) {
+    let child_ranks = pass.manifest.get_id_presence().child_ranks;
+    let fields = &pass.session.leaf.statement.fields.ids;
+    // Unless some node has 128-bit IDs, those of 64 bits are keys.
+    let short_rank = fields.find_rank(&IdField::ShortTrace);
+    let key_ranks: RankMask = short_rank.map_or(0, |rank| 1 << rank & !child_ranks);
+    if (selections.by_node.values()).any(|tuples| tuples.keyless_ranks & !key_ranks != 0) {
+        pass.manifest.require_all_nodes();
+    }
+    let lists = count_ids(pass, selections, child_ranks).await;
+    let id_count = lists.iter().map(|list| list.count).sum();
+    let max_count = lists.iter().map(|list| list.count).max();
+    selections.links.excess_id_count = max_count.filter(|&count| count > MAX_LINK_COUNT as u64);
+    if lists.is_empty() || selections.links.excess_id_count.is_some() {
+        return;
+    }
+    let nodes = Vec::from_iter(lists.iter().map(|list| list.node));
+    let node_count = pass.manifest.list_live_nodes().len();
+    let shuffle = plan_link_shuffle(&pass.request.options.plan, id_count, node_count);
+    pass.summary.decisions.push(Decision::Link {
+        id_count,
+        node_count: nodes.len(),
+        shuffle,
+    });
+    let result = match shuffle {
+        None => link_on_coordinator(pass, selections, lists).await,
+        Some(shuffle) => link_on_owners(pass, selections, &lists, shuffle).await,
+    };
+    if let Err(reason) = result {
+        nodes
+            .into_iter()
+            .for_each(|node| pass.manifest.remove_node(node, reason));
+    }
+    selections.retain_counted(&pass.manifest);
+}
+
+/// The lists of the nodes whose tuples a pair may link, in the order of the nodes. Short ones have their IDs.
+async fn count_ids(
+    pass: &mut Pass<'_>,
+    selections: &Selections,
+    child_ranks: RankMask,
+) -> Vec<KeylessIds> {
+    let linked =
+        (selections.by_node.values()).filter(|tuples| tuples.keyless_ranks & child_ranks != 0);
+    let (inline, remote): (Vec<_>, Vec<_>) =
+        linked.partition(|tuples| tuples.keyless_ids.is_some());
+    let operator = ListKeylessIds {
+        partition: IdPartition::ALL,
+        max_count: MAX_COORDINATOR_IDS / remote.len().next_power_of_two() as u64,
+    };
+    let targets = remote.into_iter().map(|tuples| (tuples.node, tuples.key));
+    let mut lists = pass.gather(operator, Vec::from_iter(targets)).await.output;
+    lists.extend(
+        inline
+            .into_iter()
+            .filter_map(|tuples| tuples.keyless_ids.clone()),
+    );
+    lists.sort_by_key(|list| list.node);
+    lists
+}
+
+fn get_extent(lists: &[KeylessIds]) -> Window {
+    let extents = lists.iter().map(|list| list.extent);
+    extents.reduce(Window::unite).unwrap_or(Window::ALL)
+}
+
+async fn link_on_coordinator(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    mut lists: Vec<KeylessIds>,
+) -> Result<(), GapReason> {
+    // Timelines use these links too, so they need those of all their events.
+    let window = match pass.request.options.limit {
+        Some(0) => get_extent(&lists),
+        _ => pass.session.leaf.get_timeline_window(),
+    };
+    let key = selections.key;
+    let unlisted = lists.extract_if(.., |list| list.encoded.is_none());
+    let targets = Vec::from_iter(unlisted.map(|list| (list.node, key)));
+    let operator = ListKeylessIds {
+        partition: IdPartition::ALL,
+        max_count: u64::MAX,
+    };
+    lists.extend(pass.gather(operator, targets).await.output);
+    let listed_ids = ListedIds::decode(&lists)?;
+    let child_ranks = pass.manifest.get_id_presence().child_ranks;
+    let mut search = ParentSearch::new(listed_ids.list_ids(), child_ranks);
+    while let Some(request) = search.take_request() {
+        let (reply, sources) = find_links::<false>(pass, request.compress(), window).await?;
+        selections.links.sources.extend(sources);
+        search.add_reply(reply);
+    }
+    let runtime = &*pass.session.agent.runtime;
+    let (arguments, graph) = listed_ids
+        .encode_links(runtime, search.into_graph())
+        .await?;
+    let link_set = foldhash::quality::FixedState::default().hash_one((key, &arguments));
+    selections.links.graph = graph;
+    let select = assign_link_set(
+        pass,
+        selections,
+        link_set,
+        arguments.keys().copied().collect(),
+    );
+    let operator = AddLinks {
+        key,
+        link_set,
+        partition: IdPartition::ALL,
+        select: Some(select),
+    };
+    let reply = pass.gather(operator, arguments).await;
+    selections.replace_linked(reply);
+    Ok(())
+}
+
+/// One round on the nodes that `request` is for. Also returns those that have sent links.
+pub(super) async fn find_links<const IS_FOR_FETCH: bool>(
+    pass: &mut Pass<'_>,
+    request: LinkRequest,
+    window: Window,
+) -> Result<(LinkReply, Vec<NodeIndex>), GapReason> {
+    let presences = pass.manifest.list_id_presences();
+    let nodes = presences
+        .into_iter()
+        .filter(|entry| request.is_for_node(entry.1));
+    let targets = Vec::from_iter(nodes.map(|entry| (entry.0, ())));
+    let reply = pass
+        .gather(FindLinks::<IS_FOR_FETCH> { request, window }, targets)
+        .await;
+    let sources = reply.frames.iter().map(|frame| frame.header.node).collect();
+    Ok((decode_link_frames(reply.output, &reply.frames)?, sources))
+}
+
+/// Records that `nodes` have `link_set`, and returns the operator that selects their linked tuples.
+fn assign_link_set(
+    pass: &Pass<'_>,
+    selections: &mut Selections,
+    link_set: u64,
+    nodes: Vec<NodeIndex>,
+) -> SelectTuples {
+    selections.links.set = Some(link_set);
+    selections.links.nodes = nodes;
+    let node_count = selections.by_node.len().next_power_of_two();
+    build_operator(pass, selections.key, &selections.links, None, node_count)
+}
+
+async fn link_on_owners(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    lists: &[KeylessIds],
+    shuffle: Shuffle,
+) -> Result<(), GapReason> {
+    let (link_set, sources) = loop {
+        if let Ok(result) = run_owners(pass, selections.key, lists, shuffle).await {
+            break result?;
+        }
+    };
+    selections.links.sources = sources;
+    let nodes = Vec::from_iter(lists.iter().map(|list| list.node));
+    let select = assign_link_set(pass, selections, link_set, nodes.clone());
+    let reply = pass
+        .gather(select, nodes.into_iter().map(|node| (node, ())))
+        .await;
+    selections.replace_linked(reply);
+    Ok(())
+}
+
+/// Returns the link set that the nodes of `lists` now have, and the nodes whose pairs it is made of.
+async fn run_owners(
+    pass: &mut Pass<'_>,
+    key: SelectionKey,
+    lists: &[KeylessIds],
+    shuffle: Shuffle,
+) -> Result<Result<(u64, Vec<NodeIndex>), GapReason>, ManifestChanged> {
+    let linked_ranks = pass.manifest.get_id_presence().get_linked_ranks();
+    let mut presences = pass.manifest.list_id_presences();
+    presences.retain(|entry| entry.1.child_ranks & linked_ranks != 0);
+    let sources = Vec::from_iter(presences.iter().map(|entry| entry.0));
+    let targets = pass.build_targets(sources.iter().map(|&node| (node, ())));
+    let count = shuffle.owner_count * shuffle.pass_count;
+    let template = LinkPartition {
+        partition: IdPartition::ALL,
+        key,
+        link_set: pass.calls.take_call_number().into(),
+        window: get_extent(lists),
+        expected_id_count: lists.iter().map(|list| list.count).sum::<u64>() / u64::from(count),
+        id_senders: pass.build_senders(lists.iter().map(|list| (list.node, key))),
+        link_senders: Vec::from_iter(
+            targets
+                .into_iter()
+                .zip(presences.iter().map(|entry| entry.1)),
+        ),
+    };
+    let all_nodes = lists
+        .iter()
+        .map(|list| list.node)
+        .chain(sources.iter().copied());
+    let all_senders = pass.build_senders(all_nodes.map(|node| (node, ())));
+    for first_index in (0..count).step_by(shuffle.owner_count as usize) {
+        let build_operator = |index| LinkPartition {
+            partition: IdPartition { index, count },
+            ..template.clone()
+        };
+        let operators = (first_index..first_index + shuffle.owner_count).map(build_operator);
+        let results = pass
+            .gather_from_owners(operators.collect(), &all_senders)
+            .await?;
+        if let Some(reason) = results.into_iter().find_map(Result::err) {
+            return Ok(Err(reason));
+        }
+    }
+    Ok(Ok((template.link_set, sources)))
+}

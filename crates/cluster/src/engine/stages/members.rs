@@ -1,0 +1,115 @@
+//! The rounds before a fetch that find which IDs lead to its traces, and those that find the traces of an ID.
+
+use super::links::find_links;
+use crate::engine::pass::Pass;
+use crate::protocol::NodeIndex;
+use insitu_join::links::{LinkGraph, LinkReply, LinkRequest, Member, MemberSearch, ParentSearch};
+use insitu_query::ids::{Id, IdField};
+use std::collections::BTreeMap;
+
+/// What a fetch needs besides the fingerprints of its traces. It is empty unless some ID is linked.
+#[derive(Default)]
+pub(super) struct Members {
+    pub members: Vec<Member>,
+    /// For a trace whose own ID is on no line of its timeline.
+    pub names: BTreeMap<u64, String>,
+}
+
+impl Members {
+    /// For each node of the manifest, the members of `traces` that it may have events of.
+    pub fn list_arguments(&self, pass: &Pass<'_>, traces: &[u64]) -> Vec<(NodeIndex, Vec<Member>)> {
+        let members = Vec::from_iter(
+            self.members
+                .iter()
+                .filter(|member| traces.contains(&member.trace)),
+        );
+        let presences = BTreeMap::from_iter(pass.manifest.list_id_presences());
+        let select_members = |node| {
+            let ranks = presences
+                .get(&node)
+                .map_or(0, |presence| presence.primary_ranks);
+            let own = members
+                .iter()
+                .filter(|member| ranks >> member.id.rank & 1 == 1);
+            (node, own.map(|&member| member.clone()).collect())
+        };
+        pass.manifest
+            .list_live_nodes()
+            .into_iter()
+            .map(select_members)
+            .collect()
+    }
+}
+
+/// `graph` has the links that are already known.
+pub(super) async fn find_members(
+    pass: &mut Pass<'_>,
+    traces: &[u64],
+    graph: &LinkGraph,
+) -> Members {
+    let presence = pass.manifest.get_id_presence();
+    if presence.get_linked_ranks() == 0 && graph.get_links().is_empty() {
+        return Members::default();
+    }
+    let fields = &pass.session.leaf.statement.fields.ids;
+    let mut search = MemberSearch::new(fields, traces, presence, graph);
+    while let Some(request) = search.take_request() {
+        search.add_reply(run_round(pass, request).await);
+    }
+    let (members, names) = search.finish();
+    Members {
+        members,
+        names: names.into_iter().collect(),
+    }
+}
+
+/// The fingerprints of the traces that `text` leads to as the value of any ID field, and the links on the way.
+/// `has_own_lines` says that some event has it as its primary ID.
+pub(super) async fn find_traces_of_id(
+    pass: &mut Pass<'_>,
+    text: &str,
+    has_own_lines: bool,
+) -> (Vec<u64>, LinkGraph) {
+    let session = pass.session;
+    let fields = &session.leaf.statement.fields.ids;
+    let presence = pass.manifest.get_id_presence();
+    let parse_id =
+        |rank| fields.parse_id(session.inventory.fingerprint_seed, rank, text.as_bytes());
+    let mut ids = Vec::from_iter(fields.list_ranks().filter_map(parse_id));
+    let is_short = |id: &&Id| fields.get_field(id.rank) == Some(&IdField::ShortTrace);
+    let short_id = ids.iter().find(is_short).copied();
+    let mut search = ParentSearch::new(ids.clone(), presence.child_ranks);
+    // The 128-bit IDs that end in a value are read from the log, so a known request ID is not taken for one.
+    if let Some(id) =
+        short_id.filter(|id| has_own_lines && presence.primary_ranks >> id.rank & 1 == 0)
+    {
+        search.remove_id(id);
+    }
+    while let Some(request) = search.take_request() {
+        let reply = run_round(pass, request).await;
+        if let Some(id) = short_id
+            .filter(|id| !reply.links.is_empty() && presence.primary_ranks >> id.rank & 1 == 0)
+        {
+            search.remove_id(id);
+        }
+        search.add_reply(reply);
+    }
+    let graph = search.into_graph();
+    // The links of a lookup hold at all times.
+    graph.resolve_ids(fields, 0, &mut ids);
+    let is_own = |id: &Id| parse_id(id.rank) == Some(*id);
+    ids.retain(|id| {
+        has_own_lines || !is_own(id) || graph.get_links().iter().any(|link| link.parent == *id)
+    });
+    (ids.into_iter().map(|id| id.fingerprint).collect(), graph)
+}
+
+/// If the links are too many, the timelines lack their lines, and the result is truncated.
+async fn run_round(pass: &mut Pass<'_>, request: LinkRequest) -> LinkReply {
+    let window = pass.session.leaf.get_timeline_window();
+    let result = find_links::<true>(pass, request, window).await;
+    let (reply, _) = result
+        .inspect_err(|&reason| pass.truncate_for(reason))
+        .unwrap_or_default();
+    reply
+}

@@ -1,0 +1,86 @@
+//! Finds the links of given IDs. They travel in the frames of the reply.
+
+use super::{Operator, Reply};
+use crate::leaf::{Leaf, NodeCall};
+use crate::protocol::{Block, Frame, FrameKind};
+use insitu_join::links::{LinkReply, LinkRequest, answer_request, decode_links, encode_links};
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::request::Operation;
+use insitu_query::time::Window;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+
+/// The most bytes of links that one round decodes. A decoded link is about three times as large.
+const MAX_ENCODED_BYTES: usize = 32 << 20;
+
+/// `IS_FOR_FETCH` is false before the join.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FindLinks<const IS_FOR_FETCH: bool> {
+    pub request: LinkRequest,
+    /// Contains the events to link.
+    pub window: Window,
+}
+
+impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
+    const TAG: u32 = if IS_FOR_FETCH { 34 } else { 33 };
+    const ROUND: Round = if IS_FOR_FETCH {
+        Round::Fetch
+    } else {
+        Round::Join
+    };
+    type Argument = ();
+    /// Without its links.
+    type Output = LinkReply;
+
+    /// A filter matches IDs that the caller does not know, so a lookup must list its own.
+    fn is_allowed(&self, (): &(), operation: &Operation, _: &Inventory) -> bool {
+        match operation {
+            Operation::Traces { .. } => true,
+            Operation::Trace { .. } => !matches!(self.request, LinkRequest::FilteredParents { .. }),
+            _ => false,
+        }
+    }
+
+    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        let find_links = |operator: &Self, leaf: &Leaf, range| {
+            let context = leaf.get_link_context(operator.window, range);
+            if !operator.request.is_valid(context.fields) {
+                return Err(GapReason::Version);
+            }
+            let output = answer_request(&*leaf.get_snapshot(), context, &operator.request);
+            let mut output = output.map_err(|_| GapReason::Budget)?;
+            let bytes = encode_links(std::mem::take(&mut output.links), &[]);
+            let frame =
+                (!bytes.is_empty()).then(|| Frame::new(leaf.node, FrameKind::Binary, bytes));
+            Ok(Reply {
+                output,
+                frames: Vec::from_iter(frame),
+            })
+        };
+        call.read_store(self, find_links).await
+    }
+
+    fn merge(&self, reply: &mut Reply<LinkReply>, other: LinkReply, _: &[Node]) {
+        reply.output.merge(other);
+    }
+
+    fn get_window(&self, leaf: &Leaf) -> Window {
+        leaf.get_link_context(self.window, Window::ALL)
+            .get_pair_window()
+    }
+}
+
+/// Adds the links in `frames` to `output`.
+pub(crate) fn decode_link_frames(
+    mut output: LinkReply,
+    frames: &[Frame],
+) -> Result<LinkReply, GapReason> {
+    if frames.iter().map(|frame| frame.bytes.len()).sum::<usize>() > MAX_ENCODED_BYTES {
+        return Err(GapReason::Budget);
+    }
+    for frame in frames {
+        let links = decode_links(&frame.bytes, &[]);
+        output.links.extend(links.map_err(|_| GapReason::Version)?);
+    }
+    Ok(output)
+}

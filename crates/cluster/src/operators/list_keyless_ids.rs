@@ -1,0 +1,72 @@
+//! Lists the IDs of the selected tuples that lack the key.
+
+use super::{Operator, Reply};
+use crate::leaf::{IdPartition, Leaf, NodeCall, Selection, SelectionKey};
+use crate::protocol::{Block, NodeIndex};
+use bytes::Bytes;
+use insitu_join::links::encode_ids;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::request::Operation;
+use insitu_query::time::Window;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ListKeylessIds {
+    pub partition: IdPartition,
+    /// A node with more IDs in all partitions sends only their number.
+    pub max_count: u64,
+}
+
+/// The distinct IDs of one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct KeylessIds {
+    pub node: NodeIndex,
+    /// In all partitions. Above [`insitu_join::links::MAX_LINK_COUNT`] it is an upper bound.
+    pub count: u64,
+    /// Contains the times of their tuples.
+    pub extent: Window,
+    /// Those of the partition, by [`encode_ids`].
+    pub encoded: Option<Bytes>,
+}
+
+impl ListKeylessIds {
+    /// `None` if every tuple of `selection` has the key.
+    pub fn list_ids(self, leaf: &Leaf, selection: &Selection) -> Option<KeylessIds> {
+        let tuples = leaf.find_keyless_tuples(selection);
+        let ids = tuples
+            .ids
+            .as_ref()
+            .filter(|_| tuples.id_count <= self.max_count);
+        Some(KeylessIds {
+            node: leaf.node,
+            count: tuples.id_count,
+            extent: tuples.extent?,
+            encoded: ids.map(|ids| encode_ids(&self.partition.select_ids(ids)).into()),
+        })
+    }
+}
+
+impl Operator for ListKeylessIds {
+    const TAG: u32 = 32;
+    const ROUND: Round = Round::Join;
+    type Argument = SelectionKey;
+    /// Only of the nodes that have such tuples.
+    type Output = Vec<KeylessIds>;
+
+    fn is_allowed(&self, _: &SelectionKey, operation: &Operation, _: &Inventory) -> bool {
+        matches!(operation, Operation::Traces { .. }) && self.partition.is_valid()
+    }
+
+    async fn run(self, call: NodeCall, key: SelectionKey) -> Result<Block, GapReason> {
+        let list_ids = move |operator: &Self, leaf: &Leaf, range| {
+            let ids = operator.list_ids(leaf, &*leaf.get_selection(key, range)?);
+            Ok(Vec::from_iter(ids).into())
+        };
+        call.read_store(self, list_ids).await
+    }
+
+    fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, _: &[Node]) {
+        reply.output.extend(other);
+    }
+}

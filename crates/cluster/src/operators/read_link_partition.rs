@@ -1,0 +1,60 @@
+//! Sends an owner all of a node's links whose children are in its partition, in the frames of the reply.
+
+use super::{Operator, Reply};
+use crate::leaf::{IdPartition, Leaf, NodeCall};
+use crate::protocol::{Block, Frame, FrameKind};
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::request::Operation;
+use insitu_query::ids::Rank;
+use insitu_query::time::Window;
+use insitu_trust::{Inventory, Node};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ReadLinkPartition {
+    /// Of the children.
+    pub rank: Rank,
+    pub partition: IdPartition,
+    /// Contains the events to link.
+    pub window: Window,
+}
+
+impl Operator for ReadLinkPartition {
+    const TAG: u32 = 35;
+    const ROUND: Round = Round::Join;
+    type Argument = ();
+    type Output = ();
+
+    fn is_allowed(&self, (): &(), operation: &Operation, _: &Inventory) -> bool {
+        matches!(operation, Operation::Traces { .. }) && self.partition.is_valid()
+    }
+
+    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        let read_pack = |operator: &Self, leaf: &Leaf, range| {
+            if !leaf
+                .statement
+                .fields
+                .ids
+                .list_ranks()
+                .contains(&operator.rank)
+            {
+                return Err(GapReason::Version);
+            }
+            let bytes =
+                leaf.read_link_pack(operator.rank, operator.window, range, operator.partition)?;
+            Ok(Reply {
+                output: (),
+                frames: vec![Frame::new(leaf.node, FrameKind::Binary, bytes)],
+            })
+        };
+        let _guard = call.session.leaf.links.packing.lock().await;
+        call.read_store(self, read_pack).await
+    }
+
+    fn merge(&self, _: &mut Reply<()>, (): (), _: &[Node]) {}
+
+    fn get_window(&self, leaf: &Leaf) -> Window {
+        leaf.get_link_context(self.window, Window::ALL)
+            .get_pair_window()
+    }
+}
