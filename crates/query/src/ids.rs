@@ -261,6 +261,12 @@ impl IdFields {
         }
     }
 
+    /// Whether a child of `child_rank` is the low half of its parents of `parent_rank`. Such a link has no margin.
+    #[inline]
+    pub fn is_low_half(&self, child_rank: Rank, parent_rank: Rank) -> bool {
+        child_rank == parent_rank + 1 && self.get_field(parent_rank) == Some(&IdField::Trace)
+    }
+
     /// The 64-bit ID that is the low half of `logged`, if that is a trace ID of 128 bits.
     pub fn find_low_half(&self, seed: u64, logged: &LoggedId<'_>) -> Option<Id> {
         if self.get_field(logged.id.rank) != Some(&IdField::Trace) {

@@ -361,8 +361,9 @@ fn a_64_bit_id_belongs_to_each_128_bit_id_that_ends_in_it() {
         fleet
             .run(&["traces", "{received} and {charged}"])
             .list_sizes(),
-        [(T, 2, 0)]
+        [(&other[..], 2, 0), (T, 1, 1)]
     );
+    assert_eq!(fleet.count(&["{received} and {charged}"]), 2);
     assert_eq!(fleet.count(&["{charged} times 2"]), 0);
     assert_eq!(
         fleet.run(&["trace", &T[16..]]).list_sizes(),

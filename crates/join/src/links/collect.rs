@@ -17,9 +17,8 @@ const NO_TIMES: Window = Window {
 const MIN_COMPACTED_LENGTH: usize = 1 << 12;
 
 /// Takes pairs in any order. Its memory grows with the links, and not with repeated pairs or constants.
-pub(super) struct LinkCollector {
-    margin: Micros,
-    frontier: Micros,
+pub(super) struct LinkCollector<'a> {
+    context: LinkContext<'a>,
     max_parent_count: usize,
     /// Each with the hour of its pairs.
     links: Vec<(Micros, Link)>,
@@ -29,11 +28,10 @@ pub(super) struct LinkCollector {
     is_full: bool,
 }
 
-impl LinkCollector {
-    pub fn new(context: LinkContext<'_>, max_parent_count: usize) -> LinkCollector {
+impl<'a> LinkCollector<'a> {
+    pub fn new(context: LinkContext<'a>, max_parent_count: usize) -> LinkCollector<'a> {
         LinkCollector {
-            margin: context.margin,
-            frontier: context.frontier,
+            context,
             max_parent_count,
             links: Vec::new(),
             compacted_length: 0,
@@ -54,9 +52,12 @@ impl LinkCollector {
         {
             let hour = time.div_euclid(HOUR);
             if !self.constants.contains(&(child, hour)) {
-                let times = match time >= self.frontier {
-                    true => Window::at(time).widen(self.margin, self.margin),
-                    false => NO_TIMES,
+                let times = if time < self.context.frontier {
+                    NO_TIMES
+                } else if self.context.fields.is_low_half(child.rank, parent.rank) {
+                    Window::ALL
+                } else {
+                    Window::at(time).widen(self.context.margin, self.context.margin)
                 };
                 self.links.push((
                     hour,

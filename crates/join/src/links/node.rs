@@ -8,7 +8,7 @@ use crate::IdFilter;
 use foldhash::HashSet;
 use insitu_model::links::{LinkSnapshot, Pair};
 use insitu_query::Micros;
-use insitu_query::ids::{Id, IdField, Rank, RankMask};
+use insitu_query::ids::{Id, KEY_RANK, Rank, RankMask};
 use insitu_query::time::{HOUR, Window};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -100,9 +100,9 @@ pub fn pack_partitions(
     Ok(packs)
 }
 
-/// Only 128-bit IDs with one low half give a 64-bit ID several parents, so it is never a constant.
-fn is_short_trace(context: LinkContext<'_>, rank: Rank) -> bool {
-    context.fields.get_field(rank) == Some(&IdField::ShortTrace)
+/// A 64-bit ID whose only parents are the 128-bit IDs that end in it is never a constant.
+fn is_short_key(context: LinkContext<'_>, rank: Rank) -> bool {
+    context.fields.is_low_half(rank, KEY_RANK)
 }
 
 /// The links of `children`, which have `rank`, from the pairs in `window`, which is whole hours.
@@ -113,7 +113,7 @@ fn find_links(
     children: Children<'_>,
     window: Window,
 ) -> Result<Vec<Link>, TooManyLinks> {
-    let max_parent_count = match is_short_trace(context, rank) {
+    let max_parent_count = match is_short_key(context, rank) {
         true => usize::MAX,
         false => MAX_PARENT_COUNT,
     };
@@ -175,7 +175,7 @@ fn find_children(
     let mut links = Vec::new();
     for candidates in candidates.chunk_by(|left, right| left.child.rank == right.child.rank) {
         let rank = candidates[0].child.rank;
-        if is_short_trace(context, rank) {
+        if is_short_key(context, rank) {
             links.extend(candidates);
             continue;
         }

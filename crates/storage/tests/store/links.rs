@@ -11,7 +11,7 @@ use insitu_storage::IndexConfig;
 use parking_lot::Mutex;
 use rand::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -107,16 +107,25 @@ struct BruteForce<'a> {
     /// The request ID is a key where there is no trace ID.
     is_request_key: bool,
     margin: Micros,
+    /// The hours in which a 128-bit ID links its low half.
+    hours: RangeInclusive<Micros>,
     /// The parent, the child and the time.
     pairs: Vec<(Value<'a>, Value<'a>, Micros)>,
 }
 
 impl<'a> BruteForce<'a> {
-    fn new(events: &'a [Event], fields: Vec<usize>, margin: Micros) -> BruteForce<'a> {
+    fn new(
+        events: &'a [Event],
+        fields: Vec<usize>,
+        margin: Micros,
+        window: Window,
+    ) -> BruteForce<'a> {
+        let window = window.widen(margin, margin);
         let mut rule = BruteForce {
             is_request_key: fields[0] == 0 && !fields.contains(&1),
             fields,
             margin,
+            hours: window.since / HOUR..=(window.until - 1) / HOUR,
             pairs: Vec::new(),
         };
         let mut pairs_by_hour: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -137,7 +146,7 @@ impl<'a> BruteForce<'a> {
         }
         for ((_, _, child), pairs) in pairs_by_hour {
             let parents = BTreeSet::from_iter(pairs.iter().map(|pair| pair.0));
-            if parents.len() <= 100 || (child.0, child.1.len()) == (0, 16) {
+            if parents.len() <= 100 || (rule.fields[0], child.0) == (0, 0) {
                 rule.pairs.extend(pairs);
             }
         }
@@ -164,8 +173,13 @@ impl<'a> BruteForce<'a> {
     }
 
     fn resolve_value(&self, value: Value<'a>, time: Micros) -> Vec<&'a str> {
-        let pairs = (self.pairs.iter())
-            .filter(|pair| pair.1 == value && (pair.2 - time).abs() <= self.margin);
+        let pairs = self.pairs.iter().filter(|(parent, child, pair_time)| {
+            *child == value
+                && match (parent.0, child.0) {
+                    (0, 0) => self.hours.contains(&(pair_time / HOUR)),
+                    _ => (pair_time - time).abs() <= self.margin,
+                }
+        });
         let parents = BTreeSet::from_iter(pairs.map(|pair| pair.0));
         let is_root = value.0 == self.fields[0] || self.fields[0] == 0 && value.0 == 1;
         if parents.is_empty() && is_root {
@@ -330,7 +344,7 @@ fn check_query(
         since: START + random.random_range(0..150) * MINUTE,
         until: START + random.random_range(150..301) * MINUTE,
     };
-    let rule = BruteForce::new(events, ranked_fields, margin);
+    let rule = BruteForce::new(events, ranked_fields, margin, window);
     let mut expected = Vec::new();
     for event in events.iter().filter(|event| window.contains(event.time)) {
         let get_fingerprint = |text: &str| {

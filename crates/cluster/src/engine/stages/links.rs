@@ -98,7 +98,14 @@ async fn count_ids(
     lists
 }
 
-fn get_extent(lists: &[KeylessIds]) -> Window {
+/// The times of the tuples to link. A 64-bit ID is linked to a 128-bit ID at any distance, so it needs the whole window.
+fn get_link_window(pass: &Pass<'_>, lists: &[KeylessIds]) -> Window {
+    let leaf = &pass.session.leaf;
+    let short_rank = leaf.statement.fields.ids.find_rank(&IdField::ShortTrace);
+    let linked_ranks = pass.manifest.get_id_presence().get_linked_ranks();
+    if short_rank.is_some_and(|rank| linked_ranks >> rank & 1 == 1) {
+        return leaf.get_timeline_window();
+    }
     let extents = lists.iter().map(|list| list.extent);
     extents.reduce(Window::unite).unwrap_or(Window::ALL)
 }
@@ -110,7 +117,7 @@ async fn link_on_coordinator(
 ) -> Result<(), GapReason> {
     // Timelines use these links too, so they need those of all their events.
     let window = match pass.request.options.limit {
-        Some(0) => get_extent(&lists),
+        Some(0) => get_link_window(pass, &lists),
         _ => pass.session.leaf.get_timeline_window(),
     };
     let key = selections.key;
@@ -221,7 +228,7 @@ async fn run_owners(
         partition: IdPartition::ALL,
         key,
         link_set: pass.calls.take_call_number().into(),
-        window: get_extent(lists),
+        window: get_link_window(pass, lists),
         expected_id_count: lists.iter().map(|list| list.count).sum::<u64>() / u64::from(count),
         id_senders: pass.build_senders(lists.iter().map(|list| (list.node, key))),
         link_senders: Vec::from_iter(
