@@ -1,9 +1,10 @@
 //! Sends queries through a client with an open connection.
 
-use crate::observation::Observation;
+use crate::observation::{Observation, Revisions};
 use anyhow::Result;
 use insitu_model::aggregate::{AggregateSpec, GroupBy};
-use insitu_model::request::{Operation, Options, PlanOverrides, Request};
+use insitu_model::record::Record;
+use insitu_model::request::{Operation, Options, Request};
 use insitu_query::time::Window;
 use insitu_testkit::{Grouping, Query};
 use std::path::Path;
@@ -12,26 +13,52 @@ use std::time::Instant;
 #[derive(Clone)]
 pub struct Connection {
     client: insitu_cluster::Client,
-    plan: PlanOverrides,
+    /// For the options that a `Query` does not set.
+    options: Options,
 }
 
 impl Connection {
     /// Must be called inside a Tokio runtime. It connects on the first query.
-    pub fn new(config_path: Option<&Path>, plan: PlanOverrides) -> Result<Connection> {
+    pub fn new(config_path: Option<&Path>, options: Options) -> Result<Connection> {
         Ok(Connection {
             client: insitu::load_client(config_path)?,
-            plan,
+            options,
         })
     }
 
-    /// The observed time runs from `start` until the last record has arrived.
+    /// The final revision of `query`.
     pub async fn run_query(&self, query: &Query, start: Instant) -> Result<Observation> {
-        let mut response = self.client.run(self.create_request(query)?);
-        let mut records = Vec::new();
-        while let Some(record) = response.next_record().await? {
-            records.push(record);
+        self.collect_revisions(query, start)
+            .await
+            .get_final()
+            .cloned()
+    }
+
+    /// Each observed time runs from `start` until that revision's summary has arrived.
+    pub async fn collect_revisions(&self, query: &Query, start: Instant) -> Revisions {
+        let mut received = Vec::new();
+        let receive_all = async {
+            let mut response = self.client.run(self.create_request(query)?);
+            let mut records = Vec::new();
+            while let Some(record) = response.next_record().await? {
+                match record {
+                    Record::Summary(summary) => {
+                        received.push((std::mem::take(&mut records), *summary, start.elapsed()));
+                    }
+                    _ => records.push(record),
+                }
+            }
+            anyhow::Ok(())
+        };
+        let error = receive_all.await.err().map(|error| format!("{error:#}"));
+        // Digests are computed last, so that they delay no later revision.
+        let observations = received.into_iter().map(|(records, summary, elapsed)| {
+            Observation::from_records(records, summary, elapsed)
+        });
+        Revisions {
+            observations: observations.collect(),
+            error,
         }
-        Observation::from_records(records, start.elapsed())
     }
 
     fn create_request(&self, query: &Query) -> Result<Request> {
@@ -76,8 +103,7 @@ impl Connection {
             margin: query.margin,
             clock_skew: query.clock_skew,
             explain: true,
-            plan: self.plan.clone(),
-            ..Options::default()
+            ..self.options.clone()
         };
         Ok(Request {
             operation,

@@ -1,10 +1,11 @@
 //! A compact digest of one answer, so that checking can wait until timing has ended.
 
+use crate::model::Claim;
 use crate::statistics::{Sample, format_bytes};
-use anyhow::{Context, Result};
-use insitu_model::coverage::{self, Round};
+use anyhow::{Result, anyhow};
+use insitu_model::coverage::{self, GapReason, Round};
 use insitu_model::record;
-use insitu_model::record::{Line, Record};
+use insitu_model::record::{Line, Record, Summary};
 use insitu_testkit::Answer;
 use insitu_testkit::answer::{self, NodeStatus, Status};
 use serde::Serialize;
@@ -19,10 +20,35 @@ pub fn digest_line(node: &str, text: &[u8]) -> LineDigest {
     xxh3_64_with_seed(text, xxh3_64(node.as_bytes()))
 }
 
+/// What a client has received for one query.
+#[derive(Debug, Default)]
+pub struct Revisions {
+    pub observations: Vec<Observation>,
+    /// Why the response ended early.
+    pub error: Option<String>,
+}
+
+impl Revisions {
+    pub fn get_final(&self) -> Result<&Observation> {
+        match (&self.error, self.observations.last()) {
+            (Some(error), _) => Err(anyhow!("{error}")),
+            (None, Some(last)) if last.is_final => Ok(last),
+            (None, _) => Err(anyhow!("the result has no final summary")),
+        }
+    }
+}
+
+/// One revision.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Observation {
+    /// Until the summary arrived.
     #[serde(skip)]
     pub elapsed: Duration,
+    pub revision: u32,
+    pub is_final: bool,
+    /// A budget has cut the window or the results.
+    #[serde(skip)]
+    pub is_over_budget: bool,
     pub status: Status,
     pub reason: Option<String>,
     pub count: u64,
@@ -51,6 +77,8 @@ pub struct UncoveredNode {
     pub name: String,
     pub status: NodeStatus,
     pub reason: Option<String>,
+    #[serde(skip)]
+    pub claim: Claim,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,8 +88,9 @@ pub struct TraceDigest {
 }
 
 impl Observation {
-    pub fn from_records(records: Vec<Record>, elapsed: Duration) -> Result<Observation> {
-        let (mut lines, mut traces, mut summary) = (Vec::new(), Vec::new(), None);
+    pub fn from_records(records: Vec<Record>, summary: Summary, elapsed: Duration) -> Observation {
+        let mut lines = Vec::new();
+        let mut traces = Vec::new();
         let (mut returned_bytes, mut max_timeline_node_count) = (0, 0);
         let mut digest = |line: &Line| {
             returned_bytes += line.content.get_text().len() as u64;
@@ -78,17 +107,18 @@ impl Observation {
                         trace_id: trace.trace_id,
                     });
                 }
-                Record::Summary(last) => summary = Some(*last),
                 _ => {}
             }
         }
-        let summary = summary.context("the result has no summary")?;
+        let mut gaps = summary.coverage.nodes.iter().flat_map(|node| &node.gaps);
+        let is_over_budget = summary.status == record::Status::Truncated
+            && !gaps.clone().any(|gap| gap.reason == GapReason::Deadline)
+            || gaps.any(|gap| gap.reason == GapReason::Budget);
         let describe_uncovered = |node: &coverage::NodeCoverage| {
             let status = match node.status {
                 coverage::NodeStatus::Missing => NodeStatus::Missing,
-                coverage::NodeStatus::Partial | coverage::NodeStatus::Pending => {
-                    NodeStatus::Partial
-                }
+                coverage::NodeStatus::Partial => NodeStatus::Partial,
+                coverage::NodeStatus::Pending => NodeStatus::Pending,
                 coverage::NodeStatus::Complete | coverage::NodeStatus::Excluded => return None,
             };
             let reason = node.reason.or(node.gaps.last().map(|gap| gap.reason));
@@ -96,10 +126,14 @@ impl Observation {
                 name: node.node.clone(),
                 status,
                 reason: reason.map(|reason| format!("{reason:?}").to_lowercase()),
+                claim: Claim::from_coverage(node),
             })
         };
-        Ok(Observation {
+        Observation {
             elapsed,
+            revision: summary.revision,
+            is_final: summary.is_final,
+            is_over_budget,
             status: match summary.status {
                 record::Status::Complete => Status::Complete,
                 record::Status::Partial => Status::Partial,
@@ -125,7 +159,7 @@ impl Observation {
             rounds: summary.plan.map(|plan| plan.rounds).unwrap_or_default(),
             lines,
             traces,
-        })
+        }
     }
 
     pub fn has_same_results(&self, other: &Observation) -> bool {
@@ -151,6 +185,9 @@ impl Observation {
             .filter(|node| matches!(node.status, NodeStatus::Missing | NodeStatus::Partial));
         Observation {
             elapsed,
+            revision: 1,
+            is_final: true,
+            is_over_budget: false,
             status: summary.status,
             reason: summary.reason.clone(),
             count: summary.count.total,
@@ -160,6 +197,10 @@ impl Observation {
                     name: node.node.clone(),
                     status: node.status,
                     reason: node.reason.clone(),
+                    claim: match node.status {
+                        NodeStatus::Missing => Claim::MISSING,
+                        _ => Claim::UNKNOWN,
+                    },
                 })
                 .collect(),
             network_bytes: summary.stats.network_bytes,

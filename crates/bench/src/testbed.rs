@@ -7,7 +7,7 @@ use crate::observation::Observation;
 use crate::statistics::{Sample, format_bytes, to_milliseconds};
 use crate::system;
 use anyhow::{Result, ensure};
-use insitu_model::request::PlanOverrides;
+use insitu_model::request::Options;
 use insitu_testkit::answer::Status;
 use insitu_testkit::{LocalCluster, Query};
 use rustix::process::Pid;
@@ -92,7 +92,7 @@ impl TestbedArguments {
             .enable_all()
             .build()?;
         let connection = runtime.block_on(async {
-            Connection::new(Some(&cluster.client.config), PlanOverrides::default())
+            Connection::new(Some(&cluster.client.config), Options::default())
         })?;
         Ok(Testbed {
             model: &dataset.model,

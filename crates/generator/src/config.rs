@@ -84,7 +84,7 @@ impl FleetConfig {
     pub(crate) fn validate(&self) -> Result<(), GeneratorError> {
         let parameters = [
             ("nodes", self.node_count as f64, 1.0..=10_000.0),
-            ("gigabytes-per-day", self.gigabytes_per_day, 0.0..=1_000.0),
+            ("gigabytes-per-day", self.gigabytes_per_day, 0.0..=10_000.0),
             ("failure-scale", self.failure_scale, 0.0..=10_000.0),
             (
                 "clock-skew-ms",

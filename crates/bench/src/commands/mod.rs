@@ -1,10 +1,12 @@
 //! One module per subcommand, each with its `Arguments` and a `run` function.
 
+mod busy;
 mod classes;
 mod host;
 mod inventory;
 pub mod load;
 mod main_job;
+mod pause;
 mod peers;
 mod retention;
 mod traffic;
@@ -23,6 +25,10 @@ pub enum Command {
     Retention(retention::Arguments),
     /// Send an open-loop load to a running cluster that serves generated logs
     Load(load::Arguments),
+    /// Take a share of the CPU until killed, which makes a host busy or saturated
+    Busy(busy::Arguments),
+    /// Stop and continue a process on a schedule
+    Pause(pause::Arguments),
     /// Print the inventory file of a generated fleet, for `insitu init`
     Inventory(inventory::Arguments),
     /// Print the bytes that some processes have received over their open TCP connections
@@ -38,6 +44,8 @@ impl Command {
             Command::Host(arguments) => host::run(arguments),
             Command::Retention(arguments) => retention::run(arguments),
             Command::Load(arguments) => load::run(arguments),
+            Command::Busy(arguments) => busy::run(arguments),
+            Command::Pause(arguments) => pause::run(arguments),
             Command::Inventory(arguments) => inventory::run(arguments),
             Command::Traffic(arguments) => traffic::run(arguments),
         }

@@ -1,18 +1,18 @@
 //! Compares an observed answer with the model's.
 
 use super::evaluate::{Evaluator, Match, Matches};
-use super::{Model, ModelQuery};
+use super::{Claim, Model, ModelQuery};
 use crate::observation::{LineDigest, Observation, TraceDigest, digest_line};
 use anyhow::{Context, Result, bail, ensure};
-use insitu_generator::{Event, Renderer, Request, Variant};
-use insitu_testkit::answer::{NodeStatus, Status};
+use insitu_generator::{Event, Micros, Node, ProxyRole, Renderer, Request, Variant};
+use insitu_testkit::answer::Status;
 use std::collections::HashMap;
 
 impl Model {
     /// Returns the first way in which `observation` differs from what the nodes in its coverage hold.
     ///
-    /// A partial node may have contributed any of its events. Then the count and the timelines are checked
-    /// against both bounds, and each result must be a match, but need not be one of the newest.
+    /// Where a [`Claim`] leaves open which events took part, the count and the timelines are checked against both
+    /// bounds, and each result must be a match, but need not be one of the newest.
     pub fn check(&self, query: &ModelQuery, observation: &Observation) -> Result<()> {
         let node_count = self.fleet.nodes.len();
         ensure!(
@@ -20,45 +20,20 @@ impl Model {
             "coverage has {} of {node_count} nodes",
             observation.node_count
         );
-        let statuses: HashMap<&str, NodeStatus> = observation
-            .uncovered_nodes
-            .iter()
-            .map(|node| (node.name.as_str(), node.status))
-            .collect();
-        let get_status = |node: &insitu_generator::Node| statuses.get(node.name.as_str()).copied();
-        let is_complete: Vec<bool> = self
-            .fleet
-            .nodes
-            .iter()
-            .map(|node| get_status(node).is_none())
-            .collect();
-        let has_answered: Vec<bool> = self
-            .fleet
-            .nodes
-            .iter()
-            .map(|node| get_status(node) != Some(NodeStatus::Missing))
-            .collect();
+        let uncovered_nodes = &observation.uncovered_nodes;
         ensure!(
-            (observation.status == Status::Complete) == statuses.is_empty(),
+            (observation.status == Status::Complete) == uncovered_nodes.is_empty(),
             "the status is {:?} with {} uncovered nodes",
             observation.status,
-            statuses.len()
+            uncovered_nodes.len()
         );
-        let checker = Checker {
-            lower: Evaluator {
-                model: self,
-                query,
-                is_searched: &is_complete,
-            },
-            upper: Evaluator {
-                model: self,
-                query,
-                is_searched: &has_answered,
-            },
-            is_exact: is_complete == has_answered,
-            serving_node: None,
-        };
-        checker.check(observation)
+        let claims_by_name: HashMap<&String, Claim> = uncovered_nodes
+            .iter()
+            .map(|node| (&node.name, node.claim))
+            .collect();
+        let get_claim = |node: &Node| *claims_by_name.get(&node.name).unwrap_or(&Claim::COMPLETE);
+        let claims: Vec<Claim> = self.fleet.nodes.iter().map(get_claim).collect();
+        self.check_claims(query, observation, &claims, None)
     }
 
     /// Checks the complete answer of one agent that serves the logs of `nodes` under the first one's name.
@@ -68,29 +43,53 @@ impl Model {
         observation: &Observation,
         nodes: &[usize],
     ) -> Result<()> {
-        let is_searched: Vec<bool> = (0..self.fleet.nodes.len())
-            .map(|node| nodes.contains(&node))
-            .collect();
-        let evaluator = Evaluator {
+        let get_claim = |node| match nodes.contains(&node) {
+            true => Claim::COMPLETE,
+            false => Claim::MISSING,
+        };
+        let claims: Vec<Claim> = (0..self.fleet.nodes.len()).map(get_claim).collect();
+        self.check_claims(query, observation, &claims, Some(nodes[0]))
+    }
+
+    fn check_claims(
+        &self,
+        query: &ModelQuery,
+        observation: &Observation,
+        claims: &[Claim],
+        serving_node: Option<usize>,
+    ) -> Result<()> {
+        let collect_bounds =
+            |get_bound: fn(&Claim) -> Micros| Vec::from_iter(claims.iter().map(get_bound));
+        let allowed_since = collect_bounds(|claim| claim.allowed_since);
+        let counted_since = collect_bounds(|claim| claim.counted_since);
+        let fetched_since = collect_bounds(|claim| claim.fetched_since);
+        let create_evaluator = |searched_since| Evaluator {
             model: self,
             query,
-            is_searched: &is_searched,
+            searched_since,
         };
-        Checker {
-            lower: evaluator,
-            upper: evaluator,
-            is_exact: true,
-            serving_node: Some(nodes[0]),
-        }
-        .check(observation)
+        let checker = Checker {
+            lower: create_evaluator(&counted_since),
+            upper: create_evaluator(&allowed_since),
+            fetched: create_evaluator(&fetched_since),
+            is_count_exact: counted_since == allowed_since,
+            is_exact: fetched_since == allowed_since,
+            serving_node,
+        };
+        checker.check(observation)
     }
 }
 
 struct Checker<'a> {
-    /// Sees the events that the answer must reflect.
+    /// Sees the events that the count must reflect.
     lower: Evaluator<'a>,
     /// Sees the events that the answer may reflect.
     upper: Evaluator<'a>,
+    /// Sees the events that the timelines must have.
+    fetched: Evaluator<'a>,
+    /// `lower` and `upper` see the same events.
+    is_count_exact: bool,
+    /// All three see the same events.
     is_exact: bool,
     /// Set if one agent serves every stream.
     serving_node: Option<usize>,
@@ -106,7 +105,7 @@ impl Checker<'_> {
         } else {
             limit.saturating_mul(PARTIAL_SEARCH_FACTOR)
         })?;
-        let min_count = if self.is_exact {
+        let min_count = if self.is_count_exact {
             matches.count
         } else {
             self.lower.find_matches(0)?.count
@@ -134,11 +133,14 @@ impl Checker<'_> {
             .iter()
             .map(|trace| trace.trace_id.clone())
             .collect();
-        let requests = self.identify_results(&matches, &trace_ids, |found| {
-            Some(model.format_trace_id(&found.request))
+        let identified = self.identify_results(&matches, &trace_ids, |found| {
+            Some(match found.is_unlinked {
+                true => model.format_request_id(&found.request),
+                false => model.format_trace_id(&found.request),
+            })
         })?;
-        for (trace, request) in observation.traces.iter().zip(requests) {
-            self.check_timeline(trace, &request)
+        for (trace, found) in observation.traces.iter().zip(identified) {
+            self.check_timeline(trace, &found)
                 .with_context(|| format!("trace {}", trace.trace_id))?;
         }
         Ok(())
@@ -155,13 +157,13 @@ impl Checker<'_> {
         )
     }
 
-    /// Checks that `keys` name distinct matches, newest first, and returns the matches' requests.
+    /// Checks that `keys` name distinct matches, newest first, and returns those.
     fn identify_results<Key: Eq + std::hash::Hash + std::fmt::Debug>(
         &self,
         matches: &Matches,
         keys: &[Key],
         mut get_key: impl FnMut(&Match) -> Option<Key>,
-    ) -> Result<Vec<Request>> {
+    ) -> Result<Vec<Match>> {
         if keys.is_empty() {
             return Ok(Vec::new());
         }
@@ -180,17 +182,18 @@ impl Checker<'_> {
                 "result {index} has the time {}, expected {expected_time}",
                 found.time
             );
-            Ok(found.request)
+            Ok(*found)
         };
         keys.iter().enumerate().map(identify).collect()
     }
 
-    fn check_timeline(&self, trace: &TraceDigest, request: &Request) -> Result<()> {
+    fn check_timeline(&self, trace: &TraceDigest, found: &Match) -> Result<()> {
+        let request = &found.request;
         let fleet = &self.upper.model.fleet;
         let mut renderer = Renderer::new(fleet);
         let mut unused: HashMap<LineDigest, Event> = self
             .upper
-            .list_timeline(request)
+            .list_timeline(request, found.is_unlinked)
             .into_iter()
             .map(|event| (self.digest_event(&mut renderer, &event), event))
             .collect();
@@ -206,9 +209,14 @@ impl Checker<'_> {
             );
             events.push(event);
         }
+        let written_until = self.fetched.query.written_until;
+        let needs_proxy_lines = found.is_unlinked || self.fetched.is_linked(request, written_until);
         let is_required = |event: &&Event| {
-            self.lower.is_searched[fleet.get_stream(event).node]
-                && event.clock_time < self.lower.query.written_until
+            self.fetched.is_visible(event, &(Micros::MIN..Micros::MAX))
+                && event.clock_time < written_until
+                && (needs_proxy_lines
+                    || self.fetched.get_proxy_role(request, event.line as usize)
+                        != ProxyRole::Proxy)
         };
         if let Some(absent) = unused.values().find(is_required) {
             let mut text = Vec::new();
@@ -232,6 +240,10 @@ impl Checker<'_> {
         let fleet = &self.upper.model.fleet;
         let flow = fleet.get_flow(request);
         let mut has_started = vec![false; flow.spans.len()];
+        // A proxy logs no span ID, so nothing names its lines as a parent's.
+        for line in &flow.lines {
+            has_started[line.span] |= line.proxy_role == ProxyRole::Proxy;
+        }
         for (index, event) in events.iter().enumerate() {
             let span = flow.lines[event.line as usize].span;
             has_started[span] = true;

@@ -2,7 +2,7 @@
 
 use super::{Model, ModelQuery, Step, Subject};
 use anyhow::Result;
-use insitu_generator::{Event, Micros, Request};
+use insitu_generator::{Event, Micros, ProxyRole, Request};
 use insitu_testkit::Operation;
 use insitu_testkit::answer::Certainty;
 use insitu_testkit::reference::pattern::{Assumptions, Occurrence, Pattern};
@@ -18,6 +18,8 @@ pub struct Match {
     pub request: Request,
     /// Set for a line.
     pub event: Option<Event>,
+    /// The trace has only the proxy's lines, since no visible line has both IDs of the request.
+    pub is_unlinked: bool,
 }
 
 #[derive(Default)]
@@ -45,12 +47,13 @@ impl Matches {
 /// A line of a flow, and the index of a step that it may match.
 type Candidate = (usize, usize);
 
-/// Evaluates one query as if only the nodes with a true `is_searched` existed.
+/// Evaluates one query as if each node had only the events from its `searched_since` on.
 #[derive(Clone, Copy)]
 pub struct Evaluator<'a> {
     pub model: &'a Model,
     pub query: &'a ModelQuery,
-    pub is_searched: &'a [bool],
+    /// By node index, in logged time.
+    pub searched_since: &'a [Micros],
 }
 
 impl Evaluator<'_> {
@@ -63,12 +66,13 @@ impl Evaluator<'_> {
             }
             (Subject::Traces(_), operation) => unreachable!("{operation:?} has no steps"),
             (Subject::Trace(request), _) => {
-                let exists = !self.list_timeline(request).is_empty();
+                let exists = !self.list_timeline(request, false).is_empty();
                 let newest: Vec<Match> = exists
                     .then_some(Match {
                         time: 0,
                         request: *request,
                         event: None,
+                        is_unlinked: false,
                     })
                     .into_iter()
                     .collect();
@@ -82,20 +86,41 @@ impl Evaluator<'_> {
         Ok(matches)
     }
 
-    /// The events of `request` that its timeline holds once they are written.
-    pub fn list_timeline(&self, request: &Request) -> Vec<Event> {
+    /// The events of `request` that its timeline holds once they are written. See [`Match::is_unlinked`].
+    pub fn list_timeline(&self, request: &Request, is_unlinked: bool) -> Vec<Event> {
         let window = self.query.query.get_outer_window();
+        let has_proxy_lines = is_unlinked || self.is_linked(request, Micros::MAX);
+        let is_in_trace = |event: &Event| match self.get_proxy_role(request, event.line as usize) {
+            ProxyRole::Proxy => has_proxy_lines,
+            ProxyRole::Backend | ProxyRole::None => !is_unlinked,
+        };
         self.model
             .fleet
             .list_events(request)
-            .filter(|event| self.is_visible(event, &window))
+            .filter(|event| is_in_trace(event) && self.is_visible(event, &window))
             .collect()
     }
 
-    fn is_visible(&self, event: &Event, window: &Range<Micros>) -> bool {
+    pub fn get_proxy_role(&self, request: &Request, line: usize) -> ProxyRole {
+        self.model.fleet.get_flow(request).lines[line].proxy_role
+    }
+
+    /// Whether a visible line from before the clock time `until` has both IDs of `request`.
+    pub fn is_linked(&self, request: &Request, until: Micros) -> bool {
+        let fleet = &self.model.fleet;
+        (0..fleet.get_flow(request).lines.len())
+            .filter(|&line| self.get_proxy_role(request, line) == ProxyRole::Backend)
+            .map(|line| fleet.get_event(request, line))
+            .any(|event| {
+                event.clock_time < until && self.is_visible(&event, &(Micros::MIN..Micros::MAX))
+            })
+    }
+
+    pub fn is_visible(&self, event: &Event, window: &Range<Micros>) -> bool {
+        let time = self.model.fleet.get_logged_time(event);
         self.model.history.contains(&event.clock_time)
-            && window.contains(&self.model.fleet.get_logged_time(event))
-            && self.is_searched[self.model.fleet.get_stream(event).node]
+            && window.contains(&time)
+            && time >= self.searched_since[self.model.fleet.get_stream(event).node]
     }
 
     fn list_candidates(&self, steps: &[Step], flow: usize) -> Vec<Candidate> {
@@ -167,6 +192,7 @@ impl Evaluator<'_> {
                 time: fleet.get_logged_time(&event),
                 request: *request,
                 event: Some(event),
+                is_unlinked: false,
             }));
         })
     }
@@ -190,6 +216,7 @@ impl Evaluator<'_> {
         let (step_window, outer_window) = (query.get_step_window(), query.get_outer_window());
         self.scan_requests(flows, limit, |request, candidates, matches| {
             let mut occurrences: Vec<Occurrence> = Vec::new();
+            let mut proxy_occurrences: Vec<Occurrence> = Vec::new();
             for line_candidates in candidates.chunk_by(|left, right| left.0 == right.0) {
                 let found = line_candidates.iter().filter_map(|&(line, step)| {
                     let window = if pattern.steps[step].is_negated {
@@ -202,21 +229,31 @@ impl Evaluator<'_> {
                         step,
                     ))
                 });
-                occurrences.extend(found.reduce(|left, right| Occurrence {
+                let target = match self.get_proxy_role(request, line_candidates[0].0) {
+                    ProxyRole::Proxy => &mut proxy_occurrences,
+                    ProxyRole::Backend | ProxyRole::None => &mut occurrences,
+                };
+                target.extend(found.reduce(|left, right| Occurrence {
                     steps: left.steps | right.steps,
                     ..left
                 }));
             }
-            if let Some(time) = pattern
-                .get_match_time(&occurrences)
-                .filter(|time| query.window.contains(time))
-                && pattern.root.evaluate(&occurrences, assumptions).is_some()
-            {
-                matches.push(Match {
-                    time,
-                    request: *request,
-                    event: None,
-                });
+            if !proxy_occurrences.is_empty() && self.is_linked(request, Micros::MAX) {
+                occurrences.append(&mut proxy_occurrences);
+            }
+            for (occurrences, is_unlinked) in [(occurrences, false), (proxy_occurrences, true)] {
+                if let Some(time) = pattern
+                    .get_match_time(&occurrences)
+                    .filter(|time| query.window.contains(time))
+                    && pattern.root.evaluate(&occurrences, assumptions).is_some()
+                {
+                    matches.push(Match {
+                        time,
+                        request: *request,
+                        event: None,
+                        is_unlinked,
+                    });
+                }
             }
         })
     }

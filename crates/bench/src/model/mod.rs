@@ -1,11 +1,13 @@
 //! Computes the true answer of a query from the generator's model, without reading a log.
 
 mod check;
+mod claims;
 mod evaluate;
 mod step;
 #[cfg(test)]
 mod tests;
 
+pub use claims::Claim;
 pub use step::Step;
 
 use insitu_generator::{Fleet, Manifest, Micros, Request};
@@ -47,6 +49,12 @@ impl Model {
             "{:032x}",
             self.fleet.get_trace_id(request).unwrap_or_default()
         )
+    }
+
+    /// The ID of the trace that the proxy's lines of `request` form if no line links them.
+    fn format_request_id(&self, request: &Request) -> String {
+        let trace_id = self.fleet.get_trace_id(request).unwrap_or_default();
+        format!("{:032x}", insitu_generator::get_request_id(trace_id))
     }
 
     /// A successful checkout that starts in the first second from `time` on that has one. `selector` picks

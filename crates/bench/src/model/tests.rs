@@ -1,10 +1,13 @@
 //! Holds the model to the reference evaluator, which reads the written logs.
 
-use super::{Model, ModelQuery};
+use super::{Claim, Model, ModelQuery};
 use crate::commands::load::mix::{QueryClass, QuerySource};
-use crate::observation::Observation;
+use crate::commands::load::verdict::{CheckedOutcome, Outcome, SickNodes, Verdict};
+use crate::observation::{Observation, Revisions};
 use clap::ValueEnum;
 use insitu_generator::{Fleet, FleetConfig, LogWriter, SECOND, Variant};
+use insitu_model::coverage::{self, Gap, GapReason, Round};
+use insitu_query::time::Window;
 use insitu_testkit::answer::{Line, NodeCoverage, NodeStatus, Status, Trace};
 use insitu_testkit::{Answer, Reference};
 use rand::{SeedableRng, rngs::StdRng};
@@ -127,16 +130,18 @@ fn model_accepts_the_reference_answers() {
 
 #[test]
 fn model_counts_like_the_reference_in_every_format() {
-    let fixture = Fixture::new(12, Vec::new());
-    for &class in QueryClass::value_variants() {
-        let mut query = fixture.draw_query(class, 1);
-        query.query.limit = Some(0);
-        let mut observation = fixture.observe_reference(&query, &[]);
-        observation.traces.clear();
-        fixture
-            .model
-            .check(&query, &observation)
-            .unwrap_or_else(|error| panic!("{error:#}: {}", query.query));
+    let variants = [vec![], vec![Variant::Realistic]];
+    for fixture in variants.map(|variants| Fixture::new(12, variants)) {
+        for &class in QueryClass::value_variants() {
+            let mut query = fixture.draw_query(class, 1);
+            query.query.limit = Some(0);
+            let mut observation = fixture.observe_reference(&query, &[]);
+            observation.traces.clear();
+            fixture
+                .model
+                .check(&query, &observation)
+                .unwrap_or_else(|error| panic!("{error:#}: {}", query.query));
+        }
     }
 }
 
@@ -211,9 +216,121 @@ fn partial_node_may_contribute_any_of_its_events() {
     );
 
     for observation in [&mut with_node, &mut without_node] {
-        observation.uncovered_nodes[0].status = NodeStatus::Partial;
+        observation.uncovered_nodes[0].claim = Claim::UNKNOWN;
         fixture.model.check(&query, observation).unwrap();
     }
     without_node.count -= 1;
     assert!(fixture.model.check(&query, &without_node).is_err());
+}
+
+#[test]
+fn claim_follows_the_frontier_and_the_round_of_a_gap() {
+    let create_gap = |since, until, round| Gap {
+        window: Window { since, until },
+        reason: GapReason::Pending,
+        path: None,
+        round,
+        detail: None,
+    };
+    let read_claim = |range_start: Option<i64>, gaps| {
+        Claim::from_coverage(&coverage::NodeCoverage {
+            node: "payment-1".to_owned(),
+            status: coverage::NodeStatus::Pending,
+            reason: Some(GapReason::Pending),
+            ranges: Vec::from_iter(range_start.map(|since| Window { since, until: 90 })),
+            gaps,
+            services: Vec::new(),
+            assumed: Vec::new(),
+            last_seen: None,
+        })
+    };
+    assert_eq!(
+        read_claim(None, vec![create_gap(10, 90, None)]),
+        Claim::MISSING
+    );
+    assert_eq!(
+        read_claim(Some(40), vec![create_gap(10, 40, None)]),
+        Claim::since(40)
+    );
+    assert_eq!(
+        read_claim(Some(10), vec![create_gap(10, 90, Some(Round::Fetch))]),
+        Claim {
+            fetched_since: i64::MAX,
+            ..Claim::COMPLETE
+        }
+    );
+    assert_eq!(
+        read_claim(Some(10), vec![create_gap(10, 90, Some(Round::Join))]),
+        Claim::UNKNOWN
+    );
+}
+
+#[test]
+fn answer_must_reflect_exactly_the_range_of_a_pending_node() {
+    let fixture = Fixture::new(8, vec![Variant::JsonOnly]);
+    let mut query = fixture.draw_query(QueryClass::Flagship, 1);
+    query.query.limit = Some(0);
+    let mut observation = fixture.observe_reference(&query, &["checkout-1"]);
+    observation.traces.clear();
+    let frontier = query.query.window.start.midpoint(query.query.window.end);
+    observation.uncovered_nodes[0].claim = Claim::since(frontier);
+    assert!(fixture.model.check(&query, &observation).is_err());
+
+    // A match's time is that of its one checkout event.
+    let count_matches = |window, missing_nodes| {
+        fixture
+            .observe_reference(&ModelQuery::flagship(window), missing_nodes)
+            .count
+    };
+    observation.count = count_matches(query.query.window.start..frontier, &["checkout-1"][..])
+        + count_matches(frontier..query.query.window.end, &[]);
+    let mut query = ModelQuery::flagship(query.query.window);
+    query.query.limit = Some(0);
+    fixture.model.check(&query, &observation).unwrap();
+}
+
+#[test]
+fn useful_answer_covers_every_healthy_node_and_every_revision_is_checked() {
+    let fixture = Fixture::new(8, vec![Variant::JsonOnly]);
+    let query = fixture.draw_query(QueryClass::Flagship, 1);
+    let sick_nodes = SickNodes {
+        faulty: vec!["gateway-1".to_owned()],
+        slow: vec!["payment-1".to_owned()],
+    };
+    let check = |missing_nodes: &[&[&str]], corrupt: fn(&mut Revisions)| {
+        let observations = (1..)
+            .zip(missing_nodes)
+            .map(|(revision, nodes)| Observation {
+                revision,
+                is_final: revision as usize == missing_nodes.len(),
+                ..fixture.observe_reference(&query, nodes)
+            });
+        let mut revisions = Revisions {
+            observations: observations.collect(),
+            error: None,
+        };
+        corrupt(&mut revisions);
+        let outcome = Outcome {
+            class: QueryClass::Flagship,
+            user: 0,
+            offset: Duration::ZERO,
+            due_time: jiff::Timestamp::UNIX_EPOCH,
+            query: query.clone(),
+            revisions,
+        };
+        let checked = CheckedOutcome::new(&fixture.model, &sick_nodes, outcome);
+        (checked.useful_revision, checked.verdict)
+    };
+    let growing: [&[&str]; 3] = [&["checkout-2"], &["gateway-1", "payment-1"], &["gateway-1"]];
+    assert_eq!(check(&growing, |_| ()), (Some(1), Verdict::Right));
+    assert_eq!(check(&growing[..2], |_| ()), (Some(1), Verdict::Uncovered));
+    assert_eq!(check(&growing[..1], |_| ()), (None, Verdict::Uncovered));
+    assert_eq!(
+        check(&growing, |revisions| revisions.observations[0].count += 1),
+        (None, Verdict::Wrong)
+    );
+    assert_eq!(
+        check(&growing, |revisions| drop(revisions.observations.pop())),
+        (Some(1), Verdict::Failed)
+    );
 }

@@ -1,26 +1,30 @@
 //! `insitu-bench load`: many users on an open-loop schedule, against a cluster that is already running.
 //!
 //! A query's latency counts from the time at which it was due, so a slow cluster cannot slow the load down.
-//! Answers are checked after each stage.
+//! Every revision is checked after each stage.
 
 pub mod mix;
 mod report;
+mod scans;
+pub mod verdict;
 
 use crate::connection::Connection;
 use crate::model::{Model, ModelQuery};
 use anyhow::{Context, Result, ensure};
 use insitu_generator::{FleetConfig, Manifest, get_current_time};
-use insitu_model::request::{PlanOverrides, SemiJoin};
+use insitu_model::request::{Options, PlanOverrides, SemiJoin};
 use insitu_query::Micros;
 use insitu_query::time::{MINUTE, parse_duration};
 use jiff::Timestamp;
 use mix::{QueryClass, QuerySource};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use report::{Outcome, StageReport};
+use report::StageReport;
+use scans::Scans;
 use std::fs::File;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
+use verdict::{Outcome, SickNodes};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -78,9 +82,27 @@ pub struct Arguments {
     /// Leave the connections cold, instead of sending one untimed query over each
     #[arg(long)]
     no_warm_up: bool,
-    /// The indexes of the nodes that you stall or kill during the run, which answers may lack
+    /// The indexes of the nodes that you stall or kill during the run, which any revision may lack
     #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
     faulty: Vec<usize>,
+    /// The indexes of the sick nodes that a useful answer may lack, but the final one must cover
+    #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
+    slow: Vec<usize>,
+    /// Ask only for the final answer, as a script does
+    #[arg(long)]
+    no_revisions: bool,
+    /// How long a query waits for a silent node [default: the coordinator's]
+    #[arg(long, value_name = "D", value_parser = parse_duration)]
+    stall_timeout: Option<Micros>,
+    /// The client config of one more user, who runs raw-regex scans of the whole retention without a pause
+    #[arg(long, value_name = "FILE")]
+    scan_config: Option<PathBuf>,
+    /// How many scans that user runs at a time
+    #[arg(long, value_name = "N", default_value_t = 8, requires = "scan_config")]
+    scans: usize,
+    /// Wait until this RFC 3339 time between the warm-up and the first stage, so that faults can start with it
+    #[arg(long, value_name = "T")]
+    start_at: Option<Timestamp>,
     /// Seeds the schedule and the queries
     #[arg(long, value_name = "N", default_value_t = 1)]
     load_seed: u64,
@@ -160,6 +182,7 @@ struct Driver<'a> {
     arguments: &'a Arguments,
     source: QuerySource<'a>,
     connections: Vec<Connection>,
+    scan_connection: Option<Connection>,
     random: StdRng,
 }
 
@@ -169,29 +192,27 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "--interval and --window must be above 0"
     );
     let model = arguments.load_model()?;
-    let get_name = |&index: &usize| {
-        let node = model
-            .fleet
-            .nodes
-            .get(index)
-            .with_context(|| format!("--faulty: there is no node {index}"))?;
-        println!("faulty node {index} is {}", node.name);
-        Ok(node.name.clone())
+    let sick_nodes = SickNodes {
+        faulty: list_node_names(&model, "faulty", &arguments.faulty)?,
+        slow: list_node_names(&model, "slow", &arguments.slow)?,
     };
-    let faulty_nodes = arguments
-        .faulty
-        .iter()
-        .map(get_name)
-        .collect::<Result<Vec<String>>>()?;
     let mut records = arguments.records.as_ref().map(File::create).transpose()?;
     let runtime = tokio::runtime::Runtime::new()?;
     let mut driver = runtime.block_on(Driver::connect(&arguments, &model))?;
+    if let Some(start) = arguments.start_at {
+        std::thread::sleep(
+            start
+                .duration_since(Timestamp::now())
+                .try_into()
+                .unwrap_or_default(),
+        );
+    }
     let mut stages = Vec::new();
     for &user_count in &arguments.users {
         let outcomes = runtime.block_on(driver.run_stage(user_count));
         let stage = StageReport::new(
             &model,
-            &faulty_nodes,
+            &sick_nodes,
             user_count,
             to_duration(arguments.duration),
             outcomes,
@@ -208,6 +229,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+fn list_node_names(model: &Model, option: &str, indexes: &[usize]) -> Result<Vec<String>> {
+    let get_name = |&index: &usize| {
+        let node = (model.fleet.nodes.get(index))
+            .with_context(|| format!("--{option}: there is no node {index}"))?;
+        println!("{option} node {index} is {}", node.name);
+        Ok(node.name.clone())
+    };
+    indexes.iter().map(get_name).collect()
+}
+
 fn to_duration(micros: Micros) -> Duration {
     Duration::from_micros(micros as u64)
 }
@@ -220,8 +251,16 @@ impl<'a> Driver<'a> {
             .fold(1, |most, &count| count.max(most))
             .min(arguments.connections.get());
         let configs = arguments.configs.iter().cycle().take(connection_count);
-        let connections =
-            configs.map(|path| Connection::new(Some(path), arguments.plan.to_overrides()));
+        let options = Options {
+            revisions: !arguments.no_revisions,
+            stall_timeout: arguments.stall_timeout,
+            plan: arguments.plan.to_overrides(),
+            ..Options::default()
+        };
+        let connections = configs.map(|path| Connection::new(Some(path), options.clone()));
+        let scan_connection = (arguments.scan_config.as_ref())
+            .map(|path| Connection::new(Some(path), Options::default()))
+            .transpose()?;
         let source = QuerySource {
             model,
             max_window: arguments.window,
@@ -243,6 +282,7 @@ impl<'a> Driver<'a> {
             arguments,
             source,
             connections,
+            scan_connection,
             random: StdRng::seed_from_u64(arguments.load_seed),
         })
     }
@@ -266,6 +306,8 @@ impl<'a> Driver<'a> {
         }
         schedule.sort_unstable();
 
+        let scans = (self.scan_connection.as_ref())
+            .map(|connection| Scans::start(connection, self.arguments.scans));
         let (start, start_time) = (Instant::now(), Timestamp::now());
         let mut tasks = JoinSet::new();
         for (offset, user) in schedule {
@@ -276,18 +318,23 @@ impl<'a> Driver<'a> {
             query.query.limit = Some(self.arguments.limit);
             let connection = self.connections[user % self.connections.len()].clone();
             tasks.spawn(async move {
-                let result = connection.run_query(&query.query, start + offset).await;
+                let revisions = connection
+                    .collect_revisions(&query.query, start + offset)
+                    .await;
                 Outcome {
                     class,
                     user,
                     offset,
                     due_time: start_time + offset,
                     query,
-                    result,
+                    revisions,
                 }
             });
         }
         let mut outcomes = tasks.join_all().await;
+        if let Some(scans) = scans {
+            println!("scans that ended: {}", scans.stop().await);
+        }
         outcomes.sort_by_key(|outcome| outcome.offset);
         outcomes
     }

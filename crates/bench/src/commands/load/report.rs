@@ -1,52 +1,19 @@
-//! Checks a stage's answers and prints its figures.
+//! Prints a stage's figures.
 
 use super::mix::QueryClass;
-use crate::model::{Model, ModelQuery};
+use super::verdict::{CheckedOutcome, Outcome, SickNodes, Verdict};
+use crate::model::Model;
 use crate::observation::{Observation, format_traffic};
 use crate::statistics::{Sample, format_bytes, to_milliseconds};
 use anyhow::Result;
-use insitu_testkit::answer::Status;
-use jiff::Timestamp;
 use rayon::prelude::*;
-use serde::Serialize;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::time::Duration;
 
-/// An answer may lack one healthy node in this many.
-const NODES_PER_TOLERATED_GAP: usize = 1_000;
 const MAX_LISTED_NODES: usize = 12;
+const MAX_LISTED_RECORD_NODES: usize = 40;
 const MAX_LISTED_CAUSES: usize = 3;
-
-pub struct Outcome {
-    pub class: QueryClass,
-    pub user: usize,
-    /// From the start of the stage to `due_time`.
-    pub offset: Duration,
-    pub due_time: Timestamp,
-    pub query: ModelQuery,
-    pub result: Result<Observation>,
-}
-
-/// Every verdict but `Right` makes a query infinitely slow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Verdict {
-    Right,
-    /// Right for its coverage, which lacks more than 0.1% of the healthy nodes.
-    Uncovered,
-    Truncated,
-    Refused,
-    /// The client got no summary.
-    Failed,
-    Wrong,
-}
-
-struct CheckedOutcome {
-    outcome: Outcome,
-    verdict: Verdict,
-    cause: Option<String>,
-}
 
 pub struct StageReport {
     user_count: usize,
@@ -54,70 +21,17 @@ pub struct StageReport {
     outcomes: Vec<CheckedOutcome>,
 }
 
-fn check_outcome(model: &Model, faulty_nodes: &[String], outcome: Outcome) -> CheckedOutcome {
-    let (verdict, cause) = match &outcome.result {
-        Err(error) => (Verdict::Failed, Some(format!("{error:#}"))),
-        Ok(observation) if observation.status == Status::Refused => {
-            (Verdict::Refused, observation.reason.clone())
-        }
-        Ok(observation) if observation.status == Status::Truncated => {
-            (Verdict::Truncated, observation.reason.clone())
-        }
-        Ok(observation) => {
-            let healthy_count = model.fleet.nodes.len().saturating_sub(faulty_nodes.len());
-            let gap_count = observation
-                .uncovered_nodes
-                .iter()
-                .filter(|node| !faulty_nodes.contains(&node.name))
-                .count();
-            match model.check(&outcome.query, observation) {
-                Err(error) => (
-                    Verdict::Wrong,
-                    Some(format!("{error:#}: {}", outcome.query.query)),
-                ),
-                Ok(()) if gap_count * NODES_PER_TOLERATED_GAP > healthy_count => {
-                    (Verdict::Uncovered, None)
-                }
-                Ok(()) => (Verdict::Right, None),
-            }
-        }
-    };
-    CheckedOutcome {
-        outcome,
-        verdict,
-        cause,
-    }
-}
-
-impl CheckedOutcome {
-    fn get_observation(&self) -> Option<&Observation> {
-        self.outcome.result.as_ref().ok()
-    }
-
-    fn get_elapsed_ms(&self) -> Option<f64> {
-        self.get_observation()
-            .map(|observation| to_milliseconds(observation.elapsed))
-    }
-
-    fn get_effective_latency(&self) -> f64 {
-        self.get_elapsed_ms()
-            .filter(|_| self.verdict == Verdict::Right)
-            .unwrap_or(f64::INFINITY)
-    }
-}
-
 impl StageReport {
-    /// `faulty_nodes` do not count as healthy.
     pub fn new(
         model: &Model,
-        faulty_nodes: &[String],
+        sick_nodes: &SickNodes,
         user_count: usize,
         duration: Duration,
         outcomes: Vec<Outcome>,
     ) -> StageReport {
         let outcomes = outcomes
             .into_par_iter()
-            .map(|outcome| check_outcome(model, faulty_nodes, outcome))
+            .map(|outcome| CheckedOutcome::new(model, sick_nodes, outcome))
             .collect();
         StageReport {
             user_count,
@@ -140,7 +54,7 @@ impl StageReport {
             .iter()
             .filter(|checked| checked.verdict == Verdict::Right);
         let ends: Vec<Duration> = right
-            .filter_map(|checked| Some(checked.outcome.offset + checked.get_observation()?.elapsed))
+            .filter_map(|checked| Some(checked.outcome.offset + checked.get_final()?.elapsed))
             .collect();
         ends.len() as f64
             / ends
@@ -154,10 +68,7 @@ impl StageReport {
             .outcomes
             .first()
             .map(|checked| checked.outcome.due_time - checked.outcome.offset);
-        let observations = self
-            .outcomes
-            .iter()
-            .filter_map(CheckedOutcome::get_observation);
+        let observations = self.outcomes.iter().filter_map(CheckedOutcome::get_final);
         println!(
             "== {} users from {:.3}: {:.2} queries/s offered, {:.2} right answers/s, {} reported in all",
             self.user_count,
@@ -191,7 +102,7 @@ impl StageReport {
             .filter(|checked| checked.verdict != Verdict::Refused)
         {
             for node in checked
-                .get_observation()
+                .get_final()
                 .iter()
                 .flat_map(|observation| &observation.uncovered_nodes)
             {
@@ -234,14 +145,76 @@ impl StageReport {
                 "due_time": checked.outcome.due_time.to_string(),
                 "query": checked.outcome.query.query.to_string(),
                 "elapsed_ms": checked.get_elapsed_ms(),
+                "useful_ms": checked.get_useful_ms(),
+                "revisions": Vec::from_iter(checked.outcome.revisions.observations.iter().map(describe_revision)),
                 "verdict": checked.verdict,
                 "cause": checked.cause,
-                "answer": checked.get_observation(),
+                "answer": checked.get_final(),
             });
             output.write_all(format!("{record}\n").as_bytes())?;
         }
         Ok(())
     }
+}
+
+fn describe_revision(revision: &Observation) -> serde_json::Value {
+    let uncovered_names = revision.uncovered_nodes.iter().map(|node| &node.name);
+    serde_json::json!({
+        "elapsed_ms": to_milliseconds(revision.elapsed),
+        "count": revision.count,
+        "network_bytes": revision.network_bytes,
+        "uncovered_node_count": uncovered_names.len(),
+        "uncovered_nodes": Vec::from_iter(uncovered_names.take(MAX_LISTED_RECORD_NODES)),
+        "rounds": revision.rounds,
+    })
+}
+
+/// The time to the first useful answer, and what the revisions cost.
+fn print_revisions(outcomes: &[&CheckedOutcome]) {
+    let latencies: Sample = outcomes
+        .iter()
+        .map(|checked| checked.get_useful_ms().unwrap_or(f64::INFINITY))
+        .collect();
+    let useful = Vec::from_iter(outcomes.iter().filter_map(|checked| checked.get_useful()));
+    println!(
+        "  useful answer in {} of {}: {}",
+        useful.len(),
+        outcomes.len(),
+        latencies.format_latencies()
+    );
+    let all_revisions = || {
+        outcomes
+            .iter()
+            .map(|checked| &checked.outcome.revisions.observations)
+    };
+    let revision_counts: Sample = all_revisions()
+        .map(|revisions| revisions.len() as f64)
+        .collect();
+    let useful_numbers: Sample = useful
+        .iter()
+        .map(|revision| f64::from(revision.revision))
+        .collect();
+    let format_sizes = |sizes: Sample| {
+        format!(
+            "{} (max {})",
+            format_bytes(sizes.get_median()),
+            format_bytes(sizes.get_max())
+        )
+    };
+    println!(
+        "  revisions {revision_counts}, the useful one is number {useful_numbers}; network {} until it, {} in all",
+        format_sizes(
+            useful
+                .iter()
+                .map(|revision| revision.network_bytes as f64)
+                .collect()
+        ),
+        format_sizes(
+            all_revisions()
+                .filter_map(|revisions| Some(revisions.last()?.network_bytes as f64))
+                .collect()
+        ),
+    );
 }
 
 fn print_class(class: QueryClass, outcomes: &[&CheckedOutcome]) {
@@ -251,12 +224,16 @@ fn print_class(class: QueryClass, outcomes: &[&CheckedOutcome]) {
     }
     let latencies: Sample = outcomes
         .iter()
-        .map(|checked| checked.get_effective_latency())
+        .map(|checked| {
+            let elapsed_ms = checked
+                .get_elapsed_ms()
+                .filter(|_| checked.verdict == Verdict::Right);
+            elapsed_ms.unwrap_or(f64::INFINITY)
+        })
         .collect();
-    println!(
-        "{class:?} {verdict_counts:?}: {}",
-        latencies.format_latencies()
-    );
+    println!("{class:?} {verdict_counts:?}");
+    print_revisions(outcomes);
+    println!("  final answer: {}", latencies.format_latencies());
     for &verdict in verdict_counts
         .keys()
         .filter(|_| latencies.get_max().is_infinite())
@@ -279,9 +256,7 @@ fn print_class(class: QueryClass, outcomes: &[&CheckedOutcome]) {
     let right = outcomes
         .iter()
         .filter(|checked| checked.verdict == Verdict::Right);
-    let observations: Vec<&Observation> = right
-        .filter_map(|checked| checked.get_observation())
-        .collect();
+    let observations: Vec<&Observation> = right.filter_map(|checked| checked.get_final()).collect();
     if let Some(last) = observations.last() {
         println!("  {}", format_traffic(&observations));
         let node_counts = observations
