@@ -2,6 +2,7 @@
 
 use crate::constraints::PairTest;
 use insitu_model::record::Certainty;
+use insitu_model::timeline::NodeClock;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution};
@@ -33,24 +34,43 @@ impl TraceEvent {
     }
 }
 
-/// A node's clock minus the query's reference clock was within `low..=high` throughout `window`, except
-/// in `interruptions`, for which there is no measurement.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A node's clock minus the query's reference clock, over time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockOffset {
+    /// Disjoint, and in ascending order. There is no measurement for the times between them.
+    pub periods: Vec<OffsetPeriod>,
+}
+
+/// The offset was within `low..=high` throughout `window`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OffsetPeriod {
     pub low: Micros,
     pub high: Micros,
     pub window: Window,
-    pub interruptions: Vec<Window>,
 }
 
 impl ClockOffset {
     #[inline]
-    pub fn covers(&self, time: Micros) -> bool {
-        self.window.contains(time)
-            && !self
-                .interruptions
-                .iter()
-                .any(|window| window.contains(time))
+    pub fn find_period(&self, time: Micros) -> Option<&OffsetPeriod> {
+        self.periods
+            .iter()
+            .find(|period| period.window.contains(time))
+    }
+
+    /// The period that contains `time`, or else the closest one.
+    pub fn find_nearest_period(&self, time: Micros) -> Option<&OffsetPeriod> {
+        let get_distance = |period: &&OffsetPeriod| {
+            let window = period.window;
+            time.abs_diff(time.min(window.until.saturating_sub(1)).max(window.since))
+        };
+        self.periods.iter().min_by_key(get_distance)
+    }
+}
+
+impl OffsetPeriod {
+    /// The offset of least magnitude that the measurement allows.
+    pub fn get_least_offset(&self) -> Micros {
+        0.min(self.high).max(self.low)
     }
 }
 
@@ -82,7 +102,10 @@ struct Elapsed {
     /// The range that a certain match must pass throughout. The true time may lie up to 1 µs beyond either end,
     /// because a timestamp stands for an interval, however short.
     worst: (Micros, Micros),
-    /// The range that a possible match must pass somewhere in. It contains `worst`.
+    /// The range that a possible match must pass somewhere in. It overlaps `worst`.
+    ///
+    /// A measurement's width depends on the coordinator, and the count must not. So the configured bound gives this
+    /// range, unless the two clocks were measured beyond it.
     best: (Micros, Micros),
 }
 
@@ -171,7 +194,11 @@ impl Clocks {
 
     /// The largest difference between two clocks that any test allows for.
     pub(crate) fn get_max_skew(&self) -> Micros {
-        let offsets = self.offsets.iter().flatten();
+        let offsets = self
+            .offsets
+            .iter()
+            .flatten()
+            .flat_map(|offset| &offset.periods);
         let (high, low) = (
             offsets.clone().map(|offset| offset.high).max(),
             offsets.map(|offset| offset.low).min(),
@@ -201,17 +228,32 @@ impl Clocks {
             };
         };
         let worst = subtract(to, from);
-        Elapsed {
-            worst,
-            best: (worst.0.min(bounded.0), worst.1.max(bounded.1)),
-        }
+        let is_beyond_bound =
+            (worst.0.wrapping_sub(logged.0) > skew) | (logged.1.wrapping_sub(worst.1) > skew);
+        let best = match is_beyond_bound {
+            true => (worst.0.min(bounded.0), worst.1.max(bounded.1)),
+            false => bounded,
+        };
+        Elapsed { worst, best }
+    }
+
+    /// What a timeline knows of the clock of `node` at `time`.
+    pub fn get_node_clock(&self, node: Option<u32>, time: Micros) -> NodeClock {
+        let offset = node.and_then(|node| self.offsets.get(node as usize)?.as_ref());
+        let period = offset.and_then(|offset| offset.find_nearest_period(time));
+        let is_covered = period.is_some_and(|period| period.window.contains(time));
+        NodeClock::new(
+            period.map(|period| (period.low, period.high)),
+            is_covered,
+            self.skew,
+        )
     }
 
     #[inline]
-    pub(crate) fn get_offset(&self, event: &TraceEvent) -> Option<&ClockOffset> {
+    pub(crate) fn get_offset(&self, event: &TraceEvent) -> Option<&OffsetPeriod> {
         self.offsets
             .get(event.node as usize)?
-            .as_ref()
-            .filter(|offset| offset.covers(event.time))
+            .as_ref()?
+            .find_period(event.time)
     }
 }

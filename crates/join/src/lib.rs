@@ -28,7 +28,7 @@ mod trace_facts;
 mod trace_table;
 
 pub use batch_writer::{BatchWriter, MAX_PARTITIONS, filter_run};
-pub use clocks::{ClockOffset, Clocks, TraceEvent};
+pub use clocks::{ClockOffset, Clocks, OffsetPeriod, TraceEvent};
 pub use collector::{JoinResult, Winner};
 pub use evaluator::{Match, MatchContext, Verdict, find_match, find_match_with_duration};
 pub use id_filter::IdFilter;

@@ -2,7 +2,7 @@
 
 use crate::clocks::{Clocks, TraceEvent};
 use insitu_model::facts::EventFacts;
-use insitu_model::timeline::{ErrorEvent, NodeClock, find_first_error};
+use insitu_model::timeline::{ErrorEvent, find_first_error};
 use insitu_query::pattern::StepMask;
 use insitu_query::{Micros, Resolution};
 
@@ -51,18 +51,10 @@ pub(crate) fn find_error_group<'a>(
 ) -> Option<&'a [u8]> {
     let convert_error = |(event, facts): &(TraceEvent, EventFacts<'a>)| {
         let spans = facts.error?;
-        let offset = clocks
-            .offsets
-            .get(event.node as usize)
-            .and_then(Option::as_ref);
         let error = ErrorEvent {
             time: event.time,
             resolution: event.resolution,
-            clock: NodeClock::new(
-                offset.map(|offset| (offset.low, offset.high)),
-                offset.is_some_and(|offset| offset.covers(event.time)),
-                clocks.skew,
-            ),
+            clock: clocks.get_node_clock(Some(event.node), event.time),
             node: event.node,
             stream: event.stream,
             position: event.position,

@@ -11,6 +11,7 @@ use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -21,6 +22,11 @@ pub trait LogStore: Send + Sync {
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot>;
 
     fn get_status(&self) -> StoreStatus;
+
+    /// The service of each stream, which its lines have unless they name their own.
+    fn list_services(&self) -> BTreeSet<String> {
+        BTreeSet::new()
+    }
 
     /// An identity and the path of each stream. Two nodes have the same identity only if they read one file, as on
     /// a share that both mount.
@@ -98,6 +104,11 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
     /// long scan is split. Empty if slices of `window` would each have to read most of that content.
     fn list_extents(&self, _window: Window) -> Vec<Extent> {
         Vec::new()
+    }
+
+    /// Whether the node is known to have events before or after `window`, without reading any.
+    fn has_events_outside(&self, _window: Window) -> bool {
+        false
     }
 
     /// What the calls so far could not cover within `window`.

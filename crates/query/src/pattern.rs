@@ -34,6 +34,17 @@ pub enum Expression {
 }
 
 impl Expression {
+    /// The longest time that the `within`s of one sequence allow between its events. 0 without any.
+    pub fn get_max_span(&self) -> Micros {
+        match self {
+            Expression::Sequence(sequence) => sequence.get_max_span(),
+            Expression::And(left, right)
+            | Expression::AndNot(left, right)
+            | Expression::Or(left, right) => left.get_max_span().max(right.get_max_span()),
+            Expression::MinDuration(_) => 0,
+        }
+    }
+
     /// Whether it tests the trace's duration anywhere.
     pub fn has_duration(&self) -> bool {
         match self {
@@ -52,6 +63,22 @@ impl Expression {
 pub struct Sequence {
     pub groups: Vec<Group>,
     pub limits: Vec<Within>,
+}
+
+impl Sequence {
+    /// The sum of the limits that lie inside no limit on more groups.
+    fn get_max_span(&self) -> Micros {
+        let is_nested = |inner: &&Within| {
+            self.limits.iter().any(|outer| {
+                let groups = outer.first_group..=outer.last_group;
+                groups != (inner.first_group..=inner.last_group)
+                    && groups.contains(&inner.first_group)
+                    && groups.contains(&inner.last_group)
+            })
+        };
+        let outermost = self.limits.iter().filter(|limit| !is_nested(limit));
+        outermost.fold(0, |span, limit| span.saturating_add(limit.duration))
+    }
 }
 
 /// `{step} times count`. A plain step has a `count` of 1.

@@ -148,6 +148,14 @@ impl Snapshot for NodeSnapshot {
         sink.into_aggregate()
     }
 
+    fn has_events_outside(&self, window: Window) -> bool {
+        let is_outside = |file: &LogFile| {
+            let known = file.get_known_window(&self.shared.scan_cache);
+            known.unite(window) != window
+        };
+        self.files.iter().any(is_outside)
+    }
+
     fn get_report(&self, window: Window) -> SnapshotReport {
         self.create_report(window)
     }

@@ -12,9 +12,11 @@ use crate::query::NodeSnapshot;
 use crate::scan_cache::ScanCache;
 use crate::source::Source;
 use insitu_logfiles::Catalog;
+use insitu_logfiles::Stream;
 use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_query::Micros;
 use insitu_query::time::Window;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// A query that finds more unindexed bytes wakes the indexer early.
@@ -92,6 +94,16 @@ impl LogStore for Store {
         }
         layout.join_continuations(&self.shared.scan_cache, &work);
         Arc::new(NodeSnapshot::new(self.shared.clone(), work, layout))
+    }
+
+    fn list_services(&self) -> BTreeSet<String> {
+        let listing = self.shared.catalog.list();
+        let get_service = |stream: &Stream| {
+            self.shared.sources[stream.source_index]
+                .create_fields(stream, &stream.path)
+                .service
+        };
+        listing.streams.iter().map(get_service).collect()
     }
 
     fn list_stream_identities(&self) -> Vec<(u64, String)> {

@@ -1,5 +1,6 @@
 //! The receiving end of a link: runs each call of another agent, as a leaf, a relay or a forwarder.
 
+use super::services::describe_incomplete_nodes;
 use super::session::{Refusal, Session, VerifiedQuery};
 use super::sessions::Attachment;
 use super::{Agent, find_node};
@@ -202,7 +203,8 @@ impl Callee<'_> {
             .relay_tree
             .get_or_insert_with(|| session.get_relay_tree());
         let merger = operator.into_merger(session.inventory.clone());
-        let updates = merge_updates(tree.call(call, &self.contact), targets, merger);
+        let updates = merge_updates(tree.call(call, &self.contact), targets.clone(), merger);
+        let updates = describe_incomplete_nodes(session.clone(), updates, targets);
         Some(
             updates
                 .map(|update| LocalEvent::Update(Box::new(update)))

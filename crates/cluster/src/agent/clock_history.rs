@@ -4,7 +4,7 @@
 //! is taken as constant and they are intersected. An interval that does not overlap starts a new segment.
 
 use crate::protocol::{decode, encode};
-use insitu_join::ClockOffset;
+use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_query::Micros;
 use insitu_query::time::{SECOND, Window};
 use insitu_trust::{TrustError, Visibility, write_atomically};
@@ -23,21 +23,18 @@ const MAX_DRIFT: Micros = 5_000;
 const MAX_SEGMENTS_PER_PEER: usize = 128;
 /// A history does not start with a slower ping, whose interval could be wider than the configured bound.
 const MAX_FIRST_ROUND_TRIP: Micros = 100_000;
-/// Every node's reply carries its interruptions.
-const MAX_INTERRUPTIONS: usize = 4;
+/// Every node's first reply carries its periods.
+const MAX_PERIODS: usize = 6;
+/// Adjacent periods become one if that widens neither's interval by more than this.
+const MAX_MERGE_WIDENING: Micros = 2_000;
 const FILE_NAME: &str = "clock-offsets-v1";
 
 /// By peer, in time order: this node's clock minus the peer's.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ClockHistory(BTreeMap<String, Vec<Segment>>);
 
-/// The offset was within `low..=high` throughout `window`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Segment {
-    low: Micros,
-    high: Micros,
-    window: Window,
-}
+/// Its window reaches [`VALIDITY`] beyond its first and its last ping, so it overlaps its neighbours'.
+type Segment = OffsetPeriod;
 
 impl ClockHistory {
     /// Records that the peer's clock showed `peer_time` between `sent` and `received` on this node's clock.
@@ -88,38 +85,38 @@ impl ClockHistory {
     /// Turns the peer's offset to some reference clock into this node's. The result holds wherever both the
     /// given offset and this history do.
     pub fn compose(&self, peer: &str, peer_offset: &ClockOffset) -> Option<ClockOffset> {
-        let segments = self.0.get(peer)?.iter();
-        let mut relevant = segments.filter(|segment| segment.window.overlaps(peer_offset.window));
-        let (mut own, mut interruptions) = (*relevant.next()?, peer_offset.interruptions.clone());
-        for segment in relevant {
-            let earlier = Window {
-                since: segment.window.until,
-                until: own.window.since,
-            };
-            let later = Window {
-                since: own.window.until,
-                until: segment.window.since,
-            };
-            interruptions.extend(
-                [earlier, later]
-                    .into_iter()
-                    .filter(|window| window.since < window.until),
-            );
-            own = get_hull(&own, segment);
+        let window = peer_offset
+            .periods
+            .first()?
+            .window
+            .unite(peer_offset.periods.last()?.window);
+        let segments = self
+            .0
+            .get(peer)?
+            .iter()
+            .filter(|segment| segment.window.overlaps(window));
+        let mut periods = Vec::new();
+        for own in list_periods(&Vec::from_iter(segments.copied())) {
+            let overlapping = peer_offset
+                .periods
+                .iter()
+                .filter(|other| other.window.overlaps(own.window));
+            periods.extend(overlapping.map(|other| {
+                OffsetPeriod {
+                    low: other
+                        .low
+                        .saturating_add(own.low)
+                        .saturating_sub(DRIFT_MARGIN),
+                    high: other
+                        .high
+                        .saturating_add(own.high)
+                        .saturating_add(DRIFT_MARGIN),
+                    window: own.window.intersect(other.window),
+                }
+            }));
         }
-        limit_interruptions(&mut interruptions);
-        Some(ClockOffset {
-            low: peer_offset
-                .low
-                .saturating_add(own.low)
-                .saturating_sub(DRIFT_MARGIN),
-            high: peer_offset
-                .high
-                .saturating_add(own.high)
-                .saturating_add(DRIFT_MARGIN),
-            window: own.window.intersect(peer_offset.window),
-            interruptions,
-        })
+        limit_periods(&mut periods);
+        (!periods.is_empty()).then_some(ClockOffset { periods })
     }
 
     /// An absent or damaged file gives an empty history, which only makes fewer matches certain.
@@ -170,20 +167,74 @@ fn shrink_segments(segments: &mut Vec<Segment>) {
     segments.remove(narrowest.map_or(0, |(index, _)| index));
 }
 
-/// Merges the closest of `interruptions` until at most [`MAX_INTERRUPTIONS`] are left.
-fn limit_interruptions(interruptions: &mut Vec<Window>) {
-    interruptions.sort_by_key(|window| window.since);
-    while interruptions.len() > MAX_INTERRUPTIONS {
-        let get_distance = |&index: &usize| {
-            interruptions[index]
-                .since
-                .saturating_sub(interruptions[index - 1].until)
+/// Splits time into disjoint periods. Between a segment's pings its own interval holds. Near a change of the offset,
+/// which may have happened at any time between two pings, the hull of the segments on both sides does.
+fn list_periods(segments: &[Segment]) -> Vec<OffsetPeriod> {
+    let get_pinged_window = |segment: &Segment| {
+        // Times on the two clocks differ by the offset, and both are compared with this window.
+        let margin = VALIDITY.saturating_add(segment.get_least_offset().saturating_abs());
+        segment.window.widen(-margin, -margin)
+    };
+    let windows = segments
+        .iter()
+        .flat_map(|segment| [segment.window, get_pinged_window(segment)]);
+    let non_empty = windows.filter(|window| window.since < window.until);
+    let mut bounds = Vec::from_iter(non_empty.flat_map(|window| [window.since, window.until]));
+    bounds.sort_unstable();
+    bounds.dedup();
+    let get_period = |&[since, until]: &[Micros; 2]| {
+        let find_hull = |get_window: &dyn Fn(&Segment) -> Window| {
+            let containing = segments
+                .iter()
+                .filter(|segment| get_window(segment).contains(since));
+            containing
+                .copied()
+                .reduce(|hull, segment| get_hull(&hull, &segment))
         };
-        let index = (1..interruptions.len())
-            .min_by_key(get_distance)
-            .unwrap_or(1);
-        let removed = interruptions.remove(index);
-        interruptions[index - 1] = interruptions[index - 1].unite(removed);
+        let hull =
+            find_hull(&get_pinged_window).or_else(|| find_hull(&|segment| segment.window))?;
+        Some(OffsetPeriod {
+            window: Window { since, until },
+            ..hull
+        })
+    };
+    bounds.array_windows().filter_map(get_period).collect()
+}
+
+/// Merges adjacent periods that hardly differ, and further ones while there are over [`MAX_PERIODS`]. If none are
+/// adjacent, it drops the shortest.
+fn limit_periods(periods: &mut Vec<OffsetPeriod>) {
+    let get_width = |period: &OffsetPeriod| period.high.saturating_sub(period.low);
+    let get_widening = |first: &OffsetPeriod, second: &OffsetPeriod| {
+        let widening =
+            get_width(&get_hull(first, second)) - get_width(first).min(get_width(second));
+        (first.window.until == second.window.since).then_some(widening)
+    };
+    periods.dedup_by(|next, merged| {
+        let is_merged =
+            get_widening(merged, next).is_some_and(|widening| widening <= MAX_MERGE_WIDENING);
+        if is_merged {
+            *merged = get_hull(merged, next);
+        }
+        is_merged
+    });
+    while periods.len() > MAX_PERIODS {
+        let pairs = periods.array_windows().enumerate();
+        let cheapest = pairs
+            .filter_map(|(index, [first, second])| Some((get_widening(first, second)?, index)))
+            .min();
+        if let Some((_, index)) = cheapest {
+            periods[index] = get_hull(&periods[index], &periods[index + 1]);
+            periods.remove(index + 1);
+        } else {
+            let get_length = |&index: &usize| {
+                periods[index]
+                    .window
+                    .until
+                    .abs_diff(periods[index].window.since)
+            };
+            periods.remove((0..periods.len()).min_by_key(get_length).unwrap_or(0));
+        }
     }
 }
 
@@ -209,45 +260,51 @@ mod tests {
             since: since * SECOND,
             until: until * SECOND,
         };
+        let period = OffsetPeriod {
+            low: 0,
+            high: 0,
+            window,
+        };
         history.compose(
             "a",
             &ClockOffset {
-                low: 0,
-                high: 0,
-                window,
-                interruptions: Vec::new(),
+                periods: vec![period],
             },
         )
     }
 
+    /// The bounds at `second`, in a query over the first hour.
+    fn get_bounds(history: &ClockHistory, second: Micros) -> Option<(Micros, Micros)> {
+        let period = *get_offset(history, -600, 3_600)?.find_period(second * SECOND)?;
+        Some((period.low, period.high))
+    }
+
     #[test]
-    fn clock_step_widens_only_the_windows_around_it() {
+    fn clock_step_widens_only_the_time_between_two_pings() {
         let history =
             build_history((0..100).map(|index| (index * 15, if index < 50 { 0 } else { 400_000 })));
-        let get_bounds = |since, until| {
-            get_offset(&history, since, until).map(|offset| (offset.low, offset.high))
-        };
-        assert_eq!(get_bounds(100, 600), Some((-300, 300)));
-        assert_eq!(get_bounds(600, 900), Some((-300, 400_300)));
-        assert_eq!(get_bounds(900, 1400), Some((399_700, 400_300)));
-        assert_eq!(get_bounds(-500, -100), None);
+        assert_eq!(get_bounds(&history, 730), Some((-300, 300)));
+        assert_eq!(get_bounds(&history, 740), Some((-300, 400_300)));
+        assert_eq!(get_bounds(&history, 755), Some((399_700, 400_300)));
+        assert_eq!(get_bounds(&history, -100), None);
     }
 
     #[test]
     fn offset_covers_both_sides_of_an_interruption_but_not_its_inside() {
         let history = build_history([0, 15, 1000, 1015].into_iter().map(|second| (second, 0)));
-        let offset = get_offset(&history, 0, 2000).unwrap();
-        let covered = [10, 50, 960, 1010, 1050].map(|second| offset.covers(second * SECOND));
+        let covered =
+            [10, 50, 960, 1010, 1050].map(|second| get_bounds(&history, second).is_some());
         assert_eq!(covered, [true, false, false, true, false]);
     }
 
     #[test]
-    fn merged_interruptions_cover_no_unmeasured_time() {
+    fn limited_periods_cover_no_unmeasured_time() {
         let history = build_history((1..20).map(|index| (index * index * 100, 0)));
         let offset = get_offset(&history, 0, 40_000).unwrap();
-        assert_eq!(offset.interruptions.len(), MAX_INTERRUPTIONS);
-        assert!(offset.covers(36_100 * SECOND));
-        assert!((1..20).all(|index| !offset.covers((index * index * 100 + 50) * SECOND)));
+        let is_covered = |second| offset.find_period(second * SECOND).is_some();
+        assert_eq!(offset.periods.len(), MAX_PERIODS);
+        assert!(is_covered(36_100));
+        assert!((1..20).all(|index| !is_covered(index * index * 100 + 50)));
     }
 
     #[test]
@@ -258,7 +315,7 @@ mod tests {
         history.add_sample("a", 2 * SECOND, 2 * SECOND, 2 * SECOND);
         history.add_sample("a", 50 * SECOND, 50 * SECOND, 51 * SECOND);
         assert_eq!(
-            get_offset(&history, 60, 70).map(|offset| offset.high),
+            get_bounds(&history, 65).map(|bounds| bounds.1),
             Some(DRIFT_MARGIN)
         );
     }
@@ -269,7 +326,7 @@ mod tests {
             let mut history = build_history([(0, 0)].into_iter());
             history.add_sample("a", 15 * SECOND, 35 * SECOND - offset, 35 * SECOND);
             assert_eq!(
-                get_offset(&history, 0, 60).map(|offset| offset.low),
+                get_bounds(&history, 40).map(|bounds| bounds.0),
                 Some(expected_low)
             );
         }
@@ -280,7 +337,9 @@ mod tests {
         let history = build_history((0..2000).map(|index| (index * 15, index * 1000)));
         assert_eq!(history.0["a"].len(), MAX_SEGMENTS_PER_PEER);
         for index in 0..2000 {
-            let offset = get_offset(&history, index * 15, index * 15 + 1).unwrap();
+            let offset = get_offset(&history, index * 15, index * 15 + 1)
+                .unwrap()
+                .periods[0];
             assert!((offset.low..=offset.high).contains(&(index * 1000)));
         }
     }

@@ -15,7 +15,7 @@ use crate::protocol::{
 use crate::runtime::{run_until, run_with, to_duration, to_micros};
 use crate::statement::{get_timeline_window, is_administrative};
 use bytes::Bytes;
-use insitu_join::ClockOffset;
+use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_model::coverage::GapReason;
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
@@ -180,10 +180,11 @@ async fn start_session(
         stall_timeout,
     };
     let clock_offset = get_offset_window(&verified, started).map(|window| ClockOffset {
-        low: 0,
-        high: 0,
-        window,
-        interruptions: Vec::new(),
+        periods: vec![OffsetPeriod {
+            low: 0,
+            high: 0,
+            window,
+        }],
     });
     agent
         .config

@@ -6,6 +6,7 @@ mod clock_history;
 mod coordinator;
 mod host;
 mod pings;
+mod services;
 pub(crate) mod session;
 pub(crate) mod sessions;
 mod used_queries;
@@ -45,6 +46,7 @@ pub(crate) struct Agent {
     pub sessions: Sessions,
     pub peers: Peers,
     pub membership: Membership,
+    pub services: services::Services,
     pub budgets: Budgets,
     pub store_calls: Arc<StoreCalls>,
     clock_history: Mutex<ClockHistory>,
@@ -85,6 +87,7 @@ pub async fn run_agent_on(
             verifier.clone(),
             config.status.clone(),
         ),
+        services: services::Services::default(),
         budgets: Budgets::new(limits, metrics),
         store_calls: Arc::default(),
         clock_history: Mutex::new(

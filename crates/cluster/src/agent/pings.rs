@@ -37,6 +37,7 @@ pub(super) async fn join_fleet(agent: &Arc<Agent>) {
     let first_listing = Notify::new();
     let watch_streams = async {
         loop {
+            agent.update_own_services().await;
             if agent.membership.update_streams(agent.store.clone()).await {
                 agent.peers.request_all_pings();
             }
@@ -235,6 +236,7 @@ async fn exchange_ping<'a>(
     wire.writer.send(&ping).await?;
     let pong: Pong = wire.reader.receive().await?;
     let received = agent.runtime.get_time();
+    agent.services.set_services(peer, pong.services);
     agent.peers.add_round_trip(peer, sent_instant.elapsed());
     agent
         .clock_history
@@ -256,7 +258,17 @@ pub(super) async fn answer_pings(agent: &Agent, peer: &str, mut wire: Wire) {
             request_ping();
         }
         let time = agent.runtime.get_time();
-        if wire.writer.send(&Pong { time, gossip }).await.is_err() {
+        let services = agent.list_own_services();
+        if wire
+            .writer
+            .send(&Pong {
+                time,
+                services,
+                gossip,
+            })
+            .await
+            .is_err()
+        {
             return;
         }
     }

@@ -250,6 +250,9 @@ impl Calls {
             self.nodes[node as usize].loss.get_or_insert(reason);
             self.tree.add_ineligible_node(node);
         }
+        for (node, services) in update.services {
+            self.session.agent.services.set_services(node, services);
+        }
         self.usage.add_usage(open.round, update.usage);
         let budget = &self.session.agent.budgets.revision_memory;
         if let Some(block) = update

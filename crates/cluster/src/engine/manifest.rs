@@ -7,7 +7,7 @@ use super::plan::NodeScope;
 use crate::agent::session::Session;
 use crate::protocol::{LeafReport, Loss, NodeIndex};
 use crate::statement::{get_timeline_window, is_administrative};
-use insitu_join::ClockOffset;
+use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use insitu_model::links::IdPresence;
 use insitu_model::request::Operation;
@@ -227,9 +227,16 @@ impl Manifest {
     /// Adds a notice for each of `nodes` whose clock was measured beyond the bound, unless it has reported that itself.
     pub fn check_clock_offsets(&mut self, nodes: impl Iterator<Item = NodeIndex>) {
         let config = &self.session.agent.config;
+        let window = self.session.leaf.get_searched_window();
         for node in nodes {
             let offset = self.nodes[node as usize].clock_offset.as_ref();
-            let offset = offset.map_or(0, |offset| 0.min(offset.high).max(offset.low));
+            let periods = offset.iter().flat_map(|offset| &offset.periods);
+            let offsets = periods
+                .filter(|period| period.window.overlaps(window))
+                .map(OffsetPeriod::get_least_offset);
+            let offset = offsets
+                .max_by_key(|offset| offset.saturating_abs())
+                .unwrap_or(0);
             let is_known = |(notice, nodes): (&String, &BTreeSet<_>)| {
                 notice.starts_with("clock is ") && nodes.contains(&node)
             };
@@ -238,7 +245,7 @@ impl Manifest {
                 let bound_ms = config.clock_skew / 1_000;
                 let coordinator = &config.node;
                 let notice = format!(
-                    "clock is {offset_ms:+} ms from that of {coordinator}, beyond the {bound_ms} ms bound"
+                    "clock is {offset_ms:+} ms from that of {coordinator} in this window, beyond the {bound_ms} ms bound"
                 );
                 self.notices.entry(notice).or_default().insert(node);
             }
@@ -363,17 +370,18 @@ impl Manifest {
             request.operation,
             Operation::Traces { .. } | Operation::Trace { .. }
         );
-        let nodes = self.session.get_nodes().iter().zip(&self.nodes);
+        let nodes = (0..).zip(self.session.get_nodes());
         Coverage {
             window: request.window,
             timeline_window: has_timelines.then(|| get_timeline_window(request)),
             nodes: nodes
-                .map(|(node, state)| self.build_node_coverage(node, state))
+                .map(|(index, node)| self.build_node_coverage(index, node))
                 .collect(),
         }
     }
 
-    fn build_node_coverage(&self, node: &Node, state: &NodeState) -> NodeCoverage {
+    fn build_node_coverage(&self, index: NodeIndex, node: &Node) -> NodeCoverage {
+        let state = &self.nodes[index as usize];
         let range = self.get_range(state);
         let gaps = self.list_gaps(node, state, range);
         let reason = gaps
@@ -394,7 +402,10 @@ impl Manifest {
             reason: reason.or(node.retired.map(|_| GapReason::Retired)),
             ranges: Vec::from_iter(range),
             gaps,
-            services: Vec::new(),
+            services: match status.is_failed() {
+                true => self.session.agent.services.list_services(index),
+                false => Vec::new(),
+            },
             assumed: state.assumed.iter().cloned().collect(),
             last_seen: is_lost
                 .then(|| self.session.agent.membership.get_last_seen(&node.name))

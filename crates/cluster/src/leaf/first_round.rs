@@ -8,7 +8,7 @@ use crate::protocol::{Block, CallMode};
 use crate::runtime::{run_with, to_duration};
 use insitu_model::coverage::GapReason;
 use insitu_query::Micros;
-use insitu_query::time::Window;
+use insitu_query::time::{Window, format_duration};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -194,7 +194,13 @@ impl<O: Operator> Scan<O> {
         self.merger.add_decoded(reply);
         let frontier = slicer.get_frontier();
         let since = window.since.max(frontier.unwrap_or(Micros::MIN));
-        let report = snapshot.get_report(Window { since, ..window });
+        let mut report = snapshot.get_report(Window { since, ..window });
+        if leaf.statement.has_absence() && snapshot.has_events_outside(leaf.get_searched_window()) {
+            let margin = format_duration(leaf.request.options.margin);
+            report.notices.push(format!(
+                "an absence holds only within {margin} of the window, and there are logs beyond; `--margin all` searches them"
+            ));
+        }
         let mut block = leaf.build_block(CallMode::First, &self.merger.reply, report);
         for (_, report) in &mut block.reports {
             report.frontier = frontier;

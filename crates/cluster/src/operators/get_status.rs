@@ -25,7 +25,11 @@ impl Operator for GetStatus {
     async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
         let session = &call.session;
         let store = session.agent.store.clone();
-        let clock_offset = session.start.clock_offset.as_ref();
+        let clock_offset = session
+            .start
+            .clock_offset
+            .as_ref()
+            .and_then(|offset| offset.periods.last());
         let health = NodeHealth {
             version: env!("CARGO_PKG_VERSION").into(),
             inventory_serial: session.inventory.serial,

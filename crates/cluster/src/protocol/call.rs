@@ -58,6 +58,8 @@ pub(crate) struct Update {
     pub liveness: Vec<(NodeIndex, Liveness)>,
     /// The targets that have finished a further part of their range, and expect the rest to take long.
     pub advanced: Vec<NodeIndex>,
+    /// From a relay: what the targets that may not be complete last reported.
+    pub services: Vec<(NodeIndex, Vec<String>)>,
     pub usage: Usage,
 }
 

@@ -187,6 +187,8 @@ pub(crate) struct Ping {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Pong {
     pub time: Micros,
+    /// Of the sender's logs.
+    pub services: Vec<String>,
     pub gossip: Gossip,
 }
 

@@ -231,14 +231,10 @@ impl TimelineBuilder {
     }
 
     fn get_clock(&self, node: &str, time: Micros) -> NodeClock {
-        let clocks = &self.page.matcher.clocks;
-        let index = self.node_indexes.get(node);
-        let offset = index.and_then(|index| clocks.offsets.get(*index as usize)?.as_ref());
-        NodeClock::new(
-            offset.map(|offset| (offset.low, offset.high)),
-            offset.is_some_and(|offset| offset.covers(time)),
-            clocks.skew,
-        )
+        self.page
+            .matcher
+            .clocks
+            .get_node_clock(self.node_indexes.get(node).copied(), time)
     }
 
     fn build_trace(&self, winner: Winner, mut lines: Vec<Line>, reason: Option<String>) -> Trace {

@@ -10,6 +10,8 @@ mod membership;
 mod network;
 mod operations;
 mod random_faults;
+mod revision_rules;
+mod revisions;
 mod runtime;
 mod scale;
 mod shuffle;

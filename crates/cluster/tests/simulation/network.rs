@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 /// The address of all clients.
 pub const CLIENT: usize = usize::MAX;
 const WINDOW_BYTES: usize = 128 << 10;
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const FRAME_OVERHEAD_BYTES: u64 = 32;
 
 pub struct Switch {
@@ -26,6 +27,8 @@ pub struct Switch {
 pub struct SwitchState {
     pub listeners: BTreeMap<usize, mpsc::Sender<Incoming>>,
     pub latency_ms: Range<u64>,
+    /// The addresses whose messages take this much longer, and of which one in ten is sent again.
+    pub lossy_links: BTreeMap<usize, Duration>,
     /// Of the messages between agents.
     pub message_count: u64,
     pub received_bytes: BTreeMap<usize, u64>,
@@ -70,6 +73,7 @@ impl Switch {
         let state = SwitchState {
             listeners: BTreeMap::new(),
             latency_ms: 1..3,
+            lossy_links: BTreeMap::new(),
             message_count: 0,
             received_bytes: BTreeMap::new(),
             cuts: BTreeSet::new(),
@@ -146,7 +150,11 @@ impl Pipe {
     fn push(&self, message: Option<Bytes>) {
         let mut switch = self.switch.state.lock();
         let latency_ms = switch.latency_ms.clone();
-        let arrival = Instant::now() + Duration::from_millis(switch.rng.random_range(latency_ms));
+        let mut arrival =
+            Instant::now() + Duration::from_millis(switch.rng.random_range(latency_ms));
+        if let Some(&delay) = switch.lossy_links.get(&self.route.0) {
+            arrival += delay + RETRANSMISSION_TIMEOUT * u32::from(switch.rng.random_bool(0.1));
+        }
         let length = message.as_ref().map_or(0, Bytes::len);
         if message.is_some() && self.route.0 != CLIENT && self.route.1 != CLIENT {
             switch.message_count += 1;

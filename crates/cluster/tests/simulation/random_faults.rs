@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use std::time::Duration;
 use tokio::time::sleep;
 
-const FAULTS: [Fault; 6] = [
+pub const FAULTS: [Fault; 6] = [
     Fault::Pause,
     Fault::Crash,
     Fault::PowerLoss,
@@ -29,11 +29,11 @@ const PATTERNS: [&str; 5] = [
     "{error} and {absent}",
 ];
 
-fn choose<T: Copy>(rng: &mut StdRng, options: &[T]) -> T {
+pub fn choose<T: Copy>(rng: &mut StdRng, options: &[T]) -> T {
     *options.choose(rng).unwrap()
 }
 
-fn draw_request(rng: &mut StdRng) -> Request {
+pub fn draw_request(rng: &mut StdRng) -> Request {
     let operation = match rng.random_range(0..8) {
         0 => Operation::Trace {
             trace_id: format_trace_id(rng.random_range(0..100)),
@@ -147,7 +147,7 @@ async fn run_seed(seed: u64) -> Vec<Summary> {
     summaries
 }
 
-struct PrintOnPanic<'a>(&'a str);
+pub struct PrintOnPanic<'a>(pub &'a str);
 
 impl Drop for PrintOnPanic<'_> {
     fn drop(&mut self) {
@@ -159,6 +159,11 @@ impl Drop for PrintOnPanic<'_> {
 
 #[test]
 fn faults_cost_time_but_never_a_right_answer() {
+    run_seeds(|seed| _ = simulate(run_seed(seed)));
+}
+
+/// Runs each seed of `INSITU_SIMULATION_SEEDS`, on several threads.
+pub fn run_seeds(run_seed: fn(u64)) {
     let range = std::env::var("INSITU_SIMULATION_SEEDS").unwrap_or("0..400".into());
     let (start, end) = range
         .split_once("..")
@@ -173,7 +178,7 @@ fn faults_cost_time_but_never_a_right_answer() {
                 {
                     let context = format!("seed {seed} failed");
                     let _guard = PrintOnPanic(&context);
-                    simulate(run_seed(seed));
+                    run_seed(seed);
                 }
             });
         }

@@ -10,6 +10,7 @@ use insitu_query::ids::{Id, KEY_RANK, LoggedId, Rank};
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution, fingerprint_trace_id};
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -31,6 +32,8 @@ pub struct Logs {
     pub events: Vec<Event>,
     /// The bytes that each line has after its word.
     pub padding: AtomicUsize,
+    /// The unindexed bytes that the events stand for, which decide the slices of a scan.
+    pub unindexed_bytes: AtomicUsize,
     pub panics: AtomicBool,
     /// A scan for tuples panics when it has emitted all runs but one.
     pub panics_in_last_run: AtomicBool,
@@ -132,6 +135,10 @@ impl LogStore for Store {
         Arc::new(StoreSnapshot {
             logs: self.0.clone(),
         })
+    }
+
+    fn list_services(&self) -> BTreeSet<String> {
+        BTreeSet::from([format!("service-of-{}", self.0.node)])
     }
 
     fn get_status(&self) -> StoreStatus {
@@ -237,6 +244,15 @@ impl Snapshot for StoreSnapshot {
             .list_keys(filter, window)
             .for_each(|key| aggregate.add(spec, key.time, &[], 1, None));
         aggregate
+    }
+
+    fn list_extents(&self, _: Window) -> Vec<Extent> {
+        let windows = self.logs.events.iter().map(|event| Window::at(event.time));
+        Vec::from_iter(windows.reduce(Window::unite).map(|window| Extent {
+            window,
+            byte_count: self.logs.unindexed_bytes.load(Relaxed) as u64,
+            is_indexed: false,
+        }))
     }
 
     fn get_report(&self, _: Window) -> SnapshotReport {

@@ -127,6 +127,13 @@ fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> 
             }
         }
     };
+    let margin = match (&request.operation, request.options.margin) {
+        (Operation::Traces { .. }, Micros::MAX) => " (margin all)".to_owned(),
+        (Operation::Traces { .. }, margin) => {
+            format!(" (margin {})", insitu_query::time::format_duration(margin))
+        }
+        _ => String::new(),
+    };
     let certainty = match count.possible {
         0 => String::new(),
         possible => {
@@ -138,7 +145,7 @@ fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> 
         }
     };
     format!(
-        "{matches}{qualifier}{certainty}{}, {}, in {elapsed}",
+        "{matches}{qualifier}{certainty}{}, {}{margin}, in {elapsed}",
         describe_estimate(summary),
         describe_window(terminal, &summary.coverage)
     )

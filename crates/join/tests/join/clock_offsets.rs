@@ -1,7 +1,7 @@
 //! A measured clock offset holds only for the times at which it was measured.
 
 use crate::{SKEW, create_context, create_event};
-use insitu_join::{ClockOffset, Clocks, Verdict, find_match};
+use insitu_join::{ClockOffset, Clocks, OffsetPeriod, Verdict, find_match};
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::{MILLISECOND, SECOND, Window};
 
@@ -11,16 +11,21 @@ fn close_events_are_certain_only_while_both_clocks_were_measured() {
         since: since * SECOND,
         until: until * SECOND,
     };
-    let create_offset = |interruptions| ClockOffset {
-        low: -MILLISECOND,
-        high: MILLISECOND,
-        window: create_window(0, 300),
-        interruptions,
+    let create_offset = |windows: &[Window]| {
+        let create_period = |&window| OffsetPeriod {
+            low: -MILLISECOND,
+            high: MILLISECOND,
+            window,
+        };
+        Some(ClockOffset {
+            periods: windows.iter().map(create_period).collect(),
+        })
     };
     let pattern = parse_pattern("{a} then {b}").unwrap();
     for interrupted_node in 0..2 {
-        let mut offsets = vec![Some(create_offset(Vec::new())); 2];
-        offsets[interrupted_node] = Some(create_offset(vec![create_window(100, 200)]));
+        let mut offsets = vec![create_offset(&[create_window(0, 300)]); 2];
+        offsets[interrupted_node] =
+            create_offset(&[create_window(0, 100), create_window(200, 300)]);
         let clocks = Clocks {
             skew: SKEW,
             offsets,
@@ -40,5 +45,30 @@ fn close_events_are_certain_only_while_both_clocks_were_measured() {
             let found = find_match(create_context(&pattern, &clocks), &events).unwrap();
             assert_eq!(found.verdict, expected, "at {seconds} s");
         }
+    }
+}
+
+#[test]
+fn only_a_measurement_beyond_the_bound_adds_a_match() {
+    let pattern = parse_pattern("{a} then {b}").unwrap();
+    let events = [create_event(0, 0, 3 * SKEW, 1), create_event(1, 0, 0, 2)];
+    // A step of the coordinator's own clock widens both measurements, and says nothing about the two nodes.
+    for (first, second, expected) in [
+        ((0, 4 * SKEW), (0, 4 * SKEW), None),
+        ((4 * SKEW, 4 * SKEW), (4 * SKEW, 4 * SKEW), None),
+        ((4 * SKEW, 4 * SKEW), (0, 0), Some(Verdict::Certain)),
+    ] {
+        let create_offset = |(low, high)| {
+            let window = Window::ALL;
+            Some(ClockOffset {
+                periods: vec![OffsetPeriod { low, high, window }],
+            })
+        };
+        let clocks = Clocks {
+            skew: SKEW,
+            offsets: [first, second].map(create_offset).into(),
+        };
+        let found = find_match(create_context(&pattern, &clocks), &events);
+        assert_eq!(found.map(|found| found.verdict), expected);
     }
 }

@@ -1,5 +1,5 @@
 use crate::{SKEW, create_context, create_event, evaluate};
-use insitu_join::{ClockOffset, Clocks, TraceEvent, Verdict, find_match};
+use insitu_join::{ClockOffset, Clocks, OffsetPeriod, TraceEvent, Verdict, find_match};
 use insitu_query::Resolution;
 use insitu_query::pattern::{Expression, Sequence};
 use insitu_query::syntax::parse_pattern;
@@ -21,7 +21,7 @@ fn get_elapsed(
         (-clocks.skew, clocks.skew)
     };
     let get_offset =
-        |event: &TraceEvent| clocks.offsets.get(event.node as usize).cloned().flatten();
+        |event: &TraceEvent| Some(clocks.offsets.get(event.node as usize)?.as_ref()?.periods[0]);
     if let (true, Some(from), Some(to)) = (
         first.node != second.node,
         get_offset(first),
@@ -30,8 +30,10 @@ fn get_elapsed(
         let measured = (from.low - to.high, from.high - to.low);
         (low_error, high_error) = if is_worst {
             measured
-        } else {
+        } else if measured.0 > clocks.skew || measured.1 < -clocks.skew {
             (low_error.min(measured.0), high_error.max(measured.1))
+        } else {
+            (low_error, high_error)
         };
     }
     let logged = second.time - first.time;
@@ -145,11 +147,13 @@ fn sequences_equal_an_exhaustive_search() {
         let events = generate_events(random);
         let offsets = (0..random.random_range(0..4)).map(|_| {
             let low = random.random_range(-8..8) * 50 * MILLISECOND;
-            Some(ClockOffset {
-                interruptions: Vec::new(),
+            let period = OffsetPeriod {
                 low,
                 high: low + random.random_range(0..2) * 50 * MILLISECOND,
                 window: Window::ALL,
+            };
+            Some(ClockOffset {
+                periods: vec![period],
             })
         });
         let clocks = Clocks {

@@ -356,6 +356,12 @@ impl JsonQuery {
             window,
             options: Options {
                 limit: self.limit,
+                margin: match self.margin.as_deref() {
+                    Some("all") => Micros::MAX,
+                    margin => margin
+                        .and_then(|text| parse_duration(text).ok())
+                        .unwrap_or(Options::default().margin),
+                },
                 ..Options::default()
             },
         }
