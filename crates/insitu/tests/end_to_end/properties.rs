@@ -53,7 +53,6 @@ fn random_queries_equal_the_reference() {
 }
 
 #[test]
-#[ignore = "needs linked IDs"]
 fn random_linked_queries_equal_the_reference() {
     check_seeds(|seed, directory| check_random_queries(seed, directory, LINKED));
 }

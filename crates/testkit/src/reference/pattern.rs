@@ -3,8 +3,7 @@
 use super::filter::Filter;
 use crate::Query;
 use crate::answer::Certainty;
-use crate::time::Micros;
-use std::collections::HashMap;
+use crate::time::{Micros, SECOND};
 use std::ops::Range;
 
 /// The bit of [`Occurrence::steps`] for an event that counts toward its trace's duration.
@@ -108,18 +107,20 @@ impl Pattern {
 
 /// The longest first-to-last extent on one node, or the longest logged duration.
 pub fn measure_duration(events: &[Occurrence]) -> Micros {
-    let mut extents = HashMap::new();
+    let events = Vec::from_iter(
+        events
+            .iter()
+            .filter(|event| event.steps & DURATION_BIT != 0),
+    );
     let mut duration = 0;
-    for event in events
-        .iter()
-        .filter(|event| event.steps & DURATION_BIT != 0)
-    {
-        let (first, last) = extents
-            .entry(event.node)
-            .or_insert((event.time, event.time));
-        *first = event.time.min(*first);
-        *last = event.time.max(*last);
-        duration = duration.max(*last - *first).max(event.logged_duration);
+    for first in &events {
+        duration = duration.max(first.logged_duration);
+        for last in events.iter().filter(|last| last.node == first.node) {
+            // A timestamp in whole seconds may stand for the end of its second.
+            let is_truncated = first.resolution == SECOND && last.resolution < SECOND;
+            let start = first.time + if is_truncated { SECOND - 1 } else { 0 };
+            duration = duration.max(last.time - start);
+        }
     }
     duration
 }

@@ -4,12 +4,12 @@ use super::pattern::Occurrence;
 use super::sources::LogFile;
 use super::{Group, Reference, ReferenceFile, filter, syntax};
 use crate::answer::Line;
-use crate::linking::normalize_value;
+use crate::linking::{get_low_half, normalize_value};
 use crate::oracle::groups::FIRST_ERROR_PREFIX;
 use crate::oracle::{
     Batch, ErrorSpans, EventSource, KnownEvent, RankedId, Timing, TraceKey, violation,
 };
-use crate::time::{MILLISECOND, Micros};
+use crate::time::{HOUR, MILLISECOND, Micros, SECOND};
 use crate::{Operation, Query};
 use anyhow::Result;
 use insitu_formats::{Event, Field, Level, Role};
@@ -216,11 +216,15 @@ impl ScannedEvent<'_> {
                 "trace_id" => self.event.trace_ids().collect(),
                 _ => filter::get_values(field, self.event, self.file),
             };
-            ids.extend(
-                values
-                    .into_iter()
-                    .filter_map(|value| Some((rank, normalize_value(field, value)?))),
-            );
+            let is_child_trace = field == "trace_id" && !ids.is_empty();
+            for id in values
+                .iter()
+                .filter_map(|value| normalize_value(field, value))
+            {
+                // The 64-bit ID that belongs to a child has the same parents.
+                ids.extend(is_child_trace.then(|| (rank, get_low_half(&id).to_owned())));
+                ids.push((rank, id));
+            }
         }
         ids.sort_unstable();
         ids.dedup();
@@ -242,20 +246,28 @@ impl ScannedEvent<'_> {
         }
     }
 
-    /// Of the fields that state a duration, the oracle knows only `duration_ms`.
+    /// Of the fields that state a duration, the oracle knows only `duration_ms`, and `took` with a unit.
+    fn get_logged_duration(&self) -> Micros {
+        let units = [("ms", MILLISECOND), ("µs", 1), ("s", SECOND)];
+        let took = self.get_field("took").and_then(|text| {
+            (units.iter())
+                .find_map(|(name, unit)| Some((text.strip_suffix(name)?.parse().ok()?, *unit)))
+        });
+        let numbers = self.list_numbers("duration_ms").into_iter();
+        (numbers.map(|number| (number, MILLISECOND)).chain(took))
+            .map(|(number, unit): (f64, Micros)| (number * unit as f64) as Micros)
+            .filter(|duration| *duration <= 24 * HOUR)
+            .fold(0, Micros::max)
+    }
+
     pub fn to_known_event(&self) -> KnownEvent {
-        let logged_duration = self
-            .list_numbers("duration_ms")
-            .into_iter()
-            .fold(0.0, f64::max)
-            * MILLISECOND as f64;
         let get_spans = || ErrorSpans {
             span_id: self.get_field("span_id"),
             parent_span_id: self.get_field("parent_span_id"),
         };
         KnownEvent {
             occurrence: Occurrence {
-                logged_duration: logged_duration as Micros,
+                logged_duration: self.get_logged_duration(),
                 ..self.occurrence
             },
             error: (self.event.level >= Some(Level::Error)).then(|| get_spans().into()),
