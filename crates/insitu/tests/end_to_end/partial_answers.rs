@@ -277,6 +277,40 @@ fn reply_that_arrives_over_two_relays_counts_once() {
     }
 }
 
+/// Each relay has forwarded some replies when it is paused, and its replacement must supply only the others.
+#[test]
+fn relay_that_stalls_after_some_replies_repeats_none() {
+    let _machine = share_machine();
+    let nodes = list_nodes(9);
+    let logs = create_logs(&nodes, 90);
+    let fixture = Fixture::start_scripted(&logs);
+    let cluster = &fixture.cluster;
+    let queries = build_queries(&[&RELAY_PLAN[..], &["--coordinator=host-0"]].concat());
+    for (leaves, relays) in [
+        (&nodes[6..], &nodes[1..3]),
+        (&nodes[3..6], &nodes[1..3]),
+        (&nodes[6..], &nodes[3..6]),
+    ] {
+        leaves
+            .iter()
+            .for_each(|node| cluster.pause_agent(node).unwrap());
+        thread::scope(|scope| {
+            for query in &queries {
+                scope.spawn(|| fixture.check_query(query));
+            }
+            sleep(Duration::from_millis(300));
+            relays
+                .iter()
+                .for_each(|node| cluster.pause_agent(node).unwrap());
+            sleep(Duration::from_millis(300));
+            leaves
+                .iter()
+                .chain(relays)
+                .for_each(|node| cluster.resume_agent(node).unwrap());
+        });
+    }
+}
+
 #[test]
 fn cut_timeline_is_marked_and_keeps_its_match() {
     let _machine = share_machine();

@@ -145,17 +145,24 @@ fn inject_random_fault(cluster: &mut LocalCluster, rng: &mut StdRng) -> Result<(
     Ok(())
 }
 
+/// `configure` changes the run before its writers start.
+fn run_under_random_faults(
+    default_seed: u64,
+    default_seconds: i64,
+    configure: fn(&mut Run),
+) -> Report {
+    let _machine = share_machine();
+    let seed = read_variable("INSITU_TEST_SEED").unwrap_or(default_seed);
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let seconds = read_variable("INSITU_TEST_SECONDS").unwrap_or(default_seconds);
+    let mut run = Run::start(seed, seconds * SECOND, "");
+    configure(&mut run);
+    run.run_under_faults(3, |cluster| inject_random_fault(cluster, rng))
+}
+
 #[test]
 fn promises_hold_under_kills_pauses_and_rotation() {
-    let _machine = share_machine();
-    let seed = read_variable("INSITU_TEST_SEED").unwrap_or(1);
-    let rng = &mut StdRng::seed_from_u64(seed);
-    let mut run = Run::start(
-        seed,
-        read_variable("INSITU_TEST_SECONDS").unwrap_or(20) * SECOND,
-        "",
-    );
-    let report = run.run_under_faults(3, |cluster| inject_random_fault(cluster, rng));
+    let report = run_under_random_faults(1, 20, |_| {});
     assert!(
         report.status_counts.contains_key(&Status::Complete)
             && report.status_counts.contains_key(&Status::Partial)
@@ -166,33 +173,17 @@ fn promises_hold_under_kills_pauses_and_rotation() {
 #[test]
 #[ignore = "needs --revisions"]
 fn every_revision_keeps_the_promises() {
-    let _machine = share_machine();
-    let seed = read_variable("INSITU_TEST_SEED").unwrap_or(6);
-    let rng = &mut StdRng::seed_from_u64(seed);
-    let mut run = Run::start(
-        seed,
-        read_variable("INSITU_TEST_SECONDS").unwrap_or(15) * SECOND,
-        "",
-    );
-    run.has_revisions = true;
-    let report = run.run_under_faults(3, |cluster| inject_random_fault(cluster, rng));
+    let report = run_under_random_faults(6, 15, |run| run.has_revisions = true);
     assert!(report.early_revision_count > 0);
 }
 
 #[test]
 #[ignore = "needs linked IDs"]
 fn linked_ids_keep_the_promises() {
-    let _machine = share_machine();
-    let seed = read_variable("INSITU_TEST_SEED").unwrap_or(7);
-    let rng = &mut StdRng::seed_from_u64(seed);
-    let mut run = Run::start(
-        seed,
-        read_variable("INSITU_TEST_SECONDS").unwrap_or(15) * SECOND,
-        "",
-    );
-    run.has_revisions = true;
-    run.schedule.linked_ids = true;
-    let report = run.run_under_faults(3, |cluster| inject_random_fault(cluster, rng));
+    let report = run_under_random_faults(7, 15, |run| {
+        run.has_revisions = true;
+        run.schedule.linked_ids = true;
+    });
     assert!(report.shared_event_count > 0);
 }
 
