@@ -117,11 +117,14 @@ pub struct Trace {
 }
 
 impl Trace {
+    /// Every line with the trace's ID was lost after the join.
+    pub fn has_unknown_id(&self) -> bool {
+        self.trace_id.starts_with("unknown-")
+    }
+
     /// A match whose nodes were all lost after the join has neither events nor a real ID.
     pub fn is_placeholder(&self) -> bool {
-        self.events.is_empty()
-            && self.shared_events.is_empty()
-            && self.trace_id.starts_with("unknown-")
+        self.events.is_empty() && self.shared_events.is_empty() && self.has_unknown_id()
     }
 }
 

@@ -171,14 +171,12 @@ fn promises_hold_under_kills_pauses_and_rotation() {
 }
 
 #[test]
-#[ignore = "needs --revisions"]
 fn every_revision_keeps_the_promises() {
     let report = run_under_random_faults(6, 15, |run| run.has_revisions = true);
     assert!(report.early_revision_count > 0);
 }
 
 #[test]
-#[ignore = "needs linked IDs"]
 fn linked_ids_keep_the_promises() {
     let report = run_under_random_faults(7, 15, |run| {
         run.has_revisions = true;

@@ -58,7 +58,6 @@ fn random_linked_queries_equal_the_reference() {
 }
 
 #[test]
-#[ignore = "needs --revisions"]
 fn random_revisions_are_right_for_their_coverage() {
     check_seeds(|seed, directory| check_revisions(seed, directory, PLAIN));
 }

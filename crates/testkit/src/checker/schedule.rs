@@ -254,8 +254,9 @@ impl Schedule {
             .first()
             .filter(|(field, _)| *field != "task_id")
             .map(|(_, id)| id.clone());
-        let span_id = (event.span > 0).then(|| format!("{:016x}", event.span));
-        let parent = (event.parent_span > 0).then(|| format!("{:016x}", event.parent_span));
+        let format_span_id = |span: u32| format!("{:012x}{span:04x}", event.get_trace_number());
+        let span_id = (event.span > 0).then(|| format_span_id(event.span));
+        let parent = (event.parent_span > 0).then(|| format_span_id(event.parent_span));
         let (time, number) = (format_time(event.time), event.number);
         let text = if event.kind == Kind::Work {
             let [trace_id, span_id, parent] =

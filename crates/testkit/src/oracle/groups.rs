@@ -64,9 +64,7 @@ impl KnownTrace<'_> {
                     required().next().is_some()
                 };
             // The latest matching event with the field, or else the trace's first event with it.
-            if add_groups(Some(positive_steps), is_later)
-                || (add_groups(None, is_earlier) && HAS_GROUP_FALLBACK)
-            {
+            if add_groups(Some(positive_steps), is_later) || add_groups(None, is_earlier) {
                 return groups;
             }
         }
@@ -74,9 +72,6 @@ impl KnownTrace<'_> {
         groups
     }
 }
-
-/// Whether a trace whose matching events lack the field must take it from another event.
-const HAS_GROUP_FALLBACK: bool = false;
 
 /// Equal timestamps in different streams have no defined order.
 fn is_later(event: &Occurrence, other: &Occurrence) -> bool {

@@ -40,16 +40,37 @@ impl<'a> Timelines<'a> {
         self.0.keys().cloned().collect()
     }
 
-    /// A trace whose events with the 128-bit ID are not in its timeline has the 64-bit ID.
+    /// A trace whose events with the 128-bit ID are not in its timeline has the 64-bit ID. One whose events with
+    /// any form of the key were all lost is identified by its linked events.
     pub fn take(&mut self, trace: &KnownTrace<'_>) -> Option<Timeline<'a>> {
         let low_half = get_low_half(trace.key);
         let has_short_id = trace
             .members
             .iter()
             .any(|member| member.event.has_key(low_half));
-        self.0
+        let named = self
+            .0
             .remove(trace.key)
-            .or_else(|| has_short_id.then(|| self.0.remove(low_half))?)
+            .or_else(|| has_short_id.then(|| self.0.remove(low_half))?);
+        if named.is_some()
+            || !trace
+                .members
+                .iter()
+                .any(|member| member.inclusions.is_lost_after_count)
+        {
+            return named;
+        }
+        let members = || trace.members.iter().map(|member| member.event);
+        let is_its_timeline = |_: &TraceKey, timeline: &mut Timeline<'_>| {
+            timeline.record.has_unknown_id()
+                && members().any(|member| member.occurrence.time == timeline.record.match_time)
+                && timeline.events.iter().all(|(event, _)| {
+                    members().any(|member| {
+                        member.get_position() == event.get_position() && !member.has_key(trace.key)
+                    })
+                })
+        };
+        Some(self.0.extract_if(is_its_timeline).next()?.1)
     }
 
     pub fn check_all_taken(&self) -> Result<()> {
@@ -187,7 +208,12 @@ impl Case<'_> {
             timeline.key,
             trace.key
         );
-        let Some(ids) = &timeline.record.ids else {
+        let Some(ids) = timeline
+            .record
+            .ids
+            .as_ref()
+            .filter(|_| !timeline.record.has_unknown_id())
+        else {
             return Ok(());
         };
         let linking = &self.query.linking;

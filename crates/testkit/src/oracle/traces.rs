@@ -131,7 +131,7 @@ impl Case<'_> {
         let precedes_last = |last: &Trace| match last.match_time == min_time {
             true => {
                 is_id_known
-                    && !last.is_placeholder()
+                    && !last.has_unknown_id()
                     && *trace.key > last.trace_id
                     && Some(trace.key) > self.query.linking.normalize_key(&last.trace_id).as_ref()
             }
