@@ -365,14 +365,23 @@ impl Diagnosis<'_> {
     }
 
     async fn check_untraced(&self, step: &str) -> Option<String> {
-        let filter = format!("not trace_id:* ({step})");
+        let fields = &self.request.options.fields;
+        let (filter, key) = match (&fields.key, fields.links.is_empty()) {
+            (None, true) => (format!("not trace_id:* ({step})"), "a trace ID".to_owned()),
+            (key, _) => {
+                let key = key.as_deref().unwrap_or("trace_id");
+                (step.to_owned(), format!("`{key}` and a link to it"))
+            }
+        };
         let (_, summary) = self
             .run(Operation::Search { filter, context: 0 }, Some(0))
             .await?;
         let count = summary.count.total;
         // A node that the query missed may have events with a trace ID too.
         (count > 0 && list_failed_nodes(&summary) == list_failed_nodes(self.summary)).then(|| {
-            format!("every event that matches {{{step}}} lacks a trace ID: `insitu search` finds {count}")
+            format!(
+                "every event that matches {{{step}}} lacks {key}: `insitu search` finds {count}"
+            )
         })
     }
 

@@ -50,7 +50,7 @@ impl TimelineNotes {
         }
         if let count @ 1.. = self.unknown_count {
             summary.notices.push(format!(
-                "the nodes of {count} matches did not send their events, so they have none and an ID that starts with \"unknown-\""
+                "the nodes of {count} matches did not send the events that name them, so their IDs start with \"unknown-\""
             ));
         }
     }
