@@ -162,7 +162,7 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
         let exchange = timeout(CHANNEL_TIMEOUT, exchange_ping(&agent, peer, &mut channel));
         let result = run_with(exchange, suspect_after_timeout(&agent, peer, &wakeup)).await;
         if !agent.peers.is_current(peer, &wakeup) {
-            return;
+            break;
         }
         let result = result.unwrap_or(Err(GapReason::Stalled));
         // That an old channel has broken does not tell whether the peer refuses a new one.
@@ -199,6 +199,11 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
         };
         run_until(sleep(delay), wakeup.notified()).await;
         period = (period * 3).min(PING_PERIOD);
+    }
+    // Nobody pings the old machine of a moved node any more, so this is how it learns of the move.
+    if let Some((mut wire, mut exchange)) = channel {
+        let gossip = exchange.build_ping();
+        run_until(wire.writer.send(&Ping { gossip }), sleep(PONG_TIMEOUT)).await;
     }
 }
 

@@ -42,7 +42,7 @@ pub trait ClientInventory: Send + Sync {
 }
 
 /// The coordinator's half of the exchange, before it starts the query of a client with `client_version`. Returns
-/// whether the client has interrupted the query meanwhile.
+/// whether the client has interrupted the query meanwhile. On an error the query must not start.
 pub(crate) async fn synchronize_inventory(
     agent: &Agent,
     wire: &mut Wire,
@@ -72,6 +72,12 @@ pub(crate) async fn synchronize_inventory(
             .membership
             .import_inventory(&signed_inventory.map_err(|_| WireError::Closed)??);
         wire.reader.max_message_bytes = usual_limit;
+    }
+    if agent.membership.is_replaced() {
+        let cause =
+            "the node has moved to another address; if this is its machine, restart its agent";
+        wire.writer.send(&ToClient::Error(cause.into())).await?;
+        return Err(WireError::Closed);
     }
     Ok(is_interrupted)
 }

@@ -48,6 +48,8 @@ pub struct AgentStatus {
 
 pub(crate) struct Membership {
     node: String,
+    /// This node's address when the agent started.
+    first_address: Option<String>,
     /// Random for each process.
     instance_id: u64,
     /// The configured bound on the difference between two clocks.
@@ -120,6 +122,7 @@ impl Membership {
         let inventory = verifier.get_inventory();
         let version = InventoryVersion::new(&inventory);
         Membership {
+            first_address: inventory.find_node(&node).map(|node| node.address.clone()),
             node,
             instance_id: runtime.get_random(),
             clock_skew,
@@ -148,6 +151,14 @@ impl Membership {
     pub fn pin_inventory(&self, version: InventoryVersion) -> Option<Arc<Inventory>> {
         let (inventory, own_version) = self.get_inventory();
         (own_version == version || own_version.serial > version.serial).then_some(inventory)
+    }
+
+    /// Whether this node's address may now lead to another machine. This agent must not coordinate then, since it
+    /// would answer for the node from its own logs.
+    pub fn is_replaced(&self) -> bool {
+        let inventory = self.verifier.get_inventory();
+        let address = inventory.find_node(&self.node).map(|node| &node.address);
+        address != self.first_address.as_ref() || self.status.is_clone()
     }
 
     /// Adopts `signed_inventory` if it supersedes the current one.

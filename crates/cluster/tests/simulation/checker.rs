@@ -2,7 +2,7 @@
 //!
 //! The oracle gets the answer as the NDJSON that a user would see, and the logs as the fleet generated them.
 
-use crate::fleet::{Answer, Fleet};
+use crate::fleet::{Answer, Fleet, SimulatedNode};
 use crate::runtime::START_TIME;
 use crate::store::{Event, Logs, format_trace_id};
 use insitu_model::ndjson::{format_line_id, write_record};
@@ -15,14 +15,19 @@ use insitu_testkit::{self as testkit, Query, Reference};
 use std::sync::atomic::Ordering::Relaxed;
 
 pub fn check_answer(fleet: &Fleet, request: &Request, answer: &Answer) {
-    let answer = convert_answer(fleet, request, answer);
-    if let Err(error) = create_reference(fleet).check_claims(&convert_request(request), &answer) {
+    check_answer_on_nodes(&fleet.nodes, request, answer);
+}
+
+/// [`check_answer`] for an inventory that has only `nodes`.
+pub fn check_answer_on_nodes(nodes: &[SimulatedNode], request: &Request, answer: &Answer) {
+    let answer = convert_answer(nodes, request, answer);
+    if let Err(error) = create_reference(nodes).check_claims(&convert_request(request), &answer) {
         panic!("{error:#}\n{:?}", answer.summary.count);
     }
 }
 
-fn create_reference(fleet: &Fleet) -> Reference {
-    let mut nodes = Vec::from_iter(&fleet.nodes);
+fn create_reference(nodes: &[SimulatedNode]) -> Reference {
+    let mut nodes = Vec::from_iter(nodes);
     nodes.sort_by_key(|node| &node.logs.node);
     let written = nodes.iter().map(|node| describe_logs(&node.logs));
     Reference::from_written(written.collect())
@@ -76,7 +81,7 @@ fn convert_request(request: &Request) -> Query {
 }
 
 /// Also checks and removes the padding of each line.
-fn convert_answer(fleet: &Fleet, request: &Request, answer: &Answer) -> testkit::Answer {
+fn convert_answer(nodes: &[SimulatedNode], request: &Request, answer: &Answer) -> testkit::Answer {
     let summary = Record::Summary(Box::new(answer.summary.clone()));
     let mut ndjson = Vec::new();
     for record in answer.records.iter().cloned().chain([summary]) {
@@ -86,7 +91,7 @@ fn convert_answer(fleet: &Fleet, request: &Request, answer: &Answer) -> testkit:
     answer.exit_code = answer.summary.status.get_exit_code();
     let events = answer.traces.iter_mut().flat_map(|trace| &mut trace.events);
     for line in answer.lines.iter_mut().chain(events) {
-        let node = fleet.nodes.iter().find(|node| node.logs.node == line.node);
+        let node = nodes.iter().find(|node| node.logs.node == line.node);
         let padding = " ".repeat(node.unwrap().logs.padding.load(Relaxed));
         line.text = Some(
             line.text

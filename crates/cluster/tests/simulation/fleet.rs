@@ -4,7 +4,7 @@ use crate::network::{CLIENT, Direction, Endpoint, Switch};
 use crate::runtime::{Process, START_TIME};
 use crate::store::{Event, FINGERPRINT_SEED, Logs, Store};
 use insitu_cluster::{
-    AgentConfig, Client, ClientError, Limits, Metrics, Response, Runtime, run_agent_on,
+    AgentConfig, AgentStatus, Client, ClientError, Limits, Metrics, Response, Runtime, run_agent_on,
 };
 use insitu_model::coverage::{GapReason, NodeStatus};
 use insitu_model::record::{Line, Record, Summary, Trace};
@@ -44,6 +44,8 @@ pub struct SimulatedNode {
     pub logs: Arc<Logs>,
     pub trust: Arc<Trust>,
     pub clock_offset: Micros,
+    /// Of the agent that started last.
+    pub status: Mutex<Arc<AgentStatus>>,
     process: Mutex<Option<(Arc<Process>, Arc<Metrics>)>>,
 }
 
@@ -147,6 +149,7 @@ impl Fleet {
             }),
             trust: Arc::new(Trust(Mutex::new(inventory.clone()))),
             clock_offset: 0,
+            status: Mutex::default(),
             process: Mutex::default(),
         };
         let nodes = inventory
@@ -205,6 +208,7 @@ impl Fleet {
             metrics: metrics.clone(),
             status: Arc::default(),
         };
+        *node.status.lock() = config.status.clone();
         let (listener, incoming) = mpsc::channel(1 << 20);
         self.switch.state.lock().listeners.insert(index, listener);
         let network = self.create_endpoint(index, Peer::Node(node.logs.node.clone()));

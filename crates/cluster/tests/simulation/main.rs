@@ -1,7 +1,8 @@
 //! Runs the real protocol code of whole clusters in one thread, on virtual time.
 //!
 //! Only the network, the log store, trust and the runtime are simulated, and a run depends on its seed alone.
-//! `checker` is the oracle. `INSITU_SIMULATION_SEEDS=0..100000` chooses the seeds of `random_faults`.
+//! `checker` is the oracle. `INSITU_SIMULATION_SEEDS=0..100000` chooses the seeds of `random_faults`
+//! and `random_membership`.
 
 mod checker;
 mod fleet;
@@ -12,6 +13,7 @@ mod operations;
 mod random_faults;
 mod revision_rules;
 mod revisions;
+mod random_membership;
 mod runtime;
 mod scale;
 mod shuffle;

@@ -2,6 +2,7 @@
 
 use crate::checker::check_answer;
 use crate::fleet::*;
+use crate::runtime::START_TIME;
 use insitu_cluster::Limits;
 use insitu_model::coverage::{GapReason, NodeStatus};
 use insitu_model::record::Status;
@@ -107,5 +108,71 @@ fn only_the_signing_user_can_start_a_query() {
             metrics.refused_query_count.load(Relaxed) >= 2
                 && metrics.query_count.load(Relaxed) == 0
         );
+    });
+}
+
+#[test]
+fn result_is_partial_if_a_node_has_a_newer_node_list_than_the_coordinator() {
+    simulate(async {
+        let fleet = Fleet::new(6, generate_events(6, 4, 50), Limits::default());
+        for node in [0, 1] {
+            edit_inventory(&fleet, node, |inventory| {
+                inventory.serial = 0;
+                inventory.nodes.pop();
+            });
+        }
+        let fleet = fleet.start_agents_without_pings().await;
+        let answer = fleet.run_query(0, &build_search_request("*", None)).await;
+        assert_eq!(answer.list_losses(), [(2, GapReason::Inventory)]);
+        assert_eq!(answer.summary.status, Status::Partial);
+        assert!(!answer.summary.count.exact);
+    });
+}
+
+#[test]
+fn new_node_joins_although_none_of_its_peers_runs() {
+    simulate(async {
+        let fleet = Fleet::new(7, generate_events(7, 80, 0), Limits::default());
+        for node in 0..3 {
+            edit_inventory(&fleet, node, |inventory| inventory.nodes.truncate(3));
+            fleet.start_agent(node);
+        }
+        // The grid is 8 wide, so nodes 0 to 2 are neither in the group nor in the layer of node 20.
+        edit_inventory(&fleet, 20, |inventory| inventory.serial = 2);
+        fleet.start_agent(20);
+        let status = fleet.nodes[20].status.lock().clone();
+        status.joined.cancelled().await;
+        assert!((0..3).all(|node| fleet.nodes[node].trust.get_inventory().serial == 2));
+    });
+}
+
+#[test]
+fn coordinator_knows_when_a_node_that_is_not_its_peer_was_last_seen() {
+    simulate(async {
+        let fleet = Fleet::start(8, 70, 0).await;
+        sleep(Duration::from_secs(60)).await;
+        fleet.set_fault(27, Fault::Crash, true);
+        sleep(Duration::from_secs(300)).await;
+        let answer = fleet.run_query(0, &build_search_request("*", None)).await;
+        let last_seen = answer.summary.coverage.nodes[27].last_seen.unwrap();
+        assert!((45 * SECOND..61 * SECOND).contains(&(last_seen - START_TIME)));
+    });
+}
+
+#[test]
+fn common_peer_finds_a_stream_that_two_nodes_read() {
+    simulate(async {
+        let fleet = Fleet::new(9, generate_events(9, 70, 0), Limits::default());
+        for (index, node) in (0..).zip(&fleet.nodes) {
+            let identity = if index == 27 { 0 } else { index };
+            node.logs.stream_identity.set(identity).unwrap();
+        }
+        let fleet = fleet.start_agents().await;
+        sleep(Duration::from_secs(5)).await;
+        let answer = fleet.run_query(5, &build_search_request("*", None)).await;
+        let notices = answer.summary.notices.iter();
+        let starts =
+            Vec::from_iter(notices.filter_map(|notice| notice.split(" also reads").next()));
+        assert_eq!(starts, ["node-27: node-0", "node-0: node-27"]);
     });
 }

@@ -28,6 +28,7 @@ pub struct Event {
 #[derive(Default)]
 pub struct Logs {
     pub node: String,
+    pub stream_identity: std::sync::OnceLock<u64>,
     /// In file order.
     pub events: Vec<Event>,
     /// The bytes that each line has after its word.
@@ -139,6 +140,11 @@ impl LogStore for Store {
 
     fn list_services(&self) -> BTreeSet<String> {
         BTreeSet::from([format!("service-of-{}", self.0.node)])
+    }
+
+    fn list_stream_identities(&self) -> Vec<(u64, String)> {
+        let identity = self.0.stream_identity.get();
+        Vec::from_iter(identity.map(|&identity| (identity, "/var/log/app.log".into())))
     }
 
     fn get_status(&self) -> StoreStatus {

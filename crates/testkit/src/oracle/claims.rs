@@ -7,8 +7,9 @@ use crate::time::{Micros, SECOND};
 use anyhow::Result;
 use std::ops::Range;
 
-/// The reasons for which a node reports content that it has read in part.
-const CONTENT_REASONS: [&str; 3] = ["unreadable", "damaged", "gone"];
+/// The reasons for which a node reports content that it has read in part, or with `inventory`, nodes that the
+/// query has left out.
+const CONTENT_REASONS: [&str; 4] = ["unreadable", "damaged", "gone", "inventory"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Inclusion {
