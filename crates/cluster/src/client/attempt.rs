@@ -2,7 +2,7 @@
 
 use super::ClientState;
 use crate::liveness::{Signal, watch};
-use crate::protocol::{Frame, FromClient, Hello, Loss, ToClient, Wire, WireError};
+use crate::protocol::{Frame, FromClient, Hello, Losses, ToClient, Wire, WireError};
 use crate::timelines::TimelinePage;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -15,7 +15,7 @@ pub(super) enum Event {
     /// The first event. The query is sent only after it.
     Connected,
     Progress(Progress),
-    Lost(Vec<Loss>),
+    Lost(Losses),
     Records(Vec<Record>),
     Timelines(Box<TimelinePage>, Vec<Frame>),
     /// The coordinator does not accept the query.

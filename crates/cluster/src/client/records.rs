@@ -1,7 +1,7 @@
 //! Decides which of a coordinator's records the user gets now, and where another coordinator would resume.
 
 use super::summary::{TimelineNotes, amend_summary};
-use crate::protocol::{Cursor, Loss, Resume};
+use crate::protocol::{Cursor, Losses, Resume};
 use crate::statement::has_revisions;
 use insitu_model::record::{Record, Status, Summary};
 use insitu_model::request::Request;
@@ -30,7 +30,7 @@ pub(super) struct Delivery {
 pub(super) struct Held {
     /// The records that no cursor can resume after, which wait for their summary.
     records: Vec<Record>,
-    pub lost: Vec<Loss>,
+    pub lost: Losses,
 }
 
 impl Delivery {

@@ -112,7 +112,7 @@ fn may_lack_matches(summary: &Summary, request: &Request, resume: &Resume) -> bo
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::Cursor;
+    use crate::protocol::{Cursor, Losses};
     use insitu_model::coverage::Coverage;
     use insitu_model::record::{Count, Stats};
     use insitu_model::request::Options;
@@ -140,7 +140,7 @@ mod tests {
             cursor,
             returned_count: 10,
             started: 2 * HOUR,
-            lost: Vec::new(),
+            lost: Losses::default(),
         };
         let mut summary = Summary {
             revision: 1,

@@ -69,7 +69,16 @@ impl Manifest {
                 .zip(scopes)
                 .map(get_initial_state),
         );
-        for loss in session.query.resume.iter().flat_map(|resume| &resume.lost) {
+        let node_count = nodes.len() as NodeIndex;
+        let earlier_losses = session.query.resume.iter().flat_map(|resume| {
+            let added = (resume.lost.node_count..node_count).map(|node| Loss {
+                node,
+                reason: GapReason::Inventory,
+                round: None,
+            });
+            resume.lost.nodes.iter().copied().chain(added)
+        });
+        for loss in earlier_losses {
             if let Some(state) = nodes
                 .get_mut(loss.node as usize)
                 .filter(|state| !state.is_excluded)

@@ -8,7 +8,7 @@ use crate::agent::admission::Reservation;
 use crate::agent::session::Session;
 use crate::liveness::Contact;
 use crate::liveness::timeouts::LATE_ROUND_TIMEOUT;
-use crate::protocol::{Cursor, Frame, NodeIndex, Outgoing, ToClient};
+use crate::protocol::{Cursor, Frame, Losses, NodeIndex, Outgoing, ToClient};
 use crate::runtime::{run_until, to_duration};
 use crate::timelines::TimelinePage;
 use insitu_model::coverage::{GapReason, Round};
@@ -52,7 +52,7 @@ pub(super) struct Pass<'a> {
     pub summary: SummaryDraft,
     pub has_first_round: bool,
     /// The number of lost nodes that the client knows of.
-    announced_loss_count: usize,
+    announced_loss_count: Option<usize>,
 }
 
 /// The stage's share of the summary.
@@ -178,7 +178,7 @@ impl<'a> Pass<'a> {
             manifest: Manifest::new(session, &context.plan.scopes),
             summary: SummaryDraft::default(),
             has_first_round: false,
-            announced_loss_count: 0,
+            announced_loss_count: None,
         };
         pass.set_total(0);
         pass.summary.returned_count = resume.map_or(0, |resume| resume.returned_count);
@@ -284,9 +284,12 @@ impl<'a> Pass<'a> {
     /// A client that resumes on another coordinator must know which nodes its records lack.
     async fn announce_losses(&mut self) {
         let losses = self.manifest.list_losses();
-        let is_new =
-            std::mem::replace(&mut self.announced_loss_count, losses.len()) != losses.len();
+        let is_new = self.announced_loss_count.replace(losses.len()) != Some(losses.len());
         if is_new && !self.context.plan.has_revisions {
+            let losses = Losses {
+                nodes: losses,
+                node_count: self.session.start.parameters.node_count,
+            };
             self.context.send(ToClient::Lost(losses)).await;
         }
     }

@@ -61,7 +61,15 @@ pub(crate) struct Resume {
     /// When the client started the query.
     pub started: Micros,
     /// The nodes that the earlier records lack, which stay missing.
-    pub lost: Vec<Loss>,
+    pub lost: Losses,
+}
+
+/// The nodes that a coordinator's records lack.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Losses {
+    pub nodes: Vec<Loss>,
+    /// Of the coordinator's inventory. The records also lack the nodes that a newer one adds.
+    pub node_count: u32,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -87,7 +95,7 @@ pub(crate) enum ToClient {
     Heartbeat,
     Progress(Progress),
     /// The nodes that are lost so far. It precedes the records that lack them.
-    Lost(Vec<Loss>),
+    Lost(Losses),
     /// The next frame holds lines of the [`ToClient::Timelines`] that follows.
     Frame(FrameHeader),
     /// The client builds these traces' records from the lines.
