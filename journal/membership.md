@@ -40,5 +40,7 @@ All four ride on pings, so a query carries nothing for them while all is well.
 
 - The old machine of a moved node is pinged by nobody, so it learned of the move up to 15 s late. Worse, a client with an old inventory could make it the coordinator,
   and it then answered for the node from its own logs. Peers now send it a last ping, and it refuses to coordinate.
-- An export that resumed on a coordinator with a newer inventory claimed the new node, whose lines the first part lacked.
+- An export that resumed on a coordinator with a newer inventory claimed the new node, whose lines the first part lacked. It also called a node
+  missing that was retired after it had given lines to the first part.
+- With real processes, a moved node's new machine was taken for a clone, because a peer had just pinged the old address. A pong now counts only for the address that it came from.
 - A ping that failed at once on an old channel cleared a suspect. Only the timing of the first pings had hidden that.

@@ -32,6 +32,13 @@ const FIRST_STREAM_TIMEOUT: Duration = Duration::from_millis(250);
 /// How many other nodes a starting agent gives its inventory to if none of its peers runs.
 const MAX_FALLBACK_NODES: usize = 64;
 
+struct PingChannel<'a> {
+    wire: Wire,
+    exchange: Exchange<'a>,
+    /// The peer's address when the channel was opened.
+    address: String,
+}
+
 /// Pings the peers for as long as the agent runs, and reports when the fleet knows this node.
 pub(super) async fn join_fleet(agent: &Arc<Agent>) {
     let first_listing = Notify::new();
@@ -201,9 +208,13 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
         period = (period * 3).min(PING_PERIOD);
     }
     // Nobody pings the old machine of a moved node any more, so this is how it learns of the move.
-    if let Some((mut wire, mut exchange)) = channel {
-        let gossip = exchange.build_ping();
-        run_until(wire.writer.send(&Ping { gossip }), sleep(PONG_TIMEOUT)).await;
+    if let Some(mut channel) = channel {
+        let gossip = channel.exchange.build_ping();
+        run_until(
+            channel.wire.writer.send(&Ping { gossip }),
+            sleep(PONG_TIMEOUT),
+        )
+        .await;
     }
 }
 
@@ -221,16 +232,24 @@ async fn suspect_after_timeout(agent: &Agent, peer: NodeIndex, wakeup: &Arc<Noti
 async fn exchange_ping<'a>(
     agent: &'a Agent,
     peer: NodeIndex,
-    channel: &mut Option<(Wire, Exchange<'a>)>,
+    channel: &mut Option<PingChannel<'a>>,
 ) -> Result<Option<Duration>, GapReason> {
     let inventory = agent.verifier.get_inventory();
     let name = &inventory.nodes[peer as usize].name;
-    let (wire, exchange) = match channel {
+    let PingChannel {
+        wire,
+        exchange,
+        address,
+    } = match channel {
         Some(channel) => channel,
         None => {
             let mut wire = agent.open_wire(&inventory, peer).await?;
             wire.writer.send(&Hello::Pings).await?;
-            channel.insert((wire, Exchange::new(&agent.membership, name)))
+            channel.insert(PingChannel {
+                wire,
+                exchange: Exchange::new(&agent.membership, name),
+                address: inventory.nodes[peer as usize].address.clone(),
+            })
         }
     };
     let ping = Ping {
@@ -247,7 +266,7 @@ async fn exchange_ping<'a>(
         .clock_history
         .lock()
         .add_sample(name, sent, pong.time, received);
-    Ok(exchange.accept_pong(pong.gossip, sent_instant, pong.time))
+    Ok(exchange.accept_pong(pong.gossip, address, sent_instant, pong.time))
 }
 
 pub(super) async fn answer_pings(agent: &Agent, peer: &str, mut wire: Wire) {

@@ -50,6 +50,8 @@ impl Manifest {
     pub fn new(session: &Arc<Session>, scopes: &[NodeScope]) -> Manifest {
         let request = session.get_request();
         let window = session.leaf.get_searched_window();
+        // A node may have been retired since the records of an earlier coordinator, which then hold its lines.
+        let retired_round = session.query.resume.as_ref().map(|_| Round::Fetch);
         let get_initial_state = |(node, &scope): (&Node, &NodeScope)| {
             let is_retired = node.retired.is_some();
             let has_logs =
@@ -58,7 +60,7 @@ impl Manifest {
             NodeState {
                 is_excluded,
                 has_no_tuples: scope == NodeScope::TimelinesOnly,
-                loss: (is_retired && !is_excluded).then_some((GapReason::Retired, None)),
+                loss: (is_retired && !is_excluded).then_some((GapReason::Retired, retired_round)),
                 ..NodeState::default()
             }
         };
@@ -83,7 +85,7 @@ impl Manifest {
                 .get_mut(loss.node as usize)
                 .filter(|state| !state.is_excluded)
             {
-                state.loss.get_or_insert((loss.reason, loss.round));
+                state.loss = Some((loss.reason, loss.round));
             }
         }
         Manifest {

@@ -82,11 +82,12 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    /// Takes in the answer to the ping that left at `sent`. Returns the delay until the next ping, if the peer
+    /// Takes in the answer to the ping that left for `address` at `sent`. Returns the delay until the next ping, if the peer
     /// needs one before the ping period has passed.
     pub fn accept_pong(
         &mut self,
         pong: Gossip,
+        address: &str,
         sent: Instant,
         peer_time: Micros,
     ) -> Option<Duration> {
@@ -102,6 +103,7 @@ impl<'a> Exchange<'a> {
         let previous = state.pongs.remove(&*self.peer);
         let previous = previous.filter(|record| record.instance_id == pong.instance_id);
         let record = PongRecord {
+            address: address.into(),
             instance_id: pong.instance_id,
             sent,
             last_clone_ping: previous.and_then(|record| record.last_clone_ping),
@@ -131,6 +133,11 @@ impl<'a> Exchange<'a> {
     pub fn answer_ping(&mut self, ping: Gossip) -> (Gossip, bool) {
         self.accept_inventory(&ping);
         let gossip = self.build_gossip();
+        let (inventory, version) = self.membership.get_inventory();
+        // A peer with a newer inventory may have moved.
+        let entry = inventory
+            .find_node(&self.peer)
+            .filter(|_| ping.inventory.serial <= version.serial);
         let mut state = self.membership.state.lock();
         if ping.is_cloned {
             state.add_finding(Finding::Clone);
@@ -139,7 +146,11 @@ impl<'a> Exchange<'a> {
             self.replace_streams(&mut state, streams);
         }
         let was_cloned = self.is_clone_confirmed();
-        self.check_instance(&mut state, ping.instance_id);
+        self.check_instance(
+            &mut state,
+            ping.instance_id,
+            entry.map(|node| &node.address),
+        );
         let silences = state.pongs.iter().filter_map(|(node, pong)| {
             let silence = pong.sent.elapsed();
             (silence >= MIN_REPORTED_SILENCE).then(|| (node.clone(), to_micros(silence)))
@@ -198,10 +209,13 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    /// Counts the ping as foreign if another process has answered at the peer's address since this channel opened.
-    fn check_instance(&mut self, state: &mut State, instance_id: u64) {
+    /// Counts the ping as foreign if another process has answered at the peer's `address` since this channel opened.
+    fn check_instance(&mut self, state: &mut State, instance_id: u64, address: Option<&String>) {
         let is_other = |pong: &&mut PongRecord| {
-            pong.instance_id != instance_id && pong.sent >= self.opened && is_recent(pong.sent)
+            pong.instance_id != instance_id
+                && Some(&pong.address) == address
+                && pong.sent >= self.opened
+                && is_recent(pong.sent)
         };
         let Some(pong) = state.pongs.get_mut(&*self.peer).filter(is_other) else {
             self.foreign_ping_count = 0;

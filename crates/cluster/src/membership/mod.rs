@@ -84,6 +84,8 @@ struct State {
 }
 
 struct PongRecord {
+    /// Where its ping went.
+    address: String,
     instance_id: u64,
     /// When its ping was sent.
     sent: Instant,

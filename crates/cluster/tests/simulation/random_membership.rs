@@ -306,6 +306,7 @@ async fn run_seed(seed: u64) {
         .map(|node| node.address.parse().unwrap())
         .collect();
     for &machine in &machines {
+        assert!(!fleet.nodes[machine].status.lock().is_clone());
         assert_eq!(
             fleet.nodes[machine].trust.get_inventory().serial,
             inventory.serial
