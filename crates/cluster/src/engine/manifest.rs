@@ -189,6 +189,11 @@ impl Manifest {
         (self.nodes.iter_mut()).for_each(|state| state.has_no_tuples = false);
     }
 
+    pub fn has_lost_counted_node(&self) -> bool {
+        let mut states = self.nodes.iter();
+        states.any(|state| state.loss.is_some() && state.snapshot_time.is_some())
+    }
+
     /// From now on, a node that misses a round stays counted.
     pub fn freeze_count(&mut self) {
         self.is_count_frozen = true;

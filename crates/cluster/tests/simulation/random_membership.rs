@@ -331,6 +331,14 @@ async fn run_seed(seed: u64) {
     }
 }
 
+/// In these seeds a result resumes on another coordinator after a node has joined, retired or failed.
+#[test]
+fn resumed_result_claims_only_what_both_coordinators_cover() {
+    for seed in [375, 435, 743, 1_022, 1_320] {
+        simulate(run_seed(seed));
+    }
+}
+
 #[test]
 fn membership_changes_leave_out_no_node_silently() {
     run_seeds(|seed| simulate(run_seed(seed)));

@@ -63,8 +63,13 @@ pub(super) async fn search_lines(pass: &mut Pass<'_>, context: u32) {
     }
     emit_merged(pass, merger.take_lines(Vec::new(), None)).await;
     if cursor.is_some() && pass.get_remaining_count() > 0 && pass.summary.truncation.is_none() {
-        // This snapshot may count lines that were written after the first coordinator's.
-        pass.set_total(pass.summary.returned_count);
+        // This snapshot may count lines that were written after the first coordinator's. But a node that
+        // was lost after the count stays counted, with the lines that it did not return.
+        let counted = match pass.manifest.has_lost_counted_node() {
+            true => pass.summary.count.total,
+            false => 0,
+        };
+        pass.set_total(pass.summary.returned_count.max(counted));
     }
 }
 
