@@ -43,4 +43,5 @@ All four ride on pings, so a query carries nothing for them while all is well.
 - An export that resumed on a coordinator with a newer inventory claimed the new node, whose lines the first part lacked. It also called a node
   missing that was retired after it had given lines to the first part.
 - With real processes, a moved node's new machine was taken for a clone, because a peer had just pinged the old address. A pong now counts only for the address that it came from.
+- A node that could not send took all its peers for suspects, and a query on it then named them all as stalled within 20 ms. A ping now makes a suspect only if another peer answers meanwhile.
 - A ping that failed at once on an old channel cleared a suspect. Only the timing of the first pings had hidden that.

@@ -218,11 +218,19 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
     }
 }
 
+/// A peer becomes a suspect only if another one answers meanwhile, since this node may be the one that is cut off.
 async fn suspect_after_timeout(agent: &Agent, peer: NodeIndex, wakeup: &Arc<Notify>) {
+    let started = Instant::now();
+    let mut has_asked_others = agent.peers.is_suspect(peer);
     let (mut ticker, mut silence) = (Ticker::new(PONG_TIMEOUT / 20), Duration::ZERO);
     loop {
         silence += ticker.tick().await;
-        if silence >= PONG_TIMEOUT && agent.peers.is_current(peer, wakeup) {
+        let is_connected = || agent.membership.has_pong_since(started);
+        if silence >= PONG_TIMEOUT / 2 && !has_asked_others && !is_connected() {
+            has_asked_others = true;
+            agent.peers.request_all_pings();
+        }
+        if silence >= PONG_TIMEOUT && is_connected() && agent.peers.is_current(peer, wakeup) {
             agent.peers.add_silence(peer, silence);
         }
     }

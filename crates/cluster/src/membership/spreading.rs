@@ -77,6 +77,15 @@ impl Membership {
         self.state.lock().spreading.forwarding_peers.clear();
     }
 
+    /// Whether any node has answered a ping that left at `time` or later.
+    pub fn has_pong_since(&self, time: Instant) -> bool {
+        self.state
+            .lock()
+            .pongs
+            .values()
+            .any(|pong| pong.sent >= time)
+    }
+
     /// Whether any node has answered a ping.
     pub fn has_reached_a_peer(&self) -> bool {
         !self.state.lock().pongs.is_empty()
