@@ -203,7 +203,9 @@ impl Callee<'_> {
             .relay_tree
             .get_or_insert_with(|| session.get_relay_tree());
         let merger = operator.into_merger(session.inventory.clone());
-        let updates = merge_updates(tree.call(call, &self.contact), targets.clone(), merger);
+        let is_gateway = call.is_regional;
+        let updates = tree.call(call, &self.contact);
+        let updates = merge_updates(updates, targets.clone(), merger, is_gateway);
         let updates = describe_incomplete_nodes(session.clone(), updates, targets);
         Some(
             updates

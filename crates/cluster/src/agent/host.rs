@@ -1,7 +1,7 @@
 //! A session as the host of relay trees: opens and closes their links, and runs their calls to this node.
 
 use super::session::Session;
-use crate::fanout::{Host, Route, Updates};
+use crate::fanout::{Host, Route, RouteChecker, Routes, Topology, Updates};
 use crate::leaf::run_call;
 use crate::liveness::{Contact, Peers};
 use crate::protocol::{Call, Hello, NodeIndex, Open, ToCallee, Wire};
@@ -25,12 +25,28 @@ impl Host for Session {
         Session::get_nodes(self)
     }
 
+    fn get_coordinator(&self) -> NodeIndex {
+        self.start.parameters.coordinator
+    }
+
+    fn get_topology(&self) -> Arc<Topology> {
+        Session::get_topology(self)
+    }
+
     fn get_stall_timeout(&self) -> Duration {
         self.stall_timeout
     }
 
     fn get_peers(&self) -> &Peers {
         &self.agent.peers
+    }
+
+    fn get_routes(&self) -> &Routes {
+        &self.agent.routes
+    }
+
+    fn get_route_checker(&self) -> Arc<dyn RouteChecker> {
+        self.agent.clone()
     }
 
     fn export_inventory(&self) -> Bytes {

@@ -6,12 +6,14 @@ mod clock_history;
 mod coordinator;
 mod host;
 mod pings;
+mod route_checks;
 mod services;
 pub(crate) mod session;
 pub(crate) mod sessions;
 mod used_queries;
 
 use crate::config::AgentConfig;
+use crate::fanout::{Routes, Topology};
 use crate::leaf::StoreCalls;
 use crate::liveness::Peers;
 use crate::membership::Membership;
@@ -45,6 +47,9 @@ pub(crate) struct Agent {
     network: Arc<dyn Network>,
     pub sessions: Sessions,
     pub peers: Peers,
+    routes: Routes,
+    /// The one that was used last, with its inventory.
+    topology: Mutex<Option<(Arc<Inventory>, Arc<Topology>)>>,
     pub membership: Membership,
     pub services: services::Services,
     pub budgets: Budgets,
@@ -80,6 +85,8 @@ pub async fn run_agent_on(
     let agent = Arc::new(Agent {
         sessions: Sessions::new(limits.clone(), metrics.clone()),
         peers: Peers::new(metrics.clone()),
+        routes: Routes::new(),
+        topology: Mutex::default(),
         membership: Membership::new(
             config.node.clone(),
             config.clock_skew,
@@ -152,6 +159,9 @@ async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) 
             Box::pin(callee::serve_caller(&agent, name, *open, wire)).await;
         }
         (Peer::Node(name), Ok(Hello::Pings)) => pings::answer_pings(&agent, name, wire).await,
+        (Peer::Node(_), Ok(Hello::RouteCheck { forward_to })) => {
+            route_checks::answer_route_check(&agent, forward_to, wire).await;
+        }
         (_, Err(WireError::Closed | WireError::Transport(TransportError::Unreachable(_)))) => {}
         (Peer::Node(name), hello) => {
             let (reason, cause) = match hello {
@@ -190,6 +200,17 @@ impl Agent {
         self.runtime.spawn(Box::pin(async {
             run_until(task, shutdown).await;
         }));
+    }
+
+    /// The topology of the first `node_count` nodes of `inventory`.
+    pub fn get_topology(&self, inventory: &Arc<Inventory>, node_count: usize) -> Arc<Topology> {
+        let mut cached = self.topology.lock();
+        cached.take_if(|(known, topology)| {
+            !Arc::ptr_eq(known, inventory) || topology.get_node_count() != node_count
+        });
+        let build = || Arc::new(Topology::new(&inventory.nodes[..node_count]));
+        let (_, topology) = cached.get_or_insert_with(|| (inventory.clone(), build()));
+        topology.clone()
     }
 
     pub async fn open_wire(

@@ -2,7 +2,6 @@
 //! `membership`, and finds and clears suspects.
 
 use super::{Agent, find_node};
-use crate::fanout::Grid;
 use crate::liveness::Ticker;
 use crate::membership::Exchange;
 use crate::protocol::{Hello, NodeIndex, Ping, Pong, Wire};
@@ -67,16 +66,16 @@ pub(super) async fn join_fleet(agent: &Arc<Agent>) {
 }
 
 /// The active nodes but this one: its peers, and the others.
-fn partition_nodes(agent: &Agent, inventory: &Inventory) -> (Vec<NodeIndex>, Vec<NodeIndex>) {
+fn partition_nodes(agent: &Agent, inventory: &Arc<Inventory>) -> (Vec<NodeIndex>, Vec<NodeIndex>) {
     let Some(own_node) = find_node(inventory, &agent.config.node) else {
         return Default::default();
     };
-    let grid = Grid::new(inventory.nodes.len() as u32);
+    let topology = agent.get_topology(inventory, inventory.nodes.len());
     (0..)
         .zip(&inventory.nodes)
         .filter(|(index, node)| *index != own_node && node.retired.is_none())
         .map(|(index, _)| index)
-        .partition(|&index| grid.are_peers(own_node, index))
+        .partition(|&index| topology.are_peers(own_node, index))
 }
 
 /// When many nodes are added at once, all peers of the first to start can be new ones that do not run yet.

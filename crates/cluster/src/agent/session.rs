@@ -3,7 +3,7 @@
 use super::admission::{Rank, Reservation};
 use super::sessions::Attachment;
 use super::{Agent, find_node};
-use crate::fanout::{Grid, Tree};
+use crate::fanout::{Topology, Tree};
 use crate::leaf::Leaf;
 use crate::liveness::timeouts::MIN_STALL_TIMEOUT;
 use crate::protocol::{End, NodeIndex, Query, Start, decode};
@@ -29,7 +29,6 @@ pub(crate) struct Session {
     pub start: Start,
     pub inventory: Arc<Inventory>,
     pub own_node: NodeIndex,
-    pub grid: Grid,
     pub stall_timeout: Duration,
     pub leaf: Arc<Leaf>,
     /// Present on the coordinator. Cancelling it ends the query with what is covered so far.
@@ -118,7 +117,6 @@ impl Session {
                 statement,
                 start.clone(),
             )),
-            grid: Grid::new(parameters.node_count),
             stall_timeout: to_duration(parameters.stall_timeout).max(MIN_STALL_TIMEOUT),
             ended: CancellationToken::new(),
             end: OnceLock::new(),
@@ -165,6 +163,11 @@ impl Session {
         &self.inventory.nodes[..self.start.parameters.node_count as usize]
     }
 
+    pub fn get_topology(&self) -> Arc<Topology> {
+        self.agent
+            .get_topology(&self.inventory, self.get_nodes().len())
+    }
+
     pub fn get_rank(&self) -> Rank {
         let parameters = self.start.parameters;
         Rank {
@@ -184,9 +187,10 @@ impl Session {
 
     pub fn get_relay_tree(self: &Arc<Self>) -> Arc<Tree> {
         let mut relay_tree = self.relay_tree.lock();
+        let is_flat = self.get_request().options.plan.flat_fan_out;
         let tree = relay_tree
             .upgrade()
-            .unwrap_or_else(|| Tree::new(self.clone(), true));
+            .unwrap_or_else(|| Tree::new_relay(self.clone(), is_flat));
         *relay_tree = Arc::downgrade(&tree);
         tree
     }

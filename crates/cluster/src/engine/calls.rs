@@ -62,7 +62,8 @@ struct NodeRequests {
 struct Request {
     call_number: u32,
     is_first_round: bool,
-    sent: Instant,
+    /// When the reply would arrive from a node that answers at once, so that distance does not count as waiting.
+    due: Instant,
     liveness: Liveness,
     has_frontier: bool,
 }
@@ -90,10 +91,7 @@ impl Calls {
         Calls {
             session: session.clone(),
             contact: contact.clone(),
-            tree: Tree::new(
-                session.clone(),
-                is_flat.unwrap_or(session.grid.is_fully_connected()),
-            ),
+            tree: Tree::new_root(session.clone(), is_flat),
             calls: BTreeMap::new(),
             call_count: 0,
             updates: SelectAll::new(),
@@ -117,14 +115,16 @@ impl Calls {
         targets: Vec<Target>,
     ) -> u32 {
         let number = self.take_call_number();
-        let request = Request {
+        let sent = Instant::now();
+        let mut request = Request {
             call_number: number,
             is_first_round: mode == CallMode::First,
-            sent: Instant::now(),
+            due: sent,
             liveness: Liveness::Responsive,
             has_frontier: false,
         };
         for target in &targets {
+            request.due = sent + self.tree.estimate_round_trip(target.node);
             self.nodes[target.node as usize].outstanding.push(request);
         }
         let call = Call {
@@ -132,6 +132,7 @@ impl Calls {
             mode,
             task,
             targets,
+            is_regional: false,
         };
         let updates = self.tree.call(call.clone(), &self.contact);
         self.updates
@@ -154,6 +155,7 @@ impl Calls {
             mode: CallMode::Later,
             task,
             targets: vec![Target::new(self.session.own_node)],
+            is_regional: false,
         };
         self.tree.call_owner(candidates, call, &self.contact)
     }
@@ -235,13 +237,13 @@ impl Calls {
         }
         for node in update.list_finished_nodes() {
             let state = &mut self.nodes[node as usize];
-            let sent = state.find_request(number)?.sent;
+            let due = state.find_request(number)?.due;
             state
                 .outstanding
                 .retain(|request| request.call_number != number);
             state.has_news |= !open.is_preview();
             if open.is_reusable() {
-                state.response_times[open.round as usize].get_or_insert(sent.elapsed());
+                state.response_times[open.round as usize].get_or_insert(due.elapsed());
             }
             open.outstanding_count -= 1;
         }
@@ -294,7 +296,7 @@ impl Calls {
             .find(|request| request.is_first_round == is_first_round);
         Some(NodeWait {
             liveness: requests.iter().map(|request| request.liveness).max()?,
-            duration: oldest.map_or(Duration::ZERO, |request| request.sent.elapsed()),
+            duration: oldest.map_or(Duration::ZERO, |request| request.due.elapsed()),
             has_frontier: requests.iter().any(|request| request.has_frontier),
             is_known_slow: self.session.agent.peers.is_slow(node),
         })
@@ -329,16 +331,20 @@ impl Calls {
             let unanswered_time = state
                 .outstanding
                 .first()
-                .map(|request| request.sent.elapsed());
+                .map(|request| request.due.elapsed());
             if state.loss == Some(GapReason::Stalled)
                 || wait.is_some_and(|wait| wait.liveness == Liveness::Stalled)
             {
                 end.stalled.push(node);
-            } else if response_time + unanswered_time.unwrap_or_default() > SLOW_NODE_DURATION {
+            } else if response_time + unanswered_time.unwrap_or_default() > SLOW_NODE_DURATION
+                // The time was that of a search for a route.
+                && !self.tree.has_detour(node)
+            {
                 end.slow.push(node);
-            } else if !response_time.is_zero()
+            } else if state.response_times.iter().any(Option::is_some)
                 && state.loss.is_none()
-                && self.session.agent.peers.is_slow(node)
+                && (self.session.agent.peers.is_slow(node)
+                    || self.session.agent.peers.is_stalled(node))
             {
                 end.recovered.push(node);
             }

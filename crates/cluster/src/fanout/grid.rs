@@ -1,17 +1,17 @@
-//! Arranges the inventory's nodes in a grid of about √N groups and √N layers.
+//! Arranges the nodes of one region in a grid of about √N groups and √N layers.
 //!
 //! A node keeps connections to its own group and its own layer. A query reaches each other group through
-//! that group's member in the caller's layer. Cells follow from inventory indexes, which never change, so
+//! that group's member in the caller's layer. Nodes are numbered in the inventory's order, so
 //! adding a node moves no other unless the width grows.
 
 use crate::protocol::NodeIndex;
 
 /// Up to this many nodes, each is connected to all others, and a caller needs no relay.
-const MAX_FLAT_NODE_COUNT: u32 = 64;
+pub(super) const MAX_FLAT_NODE_COUNT: u32 = 64;
 const WIDTH_STEP: u32 = 8;
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Grid {
+pub(super) struct Grid {
     node_count: u32,
     width: u32,
 }
@@ -74,11 +74,11 @@ impl Grid {
             .map(move |distance| self.get_node(group, (first_layer + distance) % layer_count))
     }
 
-    /// The two nodes that are peers of both `caller` and `callee`.
+    /// The two nodes that are peers of both `caller` and `callee`. The first relays for `callee`'s group.
     pub fn get_forwarders(self, caller: NodeIndex, callee: NodeIndex) -> [NodeIndex; 2] {
         [
-            self.get_node(self.get_group(caller), self.get_layer(callee)),
             self.get_node(self.get_group(callee), self.get_layer(caller)),
+            self.get_node(self.get_group(caller), self.get_layer(callee)),
         ]
     }
 }

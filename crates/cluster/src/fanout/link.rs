@@ -69,7 +69,8 @@ impl Exchange {
         let host = &self.tree.host;
         let wire = self.link.as_mut().ok_or(GapReason::Failed)?.get_wire();
         let message = receive_part(wire, &self.poll_due).await?;
-        host.get_peers().clear_suspect(self.route.node);
+        host.get_peers()
+            .record_answer(self.route.get_first_hop(), self.route.node);
         match message {
             None | Some(ToCaller::Heartbeat) => {}
             Some(ToCaller::NeedInventory) => {

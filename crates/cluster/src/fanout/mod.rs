@@ -5,20 +5,26 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `grid` | Which nodes are peers, and which can relay for which |
+//! | `topology`, `grid` | Which nodes are peers, and which can relay for which: between regions, and within one |
 //! | `tree` | Splits the targets into branches, and chooses their routes |
-//! | `branch` | Follows one leaf, or hedges one role |
+//! | `leaf` | Follows one node, on one route after another |
+//! | `role` | Hedges one relay or owner |
+//! | `routes` | Searches for a route to a node, and remembers it |
 //! | `link` | One call on one channel |
 //! | `relay` | Merges a relay's updates into few messages |
 
-mod branch;
 mod grid;
+mod leaf;
 mod link;
 mod relay;
+mod role;
+mod routes;
+mod topology;
 mod tree;
 
-pub(crate) use grid::Grid;
 pub(crate) use relay::{Merger, merge_updates};
+pub(crate) use routes::{RouteChecker, Routes};
+pub(crate) use topology::Topology;
 pub(crate) use tree::Tree;
 
 use crate::liveness::{Contact, Peers};
@@ -49,9 +55,18 @@ pub(crate) trait Host: Send + Sync {
     /// The query's inventory.
     fn get_nodes(&self) -> &[Node];
 
+    fn get_coordinator(&self) -> NodeIndex;
+
+    /// Of [`Host::get_nodes`].
+    fn get_topology(&self) -> Arc<Topology>;
+
     fn get_stall_timeout(&self) -> Duration;
 
     fn get_peers(&self) -> &Peers;
+
+    fn get_routes(&self) -> &Routes;
+
+    fn get_route_checker(&self) -> Arc<dyn RouteChecker>;
 
     fn export_inventory(&self) -> Bytes;
 
@@ -72,6 +87,13 @@ impl Route {
         Route {
             node,
             forwarder: None,
+        }
+    }
+
+    pub fn new_forwarded(node: NodeIndex, forwarder: NodeIndex) -> Route {
+        Route {
+            node,
+            forwarder: Some(forwarder),
         }
     }
 

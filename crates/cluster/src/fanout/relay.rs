@@ -17,6 +17,9 @@ const MAX_HELD_BYTES: usize = 8 << 20;
 pub(crate) trait Merger: Send {
     fn add_reply(&mut self, output: &[u8], frames: Vec<Frame>) -> Result<(), WireError>;
 
+    /// Shrinks the replies to a relay's share of its caller's budget.
+    fn reduce_reply(&mut self);
+
     /// The encoded output and the frames of all replies since the last call of this method.
     fn take_reply(&mut self) -> (Bytes, Vec<Frame>);
 }
@@ -24,6 +27,8 @@ pub(crate) trait Merger: Send {
 struct Relay {
     updates: stream::Fuse<Updates>,
     merger: Box<dyn Merger>,
+    /// A gateway's replies are within the shares of the relays and leaves of its region already.
+    is_gateway: bool,
     started: Instant,
     /// The unfinished targets that are responsive and have not announced a long scan.
     awaited: BTreeSet<NodeIndex>,
@@ -36,10 +41,12 @@ pub(crate) fn merge_updates(
     updates: Updates,
     targets: BTreeSet<NodeIndex>,
     merger: Box<dyn Merger>,
+    is_gateway: bool,
 ) -> Updates {
     let relay = Relay {
         updates: updates.fuse(),
         merger,
+        is_gateway,
         started: Instant::now(),
         awaited: targets,
         held: Update::default(),
@@ -60,6 +67,7 @@ impl Relay {
             (self.started.elapsed() / 4).clamp(MIN_HOLD_DURATION, MAX_HOLD_DURATION);
         let hold_end = Instant::now() + hold_duration;
         while !self.awaited.is_empty()
+            && self.held.returned.is_empty()
             && self.held_bytes < MAX_HELD_BYTES
             && let Some(Some(update)) = run_until(self.updates.next(), sleep_until(hold_end)).await
         {
@@ -68,6 +76,9 @@ impl Relay {
         self.held_bytes = 0;
         let mut merged = std::mem::take(&mut self.held);
         if let Some(block) = &mut merged.block {
+            if !self.is_gateway {
+                self.merger.reduce_reply();
+            }
             (block.output, block.frames) = self.merger.take_reply();
         }
         merged.usage.sum_received_bytes();
@@ -88,6 +99,7 @@ impl Relay {
             self.awaited.remove(&node);
         }
         self.held.lost.extend(update.lost);
+        self.held.returned.extend(update.returned);
         self.held.liveness.extend(update.liveness);
         self.held.advanced.extend(update.advanced);
         self.held.usage.add(update.usage);

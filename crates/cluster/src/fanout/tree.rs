@@ -1,66 +1,118 @@
-//! Splits a call's targets into branches: this node, leaves that it calls itself, and groups behind relays.
+//! Splits a call's targets into branches: this node, leaves that it calls itself, and subtrees behind relays.
 
-use super::branch::{Role, call_leaf, call_role};
+use super::leaf::call_leaf;
 use super::link::Link;
-use super::{Grid, Host, Route, Updates};
+use super::role::{Role, call_role};
+use super::routes::{Detour, Search, list_first_routes, search_route};
+use super::topology::Subtree;
+use super::{Host, Route, Topology, Updates};
 use crate::liveness::Contact;
 use crate::protocol::{Call, NodeIndex, Target};
 use futures::StreamExt;
-use futures::stream::SelectAll;
+use futures::stream::{self, SelectAll};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// The links below one node in one query. Several calls may run on it at once.
 pub(crate) struct Tree {
     pub(super) host: Arc<dyn Host>,
-    grid: Grid,
-    /// Whether this node calls every target itself.
-    is_flat: bool,
+    topology: Arc<Topology>,
+    /// Whether this node calls every target itself. By default that depends on regions and their sizes.
+    is_flat: Option<bool>,
+    is_root: bool,
     idle_links: Mutex<BTreeMap<Route, Link>>,
     /// The nodes that get no further role in this query.
     ineligible_nodes: Mutex<BTreeSet<NodeIndex>>,
 }
 
 impl Tree {
-    pub fn new(host: Arc<dyn Host>, is_flat: bool) -> Arc<Tree> {
+    /// The tree of a coordinator or an owner.
+    pub fn new_root(host: Arc<dyn Host>, is_flat: Option<bool>) -> Arc<Tree> {
+        Tree::new(host, is_flat, true)
+    }
+
+    /// Its updates return the targets that it does not reach.
+    pub fn new_relay(host: Arc<dyn Host>, is_flat: Option<bool>) -> Arc<Tree> {
+        Tree::new(host, is_flat, false)
+    }
+
+    fn new(host: Arc<dyn Host>, is_flat: Option<bool>, is_root: bool) -> Arc<Tree> {
         Arc::new(Tree {
-            grid: Grid::new(host.get_nodes().len() as u32),
+            topology: host.get_topology(),
             host,
             is_flat,
+            is_root,
             idle_links: Mutex::default(),
             ineligible_nodes: Mutex::default(),
         })
     }
 
+    pub(super) fn is_root(&self) -> bool {
+        self.is_root
+    }
+
     /// Has each target of `call` run its task. `contact` follows this node's own caller.
     pub fn call(self: &Arc<Self>, mut call: Call, contact: &Arc<Contact>) -> Updates {
-        let own_group = self.grid.get_group(self.host.get_own_node());
-        let mut groups: BTreeMap<u32, Vec<Target>> = BTreeMap::new();
+        let own_node = self.host.get_own_node();
+        let mut subtrees: BTreeMap<Subtree, Vec<Target>> = BTreeMap::new();
         let mut leaves = Vec::new();
+        // A relay's inventory may have other labels than its caller's, so the depth is limited here.
+        let is_allowed = |subtree: &Subtree| match subtree {
+            Subtree::Region(_) => self.is_root,
+            Subtree::Group(_) => self.is_root || call.is_regional,
+        };
         for target in std::mem::take(&mut call.targets) {
-            let group = self.grid.get_group(target.node);
-            if self.is_flat || group == own_group {
-                leaves.push(target);
-            } else {
-                groups.entry(group).or_default().push(target);
+            let subtree = self
+                .topology
+                .find_subtree(own_node, target.node, self.is_flat);
+            match subtree.filter(is_allowed) {
+                Some(subtree) if self.find_detour(target.node).is_none() => {
+                    subtrees.entry(subtree).or_default().push(target);
+                }
+                _ => leaves.push(target),
             }
         }
         // The longest paths start first.
         let mut branches = SelectAll::new();
-        for (group, targets) in groups {
-            let relays = self.grid.list_relays(self.host.get_own_node(), group);
-            let call = call.with_targets(targets);
-            branches.push(call_role(
-                self,
-                Role::Relay,
-                Box::new(relays),
-                call,
-                contact,
-            ));
+        for (subtree, targets) in subtrees {
+            let relays = self.topology.list_relays(own_node, subtree);
+            let mut call = call.with_targets(targets);
+            call.is_regional = matches!(subtree, Subtree::Region(_));
+            let updates = call_role(self, Role::Relay, relays, call.clone(), contact);
+            branches.push(match self.is_root {
+                true => self.reroute_returned_targets(updates, call, contact),
+                false => updates,
+            });
         }
         branches.push(self.call_directly(call.with_targets(leaves), contact));
         branches.boxed()
+    }
+
+    /// Gives each target of `call` that `updates` return a branch of its own.
+    fn reroute_returned_targets(
+        self: &Arc<Self>,
+        updates: Updates,
+        call: Call,
+        contact: &Arc<Contact>,
+    ) -> Updates {
+        let state = (
+            SelectAll::from_iter([updates]),
+            self.clone(),
+            call,
+            contact.clone(),
+        );
+        stream::unfold(state, async |(mut branches, tree, call, contact)| {
+            let mut update = branches.next().await?;
+            for (node, failure) in std::mem::take(&mut update.returned) {
+                let target = call.targets.iter().find(|target| target.node == node)?;
+                let call = call.with_targets(vec![target.clone()]);
+                branches.push(call_leaf(&tree, call, &contact, Some(failure)));
+            }
+            Some((update, (branches, tree, call, contact)))
+        })
+        .boxed()
     }
 
     /// Has one of `candidates` run `call`, whose only target is this node, or else runs it here. The updates name the
@@ -71,13 +123,7 @@ impl Tree {
         call: Call,
         contact: &Arc<Contact>,
     ) -> Updates {
-        call_role(
-            self,
-            Role::Owner,
-            Box::new(candidates.into_iter()),
-            call,
-            contact,
-        )
+        call_role(self, Role::Owner, candidates, call, contact)
     }
 
     /// Like [`Tree::call`], without relays.
@@ -95,7 +141,7 @@ impl Tree {
             let call = call.with_targets(vec![target]);
             match node == own_node {
                 true => self.host.clone().run_locally(call, contact.clone()),
-                false => call_leaf(self, Route::new_direct(node), call, contact),
+                false => call_leaf(self, call, contact, None),
             }
         };
         SelectAll::from_iter(targets.into_iter().map(call_target)).boxed()
@@ -116,15 +162,49 @@ impl Tree {
         if !self.is_eligible(node) {
             return None;
         }
-        if self.grid.are_peers(own_node, node) {
+        if self.topology.are_peers(own_node, node) {
             return Some(Route::new_direct(node));
         }
-        let mut forwarders = self.grid.get_forwarders(own_node, node).into_iter();
+        let mut forwarders = self.topology.list_forwarders(own_node, node).into_iter();
         let forwarder = forwarders.find(|&forwarder| self.is_eligible(forwarder))?;
-        Some(Route {
+        Some(Route::new_forwarded(node, forwarder))
+    }
+
+    /// Only a root uses detours.
+    pub(super) fn find_detour(&self, node: NodeIndex) -> Option<Detour> {
+        self.is_root
+            .then(|| self.host.get_routes().find_detour(node))?
+    }
+
+    pub fn has_detour(&self, node: NodeIndex) -> bool {
+        self.find_detour(node).is_some()
+    }
+
+    pub(super) fn search_route(&self, node: NodeIndex) -> Search {
+        let host = &self.host;
+        let routes = list_first_routes(
+            &self.topology,
+            host.get_own_node(),
+            host.get_coordinator(),
             node,
-            forwarder: Some(forwarder),
-        })
+        );
+        search_route(host.get_route_checker(), routes)
+    }
+
+    /// The measured round trip to `node`, or else one that follows from those to peers. Zero if none has answered a ping.
+    pub fn estimate_round_trip(&self, node: NodeIndex) -> Duration {
+        let own_node = self.host.get_own_node();
+        let peers = self.host.get_peers();
+        if self.topology.are_peers(own_node, node) {
+            return peers.get_round_trip(node);
+        }
+        // In a grid, each forwarder's second hop is parallel to the other's first one. A gateway's second hop is short.
+        let forwarders = self.topology.list_forwarders(own_node, node).into_iter();
+        let round_trips = forwarders.map(|forwarder| peers.get_round_trip(forwarder));
+        match self.topology.share_region(own_node, node) {
+            true => round_trips.sum(),
+            false => round_trips.max().unwrap_or_default(),
+        }
     }
 
     fn is_eligible(&self, node: NodeIndex) -> bool {

@@ -38,10 +38,7 @@ impl NodeCall {
     ) -> (Reply<O::Output>, OwnerOutput<T>) {
         let session = &self.session;
         let is_direct = session.get_request().options.plan.direct_shuffle;
-        let tree = Tree::new(
-            session.clone(),
-            is_direct.unwrap_or(session.grid.is_fully_connected()),
-        );
+        let tree = Tree::new_root(session.clone(), is_direct);
         for node in senders.ineligible_nodes {
             tree.add_ineligible_node(node);
         }
@@ -50,6 +47,7 @@ impl NodeCall {
             mode: CallMode::Later,
             task: encode_task(&operator),
             targets: senders.targets,
+            is_regional: false,
         };
         let mut merger = ReplyMerger::new(operator, session.inventory.clone());
         let mut output = OwnerOutput::default();

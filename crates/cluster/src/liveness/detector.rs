@@ -52,19 +52,23 @@ impl Detector {
                 true => observation.known_silence,
                 false => Duration::ZERO,
             };
-        let liveness = if self.confirmed_silence.max(known_silence) >= self.stall_timeout {
-            Liveness::Stalled
-        } else if self.silence.max(known_silence) >= SILENCE_TIMEOUT + self.round_trip {
-            Liveness::Silent
-        } else {
-            Liveness::Responsive
-        };
+        let liveness =
+            if self.confirmed_silence.max(known_silence) >= self.stall_timeout + self.round_trip {
+                Liveness::Stalled
+            } else if self.silence.max(known_silence) >= SILENCE_TIMEOUT + self.round_trip {
+                Liveness::Silent
+            } else {
+                Liveness::Responsive
+            };
         (std::mem::replace(&mut self.liveness, liveness) != liveness).then_some(liveness)
     }
 
-    /// What other calls may take as [`Observation::known_silence`].
-    pub fn get_confirmed_silence(&self) -> Duration {
-        self.confirmed_silence
+    pub fn get_liveness(&self) -> Liveness {
+        self.liveness
+    }
+
+    pub fn get_silence(&self) -> Duration {
+        self.silence
     }
 }
 
@@ -117,7 +121,7 @@ mod tests {
     #[test]
     fn sign_of_life_restarts_both_timeouts() {
         let mut detector = create_detector(30);
-        let expected = [(80, Liveness::Silent), (700, Liveness::Stalled)];
+        let expected = [(80, Liveness::Silent), (730, Liveness::Stalled)];
         assert_eq!(list_changes(&mut detector, 0, 1_000), expected);
         assert_eq!(
             detector.observe(Observation::default()),

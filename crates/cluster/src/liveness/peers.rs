@@ -1,14 +1,15 @@
 //! What one agent remembers of other nodes from one query to the next.
 //!
-//! A *suspect* is a grid peer that has left a poll or a ping unanswered. It gets no role, a call waits for it only
-//! briefly, and it is pinged until it answers. A *slow* node answered a recent query much later than the others. It
-//! gets no role, and a first revision does not wait for it.
+//! A *suspect* is a grid peer that has left a poll or a ping unanswered. That may be the link's fault, so it is
+//! called on other routes. It gets no role, and is pinged until it answers. A *stalled* node was silent on every route,
+//! and a call waits for it only briefly. A *slow* node answered a recent query much later than the others. It gets no
+//! role, and a first revision does not wait for it.
 
 use super::timeouts::{MAX_ROUND_TRIP, MAX_STALL_CREDIT, SLOW_NODE_EXPIRY};
 use crate::config::Metrics;
 use crate::protocol::{End, NodeIndex};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -19,6 +20,7 @@ pub(crate) struct Peers {
     states: Mutex<BTreeMap<NodeIndex, PeerState>>,
     /// When each node was last reported as slow, or as stalled if it is not a peer.
     slow_nodes: Mutex<BTreeMap<NodeIndex, Instant>>,
+    stalled_nodes: Mutex<BTreeSet<NodeIndex>>,
     metrics: Arc<Metrics>,
 }
 
@@ -37,6 +39,7 @@ impl Peers {
         Peers {
             states: Mutex::default(),
             slow_nodes: Mutex::default(),
+            stalled_nodes: Mutex::default(),
             metrics,
         }
     }
@@ -74,6 +77,7 @@ impl Peers {
     pub fn record_end(&self, end: &End, stall_timeout: Duration) {
         for &node in &end.stalled {
             self.add_silence(node, stall_timeout + MAX_STALL_CREDIT);
+            self.add_stalled_node(node);
         }
         let states = self.states.lock();
         let mut slow_nodes = self.slow_nodes.lock();
@@ -86,6 +90,7 @@ impl Peers {
         );
         for node in &end.recovered {
             slow_nodes.remove(node);
+            self.stalled_nodes.lock().remove(node);
         }
     }
 
@@ -120,7 +125,28 @@ impl Peers {
         }
     }
 
+    pub fn add_stalled_node(&self, node: NodeIndex) {
+        self.stalled_nodes.lock().insert(node);
+    }
+
+    pub fn is_stalled(&self, node: NodeIndex) -> bool {
+        self.stalled_nodes.lock().contains(&node)
+    }
+
+    /// Records that `node` has answered on the link to `first_hop`.
+    pub fn record_answer(&self, first_hop: NodeIndex, node: NodeIndex) {
+        self.clear_suspect(first_hop);
+        self.stalled_nodes.lock().remove(&node);
+    }
+
+    pub fn list_responsive_peers(&self) -> Vec<NodeIndex> {
+        let states = self.states.lock();
+        let responsive = states.iter().filter(|(_, state)| state.silence.is_zero());
+        responsive.map(|(&node, _)| node).collect()
+    }
+
     pub fn clear_suspect(&self, node: NodeIndex) {
+        self.stalled_nodes.lock().remove(&node);
         let mut states = self.states.lock();
         if states
             .get_mut(&node)

@@ -37,6 +37,18 @@ pub const OWNER_HEDGE_DELAY: Duration = from_millis(150);
 /// A hedge repeats work, so its delay grows with the time that was spent, up to this.
 pub const MAX_HEDGE_DELAY: Duration = from_millis(700);
 
+/// The silence after which other routes to a node are tried. A saturated host is often silent for less.
+pub const ROUTE_HEDGE_DELAY: Duration = from_millis(150);
+/// After a route has passed its check, a preferred one gets this long.
+pub const ROUTE_PREFERENCE_DELAY: Duration = from_millis(5);
+/// How long a node that has refused one route is awaited on the others.
+pub const REFUSAL_TIMEOUT: Duration = from_millis(400);
+pub const ROUTE_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// The least time between two searches that check all peers as forwarders to one node, without success.
+pub const WIDE_SEARCH_PERIOD: Duration = Duration::from_secs(10);
+/// After this long, the usual route is tried again.
+pub const DETOUR_EXPIRY: Duration = Duration::from_secs(60);
+
 /// A relay holds a reply this long for those of its other nodes. The time grows with the call's age.
 pub const MIN_HOLD_DURATION: Duration = from_millis(10);
 pub const MAX_HOLD_DURATION: Duration = from_millis(100);

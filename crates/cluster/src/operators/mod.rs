@@ -206,9 +206,12 @@ impl<O: Operator> Merger for ReplyMerger<O> {
         Ok(())
     }
 
+    fn reduce_reply(&mut self) {
+        self.operator.reduce(&mut self.reply);
+    }
+
     fn take_reply(&mut self) -> (Bytes, Vec<Frame>) {
-        let mut reply = std::mem::take(&mut self.reply);
-        self.operator.reduce(&mut reply);
+        let reply = std::mem::take(&mut self.reply);
         (encode(&reply.output), reply.frames)
     }
 }

@@ -18,6 +18,8 @@ pub(crate) struct Call {
     pub task: Task,
     /// In increasing order of node.
     pub targets: Vec<Target>,
+    /// The callee is the gateway of its region, and may use relays itself.
+    pub is_regional: bool,
 }
 
 /// An encoded operator.
@@ -54,6 +56,8 @@ pub(crate) struct Update {
     pub block: Option<Block>,
     /// The targets that cannot answer.
     pub lost: Vec<(NodeIndex, GapReason)>,
+    /// The targets that a relay does not reach. The root of the tree tries other routes.
+    pub returned: Vec<(NodeIndex, RouteFailure)>,
     /// In the order of the changes. A target starts as responsive.
     pub liveness: Vec<(NodeIndex, Liveness)>,
     /// The targets that have finished a further part of their range, and expect the rest to take long.
@@ -61,6 +65,14 @@ pub(crate) struct Update {
     /// From a relay: what the targets that may not be complete last reported.
     pub services: Vec<(NodeIndex, Vec<String>)>,
     pub usage: Usage,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum RouteFailure {
+    /// The connection or the channel has ended with an error.
+    Refused,
+    /// With the silence during this call, which is 0 if the link was known to be down.
+    Silent(Micros),
 }
 
 /// The merged reply of `nodes`.
@@ -111,6 +123,7 @@ impl Call {
             mode: self.mode,
             task: self.task.clone(),
             targets,
+            is_regional: false,
         }
     }
 }
@@ -119,6 +132,13 @@ impl Update {
     pub fn from_lost(nodes: impl IntoIterator<Item = NodeIndex>, reason: GapReason) -> Update {
         Update {
             lost: nodes.into_iter().map(|node| (node, reason)).collect(),
+            ..Update::default()
+        }
+    }
+
+    pub fn from_returned(node: NodeIndex, failure: RouteFailure) -> Update {
+        Update {
+            returned: vec![(node, failure)],
             ..Update::default()
         }
     }
@@ -133,7 +153,9 @@ impl Update {
     /// The targets that this update accounts for.
     pub fn list_finished_nodes(&self) -> impl Iterator<Item = NodeIndex> {
         let answered = self.block.iter().flat_map(|block| &block.nodes);
-        answered.copied().chain(self.lost.iter().map(|loss| loss.0))
+        let lost = self.lost.iter().map(|loss| loss.0);
+        let returned = self.returned.iter().map(|entry| entry.0);
+        answered.copied().chain(lost).chain(returned)
     }
 }
 

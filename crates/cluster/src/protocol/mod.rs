@@ -4,7 +4,9 @@ mod call;
 mod frames;
 mod wire;
 
-pub(crate) use call::{Block, Call, CallMode, LeafReport, Liveness, Target, Task, Update, Usage};
+pub(crate) use call::{
+    Block, Call, CallMode, LeafReport, Liveness, RouteFailure, Target, Task, Update, Usage,
+};
 pub(crate) use frames::{Frame, FrameHeader, FrameKind, MAX_TEXT_FRAME_BYTES};
 pub(crate) use wire::{Wire, WireError, WireReader, WireWriter, decode, encode};
 
@@ -34,6 +36,10 @@ pub(crate) enum Hello {
     Open(Box<Open>),
     /// [`Ping`] and [`Pong`] follow in turn.
     Pings,
+    /// A [`ToCaller::Heartbeat`] follows once the receiver, or the node that it forwards to, has answered.
+    RouteCheck {
+        forward_to: Option<NodeIndex>,
+    },
 }
 
 /// What a client has waited for before it turned to this coordinator.

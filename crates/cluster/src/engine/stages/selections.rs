@@ -226,7 +226,11 @@ pub(super) fn build_operator(
         link_set: links.set,
         ..key
     };
-    let relay_count = pass.session.grid.get_fan_in().min(node_count.max(1) as u32);
+    let relay_count = pass
+        .session
+        .get_topology()
+        .get_fan_in()
+        .min(node_count.max(1) as u32);
     let (max_inline_tuples, max_relayed_tuples) =
         plan_inline_tuples(&pass.request.options.plan, node_count, relay_count);
     SelectTuples::new(

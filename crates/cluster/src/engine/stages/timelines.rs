@@ -174,7 +174,7 @@ impl Fetch<'_, '_> {
     /// All lines of `page`, unless they exceed the budget.
     async fn fetch_page(&mut self, page: &[Winner]) -> Reply<FetchedLines> {
         let page_bytes = self.get_page_bytes();
-        let fan_in = u64::from(self.pass.session.grid.get_fan_in());
+        let fan_in = u64::from(self.pass.session.get_topology().get_fan_in());
         self.fetch_lines(page, page_bytes, (2 * page_bytes / fan_in).min(page_bytes))
             .await
     }

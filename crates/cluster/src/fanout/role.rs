@@ -1,66 +1,17 @@
-//! One branch of a call: a leaf, whose logs no other node has, or a role that other nodes can take.
+//! The branch of a role that other nodes can take: a relay's or an owner's.
 
 use super::link::call_route;
 use super::{Route, Tree, Updates};
 use crate::liveness::timeouts::{OWNER_HEDGE_DELAY, RELAY_HEDGE_DELAY};
-use crate::liveness::{Contact, Detector, Observation, Race, Signal};
+use crate::liveness::{Contact, Race, Signal};
 use crate::protocol::{Call, Liveness, NodeIndex, Update};
 use futures::{StreamExt, stream};
 use insitu_model::coverage::GapReason;
-use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// The other nodes that are given a role, before this node takes it.
 const MAX_REMOTE_ATTEMPTS: u32 = 3;
-
-/// Calls the only target of `call`, and reports the worse of its network's liveness and its own report on its disk.
-pub(super) fn call_leaf(
-    tree: &Arc<Tree>,
-    route: Route,
-    call: Call,
-    contact: &Arc<Contact>,
-) -> Updates {
-    let node = route.node;
-    let host = tree.host.clone();
-    let contact = contact.clone();
-    let round_trip = host.get_peers().get_round_trip(route.get_first_hop());
-    let mut detector = Detector::new(host.get_stall_timeout(), round_trip);
-    let mut disk_liveness = Liveness::Responsive;
-    let convert_signal = move |signal| {
-        let mut observation = Observation::default();
-        let mut update = None;
-        match signal {
-            Signal::Message(Err(reason)) => return Some(Update::from_lost([node], reason)),
-            Signal::Message(Ok(message)) => update = Some(message),
-            Signal::Heartbeat => {}
-            Signal::Silence(silence) => {
-                observation = Observation {
-                    silence,
-                    known_silence: host.get_peers().get_silence(node),
-                    is_confirmed: contact.is_confirmed(),
-                };
-            }
-        }
-        if let Some(&(_, liveness)) = update
-            .as_ref()
-            .and_then(|update: &Update| update.liveness.last())
-        {
-            disk_liveness = liveness;
-        }
-        if let Some(liveness) = detector.observe(observation) {
-            if liveness != Liveness::Responsive {
-                host.get_peers()
-                    .add_silence(node, detector.get_confirmed_silence());
-            }
-            let change = (node, liveness.max(disk_liveness));
-            update.get_or_insert_default().liveness.push(change);
-        }
-        update
-    };
-    let signals = call_route(tree, route, call);
-    signals.map(convert_signal).filter_map(ready).boxed()
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
@@ -76,7 +27,7 @@ struct HedgedRole {
     tree: Arc<Tree>,
     contact: Arc<Contact>,
     role: Role,
-    candidates: Box<dyn Iterator<Item = NodeIndex> + Send>,
+    candidates: std::vec::IntoIter<NodeIndex>,
     /// With the outstanding targets.
     call: Call,
     /// The key is `None` where this node has taken the role.
@@ -90,7 +41,7 @@ struct HedgedRole {
 pub(super) fn call_role(
     tree: &Arc<Tree>,
     role: Role,
-    candidates: Box<dyn Iterator<Item = NodeIndex> + Send>,
+    candidates: Vec<NodeIndex>,
     call: Call,
     contact: &Arc<Contact>,
 ) -> Updates {
@@ -98,7 +49,7 @@ pub(super) fn call_role(
         tree: tree.clone(),
         contact: contact.clone(),
         role,
-        candidates,
+        candidates: candidates.into_iter(),
         call,
         race: Race::new(),
         remote_attempt_count: 0,
@@ -162,8 +113,7 @@ impl HedgedRole {
             }
         };
         self.remote_attempt_count += 1;
-        let hop_count = 1 + u32::from(route.forwarder.is_some());
-        let round_trip = peers.get_round_trip(route.get_first_hop()) * hop_count;
+        let round_trip = tree.estimate_round_trip(route.node);
         let signals = call_route(tree, route, call);
         self.race
             .start_attempt(Some(route), hedge_delay + round_trip, signals);

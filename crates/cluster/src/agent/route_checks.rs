@@ -1,0 +1,55 @@
+//! Both ends of a route check, which tells whether an agent answers on a route. It needs no session.
+
+use super::Agent;
+use crate::fanout::{Route, RouteChecker, Routes};
+use crate::protocol::{Hello, NodeIndex, ToCaller, Wire};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+impl RouteChecker for Agent {
+    fn get_routes(&self) -> &Routes {
+        &self.routes
+    }
+
+    fn list_responsive_peers(&self) -> Vec<NodeIndex> {
+        self.peers.list_responsive_peers()
+    }
+
+    fn check_route(&self, route: Route) -> BoxFuture<'_, bool> {
+        let check = async move {
+            let inventory = self.verifier.get_inventory();
+            let first_hop = route.get_first_hop();
+            let mut wire = self.open_wire(&inventory, first_hop).await.ok()?;
+            let forward_to = route.forwarder.map(|_| route.node);
+            let hello = Hello::RouteCheck { forward_to };
+            wire.writer.send(&hello).await.ok()?;
+            wire.reader.receive::<ToCaller>().await.ok()?;
+            self.peers.record_answer(first_hop, route.node);
+            Some(())
+        };
+        check.map(|answer| answer.is_some()).boxed()
+    }
+
+    fn spawn_search(&self, search: BoxFuture<'static, ()>) {
+        self.spawn(search);
+    }
+}
+
+pub(super) async fn answer_route_check(
+    agent: &Agent,
+    forward_to: Option<NodeIndex>,
+    mut wire: Wire,
+) {
+    let works = match forward_to {
+        None => true,
+        Some(node) => tokio::select! {
+            biased;
+            // The caller sends nothing more, so this is the end of its search.
+            _ = wire.reader.receive_frame() => false,
+            works = agent.check_route(Route::new_direct(node)) => works,
+        },
+    };
+    if works {
+        wire.writer.send(&ToCaller::Heartbeat).await.ok();
+    }
+}

@@ -1,0 +1,249 @@
+//! The branch of one node, whose logs no other node has.
+//!
+//! A relay returns a node that it does not reach to its caller. Only the root of a tree searches for another route, and
+//! only the root finds a node's network stalled.
+
+use super::link::{Signals, call_route};
+use super::routes::{Detour, Search, SearchResult};
+use super::{Route, Tree, Updates};
+use crate::liveness::timeouts::{MAX_HEDGE_DELAY, REFUSAL_TIMEOUT, ROUTE_HEDGE_DELAY};
+use crate::liveness::{Contact, Detector, Observation, Signal, watch};
+use crate::protocol::{Call, Liveness, NodeIndex, RouteFailure, Update};
+use crate::runtime::{to_duration, to_micros};
+use futures::future::OptionFuture;
+use futures::{StreamExt, stream};
+use insitu_model::coverage::GapReason;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A call that has failed on this many routes that passed their checks is not repeated.
+const MAX_DETOUR_COUNT: u32 = 3;
+
+struct Leaf {
+    tree: Arc<Tree>,
+    contact: Arc<Contact>,
+    call: Call,
+    node: NodeIndex,
+    /// `None` while no route carries the call. The signals are then only silences.
+    route: Option<Route>,
+    signals: Signals,
+    round_trip: Duration,
+    detector: Detector,
+    disk_liveness: Liveness,
+    /// `None` until the first report, if a relay has reported on the node before.
+    reported_liveness: Option<Liveness>,
+    started: Instant,
+    /// The time from the start to the last sign of life.
+    active_time: Duration,
+    /// The part of the current silence that passed on an earlier route.
+    earlier_silence: Duration,
+    has_refusal: bool,
+    search: Option<Search>,
+    /// The least silence at which the next search starts.
+    next_search_silence: Duration,
+    detour_count: u32,
+    is_finished: bool,
+}
+
+/// Calls the only target of `call`, and reports the worse of its network's liveness and its own report on its disk.
+/// `failure` is that of a relay that has returned the target.
+pub(super) fn call_leaf(
+    tree: &Arc<Tree>,
+    call: Call,
+    contact: &Arc<Contact>,
+    failure: Option<RouteFailure>,
+) -> Updates {
+    let node = call.targets[0].node;
+    let round_trip = tree.estimate_round_trip(node);
+    let mut leaf = Leaf {
+        tree: tree.clone(),
+        contact: contact.clone(),
+        call,
+        node,
+        route: None,
+        signals: create_silence(),
+        round_trip,
+        detector: Detector::new(tree.host.get_stall_timeout(), round_trip),
+        disk_liveness: Liveness::Responsive,
+        reported_liveness: failure.is_none().then_some(Liveness::Responsive),
+        started: Instant::now(),
+        active_time: Duration::ZERO,
+        earlier_silence: Duration::ZERO,
+        has_refusal: matches!(failure, Some(RouteFailure::Refused)),
+        search: None,
+        next_search_silence: Duration::ZERO,
+        detour_count: 0,
+        is_finished: false,
+    };
+    let is_link_down = tree.host.get_peers().get_silence(node) >= leaf.get_hedge_delay();
+    match (failure, tree.find_detour(node)) {
+        (_, Some(detour)) => leaf.use_route(detour),
+        (Some(failure), None) => {
+            if let RouteFailure::Silent(silence) = failure {
+                leaf.earlier_silence = to_duration(silence).min(tree.host.get_stall_timeout() / 3);
+            }
+            leaf.start_search();
+        }
+        (None, None) if is_link_down && !tree.is_root() => {
+            let update = Update::from_returned(node, RouteFailure::Silent(0));
+            return stream::iter([update]).boxed();
+        }
+        (None, None) => {
+            let route = Route::new_direct(node);
+            leaf.use_route(Detour { route, round_trip });
+            if is_link_down || tree.host.get_peers().is_stalled(node) && tree.is_root() {
+                leaf.start_search();
+            }
+        }
+    }
+    stream::unfold(leaf, async |mut leaf| {
+        Some((leaf.receive_update().await?, leaf))
+    })
+    .boxed()
+}
+
+fn create_silence() -> Signals {
+    watch(stream::pending().boxed(), Arc::default())
+}
+
+impl Leaf {
+    async fn receive_update(&mut self) -> Option<Update> {
+        while !self.is_finished {
+            let update = tokio::select! {
+                biased;
+                signal = self.signals.next() => self.accept_signal(signal?),
+                Some(result) = OptionFuture::from(self.search.as_mut()) => self.accept_search_result(result),
+            };
+            if let Some(update) = update {
+                self.is_finished = update.list_finished_nodes().next().is_some();
+                return Some(update);
+            }
+        }
+        None
+    }
+
+    fn accept_signal(&mut self, signal: Signal<Result<Update, GapReason>>) -> Option<Update> {
+        match signal {
+            Signal::Message(Err(GapReason::Unreachable)) => self.accept_refusal(),
+            Signal::Message(Err(reason)) => Some(Update::from_lost([self.node], reason)),
+            Signal::Message(Ok(mut update)) => {
+                if let Some((_, liveness)) = std::mem::take(&mut update.liveness).pop() {
+                    self.disk_liveness = liveness;
+                }
+                let change = self.accept_sign_of_life();
+                update.liveness.extend(change.map(|it| (self.node, it)));
+                Some(update)
+            }
+            Signal::Heartbeat => Some(Update::from_liveness(
+                self.node,
+                self.accept_sign_of_life()?,
+            )),
+            Signal::Silence(silence) => self.accept_silence(self.earlier_silence + silence),
+        }
+    }
+
+    fn accept_sign_of_life(&mut self) -> Option<Liveness> {
+        self.search = None;
+        self.active_time = self.started.elapsed();
+        self.earlier_silence = Duration::ZERO;
+        self.next_search_silence = Duration::ZERO;
+        self.update_liveness(Observation::default())
+    }
+
+    fn accept_silence(&mut self, silence: Duration) -> Option<Update> {
+        let tree = self.tree.clone();
+        let peers = tree.host.get_peers();
+        let is_confirmed = self.contact.is_confirmed();
+        if silence >= self.get_hedge_delay() {
+            if is_confirmed && self.route == Some(Route::new_direct(self.node)) {
+                peers.add_silence(self.node, silence);
+            }
+            if !tree.is_root() {
+                let failure = RouteFailure::Silent(to_micros(silence));
+                return Some(Update::from_returned(self.node, failure));
+            }
+            if self.search.is_none() && silence >= self.next_search_silence {
+                self.next_search_silence = silence + self.get_hedge_delay();
+                self.start_search();
+            }
+        }
+        // A killed agent refuses every route, except those whose forwarder is itself silent.
+        let refusal_timeout = REFUSAL_TIMEOUT + 3 * self.round_trip;
+        if self.has_refusal && self.route.is_none() && silence >= refusal_timeout {
+            return Some(Update::from_lost([self.node], GapReason::Unreachable));
+        }
+        let liveness = self.update_liveness(Observation {
+            silence,
+            known_silence: match tree.is_root() && peers.is_stalled(self.node) {
+                true => Duration::MAX,
+                false => Duration::ZERO,
+            },
+            is_confirmed,
+        })?;
+        if self.detector.get_liveness() == Liveness::Stalled {
+            peers.add_stalled_node(self.node);
+        }
+        Some(Update::from_liveness(self.node, liveness))
+    }
+
+    /// The route has failed with an error, which may be a firewall's or a forwarder's.
+    fn accept_refusal(&mut self) -> Option<Update> {
+        if !self.tree.is_root() {
+            return Some(Update::from_returned(self.node, RouteFailure::Refused));
+        }
+        if self.detour_count >= MAX_DETOUR_COUNT {
+            return Some(Update::from_lost([self.node], GapReason::Unreachable));
+        }
+        self.tree.host.get_routes().remove_detour(self.node);
+        self.has_refusal = true;
+        self.route = None;
+        self.signals = create_silence();
+        self.earlier_silence = self.detector.get_silence();
+        self.start_search();
+        None
+    }
+
+    fn accept_search_result(&mut self, result: SearchResult) -> Option<Update> {
+        self.search = None;
+        match result {
+            SearchResult::Refused if self.route.is_none() => {
+                Some(Update::from_lost([self.node], GapReason::Unreachable))
+            }
+            SearchResult::Found(detour)
+                if self.route != Some(detour.route) && self.detour_count < MAX_DETOUR_COUNT =>
+            {
+                self.detour_count += 1;
+                self.use_route(detour);
+                let liveness = self.accept_sign_of_life()?;
+                Some(Update::from_liveness(self.node, liveness))
+            }
+            _ => None,
+        }
+    }
+
+    fn start_search(&mut self) {
+        self.search = Some(self.tree.search_route(self.node));
+    }
+
+    fn use_route(&mut self, Detour { route, round_trip }: Detour) {
+        self.route = Some(route);
+        self.signals = call_route(&self.tree, route, self.call.clone());
+        self.round_trip = round_trip;
+        self.detector = Detector::new(self.tree.host.get_stall_timeout(), round_trip);
+        self.disk_liveness = Liveness::Responsive;
+    }
+
+    /// The silence after which other routes are tried. It grows with the work that another route may have to repeat.
+    fn get_hedge_delay(&self) -> Duration {
+        let delay = (self.active_time / 4).clamp(ROUTE_HEDGE_DELAY, MAX_HEDGE_DELAY);
+        delay.min(self.tree.host.get_stall_timeout() / 2) + self.round_trip
+    }
+
+    /// Returns the node's liveness if it differs from the reported one.
+    fn update_liveness(&mut self, observation: Observation) -> Option<Liveness> {
+        self.detector.observe(observation);
+        let liveness = self.detector.get_liveness().max(self.disk_liveness);
+        (self.reported_liveness.replace(liveness) != Some(liveness)).then_some(liveness)
+    }
+}
