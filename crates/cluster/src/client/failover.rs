@@ -20,7 +20,6 @@ use insitu_query::Micros;
 use insitu_query::time::SECOND;
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -35,8 +34,6 @@ const MAX_SILENCE: Duration = Duration::from_secs(10);
 /// A later attempt gets the rest of the timeout, but at least this.
 const MIN_RETRY_TIMEOUT: Micros = SECOND;
 const MAX_REJECTIONS: usize = 3;
-/// A client that every agent refuses must not dial a whole large fleet.
-const MAX_CANDIDATES: usize = 256;
 
 type BatchSender = mpsc::Sender<Result<Vec<Record>, ClientError>>;
 
@@ -48,6 +45,8 @@ pub(super) struct Failover {
     race: Race<Attempt, Event>,
     /// The indexes of the coordinators that may still be tried.
     candidates: VecDeque<usize>,
+    /// How many more of them are dialed without a hedge delay.
+    dial_count: usize,
     /// Each coordinator gets a second try, since a pooled connection may be stale.
     failed_coordinators: HashSet<usize>,
     rejection_count: usize,
@@ -74,13 +73,7 @@ impl Failover {
         request: Request,
         interrupt: CancellationToken,
     ) -> Failover {
-        // Neighbours in the inventory tend to fail together, so all but the first are tried in random order.
-        let mut candidates: VecDeque<usize> = (0..client.coordinators.len()).collect();
-        let preferred_index = client.preferred_coordinator.load(Relaxed);
-        candidates
-            .make_contiguous()
-            .sort_by_cached_key(|&index| (index != preferred_index, client.runtime.get_random()));
-        candidates.truncate(MAX_CANDIDATES);
+        let (candidates, dial_count) = client.preferences.list_candidates(&*client.runtime);
         Failover {
             started: Instant::now(),
             delivery: Delivery::new(client.runtime.get_time()),
@@ -89,6 +82,7 @@ impl Failover {
             interrupt,
             race: Race::new(),
             candidates,
+            dial_count,
             failed_coordinators: HashSet::new(),
             rejection_count: 0,
             last_error: None,
@@ -163,10 +157,11 @@ impl Failover {
 
     /// Starts another attempt if all running ones are silent.
     fn hedge_silent_attempts(&mut self) -> Result<(), ClientError> {
-        if self.race.is_hedge_due()
+        while (self.dial_count > 0 || self.race.is_hedge_due())
             && self.race.attempts.len() < MAX_CONCURRENT_ATTEMPTS
             && let Some(coordinator_index) = self.candidates.pop_front()
         {
+            self.dial_count = self.dial_count.saturating_sub(1);
             self.delivery.is_resumed |= self.delivery.resume.is_some();
             let signals = start_attempt(
                 self.client.clone(),
@@ -266,6 +261,9 @@ impl Failover {
     /// Only the first of several connections gets the query.
     fn accept_connection(&mut self, index: usize) {
         let attempt = &mut self.race.attempts[index];
+        self.client
+            .preferences
+            .record_connection(attempt.key.coordinator_index);
         let mut round_trip = *self.client.response_time.lock();
         if let Phase::Connecting { since } = attempt.key.phase {
             // TCP and TLS take a round trip each.
@@ -289,8 +287,8 @@ impl Failover {
             .extend(ended.iter().map(|attempt| attempt.coordinator_index));
         let attempt = &mut self.race.attempts[index].key;
         self.client
-            .preferred_coordinator
-            .store(attempt.coordinator_index, Relaxed);
+            .preferences
+            .record_answer(attempt.coordinator_index);
         if let Phase::AwaitingFirstMessage { since } =
             std::mem::replace(&mut attempt.phase, Phase::Running)
         {

@@ -1,6 +1,7 @@
 //! The user's end of a query.
 
 mod attempt;
+mod candidates;
 mod failover;
 mod inventory;
 mod records;
@@ -12,6 +13,7 @@ pub(crate) use inventory::synchronize_inventory;
 use crate::membership::InventoryVersion;
 use crate::runtime::run_until;
 use crate::runtime::{Runtime, SystemRuntime};
+use candidates::Preferences;
 use failover::Failover;
 use insitu_model::record::Record;
 use insitu_model::request::Request;
@@ -19,8 +21,6 @@ use insitu_transport::Network;
 use insitu_trust::{Inventory, Signer};
 use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -35,8 +35,7 @@ struct ClientState {
     network: Arc<dyn Network>,
     signer: Arc<dyn Signer>,
     coordinators: Vec<(String, String)>,
-    /// The index of the coordinator that answered last, which is tried first.
-    preferred_coordinator: AtomicUsize,
+    preferences: Preferences,
     /// The usual time that a coordinator takes to answer a poll.
     response_time: Mutex<Duration>,
     inventory: Option<PinnedInventory>,
@@ -86,14 +85,14 @@ impl Client {
         signer: Arc<dyn Signer>,
         coordinators: Vec<(String, String)>,
     ) -> Client {
-        let preferred_coordinator =
-            AtomicUsize::new(runtime.get_random() as usize % coordinators.len().max(1));
+        let preferred = runtime.get_random() as usize % coordinators.len().max(1);
+        let preferences = Preferences::new(&coordinators, None, preferred);
         Client(Arc::new(Mutex::new(Arc::new(ClientState {
             runtime,
             network,
             signer,
             coordinators,
-            preferred_coordinator,
+            preferences,
             response_time: Mutex::default(),
             inventory: None,
         }))))
@@ -180,19 +179,15 @@ impl ClientState {
     fn pin_inventory(&self, store: Arc<dyn ClientInventory>) -> Arc<ClientState> {
         let content = store.get_inventory();
         let coordinators = store.list_coordinators(&content);
-        let preferred = self
-            .coordinators
-            .get(self.preferred_coordinator.load(Relaxed));
-        let preferred_index = coordinators
-            .iter()
-            .position(|coordinator| Some(coordinator) == preferred)
-            .unwrap_or_else(|| self.runtime.get_random() as usize % coordinators.len().max(1));
+        let preferences =
+            self.preferences
+                .renew(&self.coordinators, &coordinators, &content, &*self.runtime);
         Arc::new(ClientState {
             runtime: self.runtime.clone(),
             network: self.network.clone(),
             signer: self.signer.clone(),
             coordinators,
-            preferred_coordinator: AtomicUsize::new(preferred_index),
+            preferences,
             response_time: Mutex::new(*self.response_time.lock()),
             inventory: Some(PinnedInventory {
                 store,

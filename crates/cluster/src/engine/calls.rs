@@ -34,6 +34,8 @@ pub(super) struct Calls {
     nodes: Vec<NodeRequests>,
     /// Whether a later pass may follow.
     pub keeps_blocks: bool,
+    /// The rounds on owners that failed only for their links.
+    pub unreached_round_count: u32,
     pub usage: QueryUsage,
 }
 
@@ -97,6 +99,7 @@ impl Calls {
             updates: SelectAll::new(),
             nodes: vec![NodeRequests::default(); session.get_nodes().len()],
             keeps_blocks,
+            unreached_round_count: 0,
             usage: QueryUsage::new(session.own_node),
         }
     }

@@ -5,6 +5,7 @@ use super::pass::Pass;
 use crate::fanout::Updates;
 use crate::leaf::{OwnerOutput, Senders};
 use crate::liveness::timeouts::{MAX_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
+use crate::operators::probe::Probe;
 use crate::operators::{Operator, encode_task};
 use crate::protocol::{Liveness, NodeIndex, Usage, decode};
 use futures::StreamExt;
@@ -15,7 +16,11 @@ use serde::de::DeserializeOwned;
 use std::pin::pin;
 use tokio::time::{Instant, sleep};
 
-/// The manifest has changed during a round on owners, so its results do not all stand for the same ranges.
+/// After this many rounds whose owners did not reach a sender that the coordinator does reach, it owns all partitions.
+const MAX_UNREACHED_ROUNDS: u32 = 2;
+
+/// The manifest has changed during a round on owners, so its results do not all stand for the same ranges, or an owner
+/// has not reached all senders.
 pub(super) struct ManifestChanged;
 
 impl Pass<'_> {
@@ -56,7 +61,8 @@ impl Pass<'_> {
         let mut results = Vec::new();
         let mut last_probe = started;
         let mut is_unchanged = true;
-        while is_unchanged && !replies.is_empty() {
+        let mut unreached = Vec::new();
+        while is_unchanged && unreached.is_empty() && !replies.is_empty() {
             // Only the owners see the senders, so the coordinator finds a silent one by its probes.
             if last_probe.elapsed() >= PROBE_PERIOD.max(started.elapsed() / 2) {
                 self.probe_idle_nodes();
@@ -66,7 +72,7 @@ impl Pass<'_> {
                 biased;
                 Some((output, usage)) = replies.next() => {
                     self.calls.usage.add_usage(O::ROUND, usage);
-                    results.push(output.and_then(|output| self.accept_owner_output::<T, O>(output)));
+                    results.push(output.and_then(|output| self.accept_owner_output::<T, O>(output, &mut unreached)));
                 }
                 () = &mut end => {
                     results.push(Err(GapReason::Deadline));
@@ -87,20 +93,37 @@ impl Pass<'_> {
                 }
             }
         }
+        drop(replies);
         self.calls.usage.add_elapsed(O::ROUND, started.elapsed());
+        if !unreached.is_empty() {
+            self.check_unreached_senders(unreached).await;
+            return Err(ManifestChanged);
+        }
         match is_unchanged && self.manifest.has_tuple_gaps() == had_gaps {
             true => Ok(results),
             false => Err(ManifestChanged),
         }
     }
 
+    /// An owner's broken link says nothing about `nodes`, so they leave the pass only if they miss a probe too.
+    async fn check_unreached_senders(&mut self, nodes: Vec<NodeIndex>) {
+        self.gather(Probe, nodes.iter().map(|&node| (node, ())))
+            .await;
+        if nodes.iter().all(|&node| self.manifest.is_live(node)) {
+            self.calls.unreached_round_count += 1;
+        }
+    }
+
     fn accept_owner_output<T, O: Operator>(
         &mut self,
         output: OwnerOutput<T>,
+        unreached: &mut Vec<NodeIndex>,
     ) -> Result<T, GapReason> {
         self.calls.usage.add_usage(O::ROUND, output.usage);
         for (node, reason) in output.lost {
-            if self.manifest.is_live(node) {
+            if reason == GapReason::Unreachable {
+                unreached.push(node);
+            } else if self.manifest.is_live(node) {
                 self.calls.add_loss(node, reason);
             }
         }
@@ -125,6 +148,9 @@ impl Pass<'_> {
 
     /// Owners are spaced evenly over the live nodes, and so over the grid's layers, from a start that varies by query.
     fn list_owner_candidates(&self, index: usize, owner_count: usize) -> Vec<NodeIndex> {
+        if self.calls.unreached_round_count >= MAX_UNREACHED_ROUNDS {
+            return Vec::new();
+        }
         let mut nodes = self.manifest.list_live_nodes();
         let first = self.session.query.id as u32 as usize + index * nodes.len() / owner_count;
         let distance = first.checked_rem(nodes.len()).unwrap_or(0);

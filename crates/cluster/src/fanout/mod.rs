@@ -24,7 +24,7 @@ mod tree;
 
 pub(crate) use relay::{Merger, merge_updates};
 pub(crate) use routes::{RouteChecker, Routes};
-pub(crate) use topology::Topology;
+pub(crate) use topology::{Topology, get_region_label};
 pub(crate) use tree::Tree;
 
 use crate::liveness::{Contact, Peers};

@@ -7,13 +7,16 @@ use super::routes::{Detour, Search, list_first_routes, search_route};
 use super::topology::Subtree;
 use super::{Host, Route, Topology, Updates};
 use crate::liveness::Contact;
-use crate::protocol::{Call, NodeIndex, Target};
+use crate::liveness::timeouts::MIN_POLL_PERIOD;
+use crate::protocol::{Call, NodeIndex, RouteFailure, Target};
+use crate::runtime::to_micros;
 use futures::StreamExt;
 use futures::stream::{self, SelectAll};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::Instant;
 
 /// The links below one node in one query. Several calls may run on it at once.
 pub(crate) struct Tree {
@@ -64,6 +67,10 @@ impl Tree {
             Subtree::Group(_) => self.is_root || call.is_regional,
         };
         for target in std::mem::take(&mut call.targets) {
+            if self.is_root && self.host.get_peers().is_stalled(target.node) {
+                // Its relay will probably return it, and this search is then under way.
+                drop(self.search_route(target.node));
+            }
             let subtree = self
                 .topology
                 .find_subtree(own_node, target.node, self.is_flat);
@@ -103,15 +110,25 @@ impl Tree {
             call,
             contact.clone(),
         );
-        stream::unfold(state, async |(mut branches, tree, call, contact)| {
-            let mut update = branches.next().await?;
-            for (node, failure) in std::mem::take(&mut update.returned) {
-                let target = call.targets.iter().find(|target| target.node == node)?;
-                let call = call.with_targets(vec![target.clone()]);
-                branches.push(call_leaf(&tree, call, &contact, Some(failure)));
-            }
-            Some((update, (branches, tree, call, contact)))
-        })
+        let started = Instant::now();
+        stream::unfold(
+            state,
+            move |(mut branches, tree, call, contact)| async move {
+                let mut update = branches.next().await?;
+                for (node, mut failure) in std::mem::take(&mut update.returned) {
+                    if let RouteFailure::Silent(silence) = &mut failure
+                        && tree.host.get_peers().is_stalled(node)
+                    {
+                        // The checks were sent with the call, one poll period before a poll would have been.
+                        *silence = to_micros(started.elapsed() + MIN_POLL_PERIOD);
+                    }
+                    let target = call.targets.iter().find(|target| target.node == node)?;
+                    let call = call.with_targets(vec![target.clone()]);
+                    branches.push(call_leaf(&tree, call, &contact, Some(failure)));
+                }
+                Some((update, (branches, tree, call, contact)))
+            },
+        )
         .boxed()
     }
 

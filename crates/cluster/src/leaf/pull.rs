@@ -24,6 +24,7 @@ pub(crate) struct OwnerOutput<T> {
     /// `None` if a sender is lost. The coordinator then starts again without it, since all partitions must stand for
     /// the same nodes.
     pub result: Option<T>,
+    /// `Unreachable` says only that this owner does not reach the sender, and `Stalled` that its disk hangs.
     pub lost: Vec<(NodeIndex, GapReason)>,
     pub reports: Vec<(NodeIndex, LeafReport)>,
     pub usage: Usage,
@@ -59,9 +60,13 @@ impl NodeCall {
                 .liveness
                 .iter()
                 .filter(|change| change.1 == Liveness::Stalled);
+            let get_reason = |node| match session.agent.peers.is_stalled(node) {
+                true => GapReason::Unreachable,
+                false => GapReason::Stalled,
+            };
             output
                 .lost
-                .extend(stalled.map(|change| (change.0, GapReason::Stalled)));
+                .extend(stalled.map(|change| (change.0, get_reason(change.0))));
             output.lost.extend(update.lost);
             output.usage.add(update.usage);
             if let Some(block) = update.block {
