@@ -72,10 +72,11 @@ pub(super) fn describe_incomplete_nodes(
             described.extend(with_gaps.map(|report| report.0));
         }
         let services = &session.agent.services;
-        update.services = described
-            .into_iter()
-            .map(|node| (node, services.list_services(node)))
-            .collect();
+        let describe_node = |node| (node, services.list_services(node));
+        // A gateway also passes on what its relays know.
+        update
+            .services
+            .extend(described.into_iter().map(describe_node));
         update.services.retain(|(_, services)| !services.is_empty());
         update
     };

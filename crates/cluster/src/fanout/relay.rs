@@ -100,6 +100,7 @@ impl Relay {
         }
         self.held.lost.extend(update.lost);
         self.held.returned.extend(update.returned);
+        self.held.services.extend(update.services);
         self.held.liveness.extend(update.liveness);
         self.held.advanced.extend(update.advanced);
         self.held.usage.add(update.usage);

@@ -227,6 +227,7 @@ impl Tree {
     fn is_eligible(&self, node: NodeIndex) -> bool {
         self.host.get_nodes()[node as usize].retired.is_none()
             && self.host.get_peers().is_eligible(node)
+            && !self.has_detour(node)
             && !self.ineligible_nodes.lock().contains(&node)
     }
 

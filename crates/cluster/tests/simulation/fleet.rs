@@ -229,6 +229,7 @@ impl Fleet {
             switch: self.switch.clone(),
             address,
             identity,
+            connections: Mutex::default(),
         })
     }
 

@@ -14,6 +14,7 @@ mod random_faults;
 mod random_membership;
 mod revision_rules;
 mod revisions;
+mod routes;
 mod runtime;
 mod scale;
 mod shuffle;

@@ -1,4 +1,4 @@
-//! An in-memory network with latency, flow control, one-way partitions and byte counts.
+//! An in-memory network with latency, flow control, regions, one-way partitions, broken links and byte counts.
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -29,6 +29,12 @@ pub struct SwitchState {
     pub latency_ms: Range<u64>,
     /// The addresses whose messages take this much longer, and of which one in ten is sent again.
     pub lossy_links: BTreeMap<usize, Duration>,
+    /// The one-way time from one address to another, beyond `latency_ms`. If it is not zero, they are *far* apart.
+    pub get_extra_latency: fn(usize, usize) -> Duration,
+    /// The channels that were opened between far addresses.
+    pub far_channel_count: u64,
+    /// By source and destination.
+    link_faults: BTreeMap<(usize, usize), LinkFault>,
     /// Of the messages between agents.
     pub message_count: u64,
     pub received_bytes: BTreeMap<usize, u64>,
@@ -43,10 +49,21 @@ pub enum Direction {
     Outbound,
 }
 
+/// A fault of one direction between two addresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkFault {
+    DropMessages,
+    /// A firewall drops the source's attempts to open a channel. The destination can still open one.
+    DropConnections,
+    RejectConnections,
+}
+
 pub struct Endpoint {
     pub switch: Arc<Switch>,
     pub address: usize,
     pub identity: Peer,
+    /// When the connection to each far address is ready.
+    pub connections: Mutex<BTreeMap<usize, Instant>>,
 }
 
 /// One direction of a channel.
@@ -74,6 +91,9 @@ impl Switch {
             listeners: BTreeMap::new(),
             latency_ms: 1..3,
             lossy_links: BTreeMap::new(),
+            get_extra_latency: |_, _| Duration::ZERO,
+            far_channel_count: 0,
+            link_faults: BTreeMap::new(),
             message_count: 0,
             received_bytes: BTreeMap::new(),
             cuts: BTreeSet::new(),
@@ -94,6 +114,21 @@ impl Switch {
         }
     }
 
+    pub fn set_link_fault(&self, from: usize, to: usize, fault: Option<LinkFault>) {
+        let faults = &mut self.state.lock().link_faults;
+        let previous = match fault {
+            Some(fault) => faults.insert((from, to), fault),
+            None => faults.remove(&(from, to)),
+        };
+        if previous.is_some() {
+            self.healed.notify_waiters();
+        }
+    }
+
+    fn get_link_fault(&self, link: (usize, usize)) -> Option<LinkFault> {
+        self.state.lock().link_faults.get(&link).copied()
+    }
+
     fn create_pipe(
         self: &Arc<Self>,
         route: (usize, usize),
@@ -111,10 +146,34 @@ impl Switch {
     }
 }
 
+impl Endpoint {
+    /// Waits for the link's firewall, and for the TCP and TLS handshakes with a far `destination`.
+    async fn connect(&self, destination: usize) -> Result<(), TransportError> {
+        loop {
+            match self.switch.get_link_fault((self.address, destination)) {
+                Some(LinkFault::DropConnections) => self.switch.healed.notified().await,
+                Some(LinkFault::RejectConnections) => {
+                    return Err(TransportError::Unreachable("rejected".into()));
+                }
+                Some(LinkFault::DropMessages) | None => break,
+            }
+        }
+        let latency = (self.switch.state.lock().get_extra_latency)(self.address, destination);
+        if !latency.is_zero() {
+            let ready = Instant::now() + 4 * latency;
+            let ready = *self.connections.lock().entry(destination).or_insert(ready);
+            sleep_until(ready).await;
+            self.switch.state.lock().far_channel_count += 1;
+        }
+        Ok(())
+    }
+}
+
 #[async_trait]
 impl Network for Endpoint {
     async fn open(&self, _node: &str, address: &str) -> Result<Channel, TransportError> {
         let destination: usize = address.parse().unwrap();
+        self.connect(destination).await?;
         let (sender, remote_receiver) = self.switch.create_pipe((self.address, destination));
         let (remote_sender, receiver) = self.switch.create_pipe((destination, self.address));
         let channel = Channel {
@@ -142,6 +201,9 @@ impl Network for Endpoint {
 
 impl Pipe {
     fn is_cut(&self) -> bool {
+        if self.switch.get_link_fault(self.route) == Some(LinkFault::DropMessages) {
+            return true;
+        }
         let cuts = &self.switch.state.lock().cuts;
         cuts.contains(&(self.route.0, Direction::Outbound))
             || cuts.contains(&(self.route.1, Direction::Inbound))
@@ -152,6 +214,7 @@ impl Pipe {
         let latency_ms = switch.latency_ms.clone();
         let mut arrival =
             Instant::now() + Duration::from_millis(switch.rng.random_range(latency_ms));
+        arrival += (switch.get_extra_latency)(self.route.0, self.route.1);
         if let Some(&delay) = switch.lossy_links.get(&self.route.0) {
             arrival += delay + RETRANSMISSION_TIMEOUT * u32::from(switch.rng.random_bool(0.1));
         }
