@@ -8,7 +8,7 @@ use crate::framing::prefixed;
 use crate::structured::delimited::Columns;
 use crate::structured::logfmt;
 use crate::tables::names::LOCAL_TIME_DIRECTIVE;
-use crate::text::header::{Header, TimeRules};
+use crate::text::header::{Header, HeaderRules};
 use crate::time::suffix::{Evidence, SuffixRules, find_next_word};
 use crate::time::timestamp::Timestamp;
 use crate::{Role, text};
@@ -37,7 +37,7 @@ pub(crate) struct FileLayout {
     pub is_utc: bool,
     /// What the file's header lines name, the last first.
     pub columns: Vec<Columns>,
-    pub time_rules: TimeRules,
+    pub header_rules: HeaderRules,
     /// Most text lines end in a pair that names a service, so the logger writes it.
     pub has_service_in_message: bool,
     /// The file has lines of syslog or a database, which repeat the header on each line of a record.
@@ -101,26 +101,39 @@ impl FileLayout {
                 .find_map(|line| Columns::parse_header_row(line)),
         );
         let count_times = |has_late_times| {
-            let rules = TimeRules {
+            let rules = HeaderRules {
                 has_late_times,
-                ..TimeRules::default()
+                ..HeaderRules::default()
             };
             lines
                 .iter()
                 .filter(|line| Header::parse_time(line, rules).is_some())
                 .count()
         };
-        layout.time_rules.has_late_times =
+        layout.header_rules.has_late_times =
             2 * (count_times(true) - count_times(false)) > lines.len();
+        let count_levels = |has_late_levels| {
+            let rules = HeaderRules {
+                has_late_levels,
+                ..layout.header_rules
+            };
+            let headers = lines.iter().map(|line| Header::parse(line, rules));
+            headers
+                .filter(|header| header.time.is_some() && header.level.is_some())
+                .count()
+        };
+        let early_count = count_levels(false);
+        layout.header_rules.has_late_levels =
+            early_count == 0 && count_levels(true) > (lines.len() / 2).max(1);
         let headers: Vec<_> = lines
             .iter()
-            .map(|&line| (line, Header::parse(line, layout.time_rules)))
+            .map(|&line| (line, Header::parse(line, layout.header_rules)))
             .collect();
         let timestamps: Vec<_> = headers
             .iter()
             .filter_map(|(line, header)| Some(&line[header.time.as_ref()?.1.start..]))
             .collect();
-        layout.time_rules.suffixes = SuffixRules {
+        layout.header_rules.suffixes = SuffixRules {
             half_day: weigh_suffix(&timestamps, 0),
             zone: weigh_suffix(&timestamps, 1),
         };

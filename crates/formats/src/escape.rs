@@ -6,7 +6,7 @@ use bumpalo::Bump;
 pub const ESCAPE: u8 = 0x1b;
 const SHORT_RUN_BYTES: usize = 32;
 
-/// Decodes the escapes of a JSON or Go string and removes color codes. An unknown escape stays as it is.
+/// Decodes the escapes of a JSON or logfmt string and removes color codes. An unknown escape stays as it is.
 pub fn unescape<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
     let output = arena.alloc_slice_fill_copy(text.len() + SHORT_RUN_BYTES, 0);
     let (mut index, mut length) = (0, 0);

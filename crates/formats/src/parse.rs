@@ -1,7 +1,7 @@
 //! Chooses the parser for one event's text.
 
 use crate::escape::unescape;
-use crate::fields::meaning::Meaning;
+use crate::fields::meaning::{MAX_KNOWN_NAME_BYTES, Meaning, is_client_name};
 use crate::fields::rank::{Origin, priority};
 use crate::fields::record::Record;
 use crate::format::{Syntax, find_canonical_role};
@@ -11,7 +11,7 @@ use crate::structured::{journal, json, logfmt, ltsv, otlp, quoted_object};
 use crate::tables::conventions::LINE_NAMES;
 use crate::tables::equals_any;
 use crate::text::free_text::FreeText;
-use crate::text::{labels, layout, tokens};
+use crate::text::{ids, layout, pairs, tokens};
 use crate::{Format, LineFormat, Role, text};
 use regex::bytes::Regex;
 
@@ -49,7 +49,7 @@ pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8
         record.apply_numeric_level();
         record.join_date_and_time();
         record.extend_message(&text[end..]);
-        labels::add_message_ids(record);
+        ids::add_message_ids(record);
     } else if let Some(spaced) = tokens::replace_unicode_spaces(line, record.arena) {
         let joined = record
             .arena
@@ -102,6 +102,7 @@ fn add_json<'a>(record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
 }
 
 /// Adds what the message of a structured record has: a whole record or log line that a shipper wrapped, or IDs.
+/// In a record with neither a message nor a level, any field may have the wrapped record.
 #[inline]
 pub fn add_message_fields(record: &mut Record<'_>) {
     if let Some(&field) = record
@@ -114,8 +115,16 @@ pub fn add_message_fields(record: &mut Record<'_>) {
         } else if !record.has_own_level() && equals_any(field.name, &LINE_NAMES) {
             text::add_wrapped_fields(record, message);
         }
+    } else if !record.has_own_level()
+        && let Some(field) = record.fields.iter().find(|field| {
+            field.value.starts_with(b"{\"")
+                && (1..=MAX_KNOWN_NAME_BYTES).contains(&field.name.len())
+        })
+        && !is_client_name(field.name)
+    {
+        add_embedded_record(record, field.value.trim_ascii_end());
     }
-    labels::add_message_ids(record);
+    ids::add_message_ids(record);
 }
 
 /// A record with a message of its own is the event's real record. Any other is data that the message shows.
@@ -213,7 +222,7 @@ fn add_groups<'a>(record: &mut Record<'a>, regex: &'a Regex, line: &'a [u8]) -> 
             } else {
                 FreeText::NONE
             };
-            labels::add_pairs_and_ids(record, field.value, free_text);
+            pairs::add_pairs_and_ids(record, field.value, free_text);
         }
     }
     Some(())

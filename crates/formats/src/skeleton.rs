@@ -15,7 +15,7 @@ pub use cache::{Effort, SkeletonCache};
 use crate::fields::canonical::Canonical;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::{Candidate, Record};
-use crate::text::header::{Header, TimeRules};
+use crate::text::header::{Header, HeaderRules};
 use crate::time::timestamp::{Date, Timestamp, Zone};
 use crate::{Field, Level, LineFormat, Role};
 use bounds::Bounds;
@@ -53,7 +53,7 @@ pub struct Skeleton {
     canonical_ranges: CanonicalRanges,
     /// For plain text: the length of the first line, and the form of its header's timestamp.
     header: Option<(usize, Option<TimeForm>)>,
-    time_rules: TimeRules,
+    header_rules: HeaderRules,
     time_origin: TimeOrigin,
     more_trace_ranges: Box<[Range<usize>]>,
 }
@@ -164,7 +164,7 @@ impl Skeleton {
         id: u64,
         record: &Record<'_>,
         envelope_field_count: usize,
-        time_rules: TimeRules,
+        header_rules: HeaderRules,
         text: &[u8],
     ) -> Option<Skeleton> {
         let Record {
@@ -182,7 +182,7 @@ impl Skeleton {
             LineFormat::Json | LineFormat::Logfmt | LineFormat::Ltsv => None,
             LineFormat::Text | LineFormat::Syslog | LineFormat::Access => Some((
                 line_length,
-                Header::parse_time(&text[..line_length], time_rules)
+                Header::parse_time(&text[..line_length], header_rules)
                     .as_ref()
                     .map(TimeForm::new),
             )),
@@ -240,7 +240,7 @@ impl Skeleton {
             level: canonical.level,
             canonical_ranges,
             header,
-            time_rules,
+            header_rules,
             time_origin,
             more_trace_ranges: record
                 .more_trace_ids
@@ -278,7 +278,7 @@ impl Skeleton {
     fn add_fields<'a>(&'a self, record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
         let mut header_time = None;
         if let Some((line_length, form)) = &self.header {
-            header_time = Header::parse_time(&text[..*line_length], self.time_rules);
+            header_time = Header::parse_time(&text[..*line_length], self.header_rules);
             (header_time.as_ref().map(TimeForm::new) == *form).then_some(())?;
         }
         let canonical = &mut record.canonical;

@@ -6,9 +6,10 @@
 mod client_text;
 pub mod free_text;
 pub mod header;
+pub mod ids;
 mod inner_time;
-pub mod labels;
 pub mod layout;
+pub mod pairs;
 mod syslog;
 pub mod template;
 pub mod tokens;
@@ -25,7 +26,7 @@ use crate::tables::layouts::COMMENT_PREFIX;
 use crate::time::timestamp::Date;
 use crate::{LineFormat, Role};
 use free_text::FreeText;
-use header::{Header, TimeRules};
+use header::{Header, HeaderRules};
 
 /// Adds the fields of `text`, whose first line has `line_length` bytes.
 pub fn add_fields<'a>(
@@ -35,7 +36,7 @@ pub fn add_fields<'a>(
     line_length: usize,
 ) {
     let line = &text[..line_length];
-    let header = Header::parse(line, file.time_rules);
+    let header = Header::parse(line, file.header_rules);
     record.format = if header.syslog.is_some() {
         LineFormat::Syslog
     } else {
@@ -54,8 +55,8 @@ pub fn add_fields<'a>(
         add_time_and_columns(record, line, &header, header_priority);
         add_header_values(record, &header, header_priority);
         record.add_column(message);
-        labels::add_pairs_and_ids(record, &text[..header.message_start], FreeText::NONE);
-        labels::add_message_ids(record);
+        pairs::add_pairs_and_ids(record, &text[..header.message_start], FreeText::NONE);
+        ids::add_message_ids(record);
         return;
     }
     add_time_and_columns(record, line, &header, priority::HEADER);
@@ -72,7 +73,7 @@ pub fn add_fields<'a>(
             .get_field(Role::Message)
             .is_some_and(|field| !field.name.is_empty())
         {
-            labels::add_message_ids(record);
+            ids::add_message_ids(record);
         }
         return;
     }
@@ -92,7 +93,7 @@ pub fn add_fields<'a>(
 /// Adds what `text` has beyond its time, if it is the message of a record that wraps a whole log line.
 pub fn add_wrapped_fields<'a>(record: &mut Record<'a>, text: &'a [u8]) {
     let line_length = find_any(text, 0, [b'\n']);
-    let header = Header::parse(&text[..line_length], TimeRules::default());
+    let header = Header::parse(&text[..line_length], HeaderRules::default());
     // Other digits could make a timestamp valid or invalid.
     let is_timestamp_part = |bytes: &[u8]| {
         matches!(
@@ -142,14 +143,18 @@ fn add_derived_fields<'a>(
         .filter(|_| !header.is_time_trailing)
         .map_or(0..0, |(_, range)| range.clone());
     let mut client_range = layout::add_request_fields(record, line);
-    if client_range.is_none() && !header.is_level_leading {
+    if !header.is_level_leading
+        && (client_range.is_none() || record.find_field(b"status").is_none())
+    {
         let start = header.syslog.map_or(0, |_| header.message_start);
         if let Some((_, end)) = layout::LINE_ROWS
             .add_fields(record, line, start)
             .filter(|(row, _)| row.is_access)
         {
-            layout::add_unique_column(record, &line[end..]);
-            client_range = Some(start..end);
+            if client_range.is_none() {
+                layout::add_unique_column(record, &line[end..]);
+                client_range = Some(start..end);
+            }
         } else if header.time.is_some() {
             layout::LEVEL_ROWS.add_fields(record, line, header.message_start);
         }
@@ -157,8 +162,8 @@ fn add_derived_fields<'a>(
     if let Some(range) = client_range {
         record.format = LineFormat::Access;
         let before = &text[time.end..range.start.max(time.end)];
-        labels::add_pairs_and_ids(record, before, FreeText::NONE);
-        labels::add_pairs_and_ids(
+        pairs::add_pairs_and_ids(record, before, FreeText::NONE);
+        pairs::add_pairs_and_ids(
             record,
             &text[range.end..],
             FreeText::at(line_length - range.end),
@@ -167,7 +172,7 @@ fn add_derived_fields<'a>(
     }
     layout::MESSAGE_ROWS.add_fields(record, line, header.message_start);
     if time.start > 1 {
-        labels::add_pairs_and_ids(record, &text[..time.start], FreeText::NONE);
+        pairs::add_pairs_and_ids(record, &text[..time.start], FreeText::NONE);
     }
     let message_start = header.message_start.saturating_sub(time.end);
     let mut free_text = match header.is_closed {
@@ -178,9 +183,9 @@ fn add_derived_fields<'a>(
         return;
     }
     let Some(start) = find_trailing_object(line).filter(|&start| start >= time.end) else {
-        return labels::add_pairs_and_ids(record, &text[time.end..], free_text);
+        return pairs::add_pairs_and_ids(record, &text[time.end..], free_text);
     };
-    labels::add_pairs_and_ids(record, &text[time.end..start], free_text);
+    pairs::add_pairs_and_ids(record, &text[time.end..start], free_text);
     let origin = match &line[..start] {
         [.., b'\t'] => record.origin,
         before if client_text::ends_with_client_label(before) => Origin::Client,
@@ -195,7 +200,7 @@ fn add_derived_fields<'a>(
     record.with_origin(origin, |record| {
         json::add_object(record, &line[start..], true)
     });
-    labels::add_pairs_and_ids(record, &text[line_length..], FreeText::ALL);
+    pairs::add_pairs_and_ids(record, &text[line_length..], FreeText::ALL);
 }
 
 /// Adds the level of a record that has it on its second line, and the pairs of comment lines.

@@ -5,7 +5,7 @@ use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::{Candidate, Record};
 use crate::tables::conventions::{
     DIGIT_LEVEL_NAME, DIGIT_SCALES, MESSAGE_OBJECT_PREFIX, MISSING_LEVELS, Marker, MissingLevel,
-    NUMERIC_LEVEL_SERVICE,
+    NUMBER_SCALES, NUMERIC_LEVEL_SERVICE,
 };
 use crate::{Level, Role};
 
@@ -85,6 +85,13 @@ impl Record<'_> {
                 None if field.value == b"0" => self.canonical.level = Some(Level::Info),
                 _ => {}
             }
+        }
+        if field.value.len() == 2
+            && let Some((_, scale)) = NUMBER_SCALES
+                .iter()
+                .find(|(marker, _)| self.has_marker(marker))
+        {
+            self.canonical.level = Level::parse_code(field.value, scale);
         }
         let (marker, name) = &NUMERIC_LEVEL_SERVICE;
         if self.canonical.service.is_none()

@@ -134,11 +134,7 @@ pub fn find_default_meaning(name: &[u8]) -> Meaning {
     {
         return meaning;
     }
-    if name
-        .rsplit(|&byte| byte == b'.')
-        .skip(1)
-        .any(|object| CLIENT_OBJECTS.contains(object))
-    {
+    if memchr::memrchr(b'.', name).is_some_and(|dot| is_client_name(&name[..dot])) {
         return Meaning::NONE;
     }
     if let Some(&meaning) =
@@ -171,4 +167,10 @@ pub fn find_default_meaning(name: &[u8]) -> Meaning {
         return Meaning::new(Role::Time, priority::LAST_RESORT);
     }
     Meaning::NONE
+}
+
+/// Whether the dotted `name` is that of a part of a logged request, or of something inside one.
+pub fn is_client_name(name: &[u8]) -> bool {
+    name.split(|&byte| byte == b'.')
+        .any(|object| CLIENT_OBJECTS.contains(object))
 }

@@ -17,9 +17,7 @@ use crate::framing::stack_trace::{self, PrefixedTraceback};
 use crate::scan::{find_any, is_blank, skip_while};
 use crate::structured::json_scanner::Scalar;
 use crate::structured::{journal, json, logfmt};
-use crate::tables::records::{
-    BLOCK_STARTS, CRASH_HEADS, INDENTED_START, INDENTED_START_PREFIX, TRACE_HEADS,
-};
+use crate::tables::records::{BLOCK_STARTS, CRASH_HEADS, RECORD_STARTS, TRACE_HEADS};
 use crate::tables::starts_with_any;
 use crate::text::header::{Header, parse_level_line};
 use crate::text::template::{Captures, Template};
@@ -223,17 +221,23 @@ impl<'a> Trial<'a> {
     {
         Header::parse(
             replace_unicode_spaces(line, self.arena).unwrap_or(line),
-            self.file.time_rules,
+            self.file.header_rules,
         )
     }
 
-    /// Whether `line` is indented and starts a record all the same.
-    fn is_indented_start(&self, line: &[u8]) -> bool {
-        static TEMPLATE: LazyLock<Template> = LazyLock::new(|| Template::compile(INDENTED_START));
-        line.starts_with(INDENTED_START_PREFIX.as_bytes())
-            && TEMPLATE
-                .match_after(line, 0, &mut Captures::new_in(self.arena))
-                .is_some()
+    /// Whether `line` matches a row of [`RECORD_STARTS`].
+    fn is_listed_start(&self, line: &[u8]) -> bool {
+        static TEMPLATES: LazyLock<[Template; RECORD_STARTS.len()]> =
+            LazyLock::new(|| RECORD_STARTS.map(|(_, template)| Template::compile(template)));
+        RECORD_STARTS
+            .iter()
+            .enumerate()
+            .any(|(index, (prefix, _))| {
+                line.starts_with(prefix.as_bytes())
+                    && TEMPLATES[index]
+                        .match_after(line, 0, &mut Captures::new_in(self.arena))
+                        .is_some()
+            })
     }
 
     fn matches_pattern(&self, line: &[u8]) -> bool {
@@ -257,7 +261,7 @@ impl<'a> Trial<'a> {
                 }
             }
             _ if starts_with_any(head, &BLOCK_STARTS) => HeadKind::Block,
-            _ if self.is_indented_start(head) => HeadKind::Timestamped {
+            _ if self.is_listed_start(head) => HeadKind::Timestamped {
                 is_time_leading: true,
             },
             _ => match self.parse_header(head) {
@@ -294,6 +298,15 @@ impl<'a> Trial<'a> {
     }
 
     fn continues_event(&mut self, state: &mut MultilineState, line: &[u8]) -> bool {
+        // Most continuation lines are indented by one tab, which settles the question after a timestamp.
+        if let (HeadKind::Timestamped { .. }, [b'\t', b'!'..=b'~', ..], Syntax::Auto) =
+            (state.kind, line, self.syntax)
+            && self.file.columns.is_empty()
+            && !stack_trace::may_open_traceback(line, line)
+        {
+            state.awaits_second_line = false;
+            return true;
+        }
         if state
             .traceback
             .as_mut()
@@ -312,11 +325,11 @@ impl<'a> Trial<'a> {
             }
             || self.file.has_prefixed_records
                 && measure_indent(line) == 0
-                && prefixed::is_continuation(&state.head, line, self.file.time_rules)
+                && prefixed::is_continuation(&state.head, line, self.file.header_rules)
         {
             return true;
         }
-        if starts_with_any(line, &BLOCK_STARTS) || self.is_indented_start(line) {
+        if starts_with_any(line, &BLOCK_STARTS) || self.is_listed_start(line) {
             return false;
         }
         let (text, is_indented) = (
@@ -394,7 +407,9 @@ impl<'a> Trial<'a> {
         let header = self.parse_header(line);
         match header.time {
             Some(_) => header.is_time_leading || header.is_level_leading || !needs_leading_time,
-            None => header.is_level_leading && indent == 0,
+            None => {
+                indent == 0 && (header.is_level_leading || header.ids.is_some() && line[0] == b'[')
+            }
         }
     }
 }

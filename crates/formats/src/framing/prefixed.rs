@@ -7,7 +7,7 @@ use crate::tables::records::{
     CAUSE_PREFIX, DETAIL_SEPARATOR, DETAIL_WORDS, EXCEPTION_SUFFIXES, FRAME_PREFIXES,
 };
 use crate::tables::{ends_with_any, equals_any, starts_with_any};
-use crate::text::header::{Header, TimeRules};
+use crate::text::header::{Header, HeaderRules};
 
 /// How much of a line can precede a word of [`DETAIL_WORDS`].
 const MAX_PREFIX_BYTES: usize = 256;
@@ -83,7 +83,7 @@ pub fn may_continue(line: &[u8]) -> bool {
 }
 
 /// Whether `line`, which has a header of its own, is part of the record that starts with `head`.
-pub fn is_continuation(head: &[u8], line: &[u8], rules: TimeRules) -> bool {
+pub fn is_continuation(head: &[u8], line: &[u8], rules: HeaderRules) -> bool {
     if is_detail(line) {
         return split_severity(head).zip(split_severity(line)).is_some_and(
             |((head_prefix, _), (prefix, _))| {

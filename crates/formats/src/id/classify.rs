@@ -8,7 +8,7 @@ use crate::tables::ids::{COUNTER_PREFIXES, NULL_VALUES, PLACEHOLDER_WORDS};
 
 /// A number with fewer significant digits is a counter.
 const MIN_NUMBER_DIGITS: usize = 8;
-/// A request ID with fewer characters after its prefix is a counter, in any base.
+/// An ID with fewer characters after its prefix is a counter, in any base.
 const MIN_REQUEST_ID_BYTES: usize = 6;
 const MIN_LONG_ID_BYTES: usize = 16;
 
@@ -42,14 +42,12 @@ fn is_counter(id: &[u8], role: Role) -> bool {
                 .count()
                 < MIN_NUMBER_DIGITS
     };
-    if role != Role::RequestId {
-        return is_small_number(id);
-    }
     let (prefix, rest) = id.split_at(skip_while(id, 0, |byte| byte.is_ascii_alphabetic()));
     match rest {
         [b'-' | b'_' | b'#' | b':' | b'.', rest @ ..] if COUNTER_PREFIXES.contains(prefix) => {
             rest.len() < MIN_REQUEST_ID_BYTES || is_small_number(rest)
         }
+        _ if role != Role::RequestId => is_small_number(id),
         _ => {
             id.len() < 4
                 || (prefix.is_empty() || COUNTER_PREFIXES.contains(prefix)) && is_small_number(rest)

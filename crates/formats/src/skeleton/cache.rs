@@ -5,7 +5,7 @@ use super::{Skeleton, count_envelope_fields};
 use crate::fields::record::Record;
 use crate::format::{Format, Syntax};
 use crate::scan::find_digit;
-use crate::text::header::TimeRules;
+use crate::text::header::HeaderRules;
 use hashbrown::HashTable;
 
 /// A longer text seldom has the length of an earlier one of its kind.
@@ -44,7 +44,7 @@ pub struct SkeletonCache {
 
 pub struct SkeletonTable {
     is_enabled: bool,
-    time_rules: TimeRules,
+    header_rules: HeaderRules,
     pub effort: Effort,
     skeletons: HashTable<(u64, Box<Skeleton>)>,
     memory_size: usize,
@@ -77,7 +77,7 @@ impl SkeletonCache {
         let (effort, skeletons) = (Effort::LOW, HashTable::new());
         let table = SkeletonTable {
             is_enabled,
-            time_rules: format.context.layout.time_rules,
+            header_rules: format.context.layout.header_rules,
             effort,
             skeletons,
             memory_size: 0,
@@ -129,7 +129,7 @@ impl SkeletonTable {
             self.next_id,
             record,
             key.envelope_field_count,
-            self.time_rules,
+            self.header_rules,
             text,
         )
         .map(Box::new)

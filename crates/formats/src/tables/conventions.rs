@@ -1,6 +1,6 @@
 //! Rules of structured loggers that depend on more than one field.
 
-use super::levels::{Scale, VERBOSITY_SCALE};
+use super::levels::{Scale, TENS_SCALE, VERBOSITY_SCALE};
 use crate::Level;
 
 /// The fields that identify a logger.
@@ -45,6 +45,12 @@ pub const DIGIT_SCALES: [(Marker, Option<&Scale>); 6] = [
     (Marker::All(&["logger", "msg"]), Some(VERBOSITY_SCALE)),
     (Marker::All(&["ts", "msg"]), Some(VERBOSITY_SCALE)),
     (Marker::All(&["caller.file", "msg"]), Some(VERBOSITY_SCALE)),
+];
+
+/// The scale of any other numeric level, if a marker is present. These are attributes of Python's log records.
+pub const NUMBER_SCALES: [(Marker, &Scale); 2] = [
+    (Marker::Name("lineno"), TENS_SCALE),
+    (Marker::Name("funcName"), TENS_SCALE),
 ];
 
 /// The field that is the service of a record with a numeric level. bunyan has a format version `v`.

@@ -14,7 +14,7 @@ pub struct RequestRow {
 }
 
 const COMBINED_COLUMNS: &str =
-    "{status:number} {bytes:number}? {referrer:quoted}? {user_agent:quoted}?";
+    "{:quoted}? {status:number} {bytes:number}? {referrer:quoted}? {user_agent:quoted}?";
 
 pub const REQUEST_ROWS: &[RequestRow] = &[
     // Envoy. Istio adds the response details after the flags.
@@ -48,14 +48,6 @@ pub const REQUEST_ROWS: &[RequestRow] = &[
         tails: &[],
         accepts_any_request: true,
     },
-    // Formats of HAProxy that end after the byte count.
-    RequestRow {
-        before: "{client:host}:{} [{}] {frontend:name} {backend}/{server} \
-                 {:number}/{:number}/{:number}/{:number}/{duration_ms:number} {status:number} {bytes:number}",
-        after: "",
-        tails: &[],
-        accepts_any_request: false,
-    },
     // AWS Application and Classic Load Balancers.
     RequestRow {
         before: "{elb} {client:host}:{} {target} {request_processing_time:number} {target_processing_time:number} \
@@ -73,6 +65,13 @@ pub const REQUEST_ROWS: &[RequestRow] = &[
                 {referrer:quoted} {user_agent:quoted}",
         tails: &[],
         accepts_any_request: true,
+    },
+    // nginx and Apache with one more column before the request.
+    RequestRow {
+        before: "{client} - {user} [{:span}] {}",
+        after: COMBINED_COLUMNS,
+        tails: &[],
+        accepts_any_request: false,
     },
     // Django's development server, and any other line with a timestamp in brackets before the request.
     RequestRow {
@@ -126,10 +125,17 @@ pub const LINE_ROWS: &[Row] = &[
     // Redis and Valkey, with and without a year.
     create_row("{pid:number}:{} {:number} {} {:number} {} {@level:symbol}"),
     create_row("{pid:number}:{} {:number} {} {} {@level:symbol}"),
+    // The level of an Erlang report.
+    create_row("={@level} REPORT===="),
     // Squid.
     create_access_row(
         "{:number} {duration_ms:number} {client} {cache_result}/{status:number} {bytes:number} {method} {url} \
          {user} {hierarchy}/{server} {content_type}",
+    ),
+    // HAProxy's httplog with other columns before the request, or without it.
+    create_access_row(
+        "{client:host}:{:number} [{}] {frontend:name} {backend}/{server} \
+         {:number}/{:number}/{:number}/{:number}/{duration_ms:number} {status:number} {bytes:number}",
     ),
     // HAProxy's tcplog.
     create_access_row(
@@ -166,19 +172,21 @@ pub const LEVEL_ROWS: &[Row] = &[
 
 /// From the start of any message.
 pub const MESSAGE_ROWS: &[Row] = &[
+    // The slow statements of Postgres.
+    create_row("duration: {duration_ms:number} ms"),
     // Celery's task logger and worker.
     create_row("{task}[{task_id:uuid}]:"),
     create_row("Task {task}[{task_id:uuid}]{:rest}"),
     create_row("Received task: {task}[{task_id:uuid}]"),
-    // RQ, Huey, Active Job and Sidekiq before 6.
+    // RQ, Sidekiq before 6, Huey and Active Job.
     create_row("{queue}: Job OK ({task_id:uuid})"),
+    create_row("{queue}: {:span}) ({task_id:uuid})"),
+    create_row("{:number} TID-{} {task} JID-{task_id}"),
     create_row("Executing {task}: {task_id:uuid}"),
     create_row("[ActiveJob] [{task}] [{task_id:uuid}]"),
     create_row("[ActiveJob] Enqueued {task} (Job ID: {task_id:uuid})"),
-    // Postfix.
+    // Postfix and sendmail.
     create_row("{queue_id:code}:"),
-    // The slow statements of Postgres.
-    create_row("duration: {duration_ms:number} ms"),
 ];
 
 /// From the start of a line without a timestamp.
@@ -189,7 +197,7 @@ pub const TIME_ROWS: &[Row] = &[
     // Rails, with or without tags.
     create_row("[{:span}]* Started {} {:quoted} for {} at {@time:rest}"),
     // The report headers of Erlang.
-    create_row("={@level} REPORT==== {@time} ==="),
+    create_row("={} REPORT==== {@time} ==="),
 ];
 
 /// What precedes the application and the thread name in the header of Spring Boot, and the width of that name.

@@ -4,10 +4,13 @@
 /// starts a record unless it directly follows the first. They are those of MySQL's and MariaDB's slow query log.
 pub const BLOCK_STARTS: [&str; 2] = ["# Time: ", "# User@Host: "];
 
-/// Indented lines that start a record, as templates. MariaDB's and MySQL's general log has a timestamp only on the
-/// first record of each second.
-pub const INDENTED_START_PREFIX: &str = "\t\t";
-pub const INDENTED_START: &str = "{:number} {:command}";
+/// Lines without a leading timestamp that start a record as one with a timestamp does: a prefix and a template.
+pub const RECORD_STARTS: [(&str, &str); 2] = [
+    // The general log of MariaDB and MySQL has a timestamp only on the first record of each second.
+    ("\t\t", "{:number} {:command}"),
+    // The reports of Erlang.
+    ("=", "={} REPORT===="),
+];
 
 /// The words of Postgres that, followed by [`DETAIL_SEPARATOR`], continue the previous line of the same process.
 pub const DETAIL_WORDS: [&str; 7] = [

@@ -18,17 +18,19 @@ const MAX_HEADER_BYTES: usize = 1024;
 /// How many columns are searched for the timestamp, and how many after it for the rest.
 const MAX_COLUMN_COUNT: usize = 10;
 
-/// What the first lines of a file show about the timestamps of its text lines.
+/// What the first lines of a file show about the headers of its text lines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TimeRules {
+pub struct HeaderRules {
     pub suffixes: SuffixRules,
     /// The timestamp may follow any number of words.
     pub has_late_times: bool,
+    /// The level may follow any number of words.
+    pub has_late_levels: bool,
 }
 
 #[derive(Default)]
 pub struct Header<'a> {
-    rules: TimeRules,
+    rules: HeaderRules,
     /// Punctuation ends the header, so all that follows is free text.
     pub is_closed: bool,
     /// The timestamp ends the line, so the message precedes it.
@@ -51,7 +53,7 @@ pub struct Header<'a> {
 }
 
 impl<'a> Header<'a> {
-    pub fn parse(line: &'a [u8], rules: TimeRules) -> Header<'a> {
+    pub fn parse(line: &'a [u8], rules: HeaderRules) -> Header<'a> {
         let line = &line[..line.len().min(MAX_HEADER_BYTES)];
         let mut header = Header {
             rules,
@@ -83,7 +85,7 @@ impl<'a> Header<'a> {
 
     /// The `time` that [`Header::parse`] finds.
     #[inline(never)]
-    pub fn parse_time(line: &[u8], rules: TimeRules) -> Option<(Timestamp, Range<usize>)> {
+    pub fn parse_time(line: &[u8], rules: HeaderRules) -> Option<(Timestamp, Range<usize>)> {
         let line = &line[..line.len().min(MAX_HEADER_BYTES)];
         let mut header = Header {
             rules,
@@ -216,7 +218,7 @@ impl<'a> Header<'a> {
                         before,
                         [
                             ..,
-                            b':' | b',' | b';' | b'[' | b'(' | b'<' | b'{' | b'#' | b'@'
+                            b':' | b',' | b';' | b'[' | b'(' | b'<' | b'{' | b'#' | b'@' | b'*'
                         ]
                     ));
             // The parts of the group that has the timestamp are columns too.
@@ -245,7 +247,7 @@ impl<'a> Header<'a> {
         }
         self.is_time_leading = is_leading;
         self.is_time_trailing =
-            word_count > 0 && !line[range.end..].iter().any(|&byte| is_word_byte(byte));
+            !is_leading && !line[range.end..].iter().any(|&byte| is_word_byte(byte));
         self.time = Some((timestamp, range));
         if !self.is_time_trailing {
             (self.level, self.ids) = (level.map(|found| (found.level, found.name)), ids);
@@ -305,7 +307,7 @@ impl<'a> Header<'a> {
                     if self.level.is_some() {
                         return;
                     }
-                    if word_count > 2 {
+                    if word_count > 2 && !self.rules.has_late_levels {
                         return self.take_late_level(line, index);
                     }
                 }

@@ -1,6 +1,6 @@
 //! Finds a timestamp that does not start a column, or that follows several words.
 
-use crate::scan::{is_word_byte, measure_alphanumeric_suffix};
+use crate::scan::{is_word_byte, mask_any, measure_alphanumeric_suffix, search_each};
 use crate::tables::times::MENTION_WORDS;
 use crate::time::suffix::SuffixRules;
 use crate::time::timestamp::{Date, Timestamp};
@@ -33,7 +33,12 @@ pub fn find_inner_time(
                 ]
             )
     };
-    let colon = memchr::memchr_iter(b':', searched).find(is_time_of_day)?;
+    let colon = search_each(
+        searched,
+        start,
+        |block| mask_any(block, [b':']),
+        |colon| Some(colon).filter(is_time_of_day),
+    )?;
     let starts_word = |&index: &usize| {
         is_word_byte(line[index]) && (index == start || !is_word_byte(line[index - 1]))
     };

@@ -143,10 +143,19 @@ static REQUEST_LAYOUTS: LazyLock<Vec<RequestLayout>> = LazyLock::new(|| {
 /// last column, which holds text that clients chose.
 #[inline]
 pub fn add_request_fields<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option<Range<usize>> {
-    let quote = memchr::memchr(b'"', line)?;
-    let mut before = line[..quote].strip_suffix(b" ")?;
-    let (closing, _) = find_closing_quote(line, quote + 1)?;
-    let request = split_request(&line[quote + 1..closing]);
+    let mut quote = memchr::memchr(b'"', line)?;
+    line[..quote].strip_suffix(b" ")?;
+    let (mut closing, _) = find_closing_quote(line, quote + 1)?;
+    let mut request = split_request(&line[quote + 1..closing]);
+    // One quoted column, such as the host, may precede the request.
+    if request.is_none()
+        && line[closing + 1..].starts_with(b" \"")
+        && let Some((end, _)) = find_closing_quote(line, closing + 3)
+        && let Some(found) = split_request(&line[closing + 3..end])
+    {
+        (quote, closing, request) = (closing + 2, end, Some(found));
+    }
+    let mut before = &line[..quote - 1];
     // A malformed request ends the line or precedes a status.
     if request.is_none() && !matches!(line[closing + 1..], [] | [b' ', b'0'..=b'9', ..]) {
         return None;

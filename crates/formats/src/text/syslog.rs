@@ -6,7 +6,7 @@ use crate::tables::layouts::CONTROL_ESCAPES;
 use crate::tables::levels::USUAL_SCALE;
 use crate::tables::starts_with_any;
 use crate::text::free_text::FreeText;
-use crate::text::labels;
+use crate::text::pairs;
 use crate::time::timestamp::{Date, Timestamp, Zone};
 use crate::{Level, Resolution};
 use std::ops::Range;
@@ -121,14 +121,14 @@ pub fn add_escaped_lines<'a>(
     let Some(mut previous) = escapes.next() else {
         return false;
     };
-    labels::add_pairs_and_ids(record, &text[..previous], free_text);
+    pairs::add_pairs_and_ids(record, &text[..previous], free_text);
     for end in escapes.chain([text.len()]) {
         let part = &text[previous + ESCAPE_LENGTH..end];
         if record.is_full() {
             break;
         }
         record.add_column(part);
-        labels::add_pairs_and_ids(record, part, FreeText::ALL);
+        pairs::add_pairs_and_ids(record, part, FreeText::ALL);
         previous = end;
     }
     true

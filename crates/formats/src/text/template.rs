@@ -34,7 +34,7 @@ pub enum Class {
     /// The rest of the line, which may be empty.
     Rest,
     Uuid,
-    /// At least 10 upper-case hex digits, or 12 to 20 letters and digits that start with a digit.
+    /// At least 10 upper-case hex digits, or 12 to 20 letters and digits that start with a digit and have an upper-case letter.
     Code,
     /// A capitalized word that a tab or the line's end follows, with any second word.
     Command,
@@ -151,7 +151,7 @@ impl Slot {
                         .all(|byte| matches!(byte, b'0'..=b'9' | b'A'..=b'F'));
                 let is_long = (12..=20).contains(&code.len())
                     && code[0].is_ascii_digit()
-                    && code.contains(&b'z');
+                    && code.iter().any(u8::is_ascii_uppercase);
                 (is_hex || is_long).then_some(start + code.len())?
             }
             Class::Command => {

@@ -171,15 +171,17 @@ impl<'a> Column<'a> {
     #[inline]
     pub fn find_inner_level(&self, is_header: bool) -> Option<LevelColumn<'a>> {
         const MIN_BYTES: usize = "*ERR*".len();
+        // A plain word has one part, and a pair has a value.
+        let mut end = Some(skip_alphanumeric(self.whole, 0, *b"._"))
+            .filter(|&end| end < self.whole.len() && self.whole[end] != b'=')?;
         let text = Some(self.whole)
             .filter(|text| text.len() >= MIN_BYTES && (is_header || has_uppercase(text)))?;
         let is_separator = |byte: u8| {
             matches!(
                 byte,
-                b':' | b',' | b';' | b'|' | b'*' | b'{' | b'}' | b'[' | b']' | b'<' | b'>'
+                b':' | b',' | b';' | b'|' | b'*' | b'#' | b'{' | b'}' | b'[' | b']' | b'<' | b'>'
             ) || is_header && byte == b'-'
         };
-        let mut end = skip_alphanumeric(text, 0, *b"._");
         while end < text.len() {
             let start = end + 1;
             // The rest is a value, a path or a URL.

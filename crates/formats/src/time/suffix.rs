@@ -110,7 +110,9 @@ pub fn parse_zone(
             let (zone, end, _) = parse_offset_or_abbreviation(text, start + 2)?;
             (text.get(end) == Some(&b')')).then_some((zone, end + 1, Certainty::Likely))
         }
-        ([b' ', b'+' | b'-' | b'A'..=b'Z', ..], _) => parse_offset_or_abbreviation(text, start + 1),
+        ([b' ', b'+' | b'-', b'0'..=b'9', ..] | [b' ', b'A'..=b'Z', b'A'..=b'Z', ..], _) => {
+            parse_offset_or_abbreviation(text, start + 1)
+        }
         ([b'+' | b'-' | b'A'..=b'Z', ..], _) => parse_offset_or_abbreviation(text, start),
         _ => None,
     }

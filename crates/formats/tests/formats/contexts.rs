@@ -317,3 +317,24 @@ fn a_crash_is_no_part_of_the_last_logged_event() {
                2024-03-05 10:00:01 INFO idle\nException in thread \"main\" java.lang.Error\n\tat a.B.c(B.java:1)\n";
     assert_eq!(count_lines(log), [1, 5, 1, 2]);
 }
+
+#[test]
+fn a_late_level_counts_only_if_most_lines_have_one() {
+    let log = "2024-03-05 10:00:00 web shop cart ERROR failed\n2024-03-05 10:00:01 web shop cart INFO ready\n";
+    assert_eq!(list_values(log, "level"), ["error", "info"]);
+    let log = "2024-03-05 10:00:00 retrying after an ERROR\n2024-03-05 10:00:01 ready\n";
+    assert_eq!(list_values(log, "level"), ["-", "-"]);
+}
+
+#[test]
+fn a_report_header_or_a_tag_starts_an_event() {
+    let report =
+        "=ERROR REPORT==== 5-Mar-2024::10:00:00 ===\n** Server a terminating\n** Reason == b\n";
+    assert_eq!(count_lines(&report.repeat(2)), [3, 3]);
+    assert_eq!(
+        count_lines(&format!(
+            "2024-03-05 10:00:00 INFO a\n[{TRACE}] Completed\n"
+        )),
+        [1, 1]
+    );
+}
