@@ -115,6 +115,11 @@ fn repetitive_lines_are_read_in_linear_time() {
         ));
         assert_eq!(events.len(), 1);
     }
+    let objects = format!(
+        "2024-03-05 10:00:00 INFO a={} b=1",
+        r#"{"a":1}"#.repeat(500_000)
+    );
+    assert_eq!(read_between_neighbours(&objects).len(), 1);
     let long_key = "k".repeat(1 << 20);
     let events = read_between_neighbours(&format!(
         "{{\"{long_key}\":{{{}\"a\":1}}}}",
