@@ -60,11 +60,10 @@ pub fn add_fields<'a>(
         return;
     }
     add_time_and_columns(record, line, &header, priority::HEADER);
-    if file
-        .columns
-        .iter()
-        .any(|columns| columns.add_cells(record, line))
-    {
+    if file.columns.iter().any(|columns| {
+        columns.add_cells(record, line)
+            || line_length < text.len() && columns.add_cells(record, text)
+    }) {
         // Skeletons do not check the digits that tell a header row from the others.
         (record.format, record.depends_on_digits) = (LineFormat::Columns, true);
         record.join_date_and_time();

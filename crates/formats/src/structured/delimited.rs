@@ -66,7 +66,7 @@ impl Columns {
             meaning.role == Role::Time && meaning.priority >= priority::FALLBACK
         };
         let is_header = names.clone().count() >= MIN_COLUMN_COUNT
-            && names.clone().all(is_name)
+            && names.clone().all(|name| name.is_empty() || is_name(name))
             && names.clone().any(is_time);
         is_header.then(|| Columns::new(separator, names))
     }
@@ -91,7 +91,7 @@ impl Columns {
         );
         // A status tells apart two headers of one file that have the same number of columns.
         let is_valid = |((name, alias), cell): (&(String, Option<String>), &&[u8])| {
-            name.as_bytes() != *cell
+            (name.is_empty() || name.as_bytes() != *cell)
                 && (alias.as_deref() != Some("status")
                     || *cell == b"-"
                     || cell.len() == 3 && cell.iter().all(u8::is_ascii_digit))

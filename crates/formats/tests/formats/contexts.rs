@@ -210,6 +210,12 @@ fn a_header_names_the_columns() {
 }
 
 #[test]
+fn a_row_may_have_a_line_break_and_a_last_separator() {
+    let log = "time,message,level,\n2024-03-05 10:00:00,\"a\nb\",warn,\n";
+    assert_eq!(list_values(log, "level"), ["-", "warn"]);
+}
+
+#[test]
 fn a_pair_on_most_lines_names_the_service_unless_one_is_configured() {
     let log =
         "2024-03-05 10:00:00 INFO paid service=pay\n2024-03-05 10:00:01 INFO sent service=mail\n";
