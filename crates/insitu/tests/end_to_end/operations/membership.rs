@@ -141,7 +141,7 @@ fn footer_names_the_newest_failure_first_and_retired_nodes_last() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     installation.stop_agent("e");
     let output = search_all(&installation.admin);
-    let pattern = r"missing e \(unreachable, last seen \d+ s ago\), d \(unreachable, last seen \d+ s ago\); retired [abc], [abc], [abc];";
+    let pattern = r"missing e \(unreachable, last seen \d+ s ago; has app\), d \(unreachable, last seen \d+ s ago; has app\); retired [abc], [abc], [abc];";
     assert!(
         regex::Regex::new(pattern).unwrap().is_match(&output.stderr),
         "{}",
