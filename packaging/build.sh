@@ -26,7 +26,9 @@ chmod 0755 "$root"
 install -D "$binary" "$root/usr/bin/insitu"
 install -d "$root/etc/insitu"
 install -D -m 0644 -t "$root/lib/systemd/system" packaging/insitu-agent.service
-install -D -m 0644 -t "$root/usr/share/doc/insitu" README.md docs/*.md
+# The docs keep their layout, so that their links work.
+mkdir -p "$root/usr/share/doc/insitu"
+cp -r --parents --no-preserve=mode ./*.md LICENSE docs journal packaging/ansible "$root/usr/share/doc/insitu"
 install -m 0644 LICENSE "$root/usr/share/doc/insitu/copyright"
 install -D -t "$root/DEBIAN" packaging/debian/*
 cat > "$root/DEBIAN/control" <<CONTROL

@@ -1,4 +1,4 @@
-# Installs or upgrades the agent, and copies each host's files from the directory that `insitu init` wrote.
+# Installs, upgrades or rolls back the agent, and copies each host's files from the directory that `insitu init` wrote.
 # A host's name in Ansible's inventory must be its node's name. Run it again after `insitu node renew`.
 #
 #   ansible-playbook -i hosts packaging/ansible/playbook.yml \
@@ -10,7 +10,6 @@
   serial: [1, 5%]
   max_fail_percentage: 0
   vars:
-    insitu_port: 7441
     insitu_node_dir: "{{ insitu_dir }}/nodes/{{ inventory_hostname }}"
 
   tasks:
@@ -23,6 +22,7 @@
     - name: Install the package
       ansible.builtin.apt:
         deb: /var/cache/insitu.deb
+        allow_downgrade: true
 
     - name: Copy the files that the agent reloads by itself
       ansible.builtin.copy:
@@ -41,13 +41,9 @@
         mode: "0644"
       register: insitu_config
 
+    # systemd returns once the agent is ready, at whichever port its config has.
     - name: Start the agent, or restart it if its config changed
       ansible.builtin.systemd:
         name: insitu-agent
         enabled: true
         state: "{{ 'restarted' if insitu_config is changed else 'started' }}"
-
-    - name: Wait until the agent listens
-      ansible.builtin.wait_for:
-        port: "{{ insitu_port }}"
-        timeout: 60

@@ -60,6 +60,8 @@ pub enum Extension {
     Nearby { filter: String },
     /// Repeats a status request until every reachable node has indexed the logs that it had at the start.
     WaitIndexed { timeout: Option<Micros> },
+    /// Leaves the nodes that need no attention out of a status.
+    Problems,
 }
 
 /// Sends the records of `query` to `output` in batches, and last the final summary. With
@@ -96,6 +98,16 @@ pub async fn run_query(
                 let observe_record =
                     |record| Some(record).inspect(|record| seen.add_record(record));
                 runner.run(request.clone(), observe_record).await?
+            }
+            Some(Extension::Problems) => {
+                let (mut records, mut summary) = runner.collect(request.clone()).await?;
+                let now = insitu_query::time::get_current_time();
+                records.retain(
+                    |record| matches!(record, Record::Node(node) if node.needs_attention(now)),
+                );
+                summary.returned = records.len() as u64;
+                runner.send(records).await?;
+                summary
             }
             Some(Extension::Follow) => follow::follow_search(&runner, request).await?,
             Some(Extension::Nearby { filter }) => {

@@ -4,12 +4,13 @@
 //! authority.pem       the authority's key, which never goes to a server
 //! inventory.signed    the newest inventory
 //! defaults.toml       the settings that `node add` gives a new node
+//! roles.toml          the settings that `node add --role` adds
 //! client.toml         a config for the user "admin"
 //! nodes/NAME/         agent.toml, credential.pem, inventory.signed: all that one server needs
 //! users/NAME/         client.toml, credential.pem, inventory.signed: all that one user needs
 //! ```
 
-use crate::config::{AgentFile, ConfigText};
+use crate::config::{AgentFile, ConfigText, SharedSettings};
 use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
 use insitu_query::time::HOUR;
@@ -17,6 +18,7 @@ use insitu_trust::{
     Authority, Credential, Inventory, Node, Revocations, Role, SignedInventory, Visibility,
     get_current_time, write_atomically,
 };
+use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -30,6 +32,7 @@ pub const ADOPTED_INVENTORY_FILE_NAME: &str = "adopted-inventory.signed";
 pub const DEFAULT_NODE_LIFETIME: &str = "365d";
 const AUTHORITY_FILE_NAME: &str = "authority.pem";
 const DEFAULTS_FILE_NAME: &str = "defaults.toml";
+const ROLES_FILE_NAME: &str = "roles.toml";
 const FIRST_USER: &str = "admin";
 
 /// The user in whose name the commands reach agents, with a credential that is never stored.
@@ -278,20 +281,31 @@ impl Deployment {
         write_credential(&directory, &credential)
     }
 
-    /// Keeps the inventory file's `[defaults]` for nodes that are added later.
-    pub fn write_defaults(&self, defaults: &toml::Table) -> anyhow::Result<()> {
+    /// Keeps the inventory file's `[defaults]` and roles for nodes that are added later.
+    pub(crate) fn write_shared_settings(&self, shared: &SharedSettings) -> anyhow::Result<()> {
         write_if_changed(
             &self.directory.join(DEFAULTS_FILE_NAME),
-            &toml::to_string(defaults)?,
+            &toml::to_string(&shared.defaults)?,
+        )?;
+        write_if_changed(
+            &self.directory.join(ROLES_FILE_NAME),
+            &toml::to_string(&shared.roles)?,
         )
     }
 
-    pub fn read_defaults(&self) -> anyhow::Result<toml::Table> {
-        let path = self.directory.join(DEFAULTS_FILE_NAME);
+    pub(crate) fn read_shared_settings(&self) -> anyhow::Result<SharedSettings> {
+        Ok(SharedSettings {
+            defaults: self.read_optional_file(DEFAULTS_FILE_NAME)?,
+            roles: self.read_optional_file(ROLES_FILE_NAME)?,
+        })
+    }
+
+    fn read_optional_file<T: Default + DeserializeOwned>(&self, name: &str) -> anyhow::Result<T> {
+        let path = self.directory.join(name);
         if path.try_exists()? {
             ConfigText::read(&path)?.parse()
         } else {
-            Ok(toml::Table::new())
+            Ok(T::default())
         }
     }
 

@@ -12,6 +12,7 @@ pub mod display;
 pub mod facts;
 pub mod links;
 pub mod ndjson;
+pub mod problems;
 pub mod record;
 pub mod request;
 pub mod store;

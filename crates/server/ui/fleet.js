@@ -14,10 +14,6 @@ import { List } from "./list.js";
 
 /** @import { NodeStatus, RunningQuery } from "./records" */
 
-/** More than the indexer leaves of a live file. */
-const MAX_INDEX_LAG_BYTES = 64e6;
-/** The default bound on clock skew. */
-const MAX_CLOCK_OFFSET_MS = 500;
 const COLUMNS = ["node", "health", "services", "index lag", "logs (UTC)", "clock"];
 
 /**
@@ -34,12 +30,7 @@ export async function findLogRange(signal) {
 
 /** @param {NodeStatus} node */
 function listProblems(node) {
-  if (!node.reachable) return [node.reason ?? "unreachable"];
-  const problems = [
-    (node.index_lag_bytes ?? 0) > MAX_INDEX_LAG_BYTES && "the index is behind",
-    Math.abs(node.clock_offset_ms ?? 0) > MAX_CLOCK_OFFSET_MS && "the clock is off",
-  ];
-  return [...problems.filter((problem) => problem !== false), ...(node.notices ?? [])];
+  return node.reachable ? (node.problems ?? []) : [node.reason ?? "unreachable"];
 }
 
 /** @param {AbortSignal} signal */

@@ -106,7 +106,7 @@ export interface NodeStatus {
   index_lag_bytes?: number;
   oldest_time?: string | null;
   newest_time?: string | null;
-  notices?: string[];
+  problems?: string[];
 }
 
 export interface RunningQuery {

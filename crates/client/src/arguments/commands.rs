@@ -340,6 +340,9 @@ pub struct StatusArguments {
     /// Return once every reachable node has indexed what is on disk. Waits without limit unless --timeout is set
     #[arg(long)]
     pub wait_indexed: bool,
+    /// List only the nodes that need attention
+    #[arg(long, conflicts_with = "wait_indexed")]
+    pub problems: bool,
     #[command(flatten)]
     pub common: CommonArguments,
 }
@@ -349,6 +352,7 @@ impl BuildQuery for StatusArguments {
         let extension = self.wait_indexed.then_some(Extension::WaitIndexed {
             timeout: self.common.timeout,
         });
+        let extension = extension.or(self.problems.then_some(Extension::Problems));
         Ok(Query {
             request: self.common.build_request(Operation::Status, now)?,
             extension,

@@ -5,35 +5,41 @@ mod memory;
 mod monitoring;
 mod pid_file;
 mod priority;
+mod reload;
+mod systemd;
 
 use crate::config::AgentFile;
 use crate::deployment::ADOPTED_INVENTORY_FILE_NAME;
 use crate::host;
 use anyhow::{Context, anyhow, ensure};
 use insitu_cluster::{AgentConfig, run_agent};
+use insitu_model::store::LogStore;
 use insitu_query::Micros;
 use insitu_query::time::DAY;
-use insitu_storage::{Scheduler, StoreConfig, open_store};
+use insitu_storage::{Scheduler, StoreConfig};
 use insitu_transport::{Listener, TlsNetwork};
 use insitu_trust::{
     EXPIRY_NOTICE_PERIOD, Node, TrustPaths, TrustStore, Verifier, format_time, get_current_time,
 };
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::MissedTickBehavior;
 
 pub use pid_file::find_running_agent;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Runs an agent until SIGINT or SIGTERM, on `socket` or else on the configured address. Calls `report_ready`
+/// Runs an agent until SIGINT or SIGTERM, with a reload for each SIGHUP, on `socket` or else on the configured address. Calls `report_ready`
 /// once it accepts queries, and the other nodes have its inventory.
 pub fn run_daemon(
-    config: &AgentFile,
+    config_path: &Path,
     socket: Option<TcpListener>,
     report_ready: impl FnOnce(),
 ) -> anyhow::Result<()> {
+    let config = &AgentFile::load(config_path)?;
     host::raise_descriptor_limit()?;
     let _pid_file = pid_file::claim_state_directory(&config.state_directory)?;
     host::hide_new_files_from_others();
@@ -54,8 +60,10 @@ pub fn run_daemon(
     let runtime = priority::start_runtime(&config.limits)?;
     let result = runtime.block_on(async {
         let stop_signal = host::watch_stop_signals()?;
-        let fingerprint_seed = trust.get_inventory().fingerprint_seed;
-        let store = open_store(build_store_config(config, &node, fingerprint_seed, scheduler)?)?;
+        let reload_signals = signal(SignalKind::hangup())?;
+        let reloader = reload::Reloader::open(config_path, config, &node, trust.clone(), scheduler)?;
+        let store: Arc<dyn LogStore> = reloader.store.clone();
+        tokio::spawn(reloader.run(reload_signals));
         let network = Arc::new(TlsNetwork::for_node(trust.clone())?);
         if let Some(address) = config.metrics_listen {
             let socket = tokio::net::TcpListener::bind(address).await;
@@ -80,6 +88,8 @@ pub fn run_daemon(
         status.joined.cancelled().await;
         tracing::info!(node = node.name, %address, version = env!("CARGO_PKG_VERSION"), "the agent is ready");
         report_ready();
+        systemd::report_ready();
+        tokio::spawn(systemd::ping_watchdog());
         tokio::select! {
             () = stop_signal => Ok(()),
             result = agent => Err(result.map_or_else(Into::into, |()| anyhow!("the listener stopped"))),

@@ -2,7 +2,6 @@
 
 use crate::ExitStatus;
 use crate::agent::run_daemon;
-use crate::config::AgentFile;
 use anyhow::ensure;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use std::io::Write;
@@ -23,7 +22,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let socket = arguments.parent.map(attach_to_parent).transpose()?;
-    run_daemon(&AgentFile::load(&arguments.config)?, socket, || {
+    run_daemon(&arguments.config, socket, || {
         // Whoever started the agent need not read its stdout.
         let _ = writeln!(std::io::stdout(), "ready");
     })?;

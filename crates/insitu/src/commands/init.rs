@@ -25,7 +25,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
-    let (defaults, mut nodes) = read_inventory_file(&arguments.inventory)?;
+    let (shared_settings, mut nodes) = read_inventory_file(&arguments.inventory)?;
     let mut deployment = Deployment::open_or_create(&arguments.dir)?;
     check_directory(&deployment).await?;
     let listed_names: HashSet<String> = nodes
@@ -56,7 +56,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     for settings in &nodes {
         deployment.write_node_files(settings, arguments.lifetime)?;
     }
-    deployment.write_defaults(&defaults)?;
+    deployment.write_shared_settings(&shared_settings)?;
     let client_config = deployment.write_first_user(arguments.lifetime)?;
 
     let (serial, node_count) = (

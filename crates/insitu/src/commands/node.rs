@@ -2,8 +2,8 @@
 
 use super::operator::Arguments;
 use crate::ExitStatus;
-use crate::config::{Name, merge_tables};
-use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment, NodeSettings};
+use crate::config::Name;
+use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment};
 use crate::fleet::{check_directory, deliver_inventory, fetch_oldest_log_times, pull_inventory};
 use anyhow::{Context, ensure};
 use insitu_query::Micros;
@@ -39,6 +39,9 @@ pub struct NewNode {
     /// Where other nodes and clients reach it
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
+    /// A role of the inventory file. May be repeated
+    #[arg(long = "role", value_name = "NAME")]
+    roles: Vec<String>,
     /// A field of all its events, beside the labels in the inventory file's [defaults]. May be repeated
     #[arg(long = "label", value_name = "NAME=VALUE", value_parser = parse_label)]
     labels: Vec<(String, String)>,
@@ -77,6 +80,7 @@ fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitSt
     let NewNode {
         name: Name(name),
         address,
+        roles,
         labels,
         sources,
         lifetime,
@@ -90,13 +94,15 @@ fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitSt
     );
     let labels =
         toml::Table::from_iter(labels.into_iter().map(|(name, value)| (name, value.into())));
-    let mut overrides = toml::toml! { name = (name.as_str()) address = address labels = labels };
+    let mut overrides =
+        toml::toml! { name = (name.as_str()) address = address roles = roles labels = labels };
     if !sources.is_empty() {
         overrides.extend(toml::toml! { source = [{ paths = sources }] });
     }
-    let mut table = deployment.read_defaults()?;
-    merge_tables(&mut table, overrides);
-    let settings = NodeSettings::new(table).with_context(|| format!("node {name:?}"))?;
+    let settings = deployment
+        .read_shared_settings()?
+        .build_node_settings(overrides);
+    let settings = settings.with_context(|| format!("node {name:?}"))?;
     deployment.register_node(&settings.node)?;
     deployment.publish_inventory()?;
     deployment.write_node_files(&settings, lifetime)?;

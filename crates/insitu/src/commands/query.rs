@@ -26,8 +26,12 @@ pub struct Arguments<T: BuildQuery> {
     /// Client config [default: $INSITU_CONFIG, then ~/.config/insitu/client.toml]
     #[arg(long, value_name = "FILE", help_heading = "Connection options")]
     config: Option<PathBuf>,
-    /// Use this agent [default: any agent in the client config, with failover]
-    #[arg(long, value_name = "NODE", help_heading = "Connection options")]
+    /// Use this agent, at HOST:PORT if given [default: any agent in the client config, with failover]
+    #[arg(
+        long,
+        value_name = "NODE[=HOST:PORT]",
+        help_heading = "Connection options"
+    )]
     coordinator: Option<String>,
 }
 

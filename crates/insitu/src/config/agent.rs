@@ -37,6 +37,8 @@ pub struct AgentFile {
     pub clock_skew: Duration,
     /// Added to the agent's clock, for demonstrations and tests on one machine.
     pub simulated_clock_offset: Duration<true>,
+    /// Only in an inventory file.
+    pub roles: Vec<String>,
     pub labels: BTreeMap<String, String>,
     pub source: Vec<SourceTable>,
     pub index: IndexTable,
@@ -71,6 +73,7 @@ impl Default for AgentFile {
             log_level: LogLevel(tracing::Level::INFO.into()),
             clock_skew: Duration(DEFAULT_CLOCK_SKEW),
             simulated_clock_offset: Duration(0),
+            roles: Vec::new(),
             labels: BTreeMap::new(),
             source: Vec::new(),
             index: IndexTable::default(),
@@ -113,6 +116,10 @@ impl AgentFile {
 
     /// An agent without a source would answer every query with no matches, so that is an error.
     pub fn check_sources(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.roles.is_empty(),
+            "`roles` applies only in an inventory file"
+        );
         if self.log_directory.is_none() {
             ensure!(
                 !self.source.is_empty(),

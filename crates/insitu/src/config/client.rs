@@ -1,6 +1,6 @@
 //! The client's config file.
 
-use super::ConfigText;
+use super::{Address, ConfigText};
 use crate::deployment::{
     ADOPTED_INVENTORY_FILE_NAME, CLIENT_CONFIG_FILE_NAME, CREDENTIAL_FILE_NAME, INVENTORY_FILE_NAME,
 };
@@ -15,6 +15,7 @@ use insitu_trust::{
 };
 use parking_lot::RwLock;
 use serde::Deserialize;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -47,6 +48,8 @@ pub struct ClientSetup {
     /// The names of the nodes to use. Empty means all that are not retired.
     coordinators: Vec<String>,
     default_links: Vec<String>,
+    /// By name: where a coordinator is reached instead of at its address in the inventory.
+    addresses: HashMap<String, String>,
     /// The newer of the configured inventory and the one at `adopted_path`.
     inventory: RwLock<SignedInventory>,
     /// Where an inventory from a coordinator is stored.
@@ -69,9 +72,14 @@ impl ClientSetup {
         let adopted_path = installed_path.with_file_name(ADOPTED_INVENTORY_FILE_NAME);
         let adopted = SignedInventory::load(&adopted_path, &credential).ok();
         let adopted = adopted.filter(|it| it.inventory.serial > installed.inventory.serial);
+        let mut addresses = HashMap::new();
+        let coordinators = (file.coordinators.iter())
+            .map(|text| parse_coordinator(text, &mut addresses))
+            .collect::<anyhow::Result<_>>()?;
         Ok(ClientSetup {
             credential,
-            coordinators: file.coordinators,
+            coordinators,
+            addresses,
             default_links: file.link,
             inventory: RwLock::new(adopted.unwrap_or(installed)),
             adopted_path,
@@ -79,8 +87,9 @@ impl ClientSetup {
         })
     }
 
-    /// Uses only the node `name`, whatever the config says.
-    pub fn select_coordinator(&mut self, name: String) -> anyhow::Result<()> {
+    /// Uses only `coordinator`, which is `NAME` or `NAME=HOST:PORT`, whatever the config lists.
+    pub fn select_coordinator(&mut self, coordinator: String) -> anyhow::Result<()> {
+        let name = parse_coordinator(&coordinator, &mut self.addresses)?;
         let inventory = self.get_inventory();
         ensure!(
             inventory.list_active_nodes().any(|node| node.name == name),
@@ -162,7 +171,10 @@ impl ClientInventory for ClientSetup {
         inventory
             .list_active_nodes()
             .filter(|node| !has_listed_node || self.is_listed(node))
-            .map(|node| (node.name.clone(), node.address.clone()))
+            .map(|node| {
+                let address = self.addresses.get(&node.name).unwrap_or(&node.address);
+                (node.name.clone(), address.clone())
+            })
             .collect()
     }
 
@@ -208,6 +220,20 @@ impl ClientInventory for ClientSetup {
 /// Creates a client from the config that [`ClientSetup::load`] finds. Call it inside a Tokio runtime.
 pub fn load_client(config_path: Option<&Path>) -> anyhow::Result<Client> {
     ClientSetup::load(config_path)?.create_client()
+}
+
+/// Returns the name in `NAME` or `NAME=HOST:PORT`, and adds any address to `addresses`.
+fn parse_coordinator(
+    text: &str,
+    addresses: &mut HashMap<String, String>,
+) -> anyhow::Result<String> {
+    let Some((name, address)) = text.split_once('=') else {
+        return Ok(text.to_owned());
+    };
+    let address = Address::try_from(address.trim().to_owned()).map_err(anyhow::Error::msg);
+    let address = address.with_context(|| format!("coordinator {text:?}"))?;
+    addresses.insert(name.trim().to_owned(), address.to_string());
+    Ok(name.trim().to_owned())
 }
 
 fn find_default_config() -> anyhow::Result<PathBuf> {

@@ -29,9 +29,12 @@ pub struct LimitsTable {
 
 impl Default for LimitsTable {
     fn default() -> LimitsTable {
-        let core_count = crate::host::get_core_count();
-        let clamp_threads =
-            |count: usize, max| NonZeroUsize::new(count.min(max)).unwrap_or(NonZeroUsize::MIN);
+        // A CPU quota is already a share of the machine, so it caps the threads and is not divided again.
+        let quota = crate::host::get_core_count();
+        let core_count = crate::host::list_cores().map_or(quota, |cores| cores.len());
+        let clamp_threads = |count: usize, max| {
+            NonZeroUsize::new(count.min(max).min(quota)).unwrap_or(NonZeroUsize::MIN)
+        };
         LimitsTable {
             scan_threads: clamp_threads(core_count / 2, 8),
             network_threads: clamp_threads(core_count / 4, 4),

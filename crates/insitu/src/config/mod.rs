@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 pub use agent::{AgentFile, NODE_SETTINGS_FILE_NAME, read_node_sources};
 pub use client::{ClientSetup, load_client};
-pub(crate) use inventory::read_inventory_file;
+pub(crate) use inventory::{SharedSettings, read_inventory_file};
 pub use limits::LimitsTable;
 pub use source::SourceTable;
 pub use values::{Address, Name};

@@ -249,7 +249,9 @@ impl Renderer {
         let is_count_only = request.options.limit == Some(0) && !self.is_following;
         match (&request.operation, request.operation.get_aggregate()) {
             _ if summary.status == Status::Refused => String::new(),
-            (Operation::Status, _) => reports::format_nodes(terminal, &self.nodes),
+            (Operation::Status, _) => {
+                reports::format_nodes(terminal, &self.nodes, &summary.coverage)
+            }
             (Operation::ListQueries, _) => reports::format_queries(terminal, &self.queries),
             _ if self.has_default_histogram => {
                 chart::format_histogram(terminal, request, &self.rows, summary)

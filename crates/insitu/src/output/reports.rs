@@ -6,13 +6,12 @@ use super::style::{
 };
 use super::table::Align::{Left, Right};
 use super::table::Table;
+use insitu_model::coverage::Coverage;
+use insitu_model::problems::EXPIRY_WARNING;
 use insitu_model::record::{NodeReport, Plan, RunningQuery};
 use insitu_query::Micros;
-use insitu_query::time::{DAY, MILLISECOND, get_current_time};
+use insitu_query::time::{MILLISECOND, get_current_time};
 use jiff::tz::TimeZone;
-
-/// How long before a certificate expires `status` warns of it.
-const EXPIRY_WARNING: Micros = 30 * DAY;
 
 /// `expires at TIME`, if `expiry` is near.
 pub fn describe_expiry(terminal: &Terminal, expiry: Micros) -> Option<String> {
@@ -20,7 +19,7 @@ pub fn describe_expiry(terminal: &Terminal, expiry: Micros) -> Option<String> {
         .then(|| format!("expires at {}", terminal.format_time(expiry, 0)))
 }
 
-pub fn format_nodes(terminal: &Terminal, nodes: &[NodeReport]) -> String {
+pub fn format_nodes(terminal: &Terminal, nodes: &[NodeReport], coverage: &Coverage) -> String {
     let mut table = Table::new([
         ("node", Left),
         ("state", Left),
@@ -41,20 +40,26 @@ pub fn format_nodes(terminal: &Terminal, nodes: &[NodeReport]) -> String {
         .map(|health| health.inventory_serial)
         .max();
     let mut notices = String::new();
-    for NodeReport { node, health } in nodes {
-        let node = escape_text(node).into_owned();
-        let health = match health {
+    for report in nodes {
+        let node = escape_text(&report.node).into_owned();
+        let health = match &report.health {
             Ok(health) => health,
             Err(reason) => {
+                let entry = coverage
+                    .nodes
+                    .iter()
+                    .find(|entry| entry.node == report.node);
+                if let Some(time) = entry.and_then(|entry| entry.last_seen) {
+                    notices += &format!("{node}: last seen at {}\n", terminal.format_time(time, 0));
+                }
                 table.add_styled_row(ERROR, [node, format_variant(reason)]);
                 continue;
             }
         };
-        let expiry = describe_expiry(terminal, health.certificate_expiry)
-            .map(|text| format!("the certificate {text}"));
+        let problems = report.list_problems(get_current_time());
         let serial = Some(health.inventory_serial).filter(|serial| Some(*serial) < newest_serial);
         let serial = serial.map(|serial| format!("inventory {serial} is out of date"));
-        let node_notices = health.store.notices.iter().chain(&expiry).chain(&serial);
+        let node_notices = problems.iter().chain(&serial);
         notices.extend(node_notices.map(|notice| format!("{node}: {}\n", escape_text(notice))));
         table.add_row([
             node,

@@ -79,6 +79,8 @@ pub(super) struct JsonNode {
     reachable: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<GapReason>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    problems: Vec<String>,
     #[serde(flatten)]
     health: Option<JsonHealth>,
 }
@@ -100,6 +102,7 @@ struct JsonHealth {
 
 impl From<NodeReport> for JsonNode {
     fn from(report: NodeReport) -> JsonNode {
+        let problems = report.list_problems(insitu_query::time::get_current_time());
         let reason = report.health.as_ref().err().copied();
         let health = report.health.ok().map(|health| JsonHealth {
             version: health.version,
@@ -120,6 +123,7 @@ impl From<NodeReport> for JsonNode {
             node: report.node,
             reachable: health.is_some(),
             reason,
+            problems,
             health,
         }
     }

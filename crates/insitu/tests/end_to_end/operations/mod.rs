@@ -1,6 +1,7 @@
 //! Setting up, changing and guarding a cluster, as docs/operations.md and docs/security.md describe it.
 
 mod access;
+mod changes;
 mod config_errors;
 mod installation;
 mod lifecycle;

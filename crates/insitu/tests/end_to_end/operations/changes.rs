@@ -1,0 +1,175 @@
+//! Roles, reloads, systemd's protocol, and a fleet with a dead node.
+
+use super::installation::{
+    Installation, LINES_PER_NODE, SEARCH_ALL, TIMEOUT, assert_output, find_free_address, write_log,
+};
+use crate::support::BINARY;
+use insitu_testkit::wait_until;
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs;
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::net::UnixDatagram;
+use std::process::{Command, Stdio};
+
+fn count_lines(installation: &Installation, filter: &str) -> usize {
+    let arguments = [
+        "search",
+        filter,
+        "--since=2020-01-01T00:00:00Z",
+        "--limit=all",
+    ];
+    let answer = installation.admin.run_ndjson(&arguments).unwrap();
+    assert_eq!(answer.exit_code, 0, "{:?}", answer.summary);
+    answer.lines.len()
+}
+
+#[test]
+fn a_node_overrides_its_roles_and_sources_add_up() {
+    let installation = Installation::create(&["a"]);
+    let path = installation.get_path("inventory.toml");
+    let roles = "
+        [role.web]
+        labels = { tier = 'web', team = 'edge', zone = 'x' }
+        source = [{ paths = ['web/*.log'] }]
+        [role.canary]
+        labels = { tier = 'canary', team = 'release' }";
+    let inventory = fs::read_to_string(&path).unwrap();
+    fs::write(
+        &path,
+        format!("{inventory}roles = ['web', 'canary']\nlabels = {{ team = 'own' }}\n{roles}"),
+    )
+    .unwrap();
+    assert_output(&installation.run_init(), 0, "inventory 2 has");
+    let add_node = |role| {
+        installation.run_operator_command(&[
+            "node",
+            "add",
+            "b",
+            "--address",
+            &find_free_address(),
+            "--role",
+            role,
+        ])
+    };
+    assert_output(&add_node("wbe"), 1, "there is no [role.wbe]");
+    assert_output(&add_node("web"), 0, "copy");
+    for (node, expected_labels) in [
+        ("a", "tier = 'canary'\nteam = 'own'\nzone = 'x'"),
+        ("b", "tier = 'web'\nteam = 'edge'\nzone = 'x'"),
+    ] {
+        let path = installation.get_path(&format!("cluster/nodes/{node}/agent.toml"));
+        let config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+        assert_eq!(
+            config["labels"].as_table(),
+            Some(&expected_labels.parse().unwrap())
+        );
+        assert_eq!(config["source"].as_array().unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn sighup_reloads_sources_and_labels_and_ignores_an_invalid_config() {
+    let installation = Installation::start(&["a"]);
+    let pid = Pid::from_raw(installation.get_agent_pid("a") as i32).unwrap();
+    let path = installation.get_path("a/agent.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    let reload = |config: String, expected: &str| {
+        fs::write(&path, config).unwrap();
+        kill_process(pid, Signal::HUP).unwrap();
+        let has_message =
+            || Ok(fs::read_to_string(installation.get_path("a/stderr"))?.contains(expected));
+        wait_until(expected, TIMEOUT, has_message).unwrap();
+    };
+    write_log(&installation.get_path("a/extra"), "extra");
+    let additions = "[[source]]\npaths = ['extra/*.log']\n[labels]\ntier = 'gold'\n";
+    reload(
+        format!("clock_skew = '1s'\n{config}{additions}"),
+        r#""keys":"clock_skew""#,
+    );
+    assert_eq!(count_lines(&installation, "tier:gold"), 2 * LINES_PER_NODE);
+    installation.admin.wait_until_indexed().unwrap();
+
+    reload(
+        format!("sorces = 1\n{config}"),
+        "the config is not reloaded",
+    );
+    assert_eq!(count_lines(&installation, "tier:gold"), 2 * LINES_PER_NODE);
+}
+
+#[test]
+fn the_agent_tells_systemd_that_it_is_ready_and_alive() {
+    let mut installation = Installation::start(&["a"]);
+    installation.stop_agent("a");
+    let socket_path = installation.get_path("notify");
+    let socket = UnixDatagram::bind(&socket_path).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut agent = Command::new("sh")
+        .args([
+            "-c",
+            r#"WATCHDOG_PID=$$ exec "$0" agent --config "$1""#,
+            BINARY,
+        ])
+        .arg(installation.get_path("a/agent.toml"))
+        .env("NOTIFY_SOCKET", socket_path)
+        .env("WATCHDOG_USEC", "200000")
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    let messages = [(); 3].map(|()| {
+        let mut buffer = [0; 64];
+        let length = socket.recv(&mut buffer).unwrap_or(0);
+        String::from_utf8_lossy(&buffer[..length]).trim().to_owned()
+    });
+    agent.kill().unwrap();
+    agent.wait().unwrap();
+    assert_eq!(messages, ["READY=1", "WATCHDOG=1", "WATCHDOG=1"]);
+}
+
+#[test]
+fn a_client_reaches_its_coordinator_through_a_port_forward() {
+    let installation = Installation::start(&["a"]);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let coordinator = format!("--coordinator=a={}", listener.local_addr().unwrap());
+    let address = installation.read_setting("a", "address");
+    let forwarder = std::thread::spawn(move || {
+        let client = listener.accept().unwrap().0;
+        let agent = TcpStream::connect(address).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| std::io::copy(&mut &agent, &mut &client));
+            let _ = std::io::copy(&mut &client, &mut &agent);
+            let _ = agent.shutdown(std::net::Shutdown::Both);
+        });
+    });
+    let output = installation
+        .admin
+        .run(&[&SEARCH_ALL[..], &[&coordinator]].concat())
+        .unwrap();
+    assert_output(&output, 0, "complete: 1/1");
+    wait_until("the forwarded connection ends", TIMEOUT, || {
+        Ok(forwarder.is_finished())
+    })
+    .unwrap();
+}
+
+#[test]
+fn status_lists_only_the_nodes_with_problems() {
+    let mut installation = Installation::start(&["healthy", "dead", "empty"]);
+    fs::remove_file(installation.get_path("empty/logs/app.log")).unwrap();
+    assert_output(
+        &installation
+            .admin
+            .run(&["status", "--coordinator=healthy"])
+            .unwrap(),
+        0,
+        "dead",
+    );
+    installation.stop_agent("dead");
+    let output = installation
+        .admin
+        .run(&["status", "--problems", "--coordinator=healthy"])
+        .unwrap();
+    assert_output(&output, 3, "empty: the sources find no log file");
+    assert_output(&output, 3, "dead: last seen at");
+    assert!(!String::from_utf8_lossy(&output.stdout).contains("healthy"));
+}
