@@ -24,13 +24,14 @@ pub struct AgentConfig {
 /// The query limits of the `[limits]` table.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// A coordinator starts no query while its node takes part in this many.
+    /// A coordinator starts no query while this many work on its node. One that only waits for other nodes does not
+    /// count.
     pub max_queries: usize,
     /// The queries that may wait at a coordinator. Further ones are refused.
     pub max_queued_queries: usize,
     /// How long a query waits at a coordinator before it is refused.
     pub queue_timeout_ms: u64,
-    /// The queries whose first round may read this node's logs at the same time.
+    /// The queries that may be in the first 50 ms of their scan at the same time.
     pub max_running_scans: usize,
     /// The memory for tuples and timelines that all queries share.
     pub query_memory_bytes: u64,
@@ -43,7 +44,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Limits {
         Limits {
-            max_queries: 16,
+            max_queries: 32,
             max_queued_queries: 128,
             queue_timeout_ms: 2_000,
             max_running_scans: 8,

@@ -40,6 +40,8 @@ pub(super) struct Context<'a> {
     deadline: Option<Instant>,
     last_progress: Mutex<Instant>,
     first_page_divisor: usize,
+    /// The fingerprints of each fetch that a later pass may use again.
+    pub fetched_sets: Mutex<Vec<Vec<u64>>>,
 }
 
 pub(super) struct Pass<'a> {
@@ -89,6 +91,7 @@ impl<'a> Context<'a> {
                 .map(|_| started + to_duration(options.timeout)),
             last_progress: Mutex::new(started),
             first_page_divisor: count_page_divisor(session),
+            fetched_sets: Mutex::default(),
         }
     }
 

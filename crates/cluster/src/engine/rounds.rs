@@ -93,6 +93,35 @@ impl Pass<'_> {
         merger.reply
     }
 
+    /// Like [`Pass::gather`] for a later round, but only with the replies that an earlier pass has kept. Also returns
+    /// the nodes that they stand for.
+    pub fn gather_kept<O: Operator>(
+        &mut self,
+        operator: O,
+        arguments: impl IntoIterator<Item = (NodeIndex, O::Argument)>,
+    ) -> (Reply<O::Output>, Vec<NodeIndex>) {
+        let request = RoundRequest {
+            round: O::ROUND,
+            mode: CallMode::Later,
+            task: encode_task(&operator),
+        };
+        let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
+        let mut targets = self
+            .build_targets(arguments)
+            .into_iter()
+            .map(|target| (target.node, target))
+            .collect();
+        let mut nodes = Vec::new();
+        for block in self
+            .calls
+            .take_answered(request.mode, &request.task, &mut targets)
+        {
+            nodes.extend(&block.nodes);
+            self.accept_block(&request, block, &mut merger);
+        }
+        (merger.reply, nodes)
+    }
+
     /// Leaves out the nodes that are not in the manifest.
     pub fn build_targets(
         &self,

@@ -7,7 +7,7 @@ use crate::store::format_trace_id;
 use futures::future::{join, join_all};
 use insitu_cluster::Response;
 use insitu_model::aggregate::AggregateSpec;
-use insitu_model::coverage::{GapReason, NodeStatus};
+use insitu_model::coverage::{GapReason, NodeStatus, Round};
 use insitu_model::record::{Record, Status};
 use insitu_model::request::{Operation, Request, SemiJoin};
 use insitu_query::time::SECOND;
@@ -358,6 +358,42 @@ fn long_scan_has_few_revisions_with_growing_ranges() {
             assert_eq!(revisions.last().unwrap().summary.status, Status::Complete);
         });
     }
+}
+
+#[test]
+fn late_node_that_changes_the_winners_costs_few_bytes() {
+    simulate(async {
+        let fleet = Fleet::start(7, 12, 500).await;
+        let mut request = list_requests()[0].clone();
+        request.options.limit = Some(60);
+        let get_fetch_bytes = |answer: &Answer| {
+            let rounds = &answer.summary.plan.as_ref().unwrap().rounds;
+            rounds
+                .iter()
+                .find(|round| round.round == Round::Fetch)
+                .unwrap()
+                .stats
+                .network_bytes
+        };
+        request.options.explain = true;
+        let healthy_bytes = get_fetch_bytes(&run_with_revisions(&fleet, 0, &request).await[0]);
+        fleet.slow_down_scans(5, Duration::from_secs(1));
+        let revisions = run_with_revisions(&fleet, 0, &request).await;
+        let list_ids = |answer: &Answer| {
+            Vec::from_iter(
+                answer
+                    .list_traces()
+                    .iter()
+                    .map(|trace| trace.trace_id.clone()),
+            )
+        };
+        assert_ne!(list_ids(&revisions[0]), list_ids(&revisions[1]));
+        let bytes = get_fetch_bytes(&revisions[1]);
+        assert!(
+            bytes < healthy_bytes * 3 / 2,
+            "{bytes} against {healthy_bytes}"
+        );
+    });
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod administration;
 mod aggregates;
+mod incremental_fetch;
 mod line_merger;
 mod lines;
 mod links;

@@ -1,5 +1,6 @@
 //! The fetch round: collects the winners' lines from every node within a byte budget, and forwards them.
 
+use super::incremental_fetch::fetch_incrementally;
 use super::members::{Members, find_members, find_traces_of_id};
 use crate::engine::pass::Pass;
 use crate::leaf::TraceSet;
@@ -175,8 +176,19 @@ impl Fetch<'_, '_> {
     async fn fetch_page(&mut self, page: &[Winner]) -> Reply<FetchedLines> {
         let page_bytes = self.get_page_bytes();
         let fan_in = u64::from(self.pass.session.get_topology().get_fan_in());
-        self.fetch_lines(page, page_bytes, (2 * page_bytes / fan_in).min(page_bytes))
-            .await
+        let since = self.matcher.window.since;
+        let build_operator = |fingerprints: &[u64]| FetchTraces {
+            traces: TraceSet::new(fingerprints.iter().copied(), since),
+            max_bytes: page_bytes,
+            max_branch_bytes: (2 * page_bytes / fan_in).min(page_bytes),
+        };
+        fetch_incrementally(
+            self.pass,
+            &self.members,
+            &list_fingerprints(page),
+            build_operator,
+        )
+        .await
     }
 
     /// Usually `reply`, which is that of [`Self::fetch_page`], has all lines. Otherwise one round returns each trace's
@@ -292,7 +304,12 @@ impl Fetch<'_, '_> {
             Ok(reservation) => reservation,
             Err(reason) => return self.pass.truncate_for(reason),
         };
-        let reply = self.fetch_lines(page, u64::MAX, u64::MAX).await;
+        let operator = FetchTraces {
+            traces: self.build_trace_set(page),
+            max_bytes: u64::MAX,
+            max_branch_bytes: u64::MAX,
+        };
+        let reply = self.gather(operator, page).await;
         self.forward_lines(page, reply, None).await;
     }
 
@@ -358,20 +375,6 @@ impl Fetch<'_, '_> {
             winners.iter().map(|winner| winner.fingerprint),
             self.matcher.window.since,
         )
-    }
-
-    async fn fetch_lines(
-        &mut self,
-        winners: &[Winner],
-        max_bytes: u64,
-        max_branch_bytes: u64,
-    ) -> Reply<FetchedLines> {
-        let operator = FetchTraces {
-            traces: self.build_trace_set(winners),
-            max_bytes,
-            max_branch_bytes,
-        };
-        self.gather(operator, winners).await
     }
 
     async fn forward_lines(
