@@ -128,7 +128,7 @@ impl Failover {
                 return Ok(vec![Record::Progress(progress)]);
             }
             Event::Lost(losses) => {
-                self.accept_sign_of_life(index);
+                let index = self.accept_sign_of_life(index);
                 self.race.attempts[index].key.held.lost = losses;
             }
             Event::Records(records) => return Ok(self.accept_records(index, records)),
@@ -280,11 +280,21 @@ impl Failover {
             .extend(unconnected.map(|attempt| attempt.key.coordinator_index));
     }
 
-    /// The attempts before the one at `index` may still recover, until it sends a record.
-    fn accept_sign_of_life(&mut self, index: usize) {
-        let ended = self.race.end_later_attempts(index);
+    /// Returns the new index of the attempt at `index`.
+    ///
+    /// An earlier attempt may still recover, until this one sends a record. But one that has never answered is behind
+    /// a slow link or on a busy host, and would slow every round down.
+    fn accept_sign_of_life(&mut self, index: usize) -> usize {
+        let mut ended = self.race.end_later_attempts(index);
+        let has_never_answered = |attempt: &Attempt| !matches!(attempt.phase, Phase::Running);
+        let overtaken = self
+            .race
+            .attempts
+            .extract_if(..index, |attempt| has_never_answered(&attempt.key));
+        ended.extend(overtaken.map(|attempt| attempt.key));
         self.candidates
             .extend(ended.iter().map(|attempt| attempt.coordinator_index));
+        let index = self.race.attempts.len() - 1;
         let attempt = &mut self.race.attempts[index].key;
         self.client
             .preferences
@@ -299,10 +309,11 @@ impl Failover {
             let mut response_time = self.client.response_time.lock();
             *response_time = (*response_time * 3 + sample) / 4;
         }
+        index
     }
 
     fn accept_records(&mut self, index: usize, records: Vec<Record>) -> Vec<Record> {
-        self.accept_sign_of_life(index);
+        let index = self.accept_sign_of_life(index);
         let ended = self.race.end_other_attempts(index);
         self.candidates
             .extend(ended.iter().map(|attempt| attempt.coordinator_index));

@@ -21,7 +21,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// If more than one node in this many is slow, the query is the cause.
-const NODES_PER_SLOW_NODE: usize = 10;
+const NODES_PER_SLOW_NODE: usize = 4;
 
 pub(super) struct Calls {
     session: Arc<Session>,

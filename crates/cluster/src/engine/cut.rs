@@ -42,9 +42,14 @@ pub(super) struct RoundWait {
 }
 
 impl CutRule {
-    /// The rule of a pass that starts when its query is `elapsed` old.
-    pub fn choose(elapsed: Duration, has_pending_nodes: bool) -> CutRule {
-        if elapsed < EARLY_REVISION_PERIOD {
+    /// The rule of a pass that starts when its query is `elapsed` old. With `has_overtaking_node`, a node that is
+    /// usually fast has answered while one that is known to be slow has not, and must not wait for that one.
+    pub fn choose(
+        elapsed: Duration,
+        has_pending_nodes: bool,
+        has_overtaking_node: bool,
+    ) -> CutRule {
+        if elapsed < EARLY_REVISION_PERIOD || has_overtaking_node {
             CutRule::Prompt
         } else if has_pending_nodes {
             CutRule::Responsive

@@ -76,7 +76,13 @@ async fn wait_for_next_pass(
             .map(|&node| get_next_revision_time(last_revision, peers.is_slow(node), elapsed))
             .min();
         if !has_pending_nodes || next_time.is_some_and(|time| time <= elapsed) {
-            return CutRule::choose(elapsed, has_pending_nodes);
+            let (slow, fast): (Vec<&NodeIndex>, Vec<_>) =
+                pending_nodes.iter().partition(|&&node| peers.is_slow(node));
+            let has_overtaking_node = slow.iter().any(|&&node| calls.is_pending(node))
+                && fast
+                    .iter()
+                    .any(|&&node| calls.has_news(node) && !calls.is_pending(node));
+            return CutRule::choose(elapsed, has_pending_nodes, has_overtaking_node);
         }
         let waiting_for = pending_nodes
             .iter()
