@@ -30,6 +30,8 @@ pub(super) struct Calls {
     /// By number.
     calls: BTreeMap<u32, OpenCall>,
     call_count: u32,
+    /// The finished passes.
+    pass_count: u32,
     updates: SelectAll<BoxStream<'static, (u32, Update)>>,
     nodes: Vec<NodeRequests>,
     /// Whether a later pass may follow.
@@ -96,6 +98,7 @@ impl Calls {
             tree: Tree::new_root(session.clone(), is_flat),
             calls: BTreeMap::new(),
             call_count: 0,
+            pass_count: 0,
             updates: SelectAll::new(),
             nodes: vec![NodeRequests::default(); session.get_nodes().len()],
             keeps_blocks,
@@ -208,8 +211,9 @@ impl Calls {
         })
     }
 
-    /// Drops the replies that the last pass did not use.
-    pub fn start_pass(&mut self) {
+    /// Drops the replies that the pass did not use.
+    pub fn finish_pass(&mut self) {
+        self.pass_count += 1;
         for open in self.calls.values_mut() {
             if !std::mem::take(&mut open.is_used) {
                 open.blocks.clear();
@@ -301,8 +305,14 @@ impl Calls {
             liveness: requests.iter().map(|request| request.liveness).max()?,
             duration: oldest.map_or(Duration::ZERO, |request| request.due.elapsed()),
             has_frontier: requests.iter().any(|request| request.has_frontier),
-            is_known_slow: self.session.agent.peers.is_slow(node),
+            is_known_slow: self.is_known_slow(node),
         })
+    }
+
+    /// A quick count says little about a slow disk's fetch, so only a later pass takes it for a recovery.
+    pub fn is_known_slow(&self, node: NodeIndex) -> bool {
+        let has_recovered = self.pass_count > 0 && self.nodes[node as usize].is_fast();
+        !has_recovered && self.session.agent.peers.is_slow(node)
     }
 
     /// Whether `node` owes a reply, and the query still waits for it.
@@ -326,6 +336,19 @@ impl Calls {
         self.nodes[node as usize].has_news = false;
     }
 
+    /// Whether `node` has done better in this query than the agents remember. Only a fetch shows that of a slow disk.
+    fn has_recovered(&self, node: NodeIndex) -> bool {
+        let state = &self.nodes[node as usize];
+        let peers = &self.session.agent.peers;
+        let has_answered = state.loss.is_none() && state.response_times.iter().any(Option::is_some);
+        let has_fetched = state.response_times[Round::Fetch as usize].is_some();
+        (has_answered && peers.is_stalled(node))
+            || (has_fetched
+                && state.is_fast()
+                && node != self.session.own_node
+                && peers.is_slow(node))
+    }
+
     fn build_end(&self) -> End {
         let mut end = End::default();
         for (node, state) in (0..).zip(&self.nodes) {
@@ -344,11 +367,7 @@ impl Calls {
                 && !self.tree.has_detour(node)
             {
                 end.slow.push(node);
-            } else if state.response_times.iter().any(Option::is_some)
-                && state.loss.is_none()
-                && (self.session.agent.peers.is_slow(node)
-                    || self.session.agent.peers.is_stalled(node))
-            {
+            } else if self.has_recovered(node) {
                 end.recovered.push(node);
             }
         }
@@ -369,6 +388,18 @@ impl Calls {
 }
 
 impl NodeRequests {
+    /// Whether the node has answered, and each round in its share of [`SLOW_NODE_DURATION`].
+    fn is_fast(&self) -> bool {
+        let max_time = SLOW_NODE_DURATION / self.response_times.len() as u32;
+        let slowest = self.response_times.iter().flatten().max();
+        self.loss.is_none()
+            && slowest.is_some_and(|&time| time <= max_time)
+            && self
+                .outstanding
+                .iter()
+                .all(|request| request.due.elapsed() <= max_time)
+    }
+
     fn find_request(&mut self, call_number: u32) -> Option<&mut Request> {
         self.outstanding
             .iter_mut()

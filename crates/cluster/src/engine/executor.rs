@@ -44,7 +44,6 @@ pub(crate) async fn run_query(
         CutRule::Complete
     };
     for revision in 1.. {
-        calls.start_pass();
         calls.keeps_blocks = rule != CutRule::Complete;
         let mut pass = Pass::new(&context, &mut calls, rule);
         run_stage(&mut pass, &plan.stage).await;
@@ -54,6 +53,7 @@ pub(crate) async fn run_query(
         if pending_nodes.is_empty() {
             break;
         }
+        calls.finish_pass();
         rule = wait_for_next_pass(&context, &mut calls, &pending_nodes).await;
     }
     // The summary leaves before the end of the query is sent to the other nodes.
@@ -67,17 +67,17 @@ async fn wait_for_next_pass(
     pending_nodes: &[NodeIndex],
 ) -> CutRule {
     let last_revision = context.started.elapsed();
-    let peers = &context.session.agent.peers;
     while !context.is_due() {
         let elapsed = context.started.elapsed();
         let has_pending_nodes = pending_nodes.iter().any(|&node| calls.is_pending(node));
         let next_times = pending_nodes.iter().filter(|&&node| calls.has_news(node));
         let next_time = next_times
-            .map(|&node| get_next_revision_time(last_revision, peers.is_slow(node), elapsed))
+            .map(|&node| get_next_revision_time(last_revision, calls.is_known_slow(node), elapsed))
             .min();
         if !has_pending_nodes || next_time.is_some_and(|time| time <= elapsed) {
-            let (slow, fast): (Vec<&NodeIndex>, Vec<_>) =
-                pending_nodes.iter().partition(|&&node| peers.is_slow(node));
+            let (slow, fast): (Vec<&NodeIndex>, Vec<_>) = pending_nodes
+                .iter()
+                .partition(|&&node| calls.is_known_slow(node));
             let has_overtaking_node = slow.iter().any(|&&node| calls.is_pending(node))
                 && fast
                     .iter()

@@ -466,16 +466,6 @@ async fn measure_incident(seed: u64, query_count: u64) -> Vec<(Duration, usize, 
         async move {
             sleep(Duration::from_millis(500 * index)).await;
             let revisions = run_with_revisions(fleet, coordinator, request).await;
-            if get_useful_time(&revisions, sick_nodes) > Duration::from_millis(340) {
-                println!(
-                    "DBG seed {seed} q{index} c{coordinator} sick {sick_nodes:?} {:?}",
-                    Vec::from_iter(
-                        revisions
-                            .iter()
-                            .map(|a| (a.elapsed.as_millis(), list_incomplete_nodes(a)))
-                    )
-                );
-            }
             let last = &revisions.last().unwrap().summary;
             assert_eq!(last.status, Status::Complete);
             (
