@@ -37,8 +37,7 @@ impl Case<'_> {
                 |trace: &KnownTrace<'_>| trace.find_outcomes(evaluator, &self.query);
             let all_outcomes: Vec<_> = traces.par_iter().map(find_outcomes).collect();
             for (trace, outcomes) in traces.iter().zip(&all_outcomes) {
-                let timeline = timelines.take(trace);
-                if let Some(timeline) = &timeline {
+                if let Some(timeline) = &timelines.take(trace) {
                     self.check_match(evaluator, trace, outcomes, timeline)
                         .with_context(|| format!("trace {}", trace.key))?;
                 } else {
@@ -47,10 +46,9 @@ impl Case<'_> {
                 }
                 counts.add_trace(outcomes);
                 if has_rows {
-                    let first_error = timeline.and_then(|timeline| timeline.find_first_error());
-                    let positive_steps = evaluator.pattern.get_positive_steps();
+                                        let positive_steps = evaluator.pattern.get_positive_steps();
                     let groups =
-                        trace.list_groups(&self.query, positive_steps, &self.timing, first_error);
+                        trace.list_groups(&self.query, positive_steps, &self.timing);
                     rows.add_trace(&self.query.grouping, &groups, outcomes);
                 }
             }
