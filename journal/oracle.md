@@ -61,12 +61,24 @@ below failed for the planted reason, and passes with the switch off. None uses t
 Bug 14 has no end-to-end test, because an interruption needs a minute without pings. Bug 7 needs a timeout that is
 shorter than three hedge delays while a whole group is silent, so its test tries three timeouts.
 
+After the rewrite, the twelve bugs of the cluster crate were planted again in its new code. The same tests caught eleven, unchanged. Bug 11
+gave no wrong answer: it was planted in the relay branch and in the table of calls, and the round also drops a reply that it does not
+expect. So no run has shown that the two relay tests catch it in the new code.
+
 Twelve seeds of `properties` with 70 queries each, four at a time, take 26 s on a loaded machine. Four seeds with 135 queries
 in sequence took 31 s, and missed bugs 16 and 17. Bug 17 needs a window that starts exactly at a block's last timestamp, so
 bounds are now drawn from event times, half of them a file's first or last.
 
+## Revisions and linked IDs
+
+Both were added to the oracle from the design, before their implementation could be read. A pair is an event, so it has an inclusion
+too, and an event's inclusion in a trace is that of its best path of pairs. Three rules were then taken over from the engine: a 64-bit
+ID links under any key, a whole-second timestamp does not stretch a duration, and `took` states a duration.
+
 ## Wrong guesses
 
+- *A row of `--by first_error.FIELD` is for the event that the timeline marks.* Thirteen of 96 runs disagreed. The join sees only errors, so it
+  cannot follow a span without one. Each is now checked alone against the errors that the clocks allow.
 - *`whole` is false in every timeline of a result with a gap.* Seed 373 of the simulation sends a page of timelines and then loses a
   node. Those timelines are whole, so a result of several pages is checked against the complete logs instead.
 - *`traces --by` breaks ties between streams by their index.* No document says so, and the index changed when overlapping

@@ -46,9 +46,8 @@ impl Case<'_> {
                 }
                 counts.add_trace(outcomes);
                 if has_rows {
-                                        let positive_steps = evaluator.pattern.get_positive_steps();
-                    let groups =
-                        trace.list_groups(&self.query, positive_steps, &self.timing);
+                    let positive_steps = evaluator.pattern.get_positive_steps();
+                    let groups = trace.list_groups(&self.query, positive_steps, &self.timing);
                     rows.add_trace(&self.query.grouping, &groups, outcomes);
                 }
             }

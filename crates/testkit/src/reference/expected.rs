@@ -128,7 +128,7 @@ impl Reference {
                 let groups = trace.list_groups(
                     query,
                     evaluator.pattern.get_positive_steps(),
-                    &evaluator.timing
+                    &evaluator.timing,
                 );
                 rows.add_trace(&query.grouping, &groups, &outcomes);
                 expected.traces.push(ExpectedTrace {
