@@ -77,7 +77,7 @@ ID links under any key, a whole-second timestamp does not stretch a duration, an
 
 ## Wrong guesses
 
-- *A row of `--by first_error.FIELD` is for the event that the timeline marks.* Thirteen of 96 runs disagreed. The join sees only errors, so it
+- *A row of `--by first_error.FIELD` is for the event that the timeline marks.* Fourteen of 96 runs disagreed. The join sees only errors, so it
   cannot follow a span without one. Each is now checked alone against the errors that the clocks allow.
 - *`whole` is false in every timeline of a result with a gap.* Seed 373 of the simulation sends a page of timelines and then loses a
   node. Those timelines are whole, so a result of several pages is checked against the complete logs instead.
