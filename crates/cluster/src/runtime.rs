@@ -2,7 +2,7 @@
 
 use futures::future::BoxFuture;
 use insitu_model::coverage::GapReason;
-use insitu_model::store::Work;
+use insitu_model::store::{Scheduler, Work};
 use insitu_query::Micros;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -29,6 +29,8 @@ pub enum JobKind {
 
 pub(crate) struct SystemRuntime {
     pub clock_offset: Micros,
+    /// An agent's. A client has none.
+    pub scheduler: Option<Scheduler>,
 }
 
 impl Runtime for SystemRuntime {
@@ -44,8 +46,23 @@ impl Runtime for SystemRuntime {
         tokio::spawn(task);
     }
 
-    fn spawn_blocking(&self, _kind: JobKind, job: Box<dyn FnOnce() + Send>) {
-        tokio::task::spawn_blocking(job);
+    fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>) {
+        let Some(scheduler) = &self.scheduler else {
+            return drop(tokio::task::spawn_blocking(job));
+        };
+        let work = match kind {
+            JobKind::Store(work) => work,
+            JobKind::Compute => Arc::default(),
+        };
+        // A job may wake a task or start one.
+        let runtime = tokio::runtime::Handle::current();
+        let run_job = move || {
+            let _context = runtime.enter();
+            job();
+        };
+        if let Err(error) = scheduler.spawn(work, run_job) {
+            tracing::error!(%error, "cannot start a thread");
+        }
     }
 }
 

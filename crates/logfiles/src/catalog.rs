@@ -9,15 +9,17 @@ use crate::pattern::{Pattern, SourcePaths};
 use crate::reconcile::{CatalogState, ReaderContext, reconcile_observation};
 use crate::stream::Stream;
 use crate::volumes::Volumes;
+use insitu_scheduler::{ThreadWatch, get_current_work, pin_thread, start_wait};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-/// How often a thread that waits for another's listing checks whether a hung mount blocks it.
-const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a thread that waits for another's listing checks whether that advances.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(15);
 
 /// Long-lived: caches what it has learned about unchanged files, so that a listing costs only system calls.
 pub struct Catalog(Arc<SharedCatalog>);
@@ -69,24 +71,31 @@ struct Latest {
     state: Arc<CatalogState>,
     listing: Arc<Listing>,
     listing_start: Option<Instant>,
-    /// The guard of the listing that may replace `state`.
-    running: Option<Arc<MountGuard>>,
+    /// The listing that may replace `state`.
+    running: Option<RunningListing>,
+}
+
+#[derive(Clone)]
+struct RunningListing {
+    guard: Arc<MountGuard>,
+    /// `None` until its thread has started.
+    thread: Option<ThreadWatch>,
 }
 
 /// Ends a listing's turn, also if it panics.
-struct Turn<'a> {
-    catalog: &'a SharedCatalog,
+struct Turn {
+    catalog: Arc<SharedCatalog>,
     guard: Arc<MountGuard>,
 }
 
 impl Latest {
     fn is_running(&self, guard: &Arc<MountGuard>) -> bool {
         let running = self.running.as_ref();
-        running.is_some_and(|running| Arc::ptr_eq(running, guard))
+        running.is_some_and(|running| Arc::ptr_eq(&running.guard, guard))
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for Turn {
     fn drop(&mut self) {
         let mut latest = self.catalog.latest.lock();
         if latest.is_running(&self.guard) {
@@ -200,19 +209,32 @@ impl SharedCatalog {
 
     /// A listing that has started after `call_start`, on this thread or on another.
     fn list_after(self: &Arc<Self>, call_start: Instant) -> Arc<Listing> {
+        let is_outdated =
+            |latest: &Latest| latest.listing_start.is_none_or(|start| start <= call_start);
         let mut latest = self.latest.lock();
-        while latest.listing_start.is_none_or(|start| start <= call_start) {
+        let mut own_thread: Option<JoinHandle<()>> = None;
+        while is_outdated(&latest) {
+            if let Some(Err(panic)) = own_thread
+                .take_if(|thread| thread.is_finished())
+                .map(JoinHandle::join)
+            {
+                std::panic::resume_unwind(panic);
+            }
             let Some(running) = latest.running.clone() else {
-                self.run_listing(&mut latest);
+                let guard = Arc::new(MountGuard::new(&self.mounts));
+                latest.running = Some(RunningListing {
+                    guard: guard.clone(),
+                    thread: None,
+                });
+                let catalog = self.clone();
+                own_thread =
+                    MutexGuard::unlocked(&mut latest, || Turn { catalog, guard }.start_listing());
                 continue;
             };
-            let wait = self
-                .listing_ended
-                .wait_for(&mut latest, BLOCKED_CHECK_INTERVAL);
-            // The blocked thread keeps only a copy of the state, and discards its listing when the mount responds.
-            if wait.timed_out()
-                && MutexGuard::unlocked(&mut latest, || running.is_blocked())
-                && latest.is_running(&running)
+            let guard = running.guard.clone();
+            // A thread that loses its turn keeps only a copy of the state, and discards its listing.
+            if !MutexGuard::unlocked(&mut latest, || self.wait_for_listing(&guard))
+                && latest.is_running(&guard)
             {
                 latest.running = None;
             }
@@ -220,32 +242,78 @@ impl SharedCatalog {
         latest.listing.clone()
     }
 
-    /// Unlocks `latest` while it lists, and updates it unless another thread has taken over meanwhile.
-    fn run_listing(self: &Arc<Self>, latest: &mut MutexGuard<'_, Latest>) {
-        let guard = Arc::new(MountGuard::new(&self.mounts));
-        latest.running = Some(guard.clone());
-        let previous = latest.state.clone();
-        MutexGuard::unlocked(latest, || {
-            let turn = Turn {
-                catalog: self,
-                guard,
-            };
-            let start = Instant::now();
-            let observer = FileObserver::new(&self.patterns, &previous, &turn.guard, &self.cache);
-            let observation = observer.observe_sources(&self.mounts);
-            let context = ReaderContext {
-                cache: self.cache.clone(),
-                catalog: Arc::downgrade(self),
-            };
-            let (state, listing) =
-                reconcile_observation(&previous, observation, &self.cache, &context);
-            let mut latest = self.latest.lock();
-            if latest.is_running(&turn.guard) {
-                latest.state = Arc::new(state);
-                latest.listing = Arc::new(listing);
-                latest.listing_start = Some(start);
+    /// Waits for the listing of `guard` to end. Returns false if the caller should rather list itself: a hung mount
+    /// blocks that listing, or it has a lower priority, at which it may wait long for a core.
+    fn wait_for_listing(&self, guard: &Arc<MountGuard>) -> bool {
+        let _wait = start_wait();
+        let work = get_current_work().unwrap_or_default();
+        let mut watch: Option<ThreadWatch> = None;
+        loop {
+            if watch.as_ref().is_some_and(ThreadWatch::has_lower_priority) {
+                return false;
             }
-        });
+            let mut latest = self.latest.lock();
+            if !latest.is_running(guard) {
+                return true;
+            }
+            if watch.is_none() {
+                watch = (latest.running.as_ref()).and_then(|running| running.thread.clone());
+                if watch.is_some() {
+                    continue;
+                }
+            }
+            let wait = self.listing_ended.wait_for(&mut latest, PROGRESS_INTERVAL);
+            drop(latest);
+            if !wait.timed_out() || watch.as_mut().is_none_or(ThreadWatch::check_progress) {
+                work.report_progress();
+            } else if guard.is_blocked() {
+                work.report_progress();
+                return false;
+            }
+        }
+    }
+}
+
+impl Turn {
+    /// Lists on a thread of its own if a remote mount may hang meanwhile, and otherwise on this one.
+    fn start_listing(self) -> Option<JoinHandle<()>> {
+        if !self.guard.table.has_remote_mount {
+            let _pin = pin_thread();
+            self.run_listing();
+            return None;
+        }
+        let builder = std::thread::Builder::new().name("listing".to_owned());
+        let thread = builder.spawn(move || self.run_listing());
+        Some(thread.expect("cannot start a thread to list the log files"))
+    }
+
+    /// Updates the catalog, unless another thread takes over meanwhile.
+    fn run_listing(self) {
+        let catalog = &self.catalog;
+        let mut latest = catalog.latest.lock();
+        let is_running = latest.is_running(&self.guard);
+        let Some(running) = latest.running.as_mut().filter(|_| is_running) else {
+            return;
+        };
+        running.thread = Some(ThreadWatch::for_current_thread());
+        let previous = latest.state.clone();
+        drop(latest);
+        let start = Instant::now();
+        let observer = FileObserver::new(&catalog.patterns, &previous, &self.guard, &catalog.cache);
+        let observation = observer.observe_sources(&catalog.mounts);
+        let context = ReaderContext {
+            cache: catalog.cache.clone(),
+            catalog: Arc::downgrade(catalog),
+            guard: self.guard.clone(),
+        };
+        let (state, listing) =
+            reconcile_observation(&previous, observation, &catalog.cache, &context);
+        let mut latest = catalog.latest.lock();
+        if latest.is_running(&self.guard) {
+            latest.state = Arc::new(state);
+            latest.listing = Arc::new(listing);
+            latest.listing_start = Some(start);
+        }
     }
 }
 

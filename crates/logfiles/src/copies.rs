@@ -5,6 +5,7 @@ use crate::cache::Cache;
 use crate::cursor::FileCursor;
 use crate::discovery::Member;
 use crate::error::ReadError;
+use crate::file::LogFile;
 use crate::fingerprint::{Fingerprint, find_timed_line_end};
 use crate::generation::Generation;
 use crate::mark::{ContentMark, MARK_LENGTH};
@@ -87,7 +88,8 @@ impl ContentComparer for Arc<Cache> {
         fingerprint: &Arc<Fingerprint>,
         original: &Fingerprint,
     ) -> bool {
-        let cursor = FileCursor::open(path, fingerprint, self);
+        let file = LogFile::open(path).map_err(ReadError::from);
+        let cursor = file.and_then(|file| FileCursor::open(file, fingerprint, self));
         cursor.and_then(|mut cursor| cursor.is_continuation_of(original)) != Ok(false)
     }
 }
@@ -261,6 +263,10 @@ impl Candidate<'_> {
     }
 
     fn open_cursor(&self, cache: &Arc<Cache>) -> Result<FileCursor, ReadError> {
-        FileCursor::open(&self.member.real_path, &self.fingerprint, cache)
+        FileCursor::open(
+            LogFile::open(&self.member.real_path)?,
+            &self.fingerprint,
+            cache,
+        )
     }
 }

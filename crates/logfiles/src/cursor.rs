@@ -7,7 +7,6 @@ use crate::file::{LogFile, clip_buffer};
 use crate::fingerprint::Fingerprint;
 use crate::mark::ContentMark;
 use std::ops::Range;
-use std::path::Path;
 use std::sync::Arc;
 
 /// Each method fails with [`ReadError::Gone`] if the file holds other content.
@@ -20,11 +19,10 @@ pub(crate) struct FileCursor {
 
 impl FileCursor {
     pub fn open(
-        path: &Path,
+        file: Arc<LogFile>,
         fingerprint: &Arc<Fingerprint>,
         cache: &Arc<Cache>,
     ) -> Result<FileCursor, ReadError> {
-        let file = LogFile::open(path)?;
         let stamp = file.get_stamp()?;
         if !stamp.is_regular_file || stamp.size < fingerprint.get_used_size() {
             return Err(ReadError::Gone);

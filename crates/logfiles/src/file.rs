@@ -6,11 +6,14 @@ mod file_system;
 mod mapped;
 mod nul_runs;
 mod page_cache;
+mod proxy;
 
 use crate::mark::ContentMark;
+use crate::mounts::RemoteMount;
 use crate::stamp::Stamp;
 use file_system::locks_inode_on_read;
 use page_cache::ScanReader;
+use proxy::Proxy;
 use rustix::fs::{Advice, Mode, OFlags};
 use rustix::io::Errno;
 use std::fs::File;
@@ -33,42 +36,37 @@ const APPEND_TIMEOUT: Duration = Duration::from_millis(250);
 const APPEND_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 pub(crate) struct LogFile {
-    file: File,
-    /// `read` would block the file's writer, so reads copy from a mapping.
-    is_mapped: bool,
-    bytes_read: AtomicU64,
-    scan_reader: ScanReader,
+    /// Dropped before `proxy`, so that the proxy's thread closes the file.
+    open_file: Arc<OpenFile>,
+    proxy: Option<Proxy>,
 }
 
 impl LogFile {
     pub fn open(path: &Path) -> io::Result<Arc<LogFile>> {
-        // Without NONBLOCK, a FIFO that has taken the file's name would block the call. Discovery has resolved
-        // and checked symlinks, so NOFOLLOW refuses one that has taken the name since.
-        let flags =
-            OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
-        // Updating the access time joins a journal transaction. Only the owner and root may set NOATIME.
-        let file = match rustix::fs::open(path, flags | OFlags::NOATIME, Mode::empty()) {
-            Err(Errno::PERM) => rustix::fs::open(path, flags, Mode::empty()),
-            result => result,
+        LogFile::open_on_mount(path, None)
+    }
+
+    /// With `mount`, each call fails with `ETIMEDOUT` instead of blocking if that mount hangs.
+    pub fn open_on_mount(path: &Path, mount: Option<&RemoteMount>) -> io::Result<Arc<LogFile>> {
+        let proxy = mount.map(Proxy::start).transpose()?;
+        let open_file = match &proxy {
+            None => OpenFile::open(path)?,
+            Some(proxy) => {
+                let path = path.to_owned();
+                let open_file = proxy.run_call(move || OpenFile::open(&path))?;
+                proxy.keep_until_end(open_file.clone());
+                open_file
+            }
         };
-        let file = File::from(file?);
-        let stamp = Stamp::from(rustix::fs::fstat(&file)?);
-        let is_mapped =
-            stamp.get_age() < WRITER_TIMEOUT && locks_inode_on_read(&file, stamp.device)?;
-        if stamp.is_regular_file {
-            // Pages that readahead loads past the end of a read would stay cached, and pass for the application's.
-            rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
-        }
-        Ok(Arc::new(LogFile {
-            file,
-            is_mapped,
-            bytes_read: 0.into(),
-            scan_reader: ScanReader::new(!is_mapped),
-        }))
+        Ok(Arc::new(LogFile { open_file, proxy }))
     }
 
     pub fn get_stamp(&self) -> io::Result<Stamp> {
-        Ok(rustix::fs::fstat(&self.file)?.into())
+        let Some(proxy) = &self.proxy else {
+            return self.open_file.get_stamp();
+        };
+        let open_file = self.open_file.clone();
+        proxy.run_call(move || open_file.get_stamp())
     }
 
     /// Returns the stamp after an append that has set the modification time of `stamp` but not yet its size.
@@ -87,6 +85,64 @@ impl LogFile {
 
     /// Fills `buffer`, and returns less only at the end of the file.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(proxy) = &self.proxy else {
+            return self.open_file.read_at(offset, buffer);
+        };
+        let open_file = self.open_file.clone();
+        let mut bytes = vec![0; buffer.len()];
+        let (count, bytes) =
+            proxy.run_call(move || Ok((open_file.read_at(offset, &mut bytes)?, bytes)))?;
+        buffer[..count].copy_from_slice(&bytes[..count]);
+        Ok(count)
+    }
+
+    /// Marks the file's own bytes, which for a compressed file are not its content.
+    pub fn read_mark(&self, offset: u64) -> io::Result<Option<ContentMark>> {
+        ContentMark::read(offset, |start, buffer| self.read_at(start, buffer))
+    }
+}
+
+/// Its calls block for as long as the file system does.
+struct OpenFile {
+    file: File,
+    /// `read` would block the file's writer, so reads copy from a mapping.
+    is_mapped: bool,
+    bytes_read: AtomicU64,
+    scan_reader: ScanReader,
+}
+
+impl OpenFile {
+    fn open(path: &Path) -> io::Result<Arc<OpenFile>> {
+        // Without NONBLOCK, a FIFO that has taken the file's name would block the call. Discovery has resolved
+        // and checked symlinks, so NOFOLLOW refuses one that has taken the name since.
+        let flags =
+            OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
+        // Updating the access time joins a journal transaction. Only the owner and root may set NOATIME.
+        let file = match rustix::fs::open(path, flags | OFlags::NOATIME, Mode::empty()) {
+            Err(Errno::PERM) => rustix::fs::open(path, flags, Mode::empty()),
+            result => result,
+        };
+        let file = File::from(file?);
+        let stamp = Stamp::from(rustix::fs::fstat(&file)?);
+        let is_mapped =
+            stamp.get_age() < WRITER_TIMEOUT && locks_inode_on_read(&file, stamp.device)?;
+        if stamp.is_regular_file {
+            // Pages that readahead loads past the end of a read would stay cached, and pass for the application's.
+            rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+        }
+        Ok(Arc::new(OpenFile {
+            file,
+            is_mapped,
+            bytes_read: 0.into(),
+            scan_reader: ScanReader::new(!is_mapped),
+        }))
+    }
+
+    fn get_stamp(&self) -> io::Result<Stamp> {
+        Ok(rustix::fs::fstat(&self.file)?.into())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let length = buffer.len() as u64;
         let total_length = self.bytes_read.fetch_add(length, Relaxed) + length;
         let is_scan = length >= SCAN_READ_LENGTH || total_length >= SCAN_BYTES;
@@ -119,14 +175,10 @@ impl LogFile {
         }
         self.file.read_at(buffer, offset)
     }
-
-    /// Marks the file's own bytes, which for a compressed file are not its content.
-    pub fn read_mark(&self, offset: u64) -> io::Result<Option<ContentMark>> {
-        ContentMark::read(offset, |start, buffer| self.read_at(start, buffer))
-    }
 }
 
 /// A range of a file as a byte stream.
+#[derive(Clone)]
 pub(crate) struct FileRange {
     pub file: Arc<LogFile>,
     pub position: u64,

@@ -6,13 +6,14 @@ use crate::decode::{Checkpoints, Compression, SPACING};
 use crate::error::ReadError;
 use crate::fingerprint::Fingerprint;
 use crate::mark::{ContentMark, MARK_LENGTH};
+use crate::mounts::RemoteMount;
 use crate::reader::ContentReader;
 use insitu_streams::write_history::WriteHistory;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 /// Holds no descriptor. Its readers follow rotation for as long as its [`Catalog`](crate::Catalog) exists.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Generation {
     /// Unique on the node, and the same across rotation, compression, growth and restarts.
     pub id: u64,
@@ -32,6 +33,7 @@ pub struct Generation {
     /// Changes when the file is rewritten, which invalidates all its marks. Usually 0.
     pub(crate) revision: u64,
     pub(crate) real_path: PathBuf,
+    pub(crate) remote_mount: Option<RemoteMount>,
     pub(crate) fingerprint: Arc<Fingerprint>,
     pub(crate) cache: Arc<Cache>,
     pub(crate) catalog: Weak<SharedCatalog>,
@@ -40,6 +42,17 @@ pub struct Generation {
 impl Generation {
     pub fn open_reader(self: &Arc<Self>) -> ContentReader {
         ContentReader::new(self.clone())
+    }
+
+    /// The same generation, with its length if a reader has decoded it to its end since the listing.
+    pub fn refresh_length(self: &Arc<Self>) -> Arc<Generation> {
+        match (self.length, self.fingerprint.get_length()) {
+            (None, length @ Some(_)) => Arc::new(Generation {
+                length,
+                ..Generation::clone(self)
+            }),
+            _ => self.clone(),
+        }
     }
 
     /// Whether the content before the mark's offset is still what was marked. False past the listed length.
@@ -81,6 +94,11 @@ impl Generation {
             && end.as_ref().is_none_or(|end| {
                 end.checkpoints == Checkpoints::Absent && end.mark.offset > SPACING
             })
+    }
+
+    /// Whether a reader holds a part of the memory that the decoders of all formats but gzip share.
+    pub fn needs_decoder_memory(&self) -> bool {
+        self.is_compressed && self.fingerprint.compression != Some(Compression::Gzip)
     }
 
     /// Whether a read at any offset is cheap: the file is plain, small, or has dense checkpoints.

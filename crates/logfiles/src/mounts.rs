@@ -9,6 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
+use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek};
 use std::os::unix::ffi::OsStrExt;
@@ -44,7 +45,7 @@ pub(crate) struct MountTable {
     pub version: u64,
     /// By mount point, whether the uppermost file system there is remote.
     mounts: HashMap<PathBuf, bool>,
-    has_remote_mount: bool,
+    pub has_remote_mount: bool,
 }
 
 impl MountTable {
@@ -196,6 +197,33 @@ fn read_table(mut file: &File, version: u64) -> io::Result<MountTable> {
     Ok(MountTable::parse(version, &text))
 }
 
+/// The remote mount that a file is on.
+#[derive(Clone)]
+pub(crate) struct RemoteMount {
+    mounts: Arc<Mounts>,
+    mount_point: PathBuf,
+}
+
+impl RemoteMount {
+    /// Whether the mount responds within `PROBE_TIMEOUT`.
+    pub fn probe(&self) -> bool {
+        self.mounts.probe(&self.mount_point)
+    }
+
+    /// Whether a probe has timed out and is still without a response. Does not wait.
+    pub fn is_hung(&self) -> bool {
+        let probe = self.mounts.probes.lock().get(&self.mount_point).cloned();
+        let state = probe.map(|probe| *probe.state.lock());
+        matches!(state, Some(ProbeState::Started(start)) if start.elapsed() >= PROBE_TIMEOUT)
+    }
+}
+
+impl fmt::Debug for RemoteMount {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.mount_point.fmt(formatter)
+    }
+}
+
 /// Keeps one listing out of the mounts that do not respond. It probes each remote mount once, at its first use.
 pub(crate) struct MountGuard {
     mounts: Arc<Mounts>,
@@ -252,6 +280,16 @@ impl MountGuard {
             let has_responded = self.mounts.probe(path);
             self.responses.lock().insert(path.to_owned(), has_responded);
             has_responded
+        })
+    }
+
+    /// `real_path` has no symlinks.
+    pub fn find_remote_mount(&self, real_path: &Path) -> Option<RemoteMount> {
+        let table = Some(&self.table).filter(|table| table.has_remote_mount)?;
+        let mount_point = table.find_mount_point(real_path)?;
+        table.is_remote(mount_point).then(|| RemoteMount {
+            mounts: self.mounts.clone(),
+            mount_point: mount_point.to_owned(),
         })
     }
 

@@ -2,7 +2,7 @@
 
 use crate::cursor::FileCursor;
 use crate::error::ReadError;
-use crate::file::clip_buffer;
+use crate::file::{LogFile, clip_buffer};
 use crate::generation::Generation;
 use crate::mark::ContentMark;
 use std::ops::Range;
@@ -134,11 +134,13 @@ impl ContentReader {
     fn open_cursor(&self) -> Result<Option<FileCursor>, ReadError> {
         let Generation {
             real_path,
+            remote_mount,
             fingerprint,
             cache,
             ..
         } = &*self.current;
-        let mut cursor = FileCursor::open(real_path, fingerprint, cache)?;
+        let file = LogFile::open_on_mount(real_path, remote_mount.as_ref())?;
+        let mut cursor = FileCursor::open(file, fingerprint, cache)?;
         Ok(cursor
             .is_continuation_of(&self.listed.fingerprint)?
             .then_some(cursor))

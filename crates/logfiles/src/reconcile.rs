@@ -10,6 +10,7 @@ use crate::discovery::{Discovery, Member};
 use crate::fingerprint::Fingerprint;
 use crate::generation::Generation;
 use crate::identity::{Identities, Identity, RetiredIds, update_identities};
+use crate::mounts::MountGuard;
 use crate::observe::{Observation, StreamObservation};
 use crate::stamp::FileId;
 use crate::stream::Stream;
@@ -73,6 +74,7 @@ impl From<StoredStream> for StreamState {
 pub(crate) struct ReaderContext {
     pub cache: Arc<Cache>,
     pub catalog: Weak<SharedCatalog>,
+    pub guard: Arc<MountGuard>,
 }
 
 /// Returns the next state and the listing. Marks the cache of `context` dirty if that state is worth saving.
@@ -227,6 +229,7 @@ fn create_generation(
         write_history: identity.write_history.clone(),
         real_path: member.real_path.clone(),
         fingerprint: fingerprint.clone(),
+        remote_mount: context.guard.find_remote_mount(&member.real_path),
         cache: context.cache.clone(),
         catalog: context.catalog.clone(),
     })

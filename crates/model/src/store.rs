@@ -111,6 +111,12 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         false
     }
 
+    /// If `window` needs much content without an index, waits until the indexer has read it, once for all queries.
+    /// Then returns a snapshot that gives the same answers from the new index, and replaces this one.
+    fn wait_for_index(&self, _window: Window) -> Option<Arc<dyn Snapshot>> {
+        None
+    }
+
     /// What the calls so far could not cover within `window`.
     fn get_report(&self, window: Window) -> SnapshotReport;
 }
@@ -118,7 +124,7 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
 /// A part of a node's logs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
-    /// Contains its events.
+    /// Contains its events. For content that can only be read whole, it is one instant near their start.
     pub window: Window,
     /// Uncompressed.
     pub byte_count: u64,

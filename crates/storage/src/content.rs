@@ -182,6 +182,16 @@ impl Content {
         self.continuation.is_none() && self.generation.length == Some(offset)
     }
 
+    /// The length of the range from `start` to `end`, or to the end of the content. An archive that was never read to
+    /// its end is taken to be compressed tenfold, and to have at least its file's size left.
+    pub fn estimate_length(&self, start: u64, end: Option<u64>) -> u64 {
+        let file_size = self.generation.file_size;
+        match end.or(self.generation.length) {
+            Some(end) => end.saturating_sub(start),
+            None => (10 * file_size).saturating_sub(start).max(file_size),
+        }
+    }
+
     pub fn create_parser(&self, state: ReadState) -> EventReader {
         EventReader::new(self.format.clone(), self.generation.modified, state)
     }

@@ -1,23 +1,27 @@
 //! The background thread that keeps the index in step with the files on disk.
 //!
 //! Each pass lists the files, deletes the segments that match none, and then does one bounded piece of work:
-//! a merge, or one segment per thread. Queries never wait for it, because they scan what it has not covered.
+//! a merge, or one segment per thread. Queries scan what it has not covered. If that is much, they
+//! demand it through `control`, and wait.
 
 mod compaction;
+mod control;
 mod disk;
 mod jobs;
 mod recheck;
 
+pub use control::Control;
+
 use crate::config::{IndexConfig, OpenError};
-use crate::layout::{Layout, SegmentUse};
+use crate::layout::{Layout, SegmentUse, group_by_segment};
 use crate::store::Shared;
 use compaction::Compaction;
+use control::Demand;
 use disk::{Disk, WriteError};
 use foldhash::{HashMap, HashSet};
-use insitu_model::store::{StoreStatus, Work};
-use insitu_scheduler::start_wait;
+use insitu_model::store::StoreStatus;
 use jobs::Jobs;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use recheck::Rechecker;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -25,13 +29,10 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
-/// The indexer shares the low-priority slots like one more user. No real user's name has a space.
-const INDEXER_USER: &str = "the indexer";
 /// A build holds up to about 30 MB, and an agent may use 256 MB.
 const MAX_THREAD_COUNT: usize = 6;
 /// The time between passes that find only the tails of live files or nothing.
 const INTERVAL: Duration = Duration::from_secs(1);
-const MIN_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_INTERVAL: Duration = Duration::from_secs(30);
 /// The interval grows so that listing many files takes at most this share of a core.
 const LISTING_TIME_DIVISOR: u32 = 400;
@@ -39,27 +40,6 @@ const LISTING_TIME_DIVISOR: u32 = 400;
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// How long a segment must match no file before it is deleted, without and with files that cannot be listed.
 const UNUSED_TIMEOUTS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(600)];
-
-/// What the indexer tells `get_status`.
-#[derive(Default)]
-struct Report {
-    /// The generations that it will not index for now.
-    skipped: HashSet<u64>,
-    is_paused: bool,
-    /// The size of the files that it still has to merge or to make seekable after a backfill.
-    pending_bytes: u64,
-    cache_bytes: u64,
-    notices: Vec<String>,
-}
-
-#[derive(Default)]
-struct Control {
-    /// Cancelled when the store is dropped.
-    work: Arc<Work>,
-    is_woken: Mutex<bool>,
-    wakeup: Condvar,
-    report: Mutex<Report>,
-}
 
 pub struct IndexerHandle {
     control: Arc<Control>,
@@ -69,12 +49,11 @@ pub struct IndexerHandle {
 
 impl IndexerHandle {
     /// Publishes the segments that are on disk before it returns.
-    pub fn start(shared: Arc<Shared>, config: IndexConfig) -> Result<IndexerHandle, OpenError> {
-        let control = Arc::new(Control {
-            work: Arc::new(Work::for_user(INDEXER_USER)),
-            ..Control::default()
-        });
-        control.work.demote();
+    pub fn start(
+        shared: Arc<Shared>,
+        control: Arc<Control>,
+        config: IndexConfig,
+    ) -> Result<IndexerHandle, OpenError> {
         let scheduler = shared.pool.scheduler.clone();
         let indexer = Indexer {
             control: control.clone(),
@@ -100,11 +79,6 @@ impl IndexerHandle {
         })
     }
 
-    pub fn wake(&self) {
-        *self.control.is_woken.lock() = true;
-        self.control.wakeup.notify_one();
-    }
-
     /// Sets the fields of `status` that depend on the indexer.
     pub fn add_status(&self, layout: &Layout, status: &mut StoreStatus) {
         let report = self.control.report.lock();
@@ -119,7 +93,7 @@ impl IndexerHandle {
         status.index_bytes = report.cache_bytes;
         status.notices.extend(report.notices.iter().cloned());
         if status.index_lag_bytes > 0 {
-            self.wake();
+            self.control.wake_indexer();
         }
     }
 }
@@ -130,7 +104,7 @@ impl Drop for IndexerHandle {
             .work
             .is_cancelled
             .store(true, Ordering::Relaxed);
-        self.wake();
+        self.control.wake_indexer();
         let _ = self.end.get_mut().recv();
     }
 }
@@ -152,41 +126,38 @@ impl Indexer {
     fn run(mut self) {
         let control = self.control.clone();
         while !control.work.is_cancelled.load(Ordering::Relaxed) {
+            let demands = control.list_demands();
             // A parser's panic on one file must not end indexing for good.
-            let delay = catch_unwind(AssertUnwindSafe(|| self.run_pass())).unwrap_or(MAX_INTERVAL);
-            let _wait = start_wait();
-            let mut is_woken = control.is_woken.lock();
-            let min_delay = delay.min(MIN_INTERVAL.max(delay / 8));
-            control.wakeup.wait_while_for(
-                &mut is_woken,
-                |_| !control.work.is_cancelled.load(Ordering::Relaxed),
-                min_delay,
-            );
-            control
-                .wakeup
-                .wait_while_for(&mut is_woken, |is_woken| !*is_woken, delay - min_delay);
-            *is_woken = false;
+            let result = catch_unwind(AssertUnwindSafe(|| self.run_pass(&demands)));
+            let is_stuck = result.is_err() || self.write_error.is_some();
+            for demand in demands {
+                if is_stuck || !self.jobs.can_serve(&demand) {
+                    demand.is_closed.store(true, Ordering::Relaxed);
+                }
+            }
+            control.wait_for_next_pass(result.unwrap_or(MAX_INTERVAL));
         }
     }
 
     /// Returns the time until the next pass.
-    fn run_pass(&mut self) -> Duration {
+    fn run_pass(&mut self, demands: &[Arc<Demand>]) -> Duration {
         let started = Instant::now();
         self.disk.close_deleted_segments();
         self.disk.yield_space();
         let layout = Layout::create(&self.shared, &self.control.work);
         self.disk.update_cache(&layout.listing);
         let interval = (started.elapsed() * LISTING_TIME_DIVISOR).clamp(INTERVAL, MAX_INTERVAL);
-        let has_recheck_work =
-            self.rechecker
+        let has_recheck_work = demands.is_empty()
+            && self
+                .rechecker
                 .run_step(&layout, &self.shared.index, &self.control.work);
-        let uses = layout.group_by_segment();
+        let uses = group_by_segment(&layout.files);
         // The next pass deletes the segments that the recheck has discarded, and builds them again.
         if uses.iter().any(|used| used.segment.is_damaged()) {
             return Duration::ZERO;
         }
         self.delete_unused_segments(&layout, &uses);
-        self.jobs.update(&layout, &self.disk);
+        self.jobs.update(&layout, &self.disk, demands);
         let delay = match self
             .write_error
             .take_if(|(time, _)| time.elapsed() >= WRITE_RETRY_DELAY)
@@ -264,6 +235,8 @@ impl Indexer {
             .run(&self.shared, &self.control.work, &mut self.disk)?;
         Ok(if has_backlog {
             delay.min(INTERVAL)
+        } else if self.jobs.has_burst() {
+            delay.min(interval)
         } else {
             interval
         })

@@ -41,9 +41,12 @@ pub struct LogFile {
     pub oldest_scanned_time: AtomicI64,
     /// Some selection has matched an event of the file.
     pub has_matches: AtomicBool,
+    /// The query has waited for the indexer in vain, and scans the file itself.
+    pub has_waited: AtomicBool,
     fields: OnceLock<SourceFields>,
 }
 
+#[derive(Clone)]
 pub enum Part {
     Indexed(ExtentRef),
     /// `end` is a frame boundary, or `None` for the end of the content.
@@ -119,16 +122,57 @@ impl LogFile {
         window
     }
 
+    /// The start and the end of each [`Part::Unindexed`].
+    pub fn list_unindexed_ranges(&self) -> impl Iterator<Item = (&Cursor, Option<u64>)> {
+        self.parts.iter().filter_map(|part| match part {
+            Part::Indexed(_) => None,
+            Part::Unindexed { start, end } => Some((start, *end)),
+        })
+    }
+
     /// Takes the size of the file for a compressed file of unknown length.
     pub fn get_unindexed_length(&self) -> u64 {
         let generation = &self.content.generation;
-        let get_length = |part: &Part| match part {
-            Part::Indexed(_) => 0,
-            Part::Unindexed { start, end } => end
-                .or(generation.length)
-                .map_or(generation.file_size, |end| end.saturating_sub(start.offset)),
+        let get_length = |(start, end): (&Cursor, Option<u64>)| {
+            end.or(generation.length)
+                .map_or(generation.file_size, |end| end.saturating_sub(start.offset))
         };
-        self.parts.iter().map(get_length).sum()
+        self.list_unindexed_ranges().map(get_length).sum()
+    }
+
+    /// In uncompressed bytes. See [`Content::estimate_length`].
+    pub fn estimate_unindexed_length(&self) -> u64 {
+        let ranges = self.list_unindexed_ranges();
+        ranges
+            .map(|(start, end)| self.content.estimate_length(start.offset, end))
+            .sum()
+    }
+
+    /// The same file, with those extents of `segments` that lie inside its unindexed parts.
+    fn apply_index(&self, segments: &SegmentSet, work: &Work) -> LogFile {
+        let content = Content {
+            generation: self.content.generation.refresh_length(),
+            ..self.content.clone()
+        };
+        let split_part = |part: &Part| match part {
+            Part::Indexed(_) => vec![part.clone()],
+            Part::Unindexed { start, end } => {
+                split_range(&content, start.clone(), *end, segments, work)
+            }
+        };
+        LogFile {
+            parts: self.parts.iter().flat_map(split_part).collect(),
+            content,
+            stream_index: self.stream_index,
+            listing: self.listing.clone(),
+            position: StreamPosition::default(),
+            head: self.head,
+            visible_start: self.visible_start,
+            oldest_scanned_time: self.oldest_scanned_time.load(Ordering::Relaxed).into(),
+            has_matches: self.has_matches.load(Ordering::Relaxed).into(),
+            has_waited: self.has_waited.load(Ordering::Relaxed).into(),
+            fields: OnceLock::new(),
+        }
     }
 }
 
@@ -172,6 +216,7 @@ impl Layout {
                     listing: listing.clone(),
                     position: StreamPosition::default(),
                     has_matches: AtomicBool::new(false),
+                    has_waited: AtomicBool::new(false),
                     oldest_scanned_time: AtomicI64::new(Micros::MAX),
                     fields: OnceLock::new(),
                 });
@@ -185,42 +230,69 @@ impl Layout {
             files,
         }
     }
+}
 
-    /// The segments in use, newest first.
-    pub fn group_by_segment(&self) -> Vec<SegmentUse> {
-        let mut uses: HashMap<u64, SegmentUse> = HashMap::default();
-        for (file_index, file) in self.files.iter().enumerate() {
-            for part in &file.parts {
-                let Part::Indexed(extent) = part else {
-                    continue;
-                };
-                let window = extent.chunk.times.to_window();
-                let create_use = || SegmentUse {
-                    segment: extent.segment.clone(),
-                    extents: Vec::new(),
-                    window,
-                };
-                let used = uses.entry(extent.segment.id).or_insert_with(create_use);
-                used.extents.push((file_index, extent.clone()));
-                used.window = used.window.unite(window);
-            }
-        }
-        let mut uses: Vec<SegmentUse> = uses.into_values().collect();
-        uses.iter_mut()
-            .for_each(|used| used.extents.sort_by_key(|(_, extent)| extent.index));
-        uses.sort_by_key(|used| std::cmp::Reverse((used.window.until, used.segment.id)));
-        uses
+/// The same `files`, with the extents that the index has got since they were listed.
+pub fn apply_current_index(files: &[LogFile], shared: &Shared, work: &Arc<Work>) -> Vec<LogFile> {
+    let segments = shared.index.get_segments();
+    let mut files = Vec::from_iter(files.iter().map(|file| file.apply_index(&segments, work)));
+    let mut first_index = 0;
+    for stream_files in files.chunk_by_mut(|left, right| left.stream_index == right.stream_index) {
+        let listing = stream_files[0].listing.clone();
+        let stream = &listing.streams[stream_files[0].stream_index as usize];
+        // The order is the same, but the index may now save the reads that find it.
+        order_files(stream_files, first_index, stream, &shared.scan_cache, work);
+        first_index += stream_files.len();
     }
+    files
+}
+
+/// The segments that `files` use, newest first.
+pub fn group_by_segment(files: &[LogFile]) -> Vec<SegmentUse> {
+    let mut uses: HashMap<u64, SegmentUse> = HashMap::default();
+    for (file_index, file) in files.iter().enumerate() {
+        for part in &file.parts {
+            let Part::Indexed(extent) = part else {
+                continue;
+            };
+            let window = extent.chunk.times.to_window();
+            let create_use = || SegmentUse {
+                segment: extent.segment.clone(),
+                extents: Vec::new(),
+                window,
+            };
+            let used = uses.entry(extent.segment.id).or_insert_with(create_use);
+            used.extents.push((file_index, extent.clone()));
+            used.window = used.window.unite(window);
+        }
+    }
+    let mut uses: Vec<SegmentUse> = uses.into_values().collect();
+    uses.iter_mut()
+        .for_each(|used| used.extents.sort_by_key(|(_, extent)| extent.index));
+    uses.sort_by_key(|used| std::cmp::Reverse((used.window.until, used.segment.id)));
+    uses
 }
 
 /// Covers `content` with the extents that still match it.
 pub fn split_content(content: &Content, segments: &SegmentSet, work: &Work) -> Vec<Part> {
+    split_range(content, content.get_start(), None, segments, work)
+}
+
+/// Like [`split_content`] for the range from `cursor` to `end`.
+fn split_range(
+    content: &Content,
+    mut cursor: Cursor,
+    end: Option<u64>,
+    segments: &SegmentSet,
+    work: &Work,
+) -> Vec<Part> {
     let generation = &content.generation;
     let report_progress = || work.report_progress();
-    let (mut parts, mut cursor) = (Vec::new(), content.get_start());
+    let mut parts = Vec::new();
     for extent in segments.get_extents(generation.id) {
         let chunk = &extent.chunk;
         if chunk.start.offset < cursor.offset
+            || end.is_some_and(|end| chunk.end.offset > end)
             || extent.segment.is_damaged()
             || extent.format_digest != content.format.get_digest()
             || !content.has_dates_of(&chunk.start)
@@ -238,11 +310,10 @@ pub fn split_content(content: &Content, segments: &SegmentSet, work: &Work) -> V
         parts.push(Part::Indexed(extent.clone()));
         cursor = chunk.end.clone();
     }
-    if generation.length != Some(cursor.offset) {
-        parts.push(Part::Unindexed {
-            start: cursor,
-            end: None,
-        });
+    if end.map_or(!content.is_final_at(cursor.offset), |end| {
+        end > cursor.offset
+    }) {
+        parts.push(Part::Unindexed { start: cursor, end });
     }
     parts
 }

@@ -24,10 +24,11 @@ mod spanning;
 mod stored;
 mod task;
 mod traces;
+mod unindexed;
 mod verdicts;
 mod verify;
 
-use crate::layout::{Layout, LogFile, SegmentUse};
+use crate::layout::{Layout, LogFile, SegmentUse, group_by_segment};
 use crate::store::Shared;
 use duplicates::DuplicateFinder;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
@@ -35,8 +36,8 @@ use insitu_model::facts::FactSpec;
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
 use insitu_model::record::{Line, LineKey};
 use insitu_model::store::{
-    FoundLines, LinePage, LineSearch, Snapshot, SnapshotReport, StepCounts, StepScan, Tuple,
-    TupleRun, Work,
+    Extent, FoundLines, LinePage, LineSearch, Snapshot, SnapshotReport, StepCounts, StepScan,
+    Tuple, TupleRun, Work,
 };
 use insitu_query::Micros;
 use insitu_query::filter::Filter;
@@ -61,15 +62,15 @@ pub struct NodeSnapshot {
     /// Newest first.
     segments: Vec<SegmentUse>,
     fields: OnceLock<Arc<QueryFields>>,
-    findings: Mutex<Findings>,
+    findings: Arc<Mutex<Findings>>,
     scanned_ranges: Mutex<Vec<ScannedRange>>,
     last_search: Mutex<Option<Arc<LastSearch>>>,
 }
 
 impl NodeSnapshot {
     pub fn new(shared: Arc<Shared>, work: Arc<Work>, layout: Layout) -> NodeSnapshot {
-        let findings = Mutex::new(Findings::new(&layout.listing));
-        let segments = layout.group_by_segment();
+        let findings = Arc::new(Mutex::new(Findings::new(&layout.listing)));
+        let segments = group_by_segment(&layout.files);
         NodeSnapshot {
             shared,
             work,
@@ -154,6 +155,14 @@ impl Snapshot for NodeSnapshot {
             known.unite(window) != window
         };
         self.files.iter().any(is_outside)
+    }
+
+    fn list_extents(&self, window: Window) -> Vec<Extent> {
+        self.list_content_extents(window)
+    }
+
+    fn wait_for_index(&self, window: Window) -> Option<Arc<dyn Snapshot>> {
+        Some(Arc::new(self.wait_for_indexer(window)?))
     }
 
     fn get_report(&self, window: Window) -> SnapshotReport {

@@ -5,7 +5,7 @@ mod identities;
 use crate::config::{OpenError, StoreConfig};
 use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
 use crate::index::Index;
-use crate::indexer::IndexerHandle;
+use crate::indexer::{Control, IndexerHandle};
 use crate::layout::{Layout, LogFile, Part};
 use crate::pool::Pool;
 use crate::query::NodeSnapshot;
@@ -34,6 +34,8 @@ pub struct Shared {
     pub scan_cache: ScanCache,
     pub index: Index,
     pub pool: Pool,
+    /// `None` without an index.
+    pub indexer: Option<Arc<Control>>,
 }
 
 struct Store {
@@ -64,6 +66,7 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
             .map_err(|error| OpenError(error.to_string()))?,
         scan_cache: ScanCache::default(),
         index: Index::default(),
+        indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),
         pool: Pool {
             scheduler: config.scheduler,
         },
@@ -72,7 +75,8 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
     shared.catalog.set_cache_quota(0);
     let indexer = config
         .index
-        .map(|index| IndexerHandle::start(shared.clone(), index));
+        .zip(shared.indexer.clone())
+        .map(|(index, control)| IndexerHandle::start(shared.clone(), control, index));
     Ok(Arc::new(Store {
         shared,
         indexer: indexer.transpose()?,
@@ -82,7 +86,7 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
 impl LogStore for Store {
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
         let mut layout = Layout::create(&self.shared, &work);
-        if let Some(indexer) = &self.indexer
+        if let Some(indexer) = &self.shared.indexer
             && layout
                 .files
                 .iter()
@@ -90,7 +94,7 @@ impl LogStore for Store {
                 .sum::<u64>()
                 > WAKEUP_LAG_BYTES
         {
-            indexer.wake();
+            indexer.wake_indexer();
         }
         layout.join_continuations(&self.shared.scan_cache, &work);
         Arc::new(NodeSnapshot::new(self.shared.clone(), work, layout))

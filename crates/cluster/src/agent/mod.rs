@@ -25,7 +25,7 @@ use coordinator::serve_client;
 use futures::future::join;
 use insitu_join::ClockOffset;
 use insitu_model::coverage::GapReason;
-use insitu_model::store::LogStore;
+use insitu_model::store::{LogStore, Scheduler};
 use insitu_transport::{Incoming, MAX_USER_MESSAGE_BYTES, Network, Peer, TransportError};
 use insitu_trust::{Inventory, Verifier};
 use parking_lot::Mutex;
@@ -58,9 +58,10 @@ pub(crate) struct Agent {
     shutdown: CancellationToken,
 }
 
-/// Serves `incoming` until it closes.
+/// Serves `incoming` until it closes. `scheduler` runs all blocking work.
 pub async fn run_agent(
     config: AgentConfig,
+    scheduler: Scheduler,
     store: Arc<dyn LogStore>,
     verifier: Arc<dyn Verifier>,
     network: Arc<dyn Network>,
@@ -68,6 +69,7 @@ pub async fn run_agent(
 ) {
     let runtime = Arc::new(SystemRuntime {
         clock_offset: config.simulated_clock_offset,
+        scheduler: Some(scheduler),
     });
     run_agent_on(runtime, config, store, verifier, network, incoming).await;
 }

@@ -116,6 +116,7 @@ impl Session {
                 query.request.clone(),
                 statement,
                 start.clone(),
+                &user,
             )),
             stall_timeout: to_duration(parameters.stall_timeout).max(MIN_STALL_TIMEOUT),
             ended: CancellationToken::new(),

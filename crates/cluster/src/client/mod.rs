@@ -71,7 +71,10 @@ impl Client {
         coordinators: Vec<(String, String)>,
     ) -> Client {
         Client::with_runtime(
-            Arc::new(SystemRuntime { clock_offset: 0 }),
+            Arc::new(SystemRuntime {
+                clock_offset: 0,
+                scheduler: None,
+            }),
             network,
             signer,
             coordinators,

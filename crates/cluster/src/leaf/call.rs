@@ -68,11 +68,11 @@ impl NodeCall {
         let mode = self.mode;
         let range = self.range;
         let read_block = move |leaf: &Leaf| {
+            let window = operator.get_window(leaf).intersect(range);
+            leaf.wait_for_index(window);
             let reply = read(&operator, leaf, range)?;
             leaf.check_cancellation()?;
-            let report = leaf
-                .get_snapshot()
-                .get_report(operator.get_window(leaf).intersect(range));
+            let report = leaf.get_snapshot().get_report(window);
             let mut block = leaf.build_block(mode, &reply, report);
             for (_, report) in block.reports.iter_mut().filter(|_| mode != CallMode::Later) {
                 report.ids = leaf.get_id_presence(range);

@@ -171,10 +171,9 @@ impl<O: Operator> Scan<O> {
 
     /// Returns the block of all slices so far.
     fn read_slice(&mut self, leaf: &Leaf) -> Result<Block, GapReason> {
-        let snapshot = leaf.get_snapshot();
         let window = self.operator.get_window(leaf);
         let slicer = self.slicer.get_or_insert_with(|| {
-            let extents = snapshot.list_extents(window);
+            let extents = leaf.get_snapshot().list_extents(window);
             let past = Window {
                 since: Micros::MIN,
                 until: leaf.start.parameters.started,
@@ -186,6 +185,7 @@ impl<O: Operator> Scan<O> {
                 leaf.request.window.intersect(past),
             )
         });
+        leaf.wait_for_index(window.intersect(slicer.get_range()));
         let reply = (self.read)(&self.operator, leaf, slicer.get_range())?;
         leaf.check_cancellation()?;
         if self.slicing == Slicing::Growing {
@@ -194,6 +194,7 @@ impl<O: Operator> Scan<O> {
         self.merger.add_decoded(reply);
         let frontier = slicer.get_frontier();
         let since = window.since.max(frontier.unwrap_or(Micros::MIN));
+        let snapshot = leaf.get_snapshot();
         let mut report = snapshot.get_report(Window { since, ..window });
         if leaf.statement.has_absence() && snapshot.has_events_outside(leaf.get_searched_window()) {
             let margin = format_duration(leaf.request.options.margin);

@@ -78,6 +78,7 @@ impl Leaf {
         request: Request,
         statement: Statement,
         start: Start,
+        user: &str,
     ) -> Leaf {
         Leaf {
             agent: agent.clone(),
@@ -85,7 +86,7 @@ impl Leaf {
             node,
             request,
             statement,
-            work: Arc::default(),
+            work: Arc::new(Work::for_user(user)),
             snapshot: Mutex::default(),
             reported_bytes: Mutex::default(),
             first_round: OnceLock::new(),
@@ -114,6 +115,15 @@ impl Leaf {
             .lock()
             .get_or_insert_with(open_snapshot)
             .clone()
+    }
+
+    /// Lets the indexer read what `window` needs, once for all queries. A regex would have to read the log again.
+    fn wait_for_index(&self, window: Window) {
+        if !self.statement.has_regex()
+            && let Some(snapshot) = self.get_snapshot().wait_for_index(window)
+        {
+            *self.snapshot.lock() = Some(snapshot);
+        }
     }
 
     /// A store call that still runs closes the snapshot itself, when it drops the last reference to this leaf.

@@ -14,7 +14,7 @@ const ACTIVE_CHECK_PERIOD: Duration = Duration::from_millis(20);
 const IDLE_CHECK_PERIOD: Duration = Duration::from_millis(100);
 
 /// Starts a thread that makes the allocator purge at once from when over `max_resident_bytes` are resident,
-/// until half as many are. Call it before the priority is lowered.
+/// until half as many are.
 pub fn start_purge_thread(metrics: Arc<Metrics>, max_resident_bytes: u64) -> io::Result<()> {
     let watch_resident_size = move || {
         let mut is_purging = false;

@@ -61,7 +61,7 @@ pub fn run_daemon(
     let result = runtime.block_on(async {
         let stop_signal = host::watch_stop_signals()?;
         let reload_signals = signal(SignalKind::hangup())?;
-        let reloader = reload::Reloader::open(config_path, config, &node, trust.clone(), scheduler)?;
+        let reloader = reload::Reloader::open(config_path, config, &node, trust.clone(), scheduler.clone())?;
         let store: Arc<dyn LogStore> = reloader.store.clone();
         tokio::spawn(reloader.run(reload_signals));
         let network = Arc::new(TlsNetwork::for_node(trust.clone())?);
@@ -82,7 +82,7 @@ pub fn run_daemon(
         let address = socket.local_addr()?;
         let incoming = Listener::start(socket, &network, trust.clone())?;
         let status = agent_config.status.clone();
-        let agent = run_agent(agent_config, store, trust.clone(), network, incoming);
+        let agent = run_agent(agent_config, scheduler, store, trust.clone(), network, incoming);
         let agent = tokio::spawn(agent);
         tokio::spawn(reload_trust_files(trust));
         status.joined.cancelled().await;

@@ -1,9 +1,8 @@
-//! Keeps the agent's work behind the host's own.
+//! Starts the async runtime with the priorities and cores of its threads.
 //!
-//! Linux gives each thread its own nice value, which new threads inherit and BFQ's I/O priority follows.
-//! The network threads keep the process's value, so that an agent on a busy host still reports progress promptly
-//! and is not taken for stalled. All threads that read logs get one higher value. The indexer must not go lower
-//! still: queries wait for its locks, and journal/priority.md shows healthy nodes named as stalled when it did.
+//! Linux gives each thread its own nice value, which new threads inherit. The network threads keep the process's
+//! value, so that an agent on a busy host still answers polls, and so that the scheduler's threads, which they start,
+//! begin at that value. The runtime's blocking threads only do housekeeping, at the low priority.
 
 use crate::config::LimitsTable;
 use rustix::process::{getpriority_process, setpriority_process};
@@ -15,15 +14,14 @@ use tokio::runtime::{Builder, Runtime};
 const NETWORK_THREAD_NAME: &str = "network";
 const MAX_NICE: i32 = 19;
 
-/// Starts the network threads as runtime workers, then lowers the priority of the calling thread, of the threads
-/// that it starts later, and of the runtime's blocking threads by `limits.nice`.
+/// Starts the network threads as runtime workers, and lowers the priority of its blocking threads by `limits.nice`.
 pub fn start_runtime(limits: &LimitsTable) -> io::Result<Runtime> {
     let (network_thread_count, all_cores) =
         (limits.network_threads.get(), sched_getaffinity(None)?);
     let network_cores = select_cores(&limits.network_cores)?;
     let nice = (getpriority_process(None)? + i32::from(limits.nice)).min(MAX_NICE);
     let started_count = AtomicUsize::new(0);
-    let runtime = Builder::new_multi_thread()
+    Builder::new_multi_thread()
         .enable_all()
         .worker_threads(network_thread_count)
         // Tokio has one start hook for both kinds of thread, but creates and names all workers first.
@@ -32,7 +30,7 @@ pub fn start_runtime(limits: &LimitsTable) -> io::Result<Runtime> {
             if is_worker {
                 NETWORK_THREAD_NAME
             } else {
-                "query"
+                "blocking"
             }
             .to_owned()
         })
@@ -55,9 +53,7 @@ pub fn start_runtime(limits: &LimitsTable) -> io::Result<Runtime> {
                 tracing::warn!(%error, "cannot set a thread's cores");
             }
         })
-        .build()?;
-    set_thread_nice(nice);
-    Ok(runtime)
+        .build()
 }
 
 /// Those of `cores` that the agent may use, or `None` if there are none.

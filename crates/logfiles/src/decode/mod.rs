@@ -3,6 +3,8 @@
 mod checkpoints;
 mod gzip;
 mod inflate;
+mod memory;
+mod sequential;
 
 pub(crate) use checkpoints::{CheckpointFile, Checkpoints, SPACING};
 
@@ -12,23 +14,22 @@ use crate::mark::{ContentMark, MARK_LENGTH};
 use checkpoints::{Checkpoint, CheckpointWriter};
 use gzip::GzipDecoder;
 use parking_lot::Mutex;
+use sequential::SequentialDecoder;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
-use std::io::{self, BufReader, Read};
+use std::io::{self, Read};
 use std::sync::Arc;
 
 /// The bytes that [`Compression::detect`] needs.
 pub(crate) const MAGIC_LENGTH: usize = 5;
 /// About the compressed size of the content between two checkpoints.
 const INPUT_BUFFER_LENGTH: usize = 128 << 10;
-/// Tens of milliseconds of decoding.
-const STEP_LENGTH: u64 = 8 << 20;
+/// About a millisecond of inflating.
+const STEP_LENGTH: u64 = 1 << 20;
 const SKIP_BUFFER_LENGTH: usize = 256 << 10;
 /// Decoded content that is kept for short steps backward. Without checkpoints, the last read is kept as well.
 const HISTORY_LENGTH: usize = 64 << 10;
 const MAX_HISTORY_LENGTH: usize = 8 << 20;
-/// Enough for `xz -9`, and equal to zstd's default limit.
-const MAX_DECODER_MEMORY: u64 = 128 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Compression {
@@ -88,7 +89,7 @@ pub(crate) struct Archive {
 
 enum Decoder {
     Gzip(Box<GzipDecoder>),
-    Sequential(Box<dyn Read + Send>),
+    Sequential(SequentialDecoder),
 }
 
 pub(crate) struct Decompressor {
@@ -270,7 +271,6 @@ impl Decompressor {
             position: 0,
             end: *file_size,
         };
-        let buffer = |input| BufReader::with_capacity(INPUT_BUFFER_LENGTH, input);
         Ok(match (compression, checkpoint) {
             (Compression::Gzip, Some(checkpoint)) => {
                 Decoder::Gzip(GzipDecoder::resume(input, checkpoint)?.into())
@@ -283,20 +283,7 @@ impl Decompressor {
                     .map(CheckpointWriter::new);
                 Decoder::Gzip(GzipDecoder::new(input, writer)?.into())
             }
-            (Compression::Zstd, _) => {
-                Decoder::Sequential(Box::new(zstd::Decoder::with_buffer(buffer(input))?))
-            }
-            (Compression::Bzip2, _) => {
-                Decoder::Sequential(Box::new(bzip2::bufread::MultiBzDecoder::new(buffer(input))))
-            }
-            (Compression::Xz, _) => {
-                use liblzma::stream::{CONCATENATED, Stream};
-                let stream = Stream::new_stream_decoder(MAX_DECODER_MEMORY, CONCATENATED)?;
-                Decoder::Sequential(Box::new(liblzma::bufread::XzDecoder::new_stream(
-                    buffer(input),
-                    stream,
-                )))
-            }
+            _ => Decoder::Sequential(SequentialDecoder::new(*compression, input)?),
         })
     }
 

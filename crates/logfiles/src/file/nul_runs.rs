@@ -92,7 +92,7 @@ mod tests {
         log_file
             .wait_for_append(log_file.get_stamp().unwrap())
             .unwrap();
-        assert_eq!(rustix::fs::tell(&log_file.file).unwrap(), 0);
+        assert_eq!(rustix::fs::tell(&log_file.open_file.file).unwrap(), 0);
     }
 
     #[test]

@@ -163,7 +163,7 @@ fn hung_mount_costs_only_its_own_files() {
 }
 
 #[test]
-fn mount_that_hangs_during_a_listing_blocks_no_other_listing() {
+fn mount_that_hangs_during_a_listing_blocks_neither_it_nor_another() {
     const STATFS_REPLY_LENGTH: usize = 80;
     if !enter_mount_namespace() {
         return;
@@ -183,8 +183,8 @@ fn mount_that_hangs_during_a_listing_blocks_no_other_listing() {
         let listing = catalog.list();
         assert_eq!(listing.problems[0].path, logs.get_path("remote"));
         assert_eq!(listing.streams.len(), 1);
-        assert!(!blocked_listing.is_finished());
-        drop(fuse);
-        assert_eq!(blocked_listing.join().unwrap().streams.len(), 1);
+        let listing = blocked_listing.join().unwrap();
+        assert_eq!(listing.problems[0].path, logs.get_path("remote"));
+        assert_eq!(listing.streams.len(), 1);
     });
 }

@@ -1,5 +1,7 @@
-//! Turns unindexed ranges into segments: the tails of live files first, then the backlog, newest first and at its rate.
+//! Turns unindexed ranges into segments: first what queries wait for, then the tails of live files, and then the
+//! backlog at its rate. Within each, the newest content comes first.
 
+use super::control::Demand;
 use super::disk::{Disk, WriteError};
 use crate::boundary::{find_cursor, guess_cursor};
 use crate::config::IndexConfig;
@@ -24,7 +26,8 @@ const MIN_SLICE_BYTES: u64 = 1 << 20;
 /// A long plain range is indexed from its end, in steps of this many slices, which 1, 2, 3 or 6 threads
 /// finish together.
 const STEP_SLICE_COUNT: u64 = 6;
-/// The short tail of a file that was written this recently is not backlog, and no rate limit applies to it.
+/// The tail of a file that was written this recently is not backlog, unless more than `MAX_LIVE_BYTES` of it
+/// were there when the indexer started.
 const LIVE_TIME: Micros = 60 * SECOND;
 const MAX_LIVE_BYTES: u64 = 8 << 20;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(300);
@@ -49,9 +52,39 @@ struct Job {
     /// The newest known time before the range. The job may evict only older segments, so evictions end.
     time: Micros,
     is_live: bool,
+    /// A query waits for the range.
+    is_demanded: bool,
 }
 
 impl Job {
+    fn is_rate_limited(&self) -> bool {
+        !self.is_live && !self.is_demanded
+    }
+
+    /// Whether `demand` has a part of the range, other than a tail that the query can scan at once.
+    fn is_in_demand(&self, demand: &Demand) -> bool {
+        let generation = &self.content.generation;
+        demand.lengths.get(&generation.id).is_some_and(|&length| {
+            Some(length) == generation.length
+                || length.saturating_sub(self.start.offset) >= MIN_SLICE_BYTES
+        })
+    }
+
+    /// Ends the job at the shortest length that a demand has, since a snapshot cannot use an extent past its end.
+    fn apply_demands(&mut self, demands: &[Arc<Demand>]) {
+        let generation = &self.content.generation;
+        let demands = demands.iter().filter(|demand| self.is_in_demand(demand));
+        let Some(length) = demands.map(|demand| demand.lengths[&generation.id]).min() else {
+            return;
+        };
+        self.is_demanded = true;
+        if !generation.is_compressed && length < self.start.offset + self.length {
+            self.end = Some(length);
+            self.stop = Stop::BeforeLastFrame;
+            self.length = length - self.start.offset;
+        }
+    }
+
     /// Leaves out the bytes before `start`.
     fn advance_to(&mut self, start: Cursor) {
         self.length -= start.offset - self.start.offset;
@@ -71,6 +104,13 @@ struct Slice {
     max_log_bytes: u64,
 }
 
+impl Slice {
+    fn needs_decoder_memory(&self) -> bool {
+        let mut jobs = self.jobs.iter();
+        jobs.any(|job| job.content.generation.needs_decoder_memory())
+    }
+}
+
 #[derive(Default)]
 struct Output {
     /// Empty if there was nothing to index.
@@ -87,7 +127,7 @@ struct Failure {
 }
 
 pub struct Jobs {
-    thread_count: usize,
+    max_thread_count: usize,
     max_slice_bytes: u64,
     /// Below the maximum while builds fill their memory before the end of their slices.
     slice_bytes: u64,
@@ -105,10 +145,14 @@ pub struct Jobs {
     /// The time of the newest job that did not fit the budget, and the size of its segment.
     budget_cutoff: Option<(Micros, u64)>,
     over_budget: HashSet<u64>,
+    /// By ID, the lengths in the first listing.
+    initial_lengths: Option<HashMap<u64, u64>>,
+    /// The last run had demanded jobs, and none of them advanced or failed.
+    is_demand_stuck: bool,
 }
 
 impl Jobs {
-    pub fn new(config: &IndexConfig, thread_count: usize) -> Jobs {
+    pub fn new(config: &IndexConfig, max_thread_count: usize) -> Jobs {
         // A segment has a few percent of its log's size, so a small budget still holds several.
         let limit = config
             .backfill_bytes_per_second
@@ -116,7 +160,7 @@ impl Jobs {
             .min(config.max_bytes);
         let max_slice_bytes = limit.clamp(MIN_SLICE_BYTES, SLICE_BYTES);
         Jobs {
-            thread_count: config.backfill_bytes_per_second.map_or(thread_count, |_| 1),
+            max_thread_count,
             max_slice_bytes,
             slice_bytes: max_slice_bytes,
             bytes_per_second: config.backfill_bytes_per_second,
@@ -128,15 +172,24 @@ impl Jobs {
             failures: HashMap::default(),
             budget_cutoff: None,
             over_budget: HashSet::default(),
+            initial_lengths: None,
+            is_demand_stuck: false,
         }
     }
 
-    pub fn update(&mut self, layout: &Layout, disk: &Disk) {
+    pub fn update(&mut self, layout: &Layout, disk: &Disk, demands: &[Arc<Demand>]) {
         let generations: HashMap<u64, &Arc<Generation>> = layout
             .files
             .iter()
             .map(|file| (file.content.generation.id, &file.content.generation))
             .collect();
+        let initial_lengths = self.initial_lengths.get_or_insert_with(|| {
+            let lengths = generations
+                .iter()
+                .map(|(id, listed)| (*id, listed.file_size));
+            lengths.collect()
+        });
+        self.is_demand_stuck = false;
         self.failures.retain(|id, failure| {
             generations
                 .get(id)
@@ -159,15 +212,19 @@ impl Jobs {
         };
         let (over_budget, jobs): (Vec<Job>, Vec<Job>) = files
             .clone()
-            .flat_map(|file| list_jobs(file, layout.time))
+            .flat_map(|file| list_jobs(file, layout.time, initial_lengths))
             .partition(is_over_budget);
         self.over_budget = over_budget
             .iter()
             .map(|job| job.content.generation.id)
             .collect();
         self.jobs = jobs;
+        self.jobs
+            .iter_mut()
+            .for_each(|job| job.apply_demands(demands));
         self.jobs.sort_by_key(|job| {
             std::cmp::Reverse((
+                job.is_demanded,
                 job.is_live,
                 job.content.generation.modified / SECOND,
                 job.time,
@@ -205,6 +262,17 @@ impl Jobs {
         self.jobs.iter().any(|job| !job.is_live)
     }
 
+    /// Whether a live file had grown by more than one run is sure to index.
+    pub fn has_burst(&self) -> bool {
+        let live_jobs = self.jobs.iter().filter(|job| job.is_live);
+        live_jobs.map(|job| job.length).sum::<u64>() > self.slice_bytes.max(MAX_LIVE_BYTES) / 2
+    }
+
+    /// Whether a further pass may index more of `demand`.
+    pub fn can_serve(&self, demand: &Demand) -> bool {
+        !self.is_demand_stuck && self.jobs.iter().any(|job| job.is_in_demand(demand))
+    }
+
     /// The generations that are not being indexed, and the reasons.
     pub fn get_skipped(&self) -> (HashSet<u64>, Vec<String>) {
         let describe = |failure: &Failure| {
@@ -239,8 +307,9 @@ impl Jobs {
         work: &Arc<Work>,
         disk: &mut Disk,
     ) -> Result<Duration, WriteError> {
-        let takes_backlog = Instant::now() >= self.resume_time;
-        if let Some(generation) = self.unseekable.pop().filter(|_| takes_backlog) {
+        let has_demand = self.jobs.first().is_some_and(|job| job.is_demanded);
+        let takes_backlog = !has_demand && Instant::now() >= self.resume_time;
+        if let Some(generation) = self.unseekable.pop_if(|_| takes_backlog) {
             self.checkpointed
                 .insert(generation.id, generation.file_size);
             // Damage shows in the next listing.
@@ -248,19 +317,37 @@ impl Jobs {
             self.consume_rate_limit(generation.length.unwrap_or(0));
         }
         let slices = self.create_slices(takes_backlog, work);
+        if let Some(slice) = slices.iter().find(|slice| slice.needs_decoder_memory()) {
+            self.paused_streams.get_mut().retain(|id, (stream, _)| {
+                !stream.reader.content.generation.needs_decoder_memory()
+                    || slice
+                        .jobs
+                        .iter()
+                        .any(|job| job.content.generation.id == *id)
+            });
+        }
         let outputs = shared.pool.map(&slices, Cost::MAX, |slice| {
             self.build_slice(slice, shared, work)
         });
-        let (mut previous_end, mut has_progress) = (None, false);
+        let mut previous_end = None;
+        let mut has_progress = false;
+        let mut has_burst_progress = false;
+        self.is_demand_stuck = has_demand;
         for (slice, output) in slices.iter().zip(outputs) {
             if slice.is_speculative && previous_end.take().as_ref() != Some(&slice.jobs[0].start) {
                 continue;
             }
             previous_end = output.end;
             self.adapt_slice_bytes(slice, output.log_bytes);
-            if slice.jobs.iter().any(|job| !job.is_live) {
+            if slice.jobs[0].is_rate_limited() {
                 self.consume_rate_limit(output.log_bytes);
                 has_progress |= output.log_bytes > 0;
+            } else {
+                has_burst_progress |= output.log_bytes > 0 && self.has_burst();
+            }
+            let has_failure = (output.errors.iter()).any(|(_, error)| *error != ReadError::Gone);
+            if slice.jobs[0].is_demanded && (output.log_bytes > 0 || has_failure) {
+                self.is_demand_stuck = false;
             }
             for (generation, error) in output
                 .errors
@@ -294,7 +381,9 @@ impl Jobs {
             }
         }
         let delay = self.resume_time.saturating_duration_since(Instant::now());
-        Ok(if has_progress || !takes_backlog {
+        Ok(if has_burst_progress || has_demand {
+            Duration::ZERO
+        } else if has_progress || !takes_backlog && self.has_backlog() {
             delay
         } else {
             Duration::MAX
@@ -320,6 +409,7 @@ impl Jobs {
                 ..
             },
         ] = slice.jobs.as_slice()
+            && slice.max_log_bytes == u64::MAX
         {
             let is_cut = log_bytes + MIN_SLICE_BYTES < job.length;
             let slice_bytes = if is_cut {
@@ -332,16 +422,34 @@ impl Jobs {
     }
 
     fn create_slices(&self, takes_backlog: bool, work: &Arc<Work>) -> Vec<Slice> {
+        let is_urgent = self.has_burst() || self.jobs.iter().any(|job| job.is_demanded);
+        let thread_count = match self.bytes_per_second {
+            Some(_) if !is_urgent => 1,
+            _ => self.max_thread_count,
+        };
         let max_count =
-            self.thread_count + usize::from(self.jobs.first().is_some_and(|job| job.is_live));
+            thread_count + usize::from(self.jobs.first().is_some_and(|job| job.is_live));
         let mut slices: Vec<Slice> = Vec::new();
-        for job in self.jobs.iter().filter(|job| job.is_live || takes_backlog) {
+        for job in self
+            .jobs
+            .iter()
+            .filter(|job| !job.is_rate_limited() || takes_backlog)
+        {
             let has_capacity = |slice: &Slice| {
                 !slice.is_speculative
                     && slice.jobs[0].is_live == job.is_live
+                    && slice.jobs[0].is_demanded == job.is_demanded
                     && slice.jobs.iter().map(|job| job.length).sum::<u64>() + job.length
                         <= self.slice_bytes
             };
+            // Two slices would wait for each other's paused decoders.
+            let decoding_index = slices.iter().position(Slice::needs_decoder_memory);
+            if job.content.generation.needs_decoder_memory()
+                && decoding_index
+                    .is_some_and(|index| index + 1 < slices.len() || !has_capacity(&slices[index]))
+            {
+                continue;
+            }
             if let Some(slice) = slices.last_mut().filter(|slice| has_capacity(slice)) {
                 slice.jobs.push(job.clone());
             } else if slices.len() < max_count {
@@ -452,7 +560,7 @@ impl Jobs {
     }
 }
 
-fn list_jobs(file: &LogFile, now: Micros) -> Vec<Job> {
+fn list_jobs(file: &LogFile, now: Micros, initial_lengths: &HashMap<u64, u64>) -> Vec<Job> {
     let (content, generation) = (&file.content, &file.content.generation);
     let mut time = file.head.first_time.unwrap_or(generation.modified);
     let mut jobs = Vec::new();
@@ -464,12 +572,8 @@ fn list_jobs(file: &LogFile, now: Micros) -> Vec<Job> {
             }
             Part::Unindexed { start, end } => (start.clone(), *end),
         };
-        // Logs compress about tenfold.
-        let length = end
-            .or(generation.length)
-            .map_or(10 * generation.file_size, |end| {
-                end.saturating_sub(start.offset)
-            });
+        let length = content.estimate_length(start.offset, end);
+        let initial_length = initial_lengths.get(&generation.id).copied().unwrap_or(0);
         let stop = match end {
             Some(_) => Stop::AtBoundary,
             None if content.is_settled => Stop::AfterLastFrame,
@@ -477,7 +581,7 @@ fn list_jobs(file: &LogFile, now: Micros) -> Vec<Job> {
         };
         let is_live = end.is_none()
             && !generation.is_compressed
-            && length <= MAX_LIVE_BYTES
+            && initial_length.saturating_sub(start.offset) <= MAX_LIVE_BYTES
             && now.abs_diff(generation.modified) < LIVE_TIME as u64;
         jobs.push(Job {
             content: content.clone(),
@@ -488,6 +592,7 @@ fn list_jobs(file: &LogFile, now: Micros) -> Vec<Job> {
             length,
             time,
             is_live,
+            is_demanded: false,
         });
     }
     jobs

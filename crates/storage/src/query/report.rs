@@ -22,6 +22,8 @@ const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
 pub struct Findings {
     gaps: Vec<Gap>,
     notices: BTreeSet<String>,
+    /// The indexes of the files whose unread content a call has skipped.
+    pub assumed_files: BTreeSet<usize>,
 }
 
 impl Findings {
@@ -194,8 +196,9 @@ impl NodeSnapshot {
             )
             .chain(self.findings.lock().notices.clone())
             .collect();
+        let assumed_files = Vec::from_iter(self.findings.lock().assumed_files.clone());
         SnapshotReport {
-            assumed: Vec::new(),
+            assumed: self.list_assumed_paths(assumed_files, window),
             snapshot_time: self.time,
             gaps,
             notices,

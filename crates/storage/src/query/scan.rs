@@ -6,7 +6,7 @@ use crate::boundary::find_cursor;
 use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
 use crate::index::block::Block;
 use crate::index::codec::IndexError;
-use crate::layout::{LogFile, Part, SegmentUse};
+use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, THREAD_COST};
 use crate::scan_cache::Chunk;
 use insitu_logfiles::ReadError;
@@ -64,10 +64,9 @@ impl<'a> ScanTask<'a> {
     }
 
     pub fn get_length(&self) -> u64 {
-        let end = self.end.or(self.file.content.generation.length);
-        end.map_or(u64::from(u32::MAX), |end| {
-            end.saturating_sub(self.start.offset)
-        })
+        self.file
+            .content
+            .estimate_length(self.start.offset, self.end)
     }
 }
 
@@ -126,7 +125,7 @@ impl NodeSnapshot {
     }
 
     /// The known chunks from `start`, and the rest.
-    fn split_at_chunks<'a>(
+    pub(super) fn split_at_chunks<'a>(
         &self,
         file: &'a LogFile,
         start: &Cursor,
@@ -151,17 +150,24 @@ impl NodeSnapshot {
             .collect()
     }
 
-    /// The tasks of all unindexed ranges that may have events in `window`, newest first.
+    /// The tasks of all unindexed ranges that may have events in `window`, newest first. Records the files
+    /// that it assumes to have none.
     pub(super) fn list_scan_tasks(&self, window: Window) -> Vec<ScanTask<'_>> {
         let mut tasks: Vec<ScanTask<'_>> = Vec::new();
-        for file in &self.files {
-            for part in &file.parts {
-                let Part::Unindexed { start, end } = part else {
-                    continue;
-                };
+        for (file_index, is_assumed) in self.list_unindexed_files(window) {
+            let file = &self.files[file_index];
+            for (start, end) in file.list_unindexed_ranges() {
                 let first_index = tasks.len();
                 let task_bytes = get_task_bytes(file);
-                for task in self.split_range(file, start, *end) {
+                let range_tasks = match is_assumed {
+                    true => self.split_at_chunks(file, start, end),
+                    false => self.split_range(file, start, end),
+                };
+                for task in range_tasks {
+                    if is_assumed && task.times.is_none() {
+                        self.findings.lock().assumed_files.insert(file_index);
+                        continue;
+                    }
                     if !task.get_window().overlaps(window) {
                         continue;
                     }
@@ -183,7 +189,10 @@ impl NodeSnapshot {
                 }
             }
         }
-        tasks.sort_by_key(|task| std::cmp::Reverse(task.get_window().until));
+        tasks.sort_by_key(|task| {
+            let modified = task.file.content.generation.modified;
+            std::cmp::Reverse((task.get_window().until, modified, task.start.offset))
+        });
         tasks
     }
 

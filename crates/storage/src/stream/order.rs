@@ -156,6 +156,12 @@ impl StreamPosition {
         ((self.rank as u64) << OFFSET_BITS) + offset
     }
 
+    /// Whether an older file of the stream may have been rotated to make way for this one. Reads nothing.
+    pub fn is_rotation(&self) -> bool {
+        let order = self.order.as_ref();
+        self.rank > 0 && order.is_some_and(|order| order.naming != FileNaming::Writers)
+    }
+
     /// Whether the file is a rotation of the one before it, so that context and multi-line events cross from
     /// that one. A few events with overlapping times do not change that, if the names are unambiguous.
     pub fn has_predecessor(&self) -> bool {

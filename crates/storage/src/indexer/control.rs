@@ -1,0 +1,147 @@
+//! What the indexer shares with queries: its wakeup, its report, and the content that they wait for.
+
+use foldhash::{HashMap, HashSet};
+use insitu_scheduler::{Work, start_wait};
+use parking_lot::{Condvar, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+/// The indexer shares the low-priority slots like one more user. No real user's name has a space.
+const INDEXER_USER: &str = "the indexer";
+const MIN_PASS_INTERVAL: Duration = Duration::from_millis(50);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(15);
+/// If the indexer is blocked for this long, as by a hung index disk, a query reads the logs itself.
+const BLOCKED_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What the indexer's last pass has found.
+#[derive(Default)]
+pub struct Report {
+    /// The generations that it will not index for now.
+    pub skipped: HashSet<u64>,
+    pub is_paused: bool,
+    /// The size of the files that it still has to merge or to make seekable after a backfill.
+    pub pending_bytes: u64,
+    pub cache_bytes: u64,
+    pub notices: Vec<String>,
+}
+
+/// Content that one query waits for. The indexer builds it first, and without its rate limit.
+pub struct Demand {
+    /// By generation ID, the length in the query's snapshot, or `u64::MAX` if that is unknown.
+    pub lengths: HashMap<u64, u64>,
+    /// The indexer has done what it can.
+    pub is_closed: AtomicBool,
+}
+
+#[derive(Default)]
+struct State {
+    is_woken: bool,
+    demands: Vec<Arc<Demand>>,
+    /// The number of passes that have ended.
+    pass_count: u64,
+}
+
+pub struct Control {
+    /// Cancelled when the store is dropped.
+    pub work: Arc<Work>,
+    pub report: Mutex<Report>,
+    state: Mutex<State>,
+    woken: Condvar,
+    pass_ended: Condvar,
+}
+
+impl Control {
+    pub fn new() -> Control {
+        let work = Work::for_user(INDEXER_USER);
+        work.demote();
+        Control {
+            work: Arc::new(work),
+            report: Mutex::default(),
+            state: Mutex::default(),
+            woken: Condvar::new(),
+            pass_ended: Condvar::new(),
+        }
+    }
+
+    pub fn wake_indexer(&self) {
+        self.state.lock().is_woken = true;
+        self.woken.notify_one();
+    }
+
+    /// The demands that are open, and that a query still waits for.
+    pub fn list_demands(&self) -> Vec<Arc<Demand>> {
+        let mut state = self.state.lock();
+        state
+            .demands
+            .retain(|demand| !demand.is_closed.load(Relaxed));
+        state.demands.clone()
+    }
+
+    /// Tells the waiting queries that a pass has ended, and waits for `delay`. A wakeup shortens that to an eighth,
+    /// and an open demand ends it.
+    pub fn wait_for_next_pass(&self, delay: Duration) {
+        let _wait = start_wait();
+        let mut state = self.state.lock();
+        state.pass_count += 1;
+        self.pass_ended.notify_all();
+        let is_idle = |state: &mut State| {
+            let mut demands = state.demands.iter();
+            !self.work.is_cancelled.load(Relaxed)
+                && demands.all(|demand| demand.is_closed.load(Relaxed))
+        };
+        let min_delay = delay.min(MIN_PASS_INTERVAL.max(delay / 8));
+        self.woken.wait_while_for(&mut state, is_idle, min_delay);
+        let may_sleep = |state: &mut State| is_idle(state) && !state.is_woken;
+        (self.woken).wait_while_for(&mut state, may_sleep, delay - min_delay);
+        state.is_woken = false;
+    }
+
+    /// Has the indexer build the content of `lengths` for `work`. Calls `is_satisfied` after each of its passes, and
+    /// returns when that holds, or when the indexer can do no more.
+    pub fn wait_for_content(
+        &self,
+        lengths: HashMap<u64, u64>,
+        work: &Work,
+        mut is_satisfied: impl FnMut() -> bool,
+    ) {
+        let demand = Arc::new(Demand {
+            lengths,
+            is_closed: AtomicBool::new(false),
+        });
+        let mut pass_count = {
+            let mut state = self.state.lock();
+            state.demands.push(demand.clone());
+            state.pass_count
+        };
+        self.woken.notify_one();
+        while let Some(next_count) = self.wait_for_pass(pass_count, work) {
+            pass_count = next_count;
+            let is_closed = demand.is_closed.load(Relaxed);
+            if is_satisfied() || is_closed {
+                break;
+            }
+        }
+        demand.is_closed.store(true, Relaxed);
+    }
+
+    /// The number of passes once it exceeds `pass_count`. `None` if `work` is cancelled or the indexer is blocked.
+    fn wait_for_pass(&self, pass_count: u64, work: &Work) -> Option<u64> {
+        let _wait = start_wait();
+        let mut progress = self.work.progress.load(Relaxed);
+        let mut progress_time = Instant::now();
+        let mut state = self.state.lock();
+        while state.pass_count == pass_count {
+            self.pass_ended.wait_for(&mut state, PROGRESS_INTERVAL);
+            work.report_progress();
+            let new_progress = self.work.progress.load(Relaxed);
+            if std::mem::replace(&mut progress, new_progress) != new_progress {
+                progress_time = Instant::now();
+            }
+            if work.is_cancelled.load(Relaxed) || progress_time.elapsed() > BLOCKED_TIMEOUT {
+                return None;
+            }
+        }
+        Some(state.pass_count)
+    }
+}

@@ -1,0 +1,184 @@
+//! Keeps queries from each reading a long history that has no index yet: they skip the archives that lie before their
+//! window, and wait for the indexer to read the rest once for all of them.
+
+use super::NodeSnapshot;
+use super::scan::ScanTask;
+use crate::layout::{LogFile, apply_current_index, group_by_segment};
+use foldhash::HashMap;
+use insitu_model::store::Extent;
+use insitu_query::Micros;
+use insitu_query::time::{MINUTE, Window};
+use parking_lot::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// A query scans fewer unindexed bytes itself, which its CPU time at normal priority allows.
+const MIN_SHARED_BYTES: u64 = 32 << 20;
+/// If all unindexed content before the window is smaller, it is read, and nothing is assumed.
+const MIN_ASSUMED_BYTES: u64 = 16 << 20;
+/// How much later than its rotation a file's timestamps may be, as when the clock is set back.
+const ROTATION_TOLERANCE: Micros = MINUTE;
+
+impl NodeSnapshot {
+    /// The time that no event of a rotated file should be after, by its modification time and by its successor.
+    fn get_assumed_end(&self, file_index: usize) -> Option<Micros> {
+        let file = &self.files[file_index];
+        let successor = self.files.get(file_index + 1)?;
+        let successor_start = successor.head.start_times?.max;
+        let end = successor_start.max(file.content.generation.modified);
+        (successor.position.is_rotation()).then(|| end.saturating_add(ROTATION_TOLERANCE))
+    }
+
+    /// The files with unindexed content, each with whether the part that was never read is assumed to lie before
+    /// `window`.
+    pub(super) fn list_unindexed_files(&self, window: Window) -> Vec<(usize, bool)> {
+        let is_before = |index| {
+            self.get_assumed_end(index)
+                .is_some_and(|end| end < window.since)
+        };
+        let mut files: Vec<(usize, bool)> = (0..self.files.len())
+            .filter(|&index| self.files[index].list_unindexed_ranges().next().is_some())
+            .map(|index| (index, is_before(index)))
+            .collect();
+        let assumed_files = files.iter().filter(|(_, is_assumed)| *is_assumed);
+        let lengths =
+            assumed_files.map(|(index, _)| self.files[*index].estimate_unindexed_length());
+        if lengths.sum::<u64>() < MIN_ASSUMED_BYTES {
+            files.iter_mut().for_each(|file| file.1 = false);
+        }
+        files
+    }
+
+    /// The paths of those of the files at `indexes`, which calls have skipped, that were not read later or that
+    /// turned out to have later events.
+    pub(super) fn list_assumed_paths(&self, indexes: Vec<usize>, window: Window) -> Vec<String> {
+        let is_assumed = |index: &usize| {
+            let known_window = || self.files[*index].get_known_window(&self.shared.scan_cache);
+            self.get_assumed_end(*index)
+                .is_some_and(|end| end < window.since || end < known_window().until - 1)
+        };
+        let get_path = |index: usize| self.files[index].get_fields().path.clone();
+        Vec::from_iter(indexes.into_iter().filter(is_assumed).map(get_path))
+    }
+
+    /// What a scan of `window` has to parse, without reading anything, each task with the index of its file.
+    fn list_needed_tasks(&self, window: Window) -> Vec<(usize, ScanTask<'_>)> {
+        let mut needed_tasks = Vec::new();
+        for (index, is_assumed) in self.list_unindexed_files(window) {
+            let file = &self.files[index];
+            let ranges = file.list_unindexed_ranges();
+            let tasks = ranges.flat_map(|(start, end)| self.split_at_chunks(file, start, end));
+            let is_needed = |task: &ScanTask<'_>| match task.times {
+                Some(times) => times.to_window().overlaps(window),
+                None => !is_assumed,
+            };
+            needed_tasks.extend(tasks.filter(is_needed).map(|task| (index, task)));
+        }
+        needed_tasks
+    }
+
+    /// The files to wait for, unless a scan of `window` is short without them.
+    fn list_shared_files(&self, window: Window) -> Option<Vec<&LogFile>> {
+        let lengths = self.files.iter().map(LogFile::estimate_unindexed_length);
+        let control = self.shared.indexer.as_ref()?;
+        if lengths.sum::<u64>() < MIN_SHARED_BYTES {
+            return None;
+        }
+        let mut tasks = Vec::from_iter(
+            self.list_needed_tasks(window)
+                .into_iter()
+                .map(|task| task.1),
+        );
+        let report = control.report.lock();
+        tasks.retain(|task| {
+            !report.is_paused
+                && !report.skipped.contains(&task.file.content.generation.id)
+                && !task.file.has_waited.load(Relaxed)
+        });
+        drop(report);
+        let byte_count: u64 = tasks.iter().map(ScanTask::get_length).sum();
+        (byte_count >= MIN_SHARED_BYTES).then(|| tasks.iter().map(|task| task.file).collect())
+    }
+
+    /// See [`insitu_model::store::Snapshot::wait_for_index`].
+    pub(super) fn wait_for_indexer(&self, window: Window) -> Option<NodeSnapshot> {
+        let get_length = |file: &&LogFile| {
+            let generation = &file.content.generation;
+            (generation.id, generation.length.unwrap_or(u64::MAX))
+        };
+        self.list_shared_files(window)?;
+        let mut snapshot = self.apply_current_index();
+        let Some(files) = snapshot.list_shared_files(window) else {
+            return Some(snapshot);
+        };
+        let lengths: HashMap<u64, u64> = files.iter().map(get_length).collect();
+        // A later merge may join an extent with one that ends past this snapshot, so each is taken when it is new.
+        let is_satisfied = || {
+            snapshot = snapshot.apply_current_index();
+            snapshot.list_shared_files(window).is_none()
+        };
+        let control = self.shared.indexer.as_ref()?;
+        control.wait_for_content(lengths, &self.work, is_satisfied);
+        if let Some(files) = snapshot.list_shared_files(window) {
+            files
+                .iter()
+                .for_each(|file| file.has_waited.store(true, Relaxed));
+        }
+        Some(snapshot)
+    }
+
+    /// The same files and lengths, with the extents that the index has got since.
+    fn apply_current_index(&self) -> NodeSnapshot {
+        let files = apply_current_index(&self.files, &self.shared, &self.work);
+        NodeSnapshot {
+            shared: self.shared.clone(),
+            work: self.work.clone(),
+            time: self.time,
+            segments: group_by_segment(&files),
+            files,
+            fields: self.fields.clone(),
+            findings: self.findings.clone(),
+            scanned_ranges: Mutex::default(),
+            last_search: Mutex::default(),
+        }
+    }
+
+    /// See [`insitu_model::store::Snapshot::list_extents`].
+    pub(super) fn list_content_extents(&self, window: Window) -> Vec<Extent> {
+        let mut extents = Vec::new();
+        let mut add_extent = |index: usize, times: Option<Window>, byte_count, is_indexed| {
+            let file = &self.files[index];
+            // Content that can only be read whole counts as one instant, so that no slice ends inside it.
+            let get_instant = || {
+                let previous_end = index
+                    .checked_sub(1)
+                    .and_then(|index| self.get_assumed_end(index));
+                let first_time = file
+                    .head
+                    .first_time
+                    .unwrap_or(file.content.generation.modified);
+                Window::at(previous_end.map_or(first_time, |end| end.saturating_add(1)))
+            };
+            let times = times.filter(|_| file.content.generation.is_seekable());
+            extents.push(Extent {
+                window: times.unwrap_or_else(get_instant),
+                byte_count,
+                is_indexed,
+            });
+        };
+        let segments = self
+            .segments
+            .iter()
+            .filter(|used| used.window.overlaps(window));
+        for (index, extent) in segments.flat_map(|used| &used.extents) {
+            let times = extent.chunk.times.to_window();
+            if times.overlaps(window) {
+                add_extent(*index, Some(times), extent.chunk.get_length(), true);
+            }
+        }
+        for (index, task) in self.list_needed_tasks(window) {
+            let times = task.times.map(|times| times.to_window());
+            add_extent(index, times, task.get_length(), false);
+        }
+        extents
+    }
+}
