@@ -34,8 +34,9 @@ const MAX_THREAD_COUNT: usize = 6;
 /// The time between passes that find only the tails of live files or nothing.
 const INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INTERVAL: Duration = Duration::from_secs(30);
-/// The interval grows so that listing many files takes at most this share of a core.
-const LISTING_TIME_DIVISOR: u32 = 400;
+/// Listing a file takes about 5 µs, so this keeps listings at a quarter percent of a core. Their wall time would
+/// mostly measure how busy the host is.
+const INTERVAL_PER_FILE: Duration = Duration::from_millis(2);
 /// The time for which nothing is written after a write has failed.
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// How long a segment must match no file before it is deleted, without and with files that cannot be listed.
@@ -141,12 +142,12 @@ impl Indexer {
 
     /// Returns the time until the next pass.
     fn run_pass(&mut self, demands: &[Arc<Demand>]) -> Duration {
-        let started = Instant::now();
         self.disk.close_deleted_segments();
         self.disk.yield_space();
         let layout = Layout::create(&self.shared, &self.control.work);
         self.disk.update_cache(&layout.listing);
-        let interval = (started.elapsed() * LISTING_TIME_DIVISOR).clamp(INTERVAL, MAX_INTERVAL);
+        let interval =
+            (INTERVAL_PER_FILE * layout.files.len() as u32).clamp(INTERVAL, MAX_INTERVAL);
         let has_recheck_work = demands.is_empty()
             && self
                 .rechecker

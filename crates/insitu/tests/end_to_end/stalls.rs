@@ -5,11 +5,11 @@
 use crate::support::{BINARY, Fixture, reserve_machine, write_fleet};
 use insitu_generator::{FLAGSHIP_PATTERN, FleetConfig};
 use insitu_testkit::time::{Micros, SECOND};
-use insitu_testkit::{Answer, Client, LocalCluster, Query, Reference, skip_test, wait_until};
-use rustix::process::{Pid, Signal, kill_process};
+use insitu_testkit::{
+    Answer, Client, FuseMirror, LocalCluster, Query, Reference, skip_test, wait_until,
+};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -168,56 +168,6 @@ fn ten_paused_nodes_are_named() {
     fixture.cluster.client.wait_until_indexed().unwrap();
     for nodes in fixture.cluster.get_node_names().chunks_exact(10) {
         check_pause(&fixture, &fixture.cluster.client, &queries, nodes);
-    }
-}
-
-/// A FUSE mirror of a directory. While its process is stopped, every file operation below it hangs.
-struct FuseMirror {
-    process: Child,
-    mount_point: PathBuf,
-}
-
-impl FuseMirror {
-    fn mount(source: &Path, mount_point: &Path) -> anyhow::Result<FuseMirror> {
-        let options = [
-            "-f",
-            "--no-allow-other",
-            "-o",
-            "attr_timeout=0,entry_timeout=0",
-        ];
-        let process = Command::new("bindfs")
-            .args(options)
-            .arg(source)
-            .arg(mount_point)
-            .spawn()?;
-        let mut mirror = FuseMirror {
-            process,
-            mount_point: mount_point.into(),
-        };
-        wait_until("bindfs has mounted", Duration::from_secs(30), || {
-            anyhow::ensure!(mirror.process.try_wait()?.is_none(), "bindfs has exited");
-            Ok(mount_point.read_dir()?.next().is_some())
-        })?;
-        Ok(mirror)
-    }
-
-    fn set_hung(&self, is_hung: bool) {
-        kill_process(
-            Pid::from_child(&self.process),
-            if is_hung { Signal::STOP } else { Signal::CONT },
-        )
-        .unwrap();
-    }
-}
-
-impl Drop for FuseMirror {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
-        let _ = Command::new("fusermount")
-            .arg("-uqz")
-            .arg(&self.mount_point)
-            .status();
     }
 }
 

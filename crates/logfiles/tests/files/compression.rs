@@ -116,10 +116,10 @@ fn far_offset_of_a_sequential_archive_is_reached_in_steps() {
     );
     let mut reader = list_generations(&logs.open_catalog())[0].open_reader();
     for (offset, expected_step_count) in [
-        (20_000_000, 2),
+        (20_000_000, 19),
         (20_000_050, 0),
-        (9_000_000, 1),
-        (1 << 40, 1),
+        (9_000_000, 8),
+        (1 << 40, (content.len() - 9_000_100) >> 20),
     ] {
         let step_count =
             std::iter::from_fn(|| reader.step_toward(offset as u64).unwrap().then_some(())).count();

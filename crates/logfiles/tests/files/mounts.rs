@@ -1,7 +1,8 @@
 //! Logs on several file systems, of which one is unmounted or hangs. Each test runs in a mount namespace of its own.
 
 use crate::support::*;
-use insitu_logfiles::Catalog;
+use insitu_logfiles::{Catalog, ReadError};
+use insitu_testkit::{FuseMirror, skip_test};
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use std::ffi::CString;
 use std::fs::{self, File};
@@ -187,4 +188,47 @@ fn mount_that_hangs_during_a_listing_blocks_neither_it_nor_another() {
         assert_eq!(listing.problems[0].path, logs.get_path("remote"));
         assert_eq!(listing.streams.len(), 1);
     });
+}
+
+#[test]
+fn read_in_flight_fails_when_its_mount_hangs_and_works_again_afterwards() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let logs = LogDirectory::new();
+    let disk = LogDirectory::new();
+    let content = generate_lines(0..50_000);
+    disk.write("plain.log", &content);
+    disk.write(
+        "archive.log.1.gz",
+        compress_gzip(generate_lines(50_000..200_000)),
+    );
+    logs.write("local.log", generate_lines(200_000..200_005));
+    fs::create_dir(logs.get_path("remote")).unwrap();
+    let mirror = match FuseMirror::mount(&disk.get_path(""), &logs.get_path("remote")) {
+        Ok(mirror) => mirror,
+        Err(error) => return skip_test("fuse", &format!("cannot mount with bindfs: {error}")),
+    };
+    let catalog = logs.open_catalog();
+    let [local, archive, plain] = list_generations(&catalog).try_into().unwrap();
+    let mut readers = [&archive, &plain].map(|generation| generation.open_reader());
+    let mut buffer = [0; 100];
+    for reader in &mut readers {
+        assert_eq!(reader.read_at(0, &mut buffer), Ok(100));
+    }
+
+    mirror.set_hung(true);
+    for mut reader in readers.into_iter().chain([plain.open_reader()]) {
+        let result = reader.read_at(1 << 20, &mut buffer);
+        assert!(
+            matches!(result, Err(ReadError::Unreadable(_))),
+            "{result:?}"
+        );
+    }
+    assert_eq!(read_generation(&local), generate_lines(200_000..200_005));
+
+    mirror.set_hung(false);
+    while !list_problem_paths(&catalog).is_empty() {}
+    assert!(read_generation(&plain) == content);
+    assert!(read_generation(&archive) == generate_lines(50_000..200_000));
 }

@@ -26,8 +26,8 @@ const MIN_SLICE_BYTES: u64 = 1 << 20;
 /// A long plain range is indexed from its end, in steps of this many slices, which 1, 2, 3 or 6 threads
 /// finish together.
 const STEP_SLICE_COUNT: u64 = 6;
-/// The tail of a file that was written this recently is not backlog, unless more than `MAX_LIVE_BYTES` of it
-/// were there when the indexer started.
+/// A range of a file that was written this recently is not backlog, unless it starts more than `MAX_LIVE_BYTES` before
+/// the end that the file had when the indexer started.
 const LIVE_TIME: Micros = 60 * SECOND;
 const MAX_LIVE_BYTES: u64 = 8 << 20;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(300);
@@ -208,7 +208,8 @@ impl Jobs {
             .iter()
             .filter(|file| !self.failures.contains_key(&file.content.generation.id));
         let is_over_budget = |job: &Job| {
-            !job.is_live && self.budget_cutoff.is_some_and(|(time, _)| job.time <= time)
+            let is_short_tail = job.is_live && job.end.is_none() && job.length <= MAX_LIVE_BYTES;
+            !is_short_tail && self.budget_cutoff.is_some_and(|(time, _)| job.time <= time)
         };
         let (over_budget, jobs): (Vec<Job>, Vec<Job>) = files
             .clone()
@@ -579,8 +580,7 @@ fn list_jobs(file: &LogFile, now: Micros, initial_lengths: &HashMap<u64, u64>) -
             None if content.is_settled => Stop::AfterLastFrame,
             None => Stop::BeforeLastFrame,
         };
-        let is_live = end.is_none()
-            && !generation.is_compressed
+        let is_live = !generation.is_compressed
             && initial_length.saturating_sub(start.offset) <= MAX_LIVE_BYTES
             && now.abs_diff(generation.modified) < LIVE_TIME as u64;
         jobs.push(Job {

@@ -11,3 +11,4 @@ mod long_lines;
 mod random;
 mod shared_directories;
 mod support;
+mod unindexed;
