@@ -86,6 +86,10 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
         members: Members::default(),
     };
     let reply = fetch.fetch_page(&own_winners).await;
+    // The lines and pairs of a node that misses a link round stay in the result.
+    if fetch.pass.manifest.get_id_presence().child_ranks != 0 {
+        fetch.pass.manifest.freeze_count();
+    }
     let has_own_lines = reply.output.byte_count > 0;
     let (traces, graph) = find_traces_of_id(fetch.pass, trace_id, has_own_lines).await;
     let mut winners = Vec::from_iter(traces.iter().map(build_winner));
