@@ -18,6 +18,7 @@ mod members;
 mod node;
 mod packing;
 mod parents;
+mod sorted_list;
 mod time_set;
 
 pub use collect::MAX_PARENT_COUNT;

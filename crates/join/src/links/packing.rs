@@ -1,15 +1,16 @@
 //! The wire formats of IDs and links.
 //!
 //! ```text
-//! ids     = ([rank] [count] [gap]*)*
-//! links   = ([child rank] [parent rank] [count] [has own times] [since] [length] link*)*
-//! link    = [child gap]  parent  ([since - the section's]  [length - the section's])?
+//! ids     = ([rank] fingerprints)*
+//! links   = ([child rank] [parent rank] [has own times] [since] [length] children link*)*
+//! link    = parent  ([since - the section's]  [length - the section's])?
 //! ```
 //!
-//! Fingerprints ascend within a section, and a gap is the distance from the previous one. A parent has 8 bytes.
+//! `fingerprints` and `children` are [sorted lists](super::sorted_list). A parent has 8 bytes.
 //! Integers in brackets are LEB128. Most links of a broad join hold throughout its window, and so share their times.
 
 use super::Link;
+use super::sorted_list::{read_sorted_list, write_sorted_list};
 use crate::DecodeError;
 use insitu_model::varint::{read_varint, write_varint};
 use insitu_query::ids::{Id, Rank};
@@ -23,12 +24,8 @@ pub fn encode_ids(ids: &[Id]) -> Vec<u8> {
     let mut bytes = Vec::new();
     for section in ids.chunk_by(|left, right| left.rank == right.rank) {
         write_varint(&mut bytes, section[0].rank.into());
-        write_varint(&mut bytes, section.len() as u64);
-        let mut previous = 0;
-        for id in section {
-            write_varint(&mut bytes, id.fingerprint - previous);
-            previous = id.fingerprint;
-        }
+        let fingerprints = Vec::from_iter(section.iter().map(|id| id.fingerprint));
+        write_sorted_list(&mut bytes, &fingerprints);
     }
     bytes
 }
@@ -38,11 +35,8 @@ pub fn decode_ids(mut bytes: &[u8]) -> Result<Vec<Id>, DecodeError> {
     let mut ids = Vec::new();
     let mut read_section = |bytes: &mut &[u8]| {
         let rank = read_rank(bytes)?;
-        let mut fingerprint = 0u64;
-        for _ in 0..read_varint(bytes)? {
-            fingerprint = fingerprint.checked_add(read_varint(bytes)?)?;
-            ids.push(Id { rank, fingerprint });
-        }
+        let fingerprints = read_sorted_list(bytes)?.into_iter();
+        ids.extend(fingerprints.map(|fingerprint| Id { rank, fingerprint }));
         Some(())
     };
     while !bytes.is_empty() {
@@ -83,7 +77,6 @@ pub fn encode_links(mut links: Vec<Link>, listed_ids: &[Id]) -> Vec<u8> {
         let header = [
             child_rank.into(),
             parent_rank.into(),
-            section.len() as u64,
             has_own_times.into(),
             min_since.cast_unsigned(),
             min_length,
@@ -91,10 +84,9 @@ pub fn encode_links(mut links: Vec<Link>, listed_ids: &[Id]) -> Vec<u8> {
         header
             .into_iter()
             .for_each(|value| write_varint(&mut bytes, value));
-        let mut previous = 0;
+        let children = Vec::from_iter(section.iter().map(|link| link.child.fingerprint));
+        write_sorted_list(&mut bytes, &children);
         for link in section {
-            write_varint(&mut bytes, link.child.fingerprint - previous);
-            previous = link.child.fingerprint;
             bytes.extend(link.parent.fingerprint.to_le_bytes());
             if has_own_times {
                 write_varint(&mut bytes, link.times.since.abs_diff(min_since));
@@ -117,13 +109,10 @@ pub fn decode_links(mut bytes: &[u8], listed_ids: &[Id]) -> Result<Vec<Link>, De
 fn read_section(bytes: &mut &[u8], listed_ids: &[Id], links: &mut Vec<Link>) -> Option<()> {
     let child_rank = Rank::try_from(read_varint(bytes)?).ok()?;
     let parent_rank = read_rank(bytes)?;
-    let count = read_varint(bytes)?;
     let has_own_times = read_varint(bytes)? != 0;
     let min_since = read_varint(bytes)?.cast_signed();
     let min_length = read_varint(bytes)?;
-    let mut fingerprint = 0u64;
-    for _ in 0..count {
-        fingerprint = fingerprint.checked_add(read_varint(bytes)?)?;
+    for fingerprint in read_sorted_list(bytes)? {
         let child = match child_rank {
             LISTED_RANK => *listed_ids.get(usize::try_from(fingerprint).ok()?)?,
             rank => Some(Id { rank, fingerprint }).filter(|_| is_valid_rank(rank))?,
