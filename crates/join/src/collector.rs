@@ -29,7 +29,7 @@ pub struct Winner {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct JoinResult {
     /// The number of matches by [`Verdict`].
-    match_counts: [u64; 3],
+    pub match_counts: [u64; 3],
     /// The possible matches whose search reached its step limit. They make the count inexact.
     pub undecided_count: u64,
     pub first_match_time: Option<Micros>,

@@ -88,7 +88,7 @@ pub enum LinkRequest {
     /// The links of these children, which have `rank`.
     Parents { rank: Rank, children: Vec<u64> },
     /// The same for many children, as an [`crate::IdFilter`]. The reply may have the links of a few others.
-    FilteredParents { rank: Rank, children: Vec<u8> },
+    FilteredParents { rank: Rank, children: Box<[u8]> },
     /// The links of these parents whose children have one of `child_ranks`.
     Children {
         parents: Vec<Id>,
@@ -105,7 +105,7 @@ impl LinkRequest {
             LinkRequest::Parents { rank, children } if children.len() > MAX_LISTED_CHILDREN => {
                 LinkRequest::FilteredParents {
                     rank,
-                    children: IdFilter::encode_sorted_set(&children),
+                    children: IdFilter::encode_sorted_set(&children).into(),
                 }
             }
             request => request,

@@ -11,14 +11,13 @@ mod sketch;
 pub use buckets::UtcOffset;
 pub use elements::pack_elements;
 pub use rows::Row;
-pub use sketch::{PERCENTILE_ERROR, ValueSummary};
+pub use sketch::{PERCENTILE_ERROR, Sketch, ValueSummary};
 
 use elements::{expand_elements, is_packed};
 use foldhash::fast::FixedState;
 use insitu_query::Micros;
 use insitu_query::number::{Number, parse_numbers};
 use serde::{Deserialize, Serialize};
-use sketch::Sketch;
 use std::hash::BuildHasher;
 
 /// The limit on one aggregate's memory. It holds about 100,000 short groups without percentiles.
@@ -61,9 +60,9 @@ enum Summand<'a> {
 
 /// One group in one time bucket.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Cell {
-    count: u64,
-    sketch: Option<Box<Sketch>>,
+pub struct Cell {
+    pub count: u64,
+    pub sketch: Option<Box<Sketch>>,
 }
 
 impl Cell {
@@ -72,18 +71,19 @@ impl Cell {
     }
 }
 
-/// One node's or one subtree's share of the result. The number of groups is capped, with a flag.
+/// One node's or one subtree's share of the result. The number of groups is capped, with a flag. The fields are
+/// public for the protocol's schema, and only the methods keep them consistent.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Aggregate {
     /// A key is the bucket's start, then each field's length and value, with little-endian integers.
-    cells: foldhash::HashMap<Box<[u8]>, Cell>,
-    size_bytes: usize,
-    total: u64,
-    first_time: Option<Micros>,
-    count_error: u64,
+    pub cells: foldhash::HashMap<Box<[u8]>, Cell>,
+    pub size_bytes: usize,
+    pub total: u64,
+    pub first_time: Option<Micros>,
+    pub count_error: u64,
     /// Empty between calls.
     #[serde(skip)]
-    key_buffer: Vec<u8>,
+    pub key_buffer: Vec<u8>,
 }
 
 impl Aggregate {

@@ -3,7 +3,6 @@
 //! A ping bounds an offset to an interval as wide as its round trip. While the intervals overlap, the offset
 //! is taken as constant and they are intersected. An interval that does not overlap starts a new segment.
 
-use crate::protocol::{decode, encode};
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_query::Micros;
 use insitu_query::time::{SECOND, Window};
@@ -126,14 +125,14 @@ impl ClockHistory {
             return ClockHistory::default();
         };
         let is_intact = *checksum == crc32fast::hash(content).to_le_bytes();
-        decode(content)
+        postcard::from_bytes_exact(content)
             .ok()
             .filter(|_| is_intact)
             .unwrap_or_default()
     }
 
     pub fn save(&self, directory: &Path) -> Result<(), TrustError> {
-        let content = encode(self);
+        let content = postcard::to_vec(self).expect("a vector can grow");
         let bytes = [&crc32fast::hash(&content).to_le_bytes(), &content[..]].concat();
         write_atomically(
             &directory.join(FILE_NAME),

@@ -7,12 +7,10 @@ use crate::leaf::{OwnerOutput, Senders};
 use crate::liveness::timeouts::{MAX_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
 use crate::operators::probe::Probe;
 use crate::operators::{Operator, encode_task};
-use crate::protocol::{Liveness, NodeIndex, Usage, decode};
+use crate::protocol::{Liveness, NodeIndex, Usage, Value, decode};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use insitu_model::coverage::GapReason;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use std::pin::pin;
 use tokio::time::{Instant, sleep};
 
@@ -27,7 +25,7 @@ impl Pass<'_> {
     /// `arguments` are those of the operator that the owners pull with.
     pub fn build_senders(
         &self,
-        arguments: impl IntoIterator<Item = (NodeIndex, impl Serialize)>,
+        arguments: impl IntoIterator<Item = (NodeIndex, impl Value)>,
     ) -> Senders {
         Senders {
             targets: self.build_targets(arguments),
@@ -42,7 +40,7 @@ impl Pass<'_> {
         senders: &Senders,
     ) -> Result<Vec<Result<T, GapReason>>, ManifestChanged>
     where
-        T: DeserializeOwned,
+        T: Value,
         O: Operator<Argument = (), Output = OwnerOutput<T>>,
     {
         let started = Instant::now();
@@ -162,7 +160,7 @@ impl Pass<'_> {
     }
 }
 
-async fn receive_output<T: DeserializeOwned>(
+async fn receive_output<T: Value>(
     mut updates: Updates,
 ) -> (Result<OwnerOutput<T>, GapReason>, Usage) {
     let mut usage = Usage::default();

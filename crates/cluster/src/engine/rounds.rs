@@ -6,9 +6,8 @@ use crate::fanout::Merger;
 use crate::liveness::timeouts::{MIN_POLL_PERIOD, PROBE_PERIOD};
 use crate::operators::probe::Probe;
 use crate::operators::{Operator, Reply, ReplyMerger, encode_task};
-use crate::protocol::{Block, CallMode, Liveness, NodeIndex, Target, Task, encode};
+use crate::protocol::{Block, CallMode, Liveness, NodeIndex, Target, Task, Value, encode};
 use insitu_model::coverage::{GapReason, Round};
-use serde::Serialize;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use tokio::time::{Instant, sleep};
@@ -125,7 +124,7 @@ impl Pass<'_> {
     /// Leaves out the nodes that are not in the manifest.
     pub fn build_targets(
         &self,
-        arguments: impl IntoIterator<Item = (NodeIndex, impl Serialize)>,
+        arguments: impl IntoIterator<Item = (NodeIndex, impl Value)>,
     ) -> Vec<Target> {
         let live = arguments
             .into_iter()

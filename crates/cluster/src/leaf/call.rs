@@ -9,7 +9,7 @@ use crate::fanout::Updates;
 use crate::liveness::timeouts::MIN_POLL_PERIOD;
 use crate::liveness::{Contact, Detector, Ticker};
 use crate::operators::{Operator, Reply, decode_task};
-use crate::protocol::{Block, Call, CallMode, Frame, Liveness, Update};
+use crate::protocol::{Block, Call, CallMode, Frame, Liveness, Update, Value};
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
@@ -17,7 +17,6 @@ use insitu_model::coverage::GapReason;
 use insitu_model::store::SnapshotReport;
 use insitu_query::Micros;
 use insitu_query::time::Window;
-use serde::Serialize;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -49,7 +48,7 @@ pub(crate) enum LocalEvent {
 
 impl NodeCall {
     /// The block of an operator that reads no log.
-    pub fn build_block(&self, output: impl Serialize) -> Block {
+    pub fn build_block(&self, output: impl Value) -> Block {
         let report = SnapshotReport {
             snapshot_time: self.session.agent.runtime.get_time(),
             ..SnapshotReport::default()

@@ -1,6 +1,7 @@
 //! What a node keeps to link its tuples: their IDs, the links that it was sent, and its own links for owners.
 
 use super::Leaf;
+use crate::protocol::tag_struct;
 use bytes::Bytes;
 use insitu_join::links::{
     Link, LinkContext, LinkGraph, MAX_LINK_COUNT, get_partition, pack_partitions,
@@ -12,7 +13,6 @@ use insitu_query::Micros;
 use insitu_query::ids::{Id, KEY_RANK, Rank};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -20,11 +20,12 @@ use std::sync::Arc;
 const MAX_LINK_SETS: usize = 3;
 
 /// One of `count` hash ranges of IDs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct IdPartition {
     pub index: u32,
     pub count: u32,
 }
+tag_struct!(IdPartition { 1: index, 2: count });
 
 impl IdPartition {
     pub const ALL: IdPartition = IdPartition { index: 0, count: 1 };

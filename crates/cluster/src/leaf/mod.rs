@@ -29,7 +29,7 @@ pub(crate) use trace_lines::TraceSet;
 use crate::agent::Agent;
 use crate::operators::Reply;
 use crate::operators::read_partition::PendingPass;
-use crate::protocol::{Block, CallMode, LeafReport, NodeIndex, Start, Usage, encode};
+use crate::protocol::{Block, CallMode, LeafReport, NodeIndex, Start, Usage, Value, encode};
 use crate::statement::{Statement, get_timeline_window};
 use insitu_join::get_step_scans;
 use insitu_model::coverage::GapReason;
@@ -38,7 +38,6 @@ use insitu_model::store::{Snapshot, SnapshotReport, StepScan, Work};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
-use serde::Serialize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
@@ -163,7 +162,7 @@ impl Leaf {
     fn build_block(
         &self,
         mode: CallMode,
-        reply: &Reply<impl Serialize>,
+        reply: &Reply<impl Value>,
         mut store: SnapshotReport,
     ) -> Block {
         let mut report = LeafReport::default();

@@ -5,21 +5,24 @@
 use super::NodeCall;
 use crate::fanout::{Merger, Tree};
 use crate::operators::{Operator, Reply, ReplyMerger, encode_task};
-use crate::protocol::{Call, CallMode, LeafReport, Liveness, NodeIndex, Target, Usage};
+use crate::protocol::{Call, CallMode, LeafReport, Liveness, NodeIndex, Target, Usage, tag_struct};
 use futures::StreamExt;
 use insitu_model::coverage::GapReason;
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Senders {
     /// Their arguments are those of the operator that the owner pulls with.
     pub targets: Vec<Target>,
     /// The nodes that must not become relays.
     pub ineligible_nodes: Vec<NodeIndex>,
 }
+tag_struct!(Senders {
+    1: targets,
+    2: ineligible_nodes
+});
 
 /// The output of an operator that runs on an owner.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct OwnerOutput<T> {
     /// `None` if a sender is lost. The coordinator then starts again without it, since all partitions must stand for
     /// the same nodes.
@@ -29,6 +32,7 @@ pub(crate) struct OwnerOutput<T> {
     pub reports: Vec<(NodeIndex, LeafReport)>,
     pub usage: Usage,
 }
+tag_struct!(impl[T: Value] OwnerOutput<T> { 1: result, 2: lost, 3: reports, 4: usage });
 
 impl NodeCall {
     /// Has `senders` run `operator`. Returns at the first one that is lost or stalled. The caller sets `result`.

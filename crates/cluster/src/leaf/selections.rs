@@ -3,7 +3,7 @@
 use super::{Leaf, narrow_window};
 use crate::agent::admission::Reservation;
 use crate::operators::select_tuples::SemiJoinFilter;
-use crate::protocol::{Frame, FrameKind};
+use crate::protocol::{Frame, FrameKind, tag_struct};
 use crate::statement::Statement;
 use insitu_join::links::{KeylessCollector, KeylessTuples, LinkGraph};
 use insitu_join::{BatchWriter, IdFilter, filter_run, get_existence_steps};
@@ -17,7 +17,6 @@ use insitu_query::ids::{IdFields, KEY_RANK, RankMask};
 use insitu_query::pattern::{MAX_STEPS, StepMask};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::ops::{ControlFlow, Range};
 use std::sync::{Arc, OnceLock};
@@ -30,7 +29,7 @@ const MAX_HELD_TUPLES: u64 = 1 << 17;
 const MAX_SELECTIONS: usize = 8;
 
 /// Together with the call's range, it names a selection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct SelectionKey {
     /// The start of the window, which the tuple budget may have moved.
     pub since: Micros,
@@ -41,6 +40,12 @@ pub(crate) struct SelectionKey {
     /// `None` for all tuples.
     pub filter_hash: Option<u64>,
 }
+tag_struct!(SelectionKey {
+    1: since,
+    2: has_other_values,
+    3: link_set,
+    4: filter_hash
+});
 
 impl SelectionKey {
     /// The tuples of the first round.

@@ -1,23 +1,27 @@
 //! Reads the lines of the traces that qualified.
 
 use super::{Leaf, narrow_window};
+use crate::protocol::tag_struct;
 use insitu_join::links::{Member, visit_trace_lines};
 use insitu_model::record::Line;
 use insitu_model::request::Operation;
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
 
 /// The traces of one fetch.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct TraceSet {
     /// As arrays, which encode in fewer bytes than integers do.
     fingerprints: Vec<[u8; 8]>,
     /// The start of the window of the join, which decides each line's steps.
     since: Micros,
 }
+tag_struct!(TraceSet {
+    1: fingerprints,
+    2: since
+});
 
 impl TraceSet {
     pub fn new(fingerprints: impl IntoIterator<Item = u64>, since: Micros) -> TraceSet {

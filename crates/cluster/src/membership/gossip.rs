@@ -2,10 +2,10 @@
 
 use super::notices::Finding;
 use super::{InventoryVersion, Membership, PongRecord, State, is_recent};
+use crate::protocol::tag_struct;
 use crate::runtime::to_micros;
 use bytes::Bytes;
 use insitu_query::Micros;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,7 @@ const MAX_SHARED_STREAMS: usize = 4;
 /// How soon a joining node asks a peer again whether that has informed its own peers.
 const FORWARDING_POLL_PERIOD: Duration = Duration::from_millis(50);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Gossip {
     instance_id: u64,
     inventory: InventoryVersion,
@@ -34,6 +34,16 @@ pub(crate) struct Gossip {
     /// In a pong: the sender's peers have its inventory.
     is_spread: bool,
 }
+tag_struct!(Gossip {
+    1: instance_id,
+    2: inventory,
+    3: signed_inventory,
+    4: is_cloned,
+    5: streams,
+    6: shared_streams,
+    7: silent_nodes,
+    8: is_spread,
+});
 
 /// One end of a ping channel. The caller uses `build_ping` and `accept_pong`, and the callee `answer_ping`.
 pub(crate) struct Exchange<'a> {

@@ -10,6 +10,7 @@ mod spreading;
 
 pub(crate) use gossip::{Exchange, Gossip};
 
+use crate::protocol::tag_struct;
 use crate::runtime::{JobKind, Runtime, run_blocking};
 use clocks::PeerClocks;
 use insitu_model::store::LogStore;
@@ -17,7 +18,6 @@ use insitu_query::Micros;
 use insitu_trust::{Inventory, Verifier};
 use notices::Finding;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use spreading::Spreading;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -30,12 +30,16 @@ use tokio_util::sync::CancellationToken;
 const REPORT_VALIDITY: Duration = Duration::from_secs(35);
 
 /// Tells apart two inventories, also if two copies of the operator's directory gave them one serial number.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct InventoryVersion {
     pub serial: u64,
     /// See [`Inventory::hash_nodes`].
     pub node_hash: [u8; 8],
 }
+tag_struct!(InventoryVersion {
+    1: serial,
+    2: node_hash
+});
 
 /// What an agent tells the program that runs it.
 #[derive(Debug, Default)]

@@ -3,15 +3,14 @@
 use super::select_tuples::{NodeTuples, SelectTuples, select_tuples};
 use super::{Operator, Reply};
 use crate::leaf::{IdPartition, Leaf, NodeCall, SelectionKey};
-use crate::protocol::Block;
+use crate::protocol::{Block, tag_struct};
 use bytes::Bytes;
 use insitu_join::links::decode_links;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct AddLinks {
     /// The selection whose IDs were listed.
     pub key: SelectionKey,
@@ -21,6 +20,12 @@ pub(crate) struct AddLinks {
     /// Runs after the links are added, which saves a round if there is one partition.
     pub select: Option<SelectTuples>,
 }
+tag_struct!(AddLinks {
+    1: key,
+    2: link_set,
+    3: partition,
+    4: select
+});
 
 impl Operator for AddLinks {
     const TAG: u32 = 36;

@@ -3,22 +3,26 @@
 use super::count_lines::LineCounts;
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, Slicing, narrow_window};
-use crate::protocol::Block;
+use crate::protocol::{Block, tag_struct};
 use insitu_model::aggregate::Aggregate;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct AggregateLines;
+tag_struct!(AggregateLines {});
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Groups {
     pub counts: LineCounts,
     pub aggregate: Aggregate,
 }
+tag_struct!(Groups {
+    1: counts,
+    2: aggregate
+});
 
 impl Operator for AggregateLines {
     const TAG: u32 = 4;

@@ -3,34 +3,42 @@
 use super::find_lines::{CompactKey, find_keys};
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, Slicing};
-use crate::protocol::{Block, NodeIndex};
+use crate::protocol::{Block, NodeIndex, tag_struct};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::LineKey;
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct CountLines {
     /// The number of keys.
     pub limit: u32,
     /// Only keys less than this are returned. It does not affect the counts.
     pub before: Option<LineKey>,
 }
+tag_struct!(CountLines {
+    1: limit,
+    2: before
+});
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct CountedLines {
     pub counts: LineCounts,
     /// In descending order.
     pub newest_keys: Vec<CompactKey>,
 }
+tag_struct!(CountedLines {
+    1: counts,
+    2: newest_keys
+});
 
 /// The number of matches of each node that has any.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct LineCounts(pub BTreeMap<NodeIndex, u64>);
+tag_struct!(LineCounts { 1: 0 });
 
 impl LineCounts {
     pub fn new(node: NodeIndex, count: u64) -> LineCounts {

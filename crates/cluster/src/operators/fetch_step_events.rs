@@ -2,7 +2,7 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, TraceSet};
-use crate::protocol::Block;
+use crate::protocol::{Block, tag_struct};
 use crate::timelines::get_trace_event;
 use insitu_join::TraceEvent;
 use insitu_join::links::Member;
@@ -10,14 +10,14 @@ use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
 
 /// The step events that a node returns. A match that needs a later one is not marked.
 const MAX_STEP_EVENTS: usize = 1 << 20;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct FetchStepEvents(pub TraceSet);
+tag_struct!(FetchStepEvents { 1: 0 });
 
 impl Operator for FetchStepEvents {
     const TAG: u32 = 14;

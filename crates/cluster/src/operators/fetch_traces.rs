@@ -2,17 +2,16 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, TraceSet};
-use crate::protocol::Block;
+use crate::protocol::{Block, tag_struct};
 use crate::timelines::{LineWriter, measure_line};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct FetchTraces {
     pub traces: TraceSet,
     /// The limit on the lines of all targets together, by [`measure_line`].
@@ -20,8 +19,13 @@ pub(crate) struct FetchTraces {
     /// The limit on those of one node or one relay.
     pub max_branch_bytes: u64,
 }
+tag_struct!(FetchTraces {
+    1: traces,
+    2: max_bytes,
+    3: max_branch_bytes
+});
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct FetchedLines {
     /// By [`measure_line`].
     pub byte_count: u64,
@@ -30,6 +34,11 @@ pub(crate) struct FetchedLines {
     /// Contains the times of all lines. `None` without any.
     pub extent: Option<Window>,
 }
+tag_struct!(FetchedLines {
+    1: byte_count,
+    2: is_oversized,
+    3: extent
+});
 
 impl FetchedLines {
     pub(super) fn add_extent(&mut self, extent: Window) {

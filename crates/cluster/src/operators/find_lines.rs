@@ -2,7 +2,7 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, narrow_window};
-use crate::protocol::{Block, NodeIndex};
+use crate::protocol::{Block, NodeIndex, tag_struct};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{EventId, LineKey};
 use insitu_model::request::Operation;
@@ -10,19 +10,22 @@ use insitu_model::store::LineSearch;
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct FindLines;
+tag_struct!(FindLines {});
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct KeyPage {
     pub before: LineKey,
     pub limit: u32,
 }
+tag_struct!(KeyPage {
+    1: before,
+    2: limit
+});
 
 /// A line's key with its node's index in place of the name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct CompactKey {
     pub time: Micros,
     pub node: NodeIndex,
@@ -30,6 +33,12 @@ pub(crate) struct CompactKey {
     /// An upper bound of the length of the line's text, or 0 if that is unknown.
     pub text_bytes: u32,
 }
+tag_struct!(CompactKey {
+    1: time,
+    2: node,
+    3: id,
+    4: text_bytes
+});
 
 impl CompactKey {
     pub fn new(node: NodeIndex, key: &LineKey, text_bytes: u32) -> CompactKey {

@@ -2,24 +2,24 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall};
-use crate::protocol::{Block, Frame, FrameKind};
+use crate::protocol::{Block, Frame, FrameKind, tag_struct};
 use insitu_join::links::{LinkReply, LinkRequest, answer_request, decode_links, encode_links};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 
 /// The most bytes of links that one round decodes. A decoded link is about three times as large.
 const MAX_ENCODED_BYTES: usize = 32 << 20;
 
 /// `IS_FOR_FETCH` is false before the join.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct FindLinks<const IS_FOR_FETCH: bool> {
     pub request: LinkRequest,
     /// Contains the events to link.
     pub window: Window,
 }
+tag_struct!(impl[const IS_FOR_FETCH: bool] FindLinks<IS_FOR_FETCH> { 1: request, 2: window });
 
 impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
     const TAG: u32 = if IS_FOR_FETCH { 34 } else { 33 };

@@ -2,15 +2,15 @@
 
 use super::{Operator, Reply};
 use crate::leaf::NodeCall;
-use crate::protocol::{Block, NodeIndex};
+use crate::protocol::{Block, NodeIndex, tag_struct};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::NodeHealth;
 use insitu_model::request::Operation;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct GetStatus;
+tag_struct!(GetStatus {});
 
 impl Operator for GetStatus {
     const TAG: u32 = 2;

@@ -4,7 +4,7 @@ use super::read_partition::ReadPartition;
 use super::{Operator, Reply};
 use crate::agent::session::Session;
 use crate::leaf::{NodeCall, OwnerOutput, Senders};
-use crate::protocol::{Block, Frame};
+use crate::protocol::{Block, Frame, tag_struct};
 use crate::runtime::{JobKind, run_blocking};
 use crate::timelines::Matcher;
 use insitu_join::{JoinRequest, JoinResult, count_useful_threads, join_passes};
@@ -12,7 +12,6 @@ use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::Micros;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
@@ -22,7 +21,7 @@ pub(crate) const MAX_TIED_WINNERS: usize = 100_000;
 const MAX_DECODED_BYTES: u64 = 40 << 20;
 const DECODED_BYTES_PER_ENCODED_BYTE: u64 = 3;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct JoinPartition {
     pub partition: ReadPartition,
     pub senders: Senders,
@@ -30,9 +29,15 @@ pub(crate) struct JoinPartition {
     pub expected_bytes: u64,
     pub join: Join,
 }
+tag_struct!(JoinPartition {
+    1: partition,
+    2: senders,
+    3: expected_bytes,
+    4: join
+});
 
 /// What all partitions of one join share.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Join {
     pub matcher: Matcher,
     /// The number of winners.
@@ -40,6 +45,11 @@ pub(crate) struct Join {
     /// Newer matches are counted, but are no winners.
     pub max_match_time: Micros,
 }
+tag_struct!(Join {
+    1: matcher,
+    2: limit,
+    3: max_match_time
+});
 
 impl Operator for JoinPartition {
     const TAG: u32 = 11;

@@ -7,7 +7,7 @@ use super::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use super::read_link_partition::ReadLinkPartition;
 use super::{Operator, Reply};
 use crate::leaf::{IdPartition, NodeCall, OwnerOutput, SelectionKey, Senders};
-use crate::protocol::{Block, NodeIndex, Target, encode};
+use crate::protocol::{Block, NodeIndex, Target, encode, tag_struct};
 use crate::runtime::{JobKind, Runtime, run_blocking};
 use bytes::Bytes;
 use insitu_join::links::{
@@ -19,13 +19,12 @@ use insitu_model::request::Operation;
 use insitu_query::ids::Id;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The memory that an owner needs for each ID, with one link.
 pub(crate) const BYTES_PER_ID: u64 = 200;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct LinkPartition {
     pub partition: IdPartition,
     /// The selection whose tuples are linked.
@@ -39,6 +38,15 @@ pub(crate) struct LinkPartition {
     /// The nodes that have pairs.
     pub link_senders: Vec<(Target, IdPresence)>,
 }
+tag_struct!(LinkPartition {
+    1: partition,
+    2: key,
+    3: link_set,
+    4: window,
+    5: expected_id_count,
+    6: id_senders,
+    7: link_senders,
+});
 
 /// The IDs that each node has listed, in ascending order.
 pub(crate) struct ListedIds(BTreeMap<NodeIndex, Vec<Id>>);

@@ -2,24 +2,27 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{IdPartition, Leaf, NodeCall, Selection, SelectionKey};
-use crate::protocol::{Block, NodeIndex};
+use crate::protocol::{Block, NodeIndex, tag_struct};
 use bytes::Bytes;
 use insitu_join::links::encode_ids;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct ListKeylessIds {
     pub partition: IdPartition,
     /// A node with more IDs in all partitions sends only their number.
     pub max_count: u64,
 }
+tag_struct!(ListKeylessIds {
+    1: partition,
+    2: max_count
+});
 
 /// The distinct IDs of one node.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct KeylessIds {
     pub node: NodeIndex,
     /// In all partitions. Above [`insitu_join::links::MAX_LINK_COUNT`] it is an upper bound.
@@ -29,6 +32,12 @@ pub(crate) struct KeylessIds {
     /// Those of the partition, by [`encode_ids`].
     pub encoded: Option<Bytes>,
 }
+tag_struct!(KeylessIds {
+    1: node,
+    2: count,
+    3: extent,
+    4: encoded
+});
 
 impl ListKeylessIds {
     /// `None` if every tuple of `selection` has the key.

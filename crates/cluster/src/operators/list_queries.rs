@@ -2,19 +2,19 @@
 
 use super::{Operator, Reply};
 use crate::leaf::NodeCall;
-use crate::protocol::Block;
+use crate::protocol::{Block, tag_struct};
 use crate::statement::describe_operation;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::RunningQuery;
 use insitu_model::request::Operation;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct ListQueries {
     /// If set, only this query is listed, and it is interrupted.
     pub cancelled_id: Option<u64>,
 }
+tag_struct!(ListQueries { 1: cancelled_id });
 
 impl Operator for ListQueries {
     const TAG: u32 = 3;

@@ -2,19 +2,19 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, TraceSet};
-use crate::protocol::Block;
+use crate::protocol::{Block, tag_struct};
 use crate::timelines::TraceSize;
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct MeasureTraces(pub TraceSet);
+tag_struct!(MeasureTraces { 1: 0 });
 
 impl Operator for MeasureTraces {
     const TAG: u32 = 13;

@@ -1,7 +1,7 @@
 //! What one call can ask of the nodes. Each file has one operator: its request, its authorization, its node half, its
 //! output, and how two outputs merge.
 //!
-//! To add one, implement [`Operator`] with a new tag, and list it in [`decode_task`].
+//! To add one, implement [`Operator`] with a new tag, and list it in `register_operators`.
 
 pub(crate) mod add_links;
 pub(crate) mod aggregate;
@@ -26,7 +26,7 @@ pub(crate) mod select_tuples;
 
 use crate::fanout::Merger;
 use crate::leaf::{Leaf, NodeCall};
-use crate::protocol::{Block, Frame, Task, WireError, decode, encode};
+use crate::protocol::{Block, Frame, Task, Value, WireError, decode, encode};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -34,22 +34,18 @@ use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use std::sync::Arc;
 
 /// The value is the part of a request that all targets share.
-pub(crate) trait Operator:
-    Serialize + DeserializeOwned + Clone + Send + Sync + 'static
-{
+pub(crate) trait Operator: Value + Clone + Send + Sync + 'static {
     /// Identifies the operator on the wire.
     const TAG: u32;
     /// Labels its usage in `--explain`.
     const ROUND: Round;
     /// The part of a request that is for one target.
-    type Argument: Serialize + DeserializeOwned + Send + 'static;
+    type Argument: Value + Send + 'static;
     /// The default is the output of no node.
-    type Output: Serialize + DeserializeOwned + Default + Send + 'static;
+    type Output: Value + Default + Send + 'static;
 
     /// Whether the request reveals no more than the user's signed `operation` does.
     fn is_allowed(
@@ -101,40 +97,47 @@ pub(crate) fn encode_task<O: Operator>(operator: &O) -> Task {
     }
 }
 
-pub(crate) fn decode_task(task: &Task) -> Result<Box<dyn AnyOperator>, WireError> {
-    macro_rules! decode_one_of {
-        ($($operator:ty),* $(,)?) => {
+/// Defines the functions that know every operator.
+macro_rules! register_operators {
+    ($($operator:ty),* $(,)?) => {
+        pub(crate) fn decode_task(task: &Task) -> Result<Box<dyn AnyOperator>, WireError> {
             // Two operators with one tag are an unreachable pattern, which the lints reject.
             match task.tag {
                 $(<$operator>::TAG => Ok(Box::new(decode::<$operator>(&task.parameters)?)),)*
                 _ => Err(WireError::Malformed),
             }
-        };
-    }
-    decode_one_of!(
-        add_links::AddLinks,
-        aggregate::AggregateLines,
-        count_lines::CountLines,
-        fetch_step_events::FetchStepEvents,
-        fetch_traces::FetchTraces,
-        find_lines::FindLines,
-        find_links::FindLinks<false>,
-        find_links::FindLinks<true>,
-        get_status::GetStatus,
-        join_partition::JoinPartition,
-        link_partition::LinkPartition,
-        list_keyless_ids::ListKeylessIds,
-        list_queries::ListQueries,
-        measure_traces::MeasureTraces,
-        probe::Probe,
-        read_lines::ReadLines,
-        read_link_partition::ReadLinkPartition,
-        read_partition::ReadPartition,
-        read_tuples::ReadTuples,
-        sample_trace::SampleTrace,
-        select_tuples::SelectTuples,
-    )
+        }
+
+        #[cfg(test)]
+        pub(crate) fn describe_operators(schema: &mut crate::protocol::golden::Schema) {
+            $(schema.add_operator::<$operator>();)*
+        }
+    };
 }
+
+register_operators!(
+    add_links::AddLinks,
+    aggregate::AggregateLines,
+    count_lines::CountLines,
+    fetch_step_events::FetchStepEvents,
+    fetch_traces::FetchTraces,
+    find_lines::FindLines,
+    find_links::FindLinks<false>,
+    find_links::FindLinks<true>,
+    get_status::GetStatus,
+    join_partition::JoinPartition,
+    link_partition::LinkPartition,
+    list_keyless_ids::ListKeylessIds,
+    list_queries::ListQueries,
+    measure_traces::MeasureTraces,
+    probe::Probe,
+    read_lines::ReadLines,
+    read_link_partition::ReadLinkPartition,
+    read_partition::ReadPartition,
+    read_tuples::ReadTuples,
+    sample_trace::SampleTrace,
+    select_tuples::SelectTuples,
+);
 
 /// An [`Operator`] whose type a callee learns only from the wire.
 pub(crate) trait AnyOperator: Send {

@@ -2,14 +2,14 @@
 
 use super::{Operator, Reply};
 use crate::leaf::NodeCall;
-use crate::protocol::Block;
+use crate::protocol::{Block, tag_struct};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Probe;
+tag_struct!(Probe {});
 
 impl Operator for Probe {
     const TAG: u32 = 1;

@@ -3,38 +3,46 @@
 use super::find_lines::CompactKey;
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall};
-use crate::protocol::Block;
+use crate::protocol::{Block, tag_struct};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::Line;
 use insitu_model::request::Operation;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 
 /// A page up to this size needs no reservation. Only a single line makes a page larger.
 pub(crate) const MAX_PAGE_BYTES: u64 = 4 << 20;
 /// A line is in memory this many times while it is encoded and sent.
 pub(crate) const COPIES_PER_LINE: u64 = 3;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct ReadLines {
     /// The number of neighbours on either side of each line.
     pub context: u32,
 }
+tag_struct!(ReadLines { 1: context });
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct LineKeys {
     /// In descending order.
     pub keys: Vec<CompactKey>,
     /// The node stops before the key whose lines would exceed this, but reads at least one.
     pub max_bytes: u64,
 }
+tag_struct!(LineKeys {
+    1: keys,
+    2: max_bytes
+});
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Lines {
     pub lines: Vec<Line>,
     /// For each node that stopped early, the first key that it did not read.
     pub unread_keys: Vec<CompactKey>,
 }
+tag_struct!(Lines {
+    1: lines,
+    2: unread_keys
+});
 
 impl Operator for ReadLines {
     const TAG: u32 = 7;

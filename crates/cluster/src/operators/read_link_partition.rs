@@ -2,15 +2,14 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{IdPartition, Leaf, NodeCall};
-use crate::protocol::{Block, Frame, FrameKind};
+use crate::protocol::{Block, Frame, FrameKind, tag_struct};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::ids::Rank;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct ReadLinkPartition {
     /// Of the children.
     pub rank: Rank,
@@ -18,6 +17,11 @@ pub(crate) struct ReadLinkPartition {
     /// Contains the events to link.
     pub window: Window,
 }
+tag_struct!(ReadLinkPartition {
+    1: rank,
+    2: partition,
+    3: window
+});
 
 impl Operator for ReadLinkPartition {
     const TAG: u32 = 35;

@@ -3,7 +3,7 @@
 use super::{Operator, Reply};
 use crate::agent::admission::Reservation;
 use crate::leaf::{ENCODED_TUPLE_BYTES, Leaf, NodeCall, SelectionKey};
-use crate::protocol::{Block, Frame};
+use crate::protocol::{Block, Frame, tag_struct};
 use crate::runtime::run_until;
 use insitu_join::MAX_PARTITIONS;
 use insitu_model::coverage::{GapReason, Round};
@@ -11,7 +11,6 @@ use insitu_model::request::Operation;
 use insitu_query::pattern::StepMask;
 use insitu_trust::{Inventory, Node};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,18 +23,27 @@ const PASS_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
 const BURST_BYTES: usize = 1 << 20;
 
 /// One of `count` hash ranges. A node encodes `count_per_pass` consecutive ones from one scan.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct ReadPartition {
     pub index: u32,
     pub count: u32,
     pub count_per_pass: u32,
 }
+tag_struct!(ReadPartition {
+    1: index,
+    2: count,
+    3: count_per_pass
+});
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct SelectedTuples {
     pub key: SelectionKey,
     pub tuple_count: u64,
 }
+tag_struct!(SelectedTuples {
+    1: key,
+    2: tuple_count
+});
 
 /// The partitions of the latest pass that their owners have not pulled yet.
 #[derive(Default)]

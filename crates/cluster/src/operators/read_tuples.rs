@@ -2,18 +2,18 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, SelectionKey};
-use crate::protocol::Block;
+use crate::protocol::{Block, tag_struct};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::pattern::StepMask;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct ReadTuples {
     /// Only the tuples with one of these steps are sent.
     pub steps: StepMask,
 }
+tag_struct!(ReadTuples { 1: steps });
 
 impl Operator for ReadTuples {
     const TAG: u32 = 9;

@@ -4,7 +4,7 @@ use super::fetch_traces::FetchedLines;
 use super::measure_traces::measure_traces;
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, TraceSet};
-use crate::protocol::{Block, NodeIndex};
+use crate::protocol::{Block, NodeIndex, tag_struct};
 use crate::timelines::{LineWriter, measure_line};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
@@ -13,11 +13,10 @@ use insitu_model::request::Operation;
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct SampleTrace {
     pub trace: TraceSet,
     /// The share of each node's lines to return.
@@ -25,6 +24,11 @@ pub(crate) struct SampleTrace {
     /// The (node, stream, position) of the lines that are returned in any case.
     pub required: BTreeSet<(NodeIndex, u32, u64)>,
 }
+tag_struct!(SampleTrace {
+    1: trace,
+    2: fraction,
+    3: required
+});
 
 struct Sample {
     output: FetchedLines,

@@ -3,7 +3,7 @@
 use super::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use super::{Operator, Reply};
 use crate::leaf::{IdPartition, Leaf, NodeCall, SelectionKey, Slicing};
-use crate::protocol::{Block, NodeIndex};
+use crate::protocol::{Block, NodeIndex, tag_struct};
 use bytes::Bytes;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
@@ -11,12 +11,11 @@ use insitu_query::ids::RankMask;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use serde::{Deserialize, Serialize};
 
 /// This many IDs without the key come with inline tuples, which saves a round if they are linked.
 const MAX_INLINE_IDS: u64 = 2_048;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct SelectTuples {
     /// Names the selection in later calls.
     pub key: SelectionKey,
@@ -28,15 +27,26 @@ pub(crate) struct SelectTuples {
     /// A relay forwards at most this many tuples with its reply.
     pub max_relayed_tuples: u64,
 }
+tag_struct!(SelectTuples {
+    1: key,
+    2: linked_nodes,
+    3: filter,
+    4: max_inline_tuples,
+    5: max_relayed_tuples,
+});
 
 /// Drops the tuples without one of `source_steps` whose trace is not in `encoded_ids`.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct SemiJoinFilter {
     pub source_steps: StepMask,
     pub encoded_ids: Bytes,
 }
+tag_struct!(SemiJoinFilter {
+    1: source_steps,
+    2: encoded_ids
+});
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct NodeTuples {
     pub node: NodeIndex,
     pub key: SelectionKey,
@@ -52,6 +62,16 @@ pub(crate) struct NodeTuples {
     /// The steps of those that lack a value for the field of `--by`.
     pub ungrouped_steps: StepMask,
 }
+tag_struct!(NodeTuples {
+    1: node,
+    2: key,
+    3: step_counts,
+    4: tuple_count,
+    5: is_inline,
+    6: keyless_ranks,
+    7: keyless_ids,
+    8: ungrouped_steps,
+});
 
 impl NodeTuples {
     /// A tuple counts once for each of `steps` that it has.

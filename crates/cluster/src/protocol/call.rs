@@ -1,16 +1,15 @@
 //! A call and its updates. Their operator's own values are opaque bytes, so routing needs no operator.
 
-use super::{Frame, NodeIndex};
+use super::{Frame, NodeIndex, tag_enum, tag_struct};
 use bytes::Bytes;
 use insitu_join::ClockOffset;
 use insitu_model::coverage::GapReason;
 use insitu_model::links::IdPresence;
 use insitu_model::store::SnapshotReport;
 use insitu_query::Micros;
-use serde::{Deserialize, Serialize};
 
 /// Asks the callee to have `targets` run `task`. It ends once its updates have accounted for each target.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Call {
     /// Counts the query's calls from 0, which alone may create a session. A hedged call repeats the number.
     pub number: u32,
@@ -21,15 +20,26 @@ pub(crate) struct Call {
     /// The callee is the gateway of its region, and may use relays itself.
     pub is_regional: bool,
 }
+tag_struct!(Call {
+    1: number,
+    2: mode,
+    3: task,
+    4: targets,
+    5: is_regional
+});
 
 /// An encoded operator.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Task {
     pub tag: u32,
     pub parameters: Bytes,
 }
+tag_struct!(Task {
+    1: tag,
+    2: parameters
+});
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum CallMode {
     /// The first round. A node covers its whole range, and sends a full report.
     First,
@@ -40,8 +50,14 @@ pub(crate) enum CallMode {
     /// A node covers the range of its target, and reports only gaps and notices.
     Later,
 }
+tag_enum!(CallMode {
+    1: First,
+    2: Preview,
+    3: LastPreview,
+    4: Later
+});
 
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Target {
     pub node: NodeIndex,
     /// The node ignores its events before this time.
@@ -49,9 +65,14 @@ pub(crate) struct Target {
     /// The operator's argument for this node.
     pub argument: Bytes,
 }
+tag_struct!(Target {
+    1: node,
+    2: frontier,
+    3: argument
+});
 
 /// What has changed about some targets of a call.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Update {
     pub block: Option<Block>,
     /// The targets that cannot answer.
@@ -66,17 +87,30 @@ pub(crate) struct Update {
     pub services: Vec<(NodeIndex, Vec<String>)>,
     pub usage: Usage,
 }
+tag_struct!(Update {
+    1: block,
+    2: lost,
+    3: returned,
+    4: liveness,
+    5: advanced,
+    6: services,
+    7: usage,
+});
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) enum RouteFailure {
     /// The connection or the channel has ended with an error.
     Refused,
     /// With the silence during this call, which is 0 if the link was known to be down.
     Silent(Micros),
 }
+tag_enum!(RouteFailure {
+    1: Refused,
+    2: Silent(value)
+});
 
 /// The merged reply of `nodes`.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Block {
     pub nodes: Vec<NodeIndex>,
     pub reports: Vec<(NodeIndex, LeafReport)>,
@@ -84,8 +118,14 @@ pub(crate) struct Block {
     pub output: Bytes,
     pub frames: Vec<Frame>,
 }
+tag_struct!(Block {
+    1: nodes,
+    2: reports,
+    3: output,
+    4: frames
+});
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct LeafReport {
     pub store: SnapshotReport,
     /// Set in a preview: the reply stands only for the events from this time on.
@@ -95,9 +135,15 @@ pub(crate) struct LeafReport {
     /// Only the first round of a query for traces has it.
     pub ids: IdPresence,
 }
+tag_struct!(LeafReport {
+    1: store,
+    2: frontier,
+    3: clock_offset,
+    4: ids
+});
 
 /// In increasing order of silence. None is permanent: a node that answers again is responsive.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Liveness {
     #[default]
     Responsive,
@@ -106,14 +152,24 @@ pub(crate) enum Liveness {
     /// The final revision does not wait for it either.
     Stalled,
 }
+tag_enum!(Liveness {
+    1: Responsive,
+    2: Silent,
+    3: Stalled
+});
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Usage {
     /// The bytes that nodes received. A node may occur several times.
     pub received_bytes: Vec<(NodeIndex, u64)>,
     pub log_bytes_read: u64,
     pub index_bytes_read: u64,
 }
+tag_struct!(Usage {
+    1: received_bytes,
+    2: log_bytes_read,
+    3: index_bytes_read
+});
 
 impl Call {
     /// The same call for other `targets`.

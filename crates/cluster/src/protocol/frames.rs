@@ -1,9 +1,8 @@
 //! The bulk of a reply, such as tuples and lines, which relays and the coordinator forward without decoding it.
 
 use super::wire::{COMPRESSION_LEVEL, MAX_MESSAGE_BYTES};
-use super::{NodeIndex, WireError, WireReader, WireWriter};
+use super::{NodeIndex, Value, WireError, WireReader, WireWriter, tag_enum, tag_struct};
 use bytes::{Bytes, BytesMut};
-use serde::{Deserialize, Serialize};
 
 /// Text frames are filled up to this size, plus one record.
 pub(crate) const MAX_TEXT_FRAME_BYTES: usize = 256 << 10;
@@ -12,20 +11,25 @@ const MIN_COMPRESSED_TEXT_BYTES: usize = 32 << 10;
 /// From this size on, a frame is sent by itself, which saves three copies on each hop.
 const MIN_SEPARATE_FRAME_BYTES: usize = 8 << 10;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Frame {
     pub header: FrameHeader,
     pub bytes: Bytes,
 }
+tag_struct!(Frame {
+    1: header,
+    2: bytes
+});
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct FrameHeader {
     /// The node that made the frame. Of concatenated text, that is the first part's.
     pub node: NodeIndex,
     pub kind: FrameKind,
 }
+tag_struct!(FrameHeader { 1: node, 2: kind });
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum FrameKind {
     /// Travels unchanged.
     Binary,
@@ -35,6 +39,11 @@ pub(crate) enum FrameKind {
         text_bytes: u32,
     },
 }
+tag_enum!(FrameKind {
+    1: Binary,
+    2: Text,
+    3: CompressedText { 1: text_bytes }
+});
 
 impl Frame {
     pub fn new(node: NodeIndex, kind: FrameKind, bytes: impl Into<Bytes>) -> Frame {
@@ -96,7 +105,7 @@ impl Frame {
     }
 
     /// Sends the message that `announce` makes of the header, and then the bytes.
-    pub async fn send<Message: Serialize + Sync>(
+    pub async fn send<Message: Value + Sync>(
         self,
         writer: &mut WireWriter,
         announce: fn(FrameHeader) -> Message,

@@ -1,14 +1,19 @@
 //! The messages between clients and agents. `docs/protocol.md` describes their order.
 
 mod call;
+pub(crate) mod codec;
 mod frames;
+#[cfg(test)]
+pub(crate) mod golden;
+mod schema;
 mod wire;
 
 pub(crate) use call::{
     Block, Call, CallMode, LeafReport, Liveness, RouteFailure, Target, Task, Update, Usage,
 };
+pub(crate) use codec::{Value, decode, encode, tag_enum, tag_struct};
 pub(crate) use frames::{Frame, FrameHeader, FrameKind, MAX_TEXT_FRAME_BYTES};
-pub(crate) use wire::{Wire, WireError, WireReader, WireWriter, decode, encode};
+pub(crate) use wire::{Wire, WireError, WireReader, WireWriter};
 
 use crate::membership::{Gossip, InventoryVersion};
 use crate::timelines::TimelinePage;
@@ -18,13 +23,11 @@ use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{LineKey, Progress, Record};
 use insitu_model::request::Request;
 use insitu_query::Micros;
-use serde::{Deserialize, Serialize};
 
 /// A node's index in the inventory.
 pub(crate) type NodeIndex = u32;
 
 /// The first message of every channel.
-#[derive(Serialize, Deserialize)]
 pub(crate) enum Hello {
     /// From a user.
     Query {
@@ -41,26 +44,45 @@ pub(crate) enum Hello {
         forward_to: Option<NodeIndex>,
     },
 }
+tag_enum!(Hello {
+    1: Query {
+        1: signed_query,
+        2: hedge,
+        3: inventory
+    },
+    2: Open(value),
+    3: Pings,
+    4: RouteCheck { 1: forward_to },
+});
 
 /// What a client has waited for before it turned to this coordinator.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct ClientHedge {
     pub silent_coordinators: Vec<String>,
     /// The time since the query started.
     pub elapsed: Micros,
 }
+tag_struct!(ClientHedge {
+    1: silent_coordinators,
+    2: elapsed
+});
 
 /// What a user signs.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Query {
     /// Random, and new for each coordinator that the client tries.
     pub id: u64,
     pub request: Request,
     pub resume: Option<Box<Resume>>,
 }
+tag_struct!(Query {
+    1: id,
+    2: request,
+    3: resume
+});
 
 /// Continues a result whose first records came from another coordinator.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Resume {
     pub cursor: Cursor,
     pub returned_count: u64,
@@ -69,25 +91,40 @@ pub(crate) struct Resume {
     /// The nodes that the earlier records lack, which stay missing.
     pub lost: Losses,
 }
+tag_struct!(Resume {
+    1: cursor,
+    2: returned_count,
+    3: started,
+    4: lost
+});
 
 /// The nodes that a coordinator's records lack.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Losses {
     pub nodes: Vec<Loss>,
     /// Of the coordinator's inventory. The records also lack the nodes that a newer one adds.
     pub node_count: u32,
 }
+tag_struct!(Losses {
+    1: nodes,
+    2: node_count
+});
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct Loss {
     pub node: NodeIndex,
     pub reason: GapReason,
     /// `None` if the node contributed nothing.
     pub round: Option<Round>,
 }
+tag_struct!(Loss {
+    1: node,
+    2: reason,
+    3: round
+});
 
 /// The sort key of the last record that the user has.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cursor {
     Line(LineKey),
     Trace {
@@ -95,8 +132,14 @@ pub(crate) enum Cursor {
         trace_id: String,
     },
 }
+tag_enum!(Cursor {
+    1: Line(value),
+    2: Trace {
+        1: match_time,
+        2: trace_id
+    }
+});
 
-#[derive(Serialize, Deserialize)]
 pub(crate) enum ToClient {
     Heartbeat,
     Progress(Progress),
@@ -113,6 +156,17 @@ pub(crate) enum ToClient {
     /// The first message, if the client has a newer inventory.
     NeedInventory,
 }
+tag_enum!(ToClient {
+    1: Heartbeat,
+    2: Progress(value),
+    3: Lost(value),
+    4: Frame(value),
+    5: Timelines(value),
+    6: Records(value),
+    7: Error(value),
+    8: Inventory(value),
+    9: NeedInventory,
+});
 
 /// What a coordinator queues for its client.
 pub(crate) enum Outgoing {
@@ -121,16 +175,19 @@ pub(crate) enum Outgoing {
     Frames(Vec<Frame>),
 }
 
-#[derive(Serialize, Deserialize)]
 pub(crate) enum FromClient {
     /// See [`ToCallee::Poll`].
     Poll,
     Interrupt,
     Inventory(Bytes),
 }
+tag_enum!(FromClient {
+    1: Poll,
+    2: Interrupt,
+    3: Inventory(value)
+});
 
 /// Attaches a channel to the callee's session of a query, and makes the first call.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Open {
     pub query_id: u64,
     /// The receiver only copies messages to and from this node.
@@ -139,17 +196,28 @@ pub(crate) struct Open {
     pub start: Option<Start>,
     pub call: Call,
 }
+tag_struct!(Open {
+    1: query_id,
+    2: forward_to,
+    3: start,
+    4: call
+});
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Start {
     pub signed_query: Bytes,
     pub parameters: Parameters,
     /// The sender's clock minus the coordinator's.
     pub clock_offset: Option<ClockOffset>,
 }
+tag_struct!(Start {
+    1: signed_query,
+    2: parameters,
+    3: clock_offset
+});
 
 /// What the coordinator fixes for all nodes.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct Parameters {
     pub coordinator: NodeIndex,
     pub inventory: InventoryVersion,
@@ -159,8 +227,15 @@ pub(crate) struct Parameters {
     pub user_share: u32,
     pub stall_timeout: Micros,
 }
+tag_struct!(Parameters {
+    1: coordinator,
+    2: inventory,
+    3: node_count,
+    4: started,
+    5: user_share,
+    6: stall_timeout,
+});
 
-#[derive(Serialize, Deserialize)]
 pub(crate) enum ToCallee {
     /// The next call on this link, after the last one has accounted for all its targets.
     Call(Call),
@@ -170,9 +245,15 @@ pub(crate) enum ToCallee {
     Inventory(Bytes),
     End(End),
 }
+tag_enum!(ToCallee {
+    1: Call(value),
+    2: Poll,
+    3: Inventory(value),
+    4: End(value)
+});
 
 /// Ends a query, with what its coordinator has learned about the nodes.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct End {
     /// The nodes that reached the stall timeout.
     pub stalled: Vec<NodeIndex>,
@@ -181,8 +262,12 @@ pub(crate) struct End {
     /// The nodes that were slow in an earlier query, and not in this one.
     pub recovered: Vec<NodeIndex>,
 }
+tag_struct!(End {
+    1: stalled,
+    2: slow,
+    3: recovered
+});
 
-#[derive(Serialize, Deserialize)]
 pub(crate) enum ToCaller {
     Heartbeat,
     NeedInventory,
@@ -192,24 +277,35 @@ pub(crate) enum ToCaller {
     /// The callee cannot take its role.
     Refusal(GapReason),
 }
+tag_enum!(ToCaller {
+    1: Heartbeat,
+    2: NeedInventory,
+    3: Frame(value),
+    4: Update(value),
+    5: Refusal(value),
+});
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Ping {
     pub gossip: Gossip,
 }
+tag_struct!(Ping { 1: gossip });
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Pong {
     pub time: Micros,
     /// Of the sender's logs.
     pub services: Vec<String>,
     pub gossip: Gossip,
 }
+tag_struct!(Pong {
+    1: time,
+    2: services,
+    3: gossip
+});
 
 /// The entry point of the fuzz target. A message that decodes must encode and decode again.
 #[cfg(fuzzing)]
 pub fn decode_every_message(bytes: &[u8]) {
-    fn check<T: Serialize + serde::de::DeserializeOwned>(bytes: &[u8]) {
+    fn check<T: Value>(bytes: &[u8]) {
         if let Ok(message) = decode::<T>(bytes) {
             assert!(decode::<T>(&encode(&message)).is_ok());
         }

@@ -3,12 +3,13 @@
 //! A large message is sent in chunks, so that its receiver sees progress on a slow network, and so that it
 //! does not hold up the other channels of its connection. Between machines, each chunk is compressed.
 
+use super::codec::{Value, append_value, decode};
 use bytes::Bytes;
 use insitu_model::coverage::GapReason;
 use insitu_transport::{Channel, MAX_PAYLOAD_BYTES, Receiver, Sender, TransportError};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
+/// Holds a poll, or a leaf's call or count.
+const USUAL_MESSAGE_BYTES: usize = 256;
 /// The length of a chunk before its compression. Other chunks fill one frame of the transport.
 const COMPRESSED_CHUNK_BYTES: usize = 256 << 10;
 /// A shorter message is one or two log lines or a list of hashes, and would shrink by less than its header.
@@ -18,8 +19,8 @@ pub(super) const MAX_MESSAGE_BYTES: usize = 128 << 20;
 /// What the transport adds to a message: its frame header, and a TLS record's header and tag.
 const FRAME_OVERHEAD_BYTES: u64 = 32;
 /// Starts the frame that announces a chunked message, and is followed by 1 if that is compressed and by its
-/// length. No message starts like this, since no integer's encoding does.
-const CHUNKED_TAG: [u8; 12] = [0xff; 12];
+/// length. No CBOR value starts with this byte.
+const CHUNKED_TAG: [u8; 1] = [0xff];
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum WireError {
@@ -110,8 +111,10 @@ impl WireWriter {
         self.sender.is_loopback()
     }
 
-    pub async fn send(&mut self, message: &(impl Serialize + Sync)) -> Result<(), WireError> {
-        let mut bytes = encode(message);
+    pub async fn send(&mut self, message: &(impl Value + Sync)) -> Result<(), WireError> {
+        let mut bytes = Vec::with_capacity(USUAL_MESSAGE_BYTES);
+        append_value(message, &mut bytes);
+        let mut bytes = Bytes::from(bytes);
         let is_compressed = bytes.len() >= MIN_COMPRESSED_BYTES && !self.sender.is_loopback();
         let chunk_length = if is_compressed {
             COMPRESSED_CHUNK_BYTES
@@ -151,7 +154,7 @@ impl WireWriter {
 
 impl WireReader {
     /// The next message. Safe to cancel.
-    pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
+    pub async fn receive<T: Value>(&mut self) -> Result<T, WireError> {
         loop {
             if let Some(message) = self.receive_part().await? {
                 return Ok(message);
@@ -160,7 +163,7 @@ impl WireReader {
     }
 
     /// Like [`Self::receive`], but returns `None` for each chunk that does not complete a message.
-    pub async fn receive_part<T: DeserializeOwned>(&mut self) -> Result<Option<T>, WireError> {
+    pub async fn receive_part<T: Value>(&mut self) -> Result<Option<T>, WireError> {
         let frame = self.receive_frame().await?;
         if let Some(mut message) = self.partial.take() {
             message.append_chunk(&frame)?;
@@ -189,17 +192,6 @@ impl WireReader {
         self.byte_count += frame.len() as u64 + FRAME_OVERHEAD_BYTES;
         Ok(frame)
     }
-}
-
-pub(crate) fn encode(message: &impl Serialize) -> Bytes {
-    // Measuring costs less than the copies of a growing buffer.
-    let mut bytes = Vec::with_capacity(postcard::serialized_size(message).unwrap_or_default());
-    postcard::to_extend(message, &mut bytes).expect("every message type has a known length");
-    bytes.into()
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {
-    postcard::from_bytes_exact(bytes).map_err(|_| WireError::Malformed)
 }
 
 impl From<WireError> for GapReason {

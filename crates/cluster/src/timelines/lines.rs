@@ -1,14 +1,13 @@
 //! The encoding of a trace's lines in text frames, and their sizes.
 
-use crate::protocol::{Frame, FrameKind, MAX_TEXT_FRAME_BYTES, NodeIndex, WireError};
+use crate::protocol::codec::{append_value, take_value};
+use crate::protocol::{Frame, FrameKind, MAX_TEXT_FRAME_BYTES, NodeIndex, WireError, tag_struct};
 use insitu_join::TraceEvent;
 use insitu_model::record::Line;
 use insitu_query::Micros;
-use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
-/// One record of a text frame.
-#[derive(Deserialize)]
+/// One record of a text frame: its three values, one after another.
 pub(super) struct TraceLine {
     pub fingerprint: [u8; 8],
     pub node: NodeIndex,
@@ -32,8 +31,9 @@ impl LineWriter {
     }
 
     pub fn add_line(&mut self, fingerprint: u64, line: &Line) {
-        let record = (fingerprint.to_le_bytes(), self.node, line);
-        postcard::to_extend(&record, &mut self.text).expect("a line has a known length");
+        append_value(&fingerprint.to_le_bytes(), &mut self.text);
+        append_value(&self.node, &mut self.text);
+        append_value(line, &mut self.text);
         if self.text.len() >= MAX_TEXT_FRAME_BYTES {
             self.finish_frame();
         }
@@ -58,9 +58,11 @@ pub(super) fn decode_lines(frame: Frame, lines: &mut Vec<TraceLine>) -> Result<(
     let text = frame.into_decompressed()?;
     let mut rest = &text[..];
     while !rest.is_empty() {
-        let line;
-        (line, rest) = postcard::take_from_bytes(rest).map_err(|_| WireError::Malformed)?;
-        lines.push(line);
+        lines.push(TraceLine {
+            fingerprint: take_value(&mut rest)?,
+            node: take_value(&mut rest)?,
+            line: take_value(&mut rest)?,
+        });
     }
     Ok(())
 }
@@ -82,7 +84,7 @@ pub(crate) fn get_trace_event(node: NodeIndex, line: &Line) -> TraceEvent {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct TraceSize {
     /// W3C's spelling of the ID, or else the longest, and of those the least, whatever the order of the lines.
     pub trace_id: String,
@@ -92,6 +94,12 @@ pub(crate) struct TraceSize {
     /// That of the latest line.
     pub last_time: Option<Micros>,
 }
+tag_struct!(TraceSize {
+    1: trace_id,
+    2: event_count,
+    3: byte_count,
+    4: last_time
+});
 
 impl TraceSize {
     pub fn add_line(&mut self, line: &Line) {

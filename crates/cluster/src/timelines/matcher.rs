@@ -1,19 +1,25 @@
 //! The parts of a [`MatchContext`] that the owners, the coordinator and the client must agree on.
 
+use crate::protocol::tag_struct;
 use insitu_join::{Clocks, MatchContext};
 use insitu_query::Micros;
 use insitu_query::pattern::Pattern;
 use insitu_query::time::Window;
-use serde::{Deserialize, Serialize};
 
 /// The fields are those of [`MatchContext`].
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Matcher {
     pub window: Window,
     pub settled_until: Micros,
     pub has_gaps: bool,
     pub clocks: Clocks,
 }
+tag_struct!(Matcher {
+    1: window,
+    2: settled_until,
+    3: has_gaps,
+    4: clocks
+});
 
 impl Matcher {
     pub fn get_context<'a>(&'a self, pattern: &'a Pattern) -> MatchContext<'a> {

@@ -11,13 +11,11 @@ pub(crate) use builder::build_traces;
 pub(crate) use lines::{LineWriter, TraceSize, get_trace_event, measure_line};
 pub(crate) use matcher::Matcher;
 
-use crate::protocol::Cursor;
+use crate::protocol::{Cursor, tag_struct};
 use insitu_join::{Match, TraceEvent, Winner};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// What the client needs besides the lines, to build the records of some traces.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct TimelinePage {
     /// Newest first. The frames may also hold lines of other traces, which are ignored.
     pub winners: Vec<Winner>,
@@ -34,11 +32,24 @@ pub(crate) struct TimelinePage {
     /// Only this many are returned, since `winners` includes the ties of the last one.
     pub max_count: u64,
 }
+tag_struct!(TimelinePage {
+    1: winners,
+    2: names,
+    3: matcher,
+    4: is_whole,
+    5: sample,
+    6: cursor,
+    7: max_count,
+});
 
 /// For a trace that is too large to fetch whole: one match among all its events.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct SampledMatch {
     /// The events that `found` has the indexes of.
     pub events: Vec<TraceEvent>,
     pub found: Option<Match>,
 }
+tag_struct!(SampledMatch {
+    1: events,
+    2: found
+});

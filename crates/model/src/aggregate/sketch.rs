@@ -13,13 +13,13 @@ const SUM_SCALE: i128 = 1_000_000_000;
 
 /// A histogram with logarithmic bins, as in DDSketch. It holds at least one value.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Sketch {
+pub struct Sketch {
     /// Each bin with its count, in ascending order.
-    bins: Vec<(i16, u64)>,
-    scaled_sum: i128,
-    has_fraction: bool,
-    min: f64,
-    max: f64,
+    pub bins: Vec<(i16, u64)>,
+    pub scaled_sum: i128,
+    pub has_fraction: bool,
+    pub min: f64,
+    pub max: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use std::fmt;
 /// twice its length plus 1 and its bytes, or twice its length plus 2 and its distance from the end of the text
 /// that it is part of. A malformed string reads as absent.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct LineContent(#[serde(with = "serde_bytes")] Box<[u8]>);
+pub struct LineContent(#[serde(with = "serde_bytes")] pub Box<[u8]>);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ContentFields<'a> {

@@ -1,0 +1,124 @@
+//! The tags of a request, its options and its aggregate.
+
+use crate::protocol::{tag_enum, tag_struct};
+use insitu_model::aggregate::{
+    Aggregate, AggregateSpec, Cell, GroupBy, Row, Sketch, UtcOffset, ValueSummary,
+};
+use insitu_model::links::{FieldOptions, IdPresence};
+use insitu_model::request::{Operation, Options, PlanOverrides, Request, SemiJoin};
+use insitu_query::time::Window;
+
+tag_struct!(Request {
+    1: operation,
+    2: window,
+    3: options
+});
+tag_enum!(Operation {
+    1: Search {
+        1: filter,
+        2: context
+    },
+    2: Traces {
+        1: pattern,
+        2: aggregate
+    },
+    3: Trace { 1: trace_id },
+    4: Stats {
+        1: filter,
+        2: aggregate
+    },
+    5: Context { 1: key, 2: count },
+    6: Status,
+    7: ListQueries,
+    8: Cancel { 1: query_id },
+});
+tag_struct!(Options {
+    1: limit,
+    2: lookback,
+    3: margin,
+    4: settle,
+    5: timeout,
+    6: stall_timeout,
+    7: clock_skew,
+    8: max_timeline_events,
+    9: fields,
+    10: only_certain,
+    11: explain,
+    12: revisions,
+    13: plan,
+});
+tag_struct!(PlanOverrides {
+    1: owner_count,
+    2: semi_join,
+    3: flat_fan_out,
+    4: direct_shuffle
+});
+tag_enum!(SemiJoin {
+    1: Off,
+    2: SortedSet,
+    3: Bloom
+});
+tag_struct!(FieldOptions {
+    1: key,
+    2: links,
+    3: no_link,
+    4: extracts
+});
+tag_struct!(IdPresence {
+    1: primary_ranks,
+    2: child_ranks
+});
+tag_struct!(AggregateSpec {
+    1: by,
+    2: step,
+    3: utc_offsets,
+    4: value,
+    5: top
+});
+tag_enum!(GroupBy {
+    1: Nothing,
+    2: Fields(value),
+    3: FieldName
+});
+tag_struct!(Cell {
+    1: count,
+    2: sketch
+});
+tag_struct!(Aggregate {
+    1: cells,
+    2: size_bytes,
+    3: total,
+    4: first_time,
+    5: count_error;
+    key_buffer
+});
+tag_struct!(UtcOffset {
+    1: since,
+    2: offset
+});
+tag_struct!(Row {
+    1: time,
+    2: group,
+    3: count,
+    4: value,
+    5: is_partial,
+    6: covered
+});
+tag_struct!(Sketch {
+    1: bins,
+    2: scaled_sum,
+    3: has_fraction,
+    4: min,
+    5: max
+});
+tag_struct!(ValueSummary {
+    1: count,
+    2: sum,
+    3: min,
+    4: max,
+    5: p50,
+    6: p90,
+    7: p95,
+    8: p99
+});
+tag_struct!(Window { 1: since, 2: until });
