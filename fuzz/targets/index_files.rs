@@ -27,6 +27,7 @@ struct Fixture {
 fn open(directory: &tempfile::TempDir, min_free_bytes: u64) -> Arc<dyn LogStore> {
     let paths = SourcePaths::Directory(directory.path().join("logs"));
     let source = SourceConfig {
+        group: None,
         paths,
         service: None,
         path_pattern: None,

@@ -28,6 +28,10 @@ pub(crate) struct Statement {
     pub fields: Arc<QueryFields>,
     /// Empty unless the query has a pattern.
     pub facts: FactSpec,
+    /// From `--nodes`.
+    pub node_filter: Option<Filter>,
+    /// The access groups that the user is limited to.
+    pub groups: Option<Vec<String>>,
 }
 
 enum Body {
@@ -69,6 +73,13 @@ impl Statement {
             body,
             fields: Arc::new(fields),
             facts,
+            groups: None,
+            node_filter: request
+                .options
+                .nodes
+                .as_deref()
+                .map(parse_filter)
+                .transpose()?,
         })
     }
 

@@ -270,12 +270,26 @@ impl Deployment {
         )
     }
 
+    /// The access groups of the credential that the user was last given, if it is limited.
+    pub fn read_user_groups(&self, name: &str) -> Option<Vec<String>> {
+        let path = self.get_user_directory(name).join(CREDENTIAL_FILE_NAME);
+        Credential::load(&path, Role::User).ok()?.get_groups()
+    }
+
     /// Writes the user's whole directory.
-    pub fn issue_user_credential(&self, name: &str, expiry: Micros) -> anyhow::Result<()> {
+    pub fn issue_user_credential(
+        &self,
+        name: &str,
+        expiry: Micros,
+        groups: Option<&[String]>,
+    ) -> anyhow::Result<()> {
         let directory = self.get_user_directory(name);
-        let credential =
-            self.authority
-                .issue_user_credential(name, expiry, self.published.inventory.serial)?;
+        let credential = self.authority.issue_limited_credential(
+            name,
+            expiry,
+            self.published.inventory.serial,
+            groups,
+        )?;
         write_client_config(&directory, CREDENTIAL_FILE_NAME)?;
         self.link_inventory(&directory)?;
         write_credential(&directory, &credential)
@@ -315,7 +329,11 @@ impl Deployment {
         if !is_revoked
             && !self.has_valid_credential(&self.get_user_directory(FIRST_USER), Role::User)
         {
-            self.issue_user_credential(FIRST_USER, get_current_time().saturating_add(lifetime))?;
+            self.issue_user_credential(
+                FIRST_USER,
+                get_current_time().saturating_add(lifetime),
+                self.read_user_groups(FIRST_USER).as_deref(),
+            )?;
         }
         write_client_config(
             &self.directory,

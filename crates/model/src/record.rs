@@ -272,6 +272,8 @@ pub struct Summary {
     pub step_counts: Vec<u64>,
     /// The time of the oldest match, for pattern queries and aggregates.
     pub first_seen: Option<Micros>,
+    /// The access groups that the result is limited to.
+    pub groups: Option<Vec<String>>,
     pub coverage: Coverage,
     pub stats: Stats,
     pub plan: Option<Plan>,

@@ -81,6 +81,8 @@ pub struct Options {
     pub fields: FieldOptions,
     /// Leaves out the matches that are only possible.
     pub only_certain: bool,
+    /// A filter on node names and inventory labels. The other nodes are not asked.
+    pub nodes: Option<String>,
     pub explain: bool,
     /// Returns every revision of a search, pattern query, trace lookup or aggregate, instead of only the final
     /// one. An export, which has no `limit`, has only the final one.
@@ -102,6 +104,7 @@ impl Default for Options {
             max_timeline_events: 100_000,
             fields: FieldOptions::default(),
             only_certain: false,
+            nodes: None,
             explain: false,
             revisions: false,
             plan: PlanOverrides::default(),

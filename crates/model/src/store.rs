@@ -23,6 +23,9 @@ pub trait LogStore: Send + Sync {
 
     fn get_status(&self) -> StoreStatus;
 
+    /// The same store with only the files that a user of these access groups may read.
+    fn limit_to_groups(&self, groups: &[String]) -> Arc<dyn LogStore>;
+
     /// The service of each stream, which its lines have unless they name their own.
     fn list_services(&self) -> BTreeSet<String> {
         BTreeSet::new()

@@ -84,6 +84,7 @@ export interface Summary {
   returned: number;
   notices: string[];
   first_seen?: string;
+  groups?: string[];
   query: { since: string | null; until: string | null };
   coverage: { since: string; until: string; nodes: NodeCoverage[] };
   stats: { elapsed_ms: number };

@@ -33,7 +33,7 @@ export function createSummary({ count, returned, first_seen, notices, stats }, n
  * @param {Summary} summary
  * @param {string} [since] Replaces the start of a window that has no lower bound.
  */
-export function createCoverage({ status, final, reason, coverage }, since = coverage.since) {
+export function createCoverage({ status, final, reason, coverage, groups }, since = coverage.since) {
   const searched = coverage.nodes.filter((node) => node.status !== "excluded");
   const incomplete = listFailedNodes(coverage.nodes);
   const names = incomplete.slice(0, NAMED_NODE_COUNT).map(describeState);
@@ -45,6 +45,7 @@ export function createCoverage({ status, final, reason, coverage }, since = cove
     names.join(", "),
     incomplete.length > names.length && `+${formatCount(incomplete.length - names.length)} more`,
     `${formatTime(since)} to ${formatTime(coverage.until)} UTC`,
+    groups && `only the groups ${groups.join(", ")}`,
     hasShortLogs && "some logs start later",
   ];
   const heading = createElement("summary", "", facts.filter(Boolean).join(" · "));

@@ -24,6 +24,8 @@ pub struct SourceConfig {
     pub service: Option<String>,
     pub path_pattern: Option<String>,
     pub format: FormatConfig,
+    /// `None` is the default access group.
+    pub group: Option<String>,
 }
 
 #[derive(Clone, Debug)]

@@ -144,7 +144,7 @@ impl Indexer {
     fn run_pass(&mut self, demands: &[Arc<Demand>]) -> Duration {
         self.disk.close_deleted_segments();
         self.disk.yield_space();
-        let layout = Layout::create(&self.shared, &self.control.work);
+        let layout = Layout::create(&self.shared, None, &self.control.work);
         self.disk.update_cache(&layout.listing);
         let interval =
             (INTERVAL_PER_FILE * layout.files.len() as u32).clamp(INTERVAL, MAX_INTERVAL);

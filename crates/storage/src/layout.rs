@@ -177,19 +177,12 @@ impl LogFile {
 }
 
 impl Layout {
-    pub fn create(shared: &Shared, work: &Arc<Work>) -> Layout {
+    pub fn create(shared: &Shared, groups: Option<&[String]>, work: &Arc<Work>) -> Layout {
         // The index is taken first, so that it covers no byte past a listed length.
         let segments = shared.index.get_segments();
         let time = get_current_time();
-        let listing = Arc::new(shared.catalog.list());
+        let listing = Arc::new(shared.list_files(groups));
         work.report_progress();
-        let generations = listing
-            .streams
-            .iter()
-            .flat_map(|stream| &stream.generations);
-        shared
-            .scan_cache
-            .retain(generations.map(|generation| generation.id));
         let mut files = Vec::new();
         for (stream_index, stream) in listing.streams.iter().enumerate() {
             let first_index = files.len();

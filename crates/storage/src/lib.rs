@@ -15,6 +15,7 @@
 //! Invariant: the index changes the cost of an answer and never the answer. Whatever is absent, stale, corrupt
 //! or left out of it is read from the log.
 
+mod access;
 mod boundary;
 mod config;
 mod content;

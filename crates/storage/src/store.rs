@@ -2,6 +2,7 @@
 
 mod identities;
 
+use crate::access::AccessGroups;
 use crate::config::{OpenError, StoreConfig};
 use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
 use crate::index::Index;
@@ -11,8 +12,7 @@ use crate::pool::Pool;
 use crate::query::NodeSnapshot;
 use crate::scan_cache::ScanCache;
 use crate::source::Source;
-use insitu_logfiles::Catalog;
-use insitu_logfiles::Stream;
+use insitu_logfiles::{Catalog, Listing, Stream};
 use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_query::Micros;
 use insitu_query::time::Window;
@@ -31,6 +31,7 @@ pub struct Shared {
     pub fingerprint_seed: u64,
     pub sources: Vec<Arc<Source>>,
     pub catalog: Catalog,
+    pub access_groups: AccessGroups,
     pub scan_cache: ScanCache,
     pub index: Index,
     pub pool: Pool,
@@ -38,9 +39,31 @@ pub struct Shared {
     pub indexer: Option<Arc<Control>>,
 }
 
+impl Shared {
+    /// All files, or those of `groups`.
+    pub fn list_files(&self, groups: Option<&[String]>) -> Listing {
+        let list_all = || {
+            let listing = self.catalog.list();
+            let generations = listing
+                .streams
+                .iter()
+                .flat_map(|stream| &stream.generations);
+            self.scan_cache
+                .retain(generations.map(|generation| generation.id));
+            listing
+        };
+        match groups {
+            None => list_all(),
+            Some(groups) => self.access_groups.list_allowed(groups, list_all),
+        }
+    }
+}
+
 struct Store {
     shared: Arc<Shared>,
     indexer: Option<IndexerHandle>,
+    /// The access groups that this view of the store is limited to.
+    groups: Option<Vec<String>>,
 }
 
 /// Validates `config` and starts the background indexer, which stops when the store is dropped.
@@ -64,6 +87,7 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
         sources: sources.collect::<Result<_, _>>()?,
         catalog: Catalog::new(paths, cache_directory)
             .map_err(|error| OpenError(error.to_string()))?,
+        access_groups: AccessGroups::new(&config.sources)?,
         scan_cache: ScanCache::default(),
         index: Index::default(),
         indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),
@@ -80,12 +104,13 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
     Ok(Arc::new(Store {
         shared,
         indexer: indexer.transpose()?,
+        groups: None,
     }))
 }
 
 impl LogStore for Store {
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
-        let mut layout = Layout::create(&self.shared, &work);
+        let mut layout = Layout::create(&self.shared, self.groups.as_deref(), &work);
         if let Some(indexer) = &self.shared.indexer
             && layout
                 .files
@@ -100,8 +125,16 @@ impl LogStore for Store {
         Arc::new(NodeSnapshot::new(self.shared.clone(), work, layout))
     }
 
+    fn limit_to_groups(&self, groups: &[String]) -> Arc<dyn LogStore> {
+        Arc::new(Store {
+            shared: self.shared.clone(),
+            indexer: None,
+            groups: Some(groups.to_vec()),
+        })
+    }
+
     fn list_services(&self) -> BTreeSet<String> {
-        let listing = self.shared.catalog.list();
+        let listing = self.shared.list_files(self.groups.as_deref());
         let get_service = |stream: &Stream| {
             self.shared.sources[stream.source_index]
                 .create_fields(stream, &stream.path)
@@ -111,11 +144,11 @@ impl LogStore for Store {
     }
 
     fn list_stream_identities(&self) -> Vec<(u64, String)> {
-        identities::list_stream_identities(&self.shared.catalog.list())
+        identities::list_stream_identities(&self.shared.list_files(self.groups.as_deref()))
     }
 
     fn get_status(&self) -> StoreStatus {
-        let layout = Layout::create(&self.shared, &Arc::default());
+        let layout = Layout::create(&self.shared, self.groups.as_deref(), &Arc::default());
         let windows: Vec<Window> = layout
             .files
             .iter()

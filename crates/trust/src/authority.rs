@@ -94,6 +94,17 @@ impl Authority {
         expiry: i64,
         inventory_serial: u64,
     ) -> Result<Credential, TrustError> {
+        self.issue_limited_credential(name, expiry, inventory_serial, None)
+    }
+
+    /// Like [`Authority::issue_user_credential`], for the logs of `groups` alone if they are given.
+    pub fn issue_limited_credential(
+        &self,
+        name: &str,
+        expiry: i64,
+        inventory_serial: u64,
+        groups: Option<&[String]>,
+    ) -> Result<Credential, TrustError> {
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
         let certificate = self.issue_certificate(Role::User, name, expiry, &key)?;
         let public_key = key
@@ -106,7 +117,10 @@ impl Authority {
             expiry,
             inventory_serial,
         };
-        let grant = sign_value(Purpose::Grant, &grant, &self.signing_key);
+        let grant = match groups {
+            None => sign_value(Purpose::Grant, &grant, &self.signing_key),
+            Some(groups) => sign_value(Purpose::LimitedGrant, &(grant, groups), &self.signing_key),
+        };
         Credential::new(
             key.serialize_der(),
             certificate,

@@ -141,6 +141,11 @@ impl Credential {
         })
     }
 
+    /// The access groups that a user is limited to.
+    pub fn get_groups(&self) -> Option<Vec<String>> {
+        crate::request::decode_groups(self.grant.as_ref()?)
+    }
+
     pub fn to_pem(&self) -> String {
         let mut blocks = vec![
             Pem::new(PRIVATE_KEY_TAG, self.private_key.clone()),

@@ -51,6 +51,8 @@ pub trait Verifier: Send + Sync {
 #[derive(Debug)]
 pub struct VerifiedRequest {
     pub user: String,
+    /// The access groups whose logs the user may read. `None` is all.
+    pub groups: Option<Vec<String>>,
     pub expiry: i64,
     pub payload: Vec<u8>,
 }

@@ -17,6 +17,12 @@ pub(crate) struct Grant<'a> {
     pub inventory_serial: u64,
 }
 
+/// The access groups that follow the grant of a limited user. The signature is not checked.
+pub(crate) fn decode_groups(signed_grant: &[u8]) -> Option<Vec<String>> {
+    let value: (Grant<'_>, _) = decode_value(Purpose::LimitedGrant, signed_grant).ok()?;
+    Some(value.1)
+}
+
 #[derive(Serialize, Deserialize)]
 struct Request<'a> {
     signed_grant: &'a [u8],
@@ -93,6 +99,7 @@ pub(crate) fn verify_request(
     }
     Ok(VerifiedRequest {
         user: user.to_owned(),
+        groups: decode_groups(request.signed_grant),
         expiry: request.expiry,
         payload: request.payload.to_vec(),
     })

@@ -15,6 +15,8 @@ pub(crate) type PublicKey = [u8; 32];
 pub(crate) enum Purpose {
     Inventory,
     Grant,
+    /// An agent that knows no access groups must refuse it.
+    LimitedGrant,
     Request,
 }
 
@@ -23,6 +25,7 @@ impl Purpose {
         match self {
             Purpose::Inventory => "inventory",
             Purpose::Grant => "user grant",
+            Purpose::LimitedGrant => "limited user grant",
             Purpose::Request => "request",
         }
     }

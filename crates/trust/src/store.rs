@@ -183,7 +183,8 @@ impl TrustStore {
             return Ok(());
         }
         verify_signature(
-            Purpose::Grant,
+            crate::request::decode_groups(signed_grant)
+                .map_or(Purpose::Grant, |_| Purpose::LimitedGrant),
             signed_grant,
             &self.get_credential().authority_key,
         )?;

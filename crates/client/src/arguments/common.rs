@@ -48,6 +48,9 @@ pub struct CommonArguments {
     /// Make the named groups of this regex, matched in the message, fields for this query. Can be repeated
     #[arg(long, value_name = "REGEX", allow_hyphen_values = true)]
     pub extract: Vec<String>,
+    /// Query only the nodes whose name (node:NAME) and inventory labels match this filter
+    #[arg(long, value_name = "FILTER", allow_hyphen_values = true)]
+    pub nodes: Option<String>,
     /// Also print the plan that ran, with time and bytes per round
     #[arg(long)]
     pub explain: bool,
@@ -135,6 +138,12 @@ impl CommonArguments {
         {
             aggregate.align_buckets(now.time_zone(), window, now.timestamp().as_microsecond());
         }
+        if let Some(text) = &self.nodes {
+            insitu_query::syntax::parse_filter(text).map_err(|error| ArgumentError::Syntax {
+                text: text.clone(),
+                error,
+            })?;
+        }
         let defaults = Options::default();
         let fields = FieldOptions {
             extracts: self.extract.clone(),
@@ -156,6 +165,7 @@ impl CommonArguments {
                 .unwrap_or(defaults.max_timeline_events),
             fields,
             only_certain: false,
+            nodes: self.nodes.clone(),
             explain: self.explain,
             revisions: false,
             plan: PlanOverrides {

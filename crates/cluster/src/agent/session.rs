@@ -71,8 +71,9 @@ impl VerifiedQuery {
         let verified = verified.map_err(|error| Refusal::new(GapReason::Unauthorized, error))?;
         let query: Query =
             decode(&verified.payload).map_err(|error| Refusal::new(GapReason::Version, error))?;
-        let statement = Statement::parse(&query.request)
+        let mut statement = Statement::parse(&query.request)
             .map_err(|error| Refusal::new(GapReason::Version, error))?;
+        statement.groups = verified.groups;
         Ok(VerifiedQuery {
             user: verified.user,
             query,

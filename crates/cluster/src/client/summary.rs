@@ -156,6 +156,7 @@ mod tests {
             notices: Vec::new(),
             step_counts: Vec::new(),
             first_seen: None,
+            groups: None,
             coverage: Coverage {
                 window: request.window,
                 timeline_window: None,

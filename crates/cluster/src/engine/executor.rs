@@ -113,6 +113,7 @@ pub(crate) fn build_refusal(agent: &Agent, request: &Request, reason: String) ->
         notices: Vec::new(),
         step_counts: Vec::new(),
         first_seen: None,
+        groups: None,
         coverage: build_refused_coverage(&inventory, request.window, agent.runtime.get_time()),
         stats: Stats::default(),
         plan: None,

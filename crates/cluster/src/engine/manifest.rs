@@ -27,6 +27,10 @@ pub(super) struct Manifest {
     /// Later than the request's if a budget moved it.
     covered_since: Micros,
     is_count_frozen: bool,
+    /// `--nodes` or the user's access groups leave out logs, which is no gap.
+    has_hidden_lines: bool,
+    /// Those logs can have events of a step.
+    has_hidden_tuples: bool,
 }
 
 #[derive(Clone, Default)]
@@ -56,7 +60,8 @@ impl Manifest {
             let is_retired = node.retired.is_some();
             let has_logs =
                 !is_administrative(&request.operation) && get_lifetime(node).overlaps(window);
-            let is_excluded = scope == NodeScope::Excluded || (is_retired && !has_logs);
+            let is_excluded = matches!(scope, NodeScope::Excluded | NodeScope::Deselected { .. })
+                || (is_retired && !has_logs);
             NodeState {
                 is_excluded,
                 has_no_tuples: scope == NodeScope::TimelinesOnly,
@@ -88,12 +93,21 @@ impl Manifest {
                 state.loss = Some((loss.reason, loss.round));
             }
         }
+        let is_limited = session.leaf.statement.groups.is_some();
         Manifest {
             session: session.clone(),
             nodes,
             notices: BTreeMap::new(),
             covered_since: request.window.since,
             is_count_frozen: false,
+            has_hidden_lines: is_limited
+                || scopes
+                    .iter()
+                    .any(|scope| matches!(scope, NodeScope::Deselected { .. })),
+            has_hidden_tuples: is_limited
+                || scopes.contains(&NodeScope::Deselected {
+                    may_have_tuples: true,
+                }),
         }
     }
 
@@ -187,6 +201,7 @@ impl Manifest {
     /// Declares that the count depends on events that match no step, such as pairs, so that every gap affects it.
     pub fn require_all_nodes(&mut self) {
         (self.nodes.iter_mut()).for_each(|state| state.has_no_tuples = false);
+        self.has_hidden_tuples = self.has_hidden_lines;
     }
 
     pub fn has_lost_counted_node(&self) -> bool {
@@ -311,10 +326,15 @@ impl Manifest {
         self.is_whole_window_searched() && self.nodes.iter().all(NodeState::is_complete)
     }
 
+    /// Whether a timeline has all events of its trace.
+    pub fn has_whole_timelines(&self) -> bool {
+        self.is_complete() && !self.has_hidden_lines
+    }
+
     /// Whether a join that starts now lacks any tuples, so that it can prove no absence.
     pub fn has_tuple_gaps(&self) -> bool {
         let has_gap = |state: &NodeState| !state.has_no_tuples && !state.is_complete();
-        !self.is_whole_window_searched() || self.nodes.iter().any(has_gap)
+        self.has_hidden_tuples || !self.is_whole_window_searched() || self.nodes.iter().any(has_gap)
     }
 
     /// Whether every loss and gap came after the matches were counted, or is on a node that can have none.
@@ -364,6 +384,11 @@ impl Manifest {
             .take(MAX_NOTICES)
             .map(format_notice)
             .collect();
+        if let Some(filter) = &self.session.get_request().options.nodes
+            && self.nodes.iter().all(|state| state.is_excluded)
+        {
+            notices.push(format!("no node is searched: --nodes {filter:?} is tested on `node:` and the inventory's labels"));
+        }
         if self.notices.len() > MAX_NOTICES {
             notices.push(format!(
                 "{} more notices are not shown",
@@ -418,7 +443,7 @@ impl Manifest {
             reason: reason.or(node.retired.map(|_| GapReason::Retired)),
             ranges: Vec::from_iter(range),
             gaps,
-            services: match status.is_failed() {
+            services: match status.is_failed() && self.session.leaf.statement.groups.is_none() {
                 true => self.session.agent.services.list_services(index),
                 false => Vec::new(),
             },

@@ -325,6 +325,7 @@ impl<'a> Pass<'a> {
             notices: [draft.notices, self.manifest.list_notices()].concat(),
             step_counts: draft.step_counts,
             first_seen: draft.first_seen,
+            groups: self.session.leaf.statement.groups.clone(),
             coverage: self.manifest.build_coverage(),
             stats: self
                 .calls

@@ -38,6 +38,10 @@ pub(super) enum NodeScope {
     ExcludedUnlessMatched,
     /// It is not asked.
     Excluded,
+    /// `--nodes` leaves it out, so it is not asked although timelines may have lines there.
+    Deselected {
+        may_have_tuples: bool,
+    },
 }
 
 #[derive(Debug, PartialEq)]

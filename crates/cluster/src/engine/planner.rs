@@ -55,6 +55,9 @@ pub(super) fn plan_query(request: &Request, statement: &Statement, nodes: &[Node
         },
     };
     let get_scope = |node: &Node| match &stage {
+        _ if !is_selected(statement, node) => NodeScope::Deselected {
+            may_have_tuples: may_refute_absence(statement, node),
+        },
         Stage::ReadContext { key, .. } if key.node != node.name => NodeScope::Excluded,
         Stage::MatchTraces { .. } if is_ruled_out(statement, node, false) => {
             NodeScope::TimelinesOnly
@@ -74,6 +77,37 @@ pub(super) fn plan_query(request: &Request, statement: &Statement, nodes: &[Node
         has_revisions: has_revisions(request),
         stage,
     }
+}
+
+/// Whether `--nodes` matches `node`. A bare word or value is tested on its name.
+fn is_selected(statement: &Statement, node: &Node) -> bool {
+    let mut decide = |Predicate { target, test }: &Predicate| {
+        let value = match target {
+            Target::Named(name) => node.labels.get(name),
+            Target::Service => node.labels.get("service"),
+            Target::Node | Target::AnyValue => Some(&node.name),
+            _ => None,
+        };
+        Some(value.is_some_and(|value| test.matches(value.as_bytes())))
+    };
+    (statement.node_filter.as_ref()).is_none_or(|filter| filter.evaluate(&mut decide) == Some(true))
+}
+
+/// Whether `node` can have an event of a negated step, by its name.
+fn may_refute_absence(statement: &Statement, node: &Node) -> bool {
+    let mut decide = |Predicate { target, test }: &Predicate| {
+        matches!(target, Target::Node).then(|| test.matches(node.name.as_bytes()))
+    };
+    statement.get_pattern().is_some_and(|pattern| {
+        let mut negated_steps = pattern
+            .steps
+            .iter()
+            .filter(|step| step.is_negated)
+            .peekable();
+        // A pattern without such a step can still ask for a short duration, which any event refutes.
+        negated_steps.peek().is_none()
+            || negated_steps.any(|step| step.filter.evaluate(&mut decide) != Some(false))
+    })
 }
 
 /// Whether no filter of `statement` can match on `node`, by its name and, with `uses_labels`, by its labels.

@@ -34,7 +34,7 @@ use crate::statement::{Statement, get_timeline_window};
 use insitu_join::get_step_scans;
 use insitu_model::coverage::GapReason;
 use insitu_model::request::Request;
-use insitu_model::store::{Snapshot, SnapshotReport, StepScan, Work};
+use insitu_model::store::{LogStore, Snapshot, SnapshotReport, StepScan, Work};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
@@ -103,10 +103,18 @@ impl Leaf {
         }
     }
 
+    /// The node's store, limited to the user's access groups.
+    pub fn get_store(&self) -> Arc<dyn LogStore> {
+        match &self.statement.groups {
+            Some(groups) => self.agent.store.limit_to_groups(groups),
+            None => self.agent.store.clone(),
+        }
+    }
+
     /// Blocks, so only a store call may use it.
     pub fn get_snapshot(&self) -> Arc<dyn Snapshot> {
         let open_snapshot = || {
-            let snapshot = self.agent.store.open_snapshot(self.work.clone());
+            let snapshot = self.get_store().open_snapshot(self.work.clone());
             snapshot.bind_fields(self.statement.fields.clone());
             snapshot
         };
@@ -178,6 +186,7 @@ impl Leaf {
                 parameters.inventory,
                 parameters.started,
                 window,
+                self.statement.groups.is_none(),
             );
             report.clock_offset.clone_from(&self.start.clock_offset);
         }

@@ -70,6 +70,7 @@ impl Membership {
         version: InventoryVersion,
         started: Micros,
         window: Window,
+        may_name_paths: bool,
     ) {
         let now = self.runtime.get_time();
         let (inventory, own_version) = self.get_inventory();
@@ -97,7 +98,12 @@ impl Membership {
             {
                 add_gap(format!("node {node} runs, but is not in the inventory"));
             }
-            report.notices.push(finding.describe());
+            report.notices.push(match finding {
+                Finding::SharedStream { node, .. } if !may_name_paths => {
+                    format!("{node} reads one of this node's files too, so its lines count twice")
+                }
+                _ => finding.describe(),
+            });
         }
         let offset = state.clocks.get_offset(now);
         if offset.saturating_abs() > self.clock_skew {

@@ -24,7 +24,6 @@ impl Operator for GetStatus {
 
     async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
         let session = &call.session;
-        let store = session.agent.store.clone();
         let clock_offset = session
             .start
             .clock_offset
@@ -37,7 +36,7 @@ impl Operator for GetStatus {
             clock_offset: clock_offset.map(|offset| offset.low.midpoint(offset.high)),
             store: session
                 .leaf
-                .call_store(move |_| Ok(store.get_status()))
+                .call_store(|leaf| Ok(leaf.get_store().get_status()))
                 .await?,
         };
         Ok(call.build_block(vec![(session.own_node, health)]))

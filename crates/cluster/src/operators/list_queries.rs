@@ -37,7 +37,9 @@ impl Operator for ListQueries {
             let Some(interrupt) = &other.interrupt else {
                 continue;
             };
+            let is_limited = call.session.leaf.statement.groups.is_some();
             if query_id == call.session.query.id
+                || (is_limited && other.user != call.session.user)
                 || self.cancelled_id.is_some_and(|id| id != query_id)
             {
                 continue;

@@ -138,6 +138,10 @@ impl LogStore for Store {
         })
     }
 
+    fn limit_to_groups(&self, _: &[String]) -> Arc<dyn LogStore> {
+        unreachable!("no simulated user has access groups")
+    }
+
     fn list_services(&self) -> BTreeSet<String> {
         BTreeSet::from([format!("service-of-{}", self.0.node)])
     }

@@ -7,7 +7,7 @@ use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_storage::{Scheduler, StoreConfig, open_store};
 use insitu_trust::{Node, TrustStore, Verifier};
 use parking_lot::RwLock;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -50,6 +50,7 @@ impl ReloadableStore {
     }
 }
 
+#[deny(clippy::missing_trait_methods)]
 impl LogStore for ReloadableStore {
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
         self.get_store().open_snapshot(work)
@@ -57,6 +58,14 @@ impl LogStore for ReloadableStore {
 
     fn get_status(&self) -> StoreStatus {
         self.get_store().get_status()
+    }
+
+    fn limit_to_groups(&self, groups: &[String]) -> Arc<dyn LogStore> {
+        self.get_store().limit_to_groups(groups)
+    }
+
+    fn list_services(&self) -> BTreeSet<String> {
+        self.get_store().list_services()
     }
 
     fn list_stream_identities(&self) -> Vec<(u64, String)> {

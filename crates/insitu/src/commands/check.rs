@@ -78,6 +78,7 @@ fn create_path_sources(path: &Path) -> anyhow::Result<Vec<SourceConfig>> {
         text
     }]);
     Ok(vec![SourceConfig {
+        group: None,
         paths,
         service: None,
         path_pattern: None,

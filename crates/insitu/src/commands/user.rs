@@ -21,6 +21,12 @@ pub enum Action {
         /// How long the credential is valid
         #[arg(long, value_name = "D", default_value = "90d", value_parser = parse_duration)]
         lifetime: Micros,
+        /// Limit the user to the sources of these access groups [default: all, or the user's present groups]
+        #[arg(long, value_name = "A,B", value_delimiter = ',')]
+        groups: Option<Vec<Name>>,
+        /// Lift an existing user's limit
+        #[arg(long, conflicts_with = "groups")]
+        all_groups: bool,
     },
     /// Revoke all of a user's credentials, and name the nodes that do not enforce that yet
     Revoke {
@@ -43,14 +49,24 @@ pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
         Action::Add {
             name: Name(name),
             lifetime,
+            groups,
+            all_groups,
         } => {
             ensure!(
                 name.len() <= MAX_USER_NAME_BYTES,
                 "a user's name has at most {MAX_USER_NAME_BYTES} bytes"
             );
             let expiry = get_current_time().saturating_add(lifetime);
-            deployment.issue_user_credential(&name, expiry)?;
-            println!("user {name:?} can query until {}", format_time(expiry));
+            let groups = groups.map(|names| Vec::from_iter(names.into_iter().map(|name| name.0)));
+            let groups =
+                groups.or_else(|| deployment.read_user_groups(&name).filter(|_| !all_groups));
+            deployment.issue_user_credential(&name, expiry, groups.as_deref())?;
+            let scope = groups.map(|groups| format!(", in the groups {}", groups.join(", ")));
+            println!(
+                "user {name:?} can query until {}{}",
+                format_time(expiry),
+                scope.unwrap_or_default()
+            );
             println!(
                 "copy {} to the user's ~/.config/insitu",
                 deployment.get_user_directory(&name).display()

@@ -1,5 +1,6 @@
 //! The `[[source]]` table.
 
+use super::Name;
 use anyhow::Context;
 use insitu_formats::{Format, FormatConfig};
 use insitu_storage::{SourceConfig, SourcePaths};
@@ -19,6 +20,7 @@ struct SourceKeys {
     fields: BTreeMap<String, String>,
     timezone: Option<String>,
     date_order: Option<String>,
+    group: Option<Name>,
 }
 
 /// A source whose globs, patterns, format and time zone are valid. The default is every log file, in any format.
@@ -30,6 +32,7 @@ pub struct SourceTable {
     service: Option<String>,
     path_pattern: Option<String>,
     format: FormatConfig,
+    group: Option<String>,
 }
 
 impl TryFrom<SourceKeys> for SourceTable {
@@ -45,6 +48,7 @@ impl TryFrom<SourceKeys> for SourceTable {
             fields,
             timezone,
             date_order,
+            group,
         } = keys;
         if paths
             .as_ref()
@@ -77,6 +81,7 @@ impl TryFrom<SourceKeys> for SourceTable {
             service,
             path_pattern,
             format,
+            group: group.map(|name| name.0).filter(|name| name != "default"),
         })
     }
 }
@@ -115,9 +120,11 @@ impl SourceTable {
             service,
             path_pattern,
             format,
+            group,
             ..
         } = self.clone();
         Ok(SourceConfig {
+            group,
             paths,
             service,
             path_pattern,

@@ -55,6 +55,11 @@ pub fn build_footer(terminal: &Terminal, request: &Request, summary: &Summary) -
     lines.push((PLAIN, describe_count(terminal, request, summary)));
     let nodes = describe_coverage(&summary.coverage)
         + &describe_retention(terminal, &summary.coverage).unwrap_or_default();
+    let groups = summary
+        .groups
+        .as_ref()
+        .map(|groups| format!("; only the groups {}", escape_text(&groups.join(", "))));
+    let nodes = nodes + &groups.unwrap_or_default();
     lines.push(match summary.status {
         Status::Complete => (DIM, format!("complete: {nodes}")),
         Status::Partial => (ERROR, format!("PARTIAL {nodes}")),

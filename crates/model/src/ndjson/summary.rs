@@ -28,6 +28,8 @@ pub(super) struct JsonSummary {
     step_counts: Vec<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     first_seen: Option<JsonTime>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    groups: Option<Vec<String>>,
     query: JsonQuery,
     coverage: JsonCoverage,
     stats: Stats,
@@ -381,6 +383,7 @@ impl JsonSummary {
             notices: summary.notices,
             step_counts: summary.step_counts,
             first_seen: summary.first_seen.map(JsonTime),
+            groups: summary.groups,
             query: JsonQuery::new(request),
             coverage: JsonCoverage::new(summary.coverage),
             stats: summary.stats,
@@ -400,6 +403,7 @@ impl JsonSummary {
             notices: self.notices,
             step_counts: self.step_counts,
             first_seen: self.first_seen.map(|time| time.0),
+            groups: self.groups,
             coverage: self.coverage.into_coverage(),
             stats: self.stats,
             plan: self.plan,

@@ -76,6 +76,7 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
         notices: Vec::new(),
         step_counts: vec![3],
         first_seen: Some(SECOND),
+        groups: Some(vec!["payments".into()]),
         coverage: Coverage {
             window,
             timeline_window: None,

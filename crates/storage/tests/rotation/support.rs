@@ -104,6 +104,7 @@ impl Node {
             node: "node".to_owned(),
             labels: Default::default(),
             sources: vec![SourceConfig {
+                group: None,
                 paths,
                 service: None,
                 path_pattern: None,

@@ -46,6 +46,7 @@ pub fn create_config(logs: &Path, index: Option<IndexConfig>) -> StoreConfig {
         ]
         .into(),
         sources: vec![SourceConfig {
+            group: None,
             paths,
             service: None,
             path_pattern: None,

@@ -410,7 +410,7 @@ impl Fetch<'_, '_> {
                 })
                 .collect(),
             matcher,
-            is_whole: pass.manifest.is_complete(),
+            is_whole: pass.manifest.has_whole_timelines(),
             sample,
             cursor: pass.get_cursor().cloned(),
             max_count: pass.get_remaining_count(),

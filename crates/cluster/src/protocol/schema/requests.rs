@@ -46,6 +46,7 @@ tag_struct!(Options {
     11: explain,
     12: revisions,
     13: plan,
+    14: nodes
 });
 tag_struct!(PlanOverrides {
     1: owner_count,

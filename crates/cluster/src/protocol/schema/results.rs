@@ -130,6 +130,7 @@ tag_struct!(Summary {
     11: coverage,
     12: stats,
     13: plan,
+    14: groups
 });
 tag_enum!(Status {
     1: Complete,

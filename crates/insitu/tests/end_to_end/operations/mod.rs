@@ -3,6 +3,7 @@
 mod access;
 mod changes;
 mod config_errors;
+mod groups;
 mod installation;
 mod lifecycle;
 mod local;
