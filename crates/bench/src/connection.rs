@@ -3,12 +3,19 @@
 use crate::observation::{Observation, Revisions};
 use anyhow::Result;
 use insitu_model::aggregate::{AggregateSpec, GroupBy};
-use insitu_model::record::Record;
+use insitu_model::record::{Record, Summary};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::time::Window;
 use insitu_testkit::{Grouping, Query};
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+pub struct ReceivedRevision {
+    pub records: Vec<Record>,
+    pub summary: Summary,
+    /// Until the summary arrived.
+    pub elapsed: Duration,
+}
 
 #[derive(Clone)]
 pub struct Connection {
@@ -36,28 +43,40 @@ impl Connection {
 
     /// Each observed time runs from `start` until that revision's summary has arrived.
     pub async fn collect_revisions(&self, query: &Query, start: Instant) -> Revisions {
-        let mut received = Vec::new();
-        let receive_all = async {
-            let mut response = self.client.run(self.create_request(query)?);
-            let mut records = Vec::new();
-            while let Some(record) = response.next_record().await? {
-                match record {
-                    Record::Summary(summary) => {
-                        received.push((std::mem::take(&mut records), *summary, start.elapsed()));
-                    }
-                    _ => records.push(record),
-                }
-            }
-            anyhow::Ok(())
+        let (received, result) = match self.create_request(query) {
+            Ok(request) => self.receive_revisions(request, start).await,
+            Err(error) => (Vec::new(), Err(error)),
         };
-        let error = receive_all.await.err().map(|error| format!("{error:#}"));
         // Digests are computed last, so that they delay no later revision.
-        let observations = received.into_iter().map(|(records, summary, elapsed)| {
-            Observation::from_records(records, summary, elapsed)
-        });
+        let digest = |revision: ReceivedRevision| {
+            Observation::from_records(revision.records, revision.summary, revision.elapsed)
+        };
         Revisions {
-            observations: observations.collect(),
-            error,
+            observations: received.into_iter().map(digest).collect(),
+            error: result.err().map(|error| format!("{error:#}")),
+        }
+    }
+
+    /// The revisions that arrived before the response ended, and how it ended.
+    pub async fn receive_revisions(
+        &self,
+        request: Request,
+        start: Instant,
+    ) -> (Vec<ReceivedRevision>, Result<()>) {
+        let mut response = self.client.run(request);
+        let mut revisions = Vec::new();
+        let mut records = Vec::new();
+        loop {
+            match response.next_record().await {
+                Ok(Some(Record::Summary(summary))) => revisions.push(ReceivedRevision {
+                    records: std::mem::take(&mut records),
+                    summary: *summary,
+                    elapsed: start.elapsed(),
+                }),
+                Ok(Some(record)) => records.push(record),
+                Ok(None) => return (revisions, Ok(())),
+                Err(error) => return (revisions, Err(error.into())),
+            }
         }
     }
 

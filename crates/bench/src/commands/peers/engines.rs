@@ -8,10 +8,11 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
-use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
+use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::Instant;
 
-const WORKER_SOURCE: &str = include_str!("../../../peers/worker.py");
+pub const TIDY_WORKER: &str = include_str!("../../../peers/worker.py");
+pub const REALISTIC_WORKER: &str = include_str!("../../../peers/realistic_worker.py");
 const PYTHON_REQUIREMENTS: &str = include_str!("../../../peers/requirements.txt");
 const RIPGREP_PACKAGE: &str = "ripgrep@15.2.0";
 
@@ -22,7 +23,7 @@ pub struct PeerResult {
     pub elapsed_ms: f64,
     /// Matching traces for a pattern, and matching lines for ripgrep and for a filter.
     pub count: u64,
-    /// The node and timestamp of each returned line. Ripgrep only counts.
+    /// The node and timestamp of each returned line, or the group and count of each row. Ripgrep only counts.
     pub lines: Option<Vec<(String, Micros)>>,
 }
 
@@ -56,21 +57,27 @@ pub fn install_sql_engines() -> Result<PathBuf> {
     Ok(python)
 }
 
-/// An SQL engine in a Python process, with the logs loaded.
-pub struct SqlEngine {
+/// A Python process that runs a database, with the logs loaded.
+pub struct Worker {
     process: Child,
-    requests: ChildStdin,
     replies: BufReader<ChildStdout>,
 }
 
-impl SqlEngine {
+impl Worker {
+    /// Whether an earlier worker has finished loading the database `name`.
+    pub fn is_loaded(parent_directory: &Path, name: &str) -> bool {
+        parent_directory.join(name).join("load.json").exists()
+    }
+
+    /// Runs the script `source`, whose last arguments are `inputs`.
     pub fn load(
         python: &Path,
+        source: &str,
         name: &str,
         parent_directory: &Path,
         thread_count: usize,
-        log_directory: &Path,
-    ) -> Result<SqlEngine> {
+        inputs: &[&Path],
+    ) -> Result<Worker> {
         #[derive(Deserialize)]
         struct LoadTime {
             seconds: f64,
@@ -80,22 +87,19 @@ impl SqlEngine {
         std::fs::create_dir_all(&database_directory)?;
         let mut command = Command::new(python);
         command
-            .args(["-c", WORKER_SOURCE, name])
+            .args(["-c", source, name])
             .arg(database_directory)
             .arg(thread_count.to_string());
-        command.arg(std::path::absolute(log_directory)?.join("*/*.log*"));
+        for input in inputs {
+            command.arg(std::path::absolute(input)?);
+        }
         let mut process = command
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()?;
-        let (requests, replies) = process
-            .stdin
-            .take()
-            .zip(process.stdout.take())
-            .context("no pipes")?;
-        let mut engine = SqlEngine {
+        let replies = process.stdout.take().context("the worker has no stdout")?;
+        let mut engine = Worker {
             process,
-            requests,
             replies: BufReader::new(replies),
         };
         let LoadTime {
@@ -109,7 +113,10 @@ impl SqlEngine {
     /// Runs the worker's query `name` once.
     pub fn run_query(&mut self, name: &str, argument: &str) -> Result<PeerResult> {
         writeln!(
-            self.requests,
+            self.process
+                .stdin
+                .as_mut()
+                .context("the worker has no stdin")?,
             "{}",
             serde_json::json!({ "name": name, "argument": argument })
         )?;
@@ -126,9 +133,9 @@ impl SqlEngine {
     }
 }
 
-impl Drop for SqlEngine {
+impl Drop for Worker {
     fn drop(&mut self) {
-        let _ = self.process.kill();
+        // `wait` closes the worker's stdin, upon which it stops its server and exits.
         let _ = self.process.wait();
     }
 }
@@ -138,6 +145,8 @@ pub struct Ripgrep {
 }
 
 impl Ripgrep {
+    pub const NAME: &str = "ripgrep";
+
     /// Builds ripgrep from crates.io, beside this program.
     pub fn install() -> Result<Ripgrep> {
         let directory = get_sibling_path("peer-ripgrep");
@@ -188,7 +197,7 @@ impl Ripgrep {
             .map(str::parse::<u64>)
             .sum::<Result<u64, _>>()?;
         Ok(PeerResult {
-            peer: "ripgrep".to_owned(),
+            peer: Ripgrep::NAME.to_owned(),
             elapsed_ms,
             count,
             lines: None,

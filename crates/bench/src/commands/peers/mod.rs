@@ -1,6 +1,8 @@
 //! `insitu-bench peers`: insitu, ClickHouse, DuckDB and ripgrep in turn, on the same logs and cores.
+//! With `--variant realistic`, `realistic` has the queries and the peers.
 
 mod engines;
+mod realistic;
 
 use crate::dataset::{Dataset, Layout};
 use crate::observation::Observation;
@@ -8,7 +10,7 @@ use crate::statistics::{Sample, to_milliseconds};
 use crate::system;
 use crate::testbed::{Interface, Testbed, TestbedArguments};
 use anyhow::{Result, ensure};
-use engines::{PeerResult, Ripgrep, SqlEngine, install_sql_engines};
+use engines::{PeerResult, Ripgrep, TIDY_WORKER, Worker, install_sql_engines};
 use insitu_generator::{FLAGSHIP_PATTERN, Variant};
 use insitu_testkit::{Answer, Operation, Query};
 use std::collections::BTreeMap;
@@ -25,16 +27,25 @@ pub struct Arguments {
     /// The number of timed runs of each query and peer, after one warm-up
     #[arg(long, value_name = "N", default_value_t = 9)]
     repeats: usize,
-    /// Keep the SQL engines' databases here, and reuse those of an earlier run on the same logs
+    /// Keep the peers' databases here, and reuse those of an earlier run on the same logs
     #[arg(long, value_name = "DIR", requires = "logs")]
     databases: Option<PathBuf>,
     /// Use this ripgrep instead of building one
     #[arg(long, value_name = "FILE")]
     ripgrep: Option<PathBuf>,
+    /// Use this Python, which has the SQL engines' packages, instead of installing them
+    #[arg(long, value_name = "FILE")]
+    python: Option<PathBuf>,
+    /// With --variant realistic, also compare with this VictoriaLogs server binary
+    #[arg(long, value_name = "FILE")]
+    victorialogs: Option<PathBuf>,
+    /// Run only the queries whose name contains this text
+    #[arg(long, value_name = "TEXT")]
+    only: Option<String>,
     /// Leave out ClickHouse and DuckDB, whose loading takes minutes
     #[arg(long)]
     no_sql: bool,
-    /// Leave out the scans of gzip files, which need a second set of logs
+    /// Leave out the queries on gzip files, which need a second set of logs
     #[arg(long)]
     no_gzip: bool,
 }
@@ -133,30 +144,68 @@ fn list_scan_cases(dataset: &Dataset) -> Vec<Case> {
 }
 
 struct Peers {
-    sql_engines: Vec<SqlEngine>,
+    sql_engines: Vec<Worker>,
     ripgrep: Ripgrep,
     thread_count: usize,
 }
 
 pub fn run(mut arguments: Arguments) -> Result<()> {
-    let python = (!arguments.no_sql).then(install_sql_engines).transpose()?;
+    let variants = match &arguments.testbed.dataset.fleet.variants[..] {
+        [] => vec![Variant::JsonOnly],
+        variants => variants.to_vec(),
+    };
+    let is_realistic = variants == [Variant::Realistic];
+    ensure!(
+        is_realistic || variants == [Variant::JsonOnly],
+        "the peers load only --variant json-only or --variant realistic"
+    );
+    ensure!(
+        is_realistic || arguments.victorialogs.is_none(),
+        "--victorialogs needs --variant realistic"
+    );
+    let python = match arguments.python.take() {
+        Some(python) => python,
+        None if arguments.no_sql => PathBuf::from("python3"),
+        None => install_sql_engines()?,
+    };
     let ripgrep = arguments
         .ripgrep
         .take()
         .map_or_else(Ripgrep::install, |binary| Ok(Ripgrep { binary }))?;
     let options = &mut arguments.testbed.dataset;
-    options.fleet.variants = vec![Variant::JsonOnly];
-    options.fleet.clock_skew_ms = CLOCK_SKEW_MS;
+    options.fleet.variants = variants;
+    options.fleet.clock_skew_ms = if is_realistic { 0 } else { CLOCK_SKEW_MS };
     options.history = Some(options.choose_history()?);
     let dataset = options.prepare_dataset(&Layout::default())?;
+    let config = &dataset.model.fleet.config;
     ensure!(
-        dataset.model.fleet.config.variants == [Variant::JsonOnly],
-        "the peers load only --variant json-only"
+        (&config.variants, config.clock_skew_ms)
+            == (&options.fleet.variants, options.fleet.clock_skew_ms),
+        "the logs must have the variant {:?} and --clock-skew-ms {}",
+        options.fleet.variants[0],
+        options.fleet.clock_skew_ms
     );
+    // The same events, but for one more microsecond.
+    let history = &dataset.model.history;
+    let compressed_layout = Layout {
+        until: history.end + 1,
+        ..Layout::compressed()
+    };
+    options.fleet = config.clone();
+    options.history = Some(compressed_layout.until - history.start);
     options.logs = None;
     let compressed_dataset = (!arguments.no_gzip)
-        .then(|| options.prepare_dataset(&Layout::compressed()))
+        .then(|| options.prepare_dataset(&compressed_layout))
         .transpose()?;
+    if is_realistic {
+        return realistic::compare_peers(
+            arguments,
+            &python,
+            ripgrep,
+            &dataset,
+            compressed_dataset.as_ref(),
+        );
+    }
 
     let thread_count = system::restrict_cores(arguments.testbed.cores)?;
     let mut peers = Peers {
@@ -164,18 +213,19 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         ripgrep,
         thread_count,
     };
-    if let Some(python) = &python {
+    if !arguments.no_sql {
         for name in ["clickhouse", "duckdb"] {
             let parent_directory = arguments
                 .databases
                 .as_deref()
                 .unwrap_or(dataset.scratch_directory.path());
-            peers.sql_engines.push(SqlEngine::load(
-                python,
+            peers.sql_engines.push(Worker::load(
+                &python,
+                TIDY_WORKER,
                 name,
                 parent_directory,
                 thread_count,
-                &dataset.log_directory,
+                &[&dataset.log_directory.join("*/*.log*")],
             )?);
         }
     }
@@ -199,6 +249,7 @@ impl Peers {
         println!("insitu: {}", testbed.describe_index(dataset)?);
         cases
             .iter()
+            .filter(|case| case.name.contains(arguments.only.as_deref().unwrap_or("")))
             .try_for_each(|case| self.compare_case(&testbed, dataset, case, arguments.repeats))
     }
 
