@@ -21,7 +21,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, ClassVar
 
 LIMIT = 100
 CONTEXT_LINE_COUNT = 5
@@ -56,7 +56,7 @@ def summarize_rows(rows: list[list[Any]]) -> tuple[int, list[ResultKey]]:
 
 class ClickHouse(Engine):
     name = "ClickHouse"
-    COLUMN_NAMES = {
+    COLUMN_NAMES: ClassVar[dict[str, str]] = {
         "LowCardinality(String)": "level service node host env zone pod git_sha method route endpoint user_agent tenant"
         " plan country cache flags currency provider version protocol",
         "String": "message span_id parent_span_id idempotency_key url request_path client_ip client referrer email"
