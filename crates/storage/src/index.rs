@@ -2,6 +2,7 @@
 
 pub mod block;
 pub mod build;
+pub mod choices;
 pub mod codec;
 pub mod decimal;
 pub mod dictionary;
@@ -11,7 +12,11 @@ pub mod merge;
 pub mod postings;
 pub mod section;
 pub mod segment;
+pub mod shape_table;
+pub mod shared_slice;
 pub mod stored_rows;
+pub mod summary;
+pub mod text;
 pub mod trace_directory;
 pub mod words;
 
@@ -21,7 +26,8 @@ use foldhash::HashMap;
 use insitu_model::store::Work;
 use lru::LruCache;
 use parking_lot::Mutex;
-use segment::{Extent, Segment, ShapeTable};
+use segment::{Extent, Segment};
+use shape_table::ShapeTable;
 use std::any::{Any, TypeId};
 use std::ops::Deref;
 use std::sync::Arc;

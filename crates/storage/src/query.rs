@@ -2,6 +2,7 @@
 
 mod blocks;
 mod columns;
+mod constants;
 mod decide;
 mod duplicates;
 mod groups;
@@ -15,6 +16,7 @@ mod plan;
 mod predicates;
 mod prefilter;
 mod projector;
+mod pruning;
 mod report;
 mod scan;
 mod search;

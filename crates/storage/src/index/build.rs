@@ -14,8 +14,7 @@ use super::block::{Block, Rows};
 use super::codec::Result;
 use super::decimal::Decimal;
 use super::dictionary::{Dictionary, DictionaryBuilder, Kind, Template};
-use super::directory::{Directory, Entry, get_key, sort_by_directory_key};
-use super::section::SectionWriter;
+use super::directory::{Directory, Entry, get_key};
 use super::segment::{Extent, SegmentWriter};
 use crate::content::{EventStream, Stage, TimeRange};
 use crate::scan_cache::{Chunk, Head};
@@ -246,9 +245,9 @@ impl SegmentBuilder {
         }
         // A discarded block can leave entries behind.
         words.retain(|entry| (entry.get_block() as usize) < self.blocks.len());
-        let words = write_directory(&mut writer.sections, words, self.blocks.len())?;
+        let words = Directory::write_entries(&mut writer.sections, words, self.blocks.len())?;
         writer.finish(self.fingerprint_seed, self.extents, words, |sections| {
-            write_directory(sections, traces, self.blocks.len())
+            Directory::write_entries(sections, traces, self.blocks.len())
         })
     }
 
@@ -313,7 +312,7 @@ impl SegmentBuilder {
                     ..
                 } = (*mapping)?;
                 let id = *template_ids.entry(provisional_id).or_insert_with(|| {
-                    let field = self.collector.fields[*field].key.clone();
+                    let field = self.collector.fields[*field].key.clone().into();
                     builder.add_template(&Template {
                         field,
                         kind: *kind,
@@ -363,17 +362,4 @@ impl SegmentBuilder {
             },
         )
     }
-}
-
-fn write_directory(
-    writer: &mut SectionWriter<Vec<u8>>,
-    mut entries: Vec<Entry>,
-    block_count: usize,
-) -> Result<Directory> {
-    sort_by_directory_key(&mut entries, Entry::get_key);
-    let key_count = entries
-        .chunk_by(|left, right| left.get_key() == right.get_key())
-        .count();
-    let counts = (key_count as u64, entries.len() as u64, block_count);
-    Directory::write(writer, counts, 1, |_| Ok(std::mem::take(&mut entries)))
 }

@@ -57,6 +57,7 @@ fn load_word(bytes: &[u8]) -> u64 {
 }
 
 /// What [`write_fixed_column`] wrote, and the bytes after it.
+#[derive(Clone, Copy)]
 pub struct FixedColumn<'a> {
     bytes: &'a [u8],
     width: usize,
@@ -67,6 +68,12 @@ impl FixedColumn<'_> {
     #[inline]
     pub fn get(&self, index: usize) -> u64 {
         load_word(&self.bytes[index * self.width..]) & self.mask
+    }
+
+    /// The first `count` values.
+    #[inline]
+    pub fn list_values(self, count: usize) -> impl Iterator<Item = u64> {
+        (0..count).map(move |index| self.get(index))
     }
 }
 
@@ -93,6 +100,20 @@ impl<'a> Decoder<'a> {
             mask: !u64::MAX.unbounded_shl(8 * width as u32),
         };
         self.read_bytes(count.saturating_mul(width)).map(|_| column)
+    }
+
+    /// A long column that [`write_fixed_column`] wrote, with vector instructions for the usual width.
+    pub fn read_fixed_u32s<T: FromIterator<u32>>(&mut self, count: usize) -> Result<T> {
+        let column = self.read_fixed_column(count)?;
+        Ok(match column.width {
+            2 => (column.bytes[..2 * count].as_chunks().0.iter())
+                .map(|&bytes| u16::from_le_bytes(bytes).into())
+                .collect(),
+            _ => column
+                .list_values(count)
+                .map(|value| value as u32)
+                .collect(),
+        })
     }
 
     #[inline]

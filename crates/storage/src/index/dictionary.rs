@@ -1,13 +1,17 @@
 //! Templates and shapes: what many events have in common, so that a filter is evaluated once for all of them.
 
-use super::codec::{Result, ensure};
-use super::decimal::{Decimal, DecimalText};
+use super::choices::Choices;
+use super::decimal::Decimal;
+use super::shared_slice::SharedSlice;
+use super::text::Text;
 use super::words::Variables;
 use foldhash::HashMap;
 use insitu_formats::{Level, Resolution};
 use insitu_query::ids::IdKinds;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// Stands for one variable word in a [`Kind::Masked`] template, whose constant words have no digit.
 pub const PLACEHOLDER: u8 = b'0';
@@ -62,11 +66,11 @@ impl Kind {
 }
 
 /// A set of values of one field.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Template {
-    pub field: FieldKey,
+    pub field: Arc<FieldKey>,
     pub kind: Kind,
-    pub text: Box<[u8]>,
+    pub text: Text,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -101,13 +105,13 @@ impl Attributes {
 }
 
 /// A set of events with the same attributes and templates.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Shape {
     pub attributes: Attributes,
     /// In the order of the event's fields.
-    pub templates: Vec<u32>,
+    pub templates: SharedSlice<u32>,
     /// Those of `templates` that have a column. A row has one number for each.
-    pub number_templates: Vec<u32>,
+    pub number_templates: SharedSlice<u32>,
     pub row_count: u64,
     /// The length column stores the difference from this.
     pub min_length: u32,
@@ -115,48 +119,25 @@ pub struct Shape {
     pub stored_list: Option<u32>,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub struct Dictionary {
     pub templates: Vec<Template>,
     /// One per template.
     pub variables: Vec<Variables>,
-    /// One list per template, which is empty unless that is of [`Kind::Choice`].
-    pub choices: Vec<Vec<Box<[u8]>>>,
+    /// For the templates of [`Kind::Choice`]. A query reads single lists instead.
+    pub choices: BTreeMap<u32, Choices>,
     /// The most frequent first, which keeps the shape column narrow.
     pub shapes: Vec<Shape>,
     pub stored_list_count: u32,
 }
 
 impl Dictionary {
-    pub fn validate(&self) -> Result<()> {
-        let mut template_ids = self
-            .shapes
-            .iter()
-            .flat_map(|shape| shape.templates.iter().chain(&shape.number_templates));
-        let is_valid = self.variables.len() == self.templates.len()
-            && self.choices.len() == self.templates.len()
-            && self
-                .shapes
-                .iter()
-                .all(|shape| shape.stored_list < Some(self.stored_list_count))
-            && template_ids.all(|&id| (id as usize) < self.templates.len());
-        ensure(is_valid, "dictionary")
-    }
-
-    /// The value of a row that has `number` in the column of `template`.
-    #[inline]
-    pub fn get_text<'a>(
-        &'a self,
-        template: u32,
-        number: Decimal,
-        buffer: &'a mut DecimalText,
-    ) -> &'a [u8] {
-        match self.templates[template as usize].kind {
-            Kind::Choice => self.choices[template as usize]
-                .get(number.get_mantissa() as usize)
-                .map_or(&[], |text| text),
-            _ => number.format(buffer),
-        }
+    /// Empty unless `template` is of [`Kind::Choice`].
+    pub fn list_choices(&self, template: u32) -> impl Iterator<Item = &[u8]> {
+        self.choices
+            .get(&template)
+            .into_iter()
+            .flat_map(Choices::iter)
     }
 
     /// Roughly the size of its serialized form.
@@ -168,9 +149,8 @@ impl Dictionary {
             .sum();
         let choice_size: usize = self
             .choices
-            .iter()
-            .flatten()
-            .map(|text| 4 + text.len())
+            .values()
+            .map(|choices| 4 * choices.get_count() + choices.get_size())
             .sum();
         text_size
             + choice_size
@@ -233,7 +213,6 @@ impl DictionaryBuilder {
                 .insert(template.clone(), dictionary.templates.len() as u32);
             dictionary.templates.push(template.clone());
             dictionary.variables.push(Variables::default());
-            dictionary.choices.push(Vec::new());
             dictionary.templates.len() as u32 - 1
         })
     }
@@ -244,13 +223,13 @@ impl DictionaryBuilder {
 
     /// Returns the number that stands for `text` in the template's column.
     pub fn add_choice(&mut self, template_id: u32, text: &[u8]) -> Decimal {
-        let choices = &mut self.dictionary.choices[template_id as usize];
+        let choices = self.dictionary.choices.entry(template_id).or_default();
         *self
             .choice_indexes
             .entry((template_id, text.into()))
             .or_insert_with(|| {
-                choices.push(text.into());
-                Decimal::from_integer(choices.len() as u64 - 1)
+                choices.push(text);
+                Decimal::from_integer(choices.get_count() as u64 - 1)
             })
     }
 
@@ -273,7 +252,7 @@ impl DictionaryBuilder {
             .or_insert_with_key(|(_, templates)| {
                 let is_number = |id: &u32| all_templates[*id as usize].kind.has_column();
                 let number_templates = templates.iter().copied().filter(is_number).collect();
-                let templates = templates.clone();
+                let templates = templates.iter().copied().collect();
                 shapes.push(Shape {
                     attributes,
                     templates,

@@ -144,6 +144,20 @@ impl Directory {
         Ok(directory)
     }
 
+    /// Writes a directory of `entries`, in any order.
+    pub fn write_entries(
+        writer: &mut SectionWriter<impl Write>,
+        mut entries: Vec<Entry>,
+        block_count: usize,
+    ) -> Result<Directory> {
+        sort_by_directory_key(&mut entries, Entry::get_key);
+        let key_count = entries
+            .chunk_by(|left, right| left.get_key() == right.get_key())
+            .count();
+        let counts = (key_count as u64, entries.len() as u64, block_count);
+        Directory::write(writer, counts, 1, |_| Ok(std::mem::take(&mut entries)))
+    }
+
     fn encode_run(&mut self, mut previous_key: u32, entries: &[Entry], bits: &mut BitWriter) {
         let (gap_order, block_bits, mut key_count) = (self.gap_order, self.block_bits, 0);
         let mut previous_block = None::<u32>;

@@ -2,6 +2,7 @@
 
 use super::ExtentRef;
 use super::block::{BlockReader, Column, Rows};
+use super::choices::Choices;
 use super::codec::{IndexError, Result};
 use super::decimal::Decimal;
 use super::dictionary::{Dictionary, DictionaryBuilder};
@@ -121,9 +122,8 @@ fn merge_dictionaries<'a>(
     let mut builder = DictionaryBuilder::default();
     let mut inputs = Vec::new();
     for SegmentUse { segment, .. } in uses {
-        let dictionary = mark_if_damaged(segment, segment.read_shape_table(work))?
-            .0
-            .dictionary;
+        let table = mark_if_damaged(segment, segment.read_shape_table(work))?.0;
+        let dictionary = table.dictionary;
         let template_ids: Vec<u32> = dictionary
             .templates
             .iter()
@@ -132,15 +132,14 @@ fn merge_dictionaries<'a>(
         for (&id, &variables) in template_ids.iter().zip(&dictionary.variables) {
             builder.add_variables(id, variables);
         }
-        let choices = template_ids.iter().zip(&dictionary.choices);
-        let choice_numbers = choices
-            .map(|(&id, texts)| {
-                texts
-                    .iter()
-                    .map(|text| builder.add_choice(id, text))
-                    .collect()
-            })
-            .collect();
+        let mut choice_numbers = vec![Vec::new(); template_ids.len()];
+        for list in &table.choice_lists {
+            let choices = Choices::read(&segment.reader, list.section, work);
+            let id = template_ids[list.template as usize];
+            choice_numbers[list.template as usize] = (mark_if_damaged(segment, choices)?.iter())
+                .map(|text| builder.add_choice(id, text))
+                .collect();
+        }
         let shape_ids = dictionary.shapes.iter().map(|shape| {
             let templates = shape
                 .templates

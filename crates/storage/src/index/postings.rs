@@ -17,7 +17,7 @@ pub struct StoredList<T> {
 }
 
 /// Where the lists of a segment are.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct ListSections {
     /// By shape.
     pub postings: Vec<Section>,

@@ -16,7 +16,7 @@ const CHECKSUM_BYTES: usize = 4;
 /// Sections this close together are fetched by one read.
 const MAX_SKIPPED_BYTES: u32 = 8 << 10;
 const MAX_READ_BYTES: u32 = 256 << 10;
-const MAX_DECOMPRESSED_BYTES: usize = 128 << 20;
+pub const MAX_DECOMPRESSED_BYTES: usize = 128 << 20;
 
 /// A payload and the checksum after it. An empty section has neither.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -30,6 +30,22 @@ fn compute_checksum(start: u32, payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let mut hasher = crc32fast::Hasher::new_with_initial(start ^ 0x696e_7369);
     hasher.update(payload);
     hasher.finalize().to_le_bytes()
+}
+
+pub fn compress(bytes: Vec<u8>) -> Result<Vec<u8>> {
+    match IS_FUZZING {
+        true => Ok(bytes),
+        false => Ok(zstd::bulk::compress(&bytes, 1)?),
+    }
+}
+
+pub fn decompress(payload: &[u8]) -> Result<Vec<u8>> {
+    if IS_FUZZING {
+        return Ok(payload.to_vec());
+    }
+    let size = zstd::zstd_safe::get_frame_content_size(payload).ok();
+    let capacity = MAX_DECOMPRESSED_BYTES.min(size.flatten().unwrap_or(0) as usize);
+    Ok(zstd::bulk::decompress(payload, capacity)?)
 }
 
 pub struct SectionWriter<W> {
@@ -55,11 +71,7 @@ impl<W: Write> SectionWriter<W> {
 
     pub fn write_value(&mut self, value: &impl Serialize) -> Result<Section> {
         let bytes = postcard::to_vec(value).map_err(std::io::Error::other)?;
-        self.write_section(&if IS_FUZZING {
-            bytes
-        } else {
-            zstd::bulk::compress(&bytes, 1)?
-        })
+        self.write_section(&compress(bytes)?)
     }
 }
 
@@ -145,30 +157,15 @@ impl SectionReader {
         sections.iter().map(check_section).collect()
     }
 
-    /// Also returns the size of the serialized value.
-    pub fn read_value<T: DeserializeOwned>(
-        &self,
-        section: Section,
-        work: &Work,
-    ) -> Result<(T, usize)> {
-        let mut bytes = Vec::new();
-        self.read_sections(&[section], work, |_, payload| {
-            let size = zstd::zstd_safe::get_frame_content_size(payload)
-                .ok()
-                .flatten()
-                .unwrap_or(0);
-            let capacity = MAX_DECOMPRESSED_BYTES.min(size as usize);
-            bytes = if IS_FUZZING {
-                payload.to_vec()
-            } else {
-                zstd::bulk::decompress(payload, capacity)?
-            };
-            Ok(())
-        })?;
-        Ok((
-            postcard::from_bytes(&bytes).map_err(|_| IndexError::Corrupt("metadata"))?,
-            bytes.len(),
-        ))
+    pub fn read_decompressed(&self, section: Section, work: &Work) -> Result<Vec<u8>> {
+        let mut buffer = Vec::new();
+        let ranges = self.read_payloads(&[section], work, &mut buffer)?;
+        decompress(&buffer[ranges[0].clone()])
+    }
+
+    pub fn read_value<T: DeserializeOwned>(&self, section: Section, work: &Work) -> Result<T> {
+        let bytes = self.read_decompressed(section, work)?;
+        postcard::from_bytes(&bytes).map_err(|_| IndexError::Corrupt("metadata"))
     }
 }
 

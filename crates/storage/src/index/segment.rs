@@ -1,8 +1,8 @@
 //! A segment: one immutable index file, which covers ranges of any number of generations.
 //!
 //! ```text
-//! blocks | word directory | postings and stored lists | shape table | block table
-//!        | trace directory | header | footer
+//! blocks | word directory | postings and stored lists | constant directory | choice lists
+//!        | shape table | block table | trace directory | header | footer
 //! ```
 //!
 //! A shared trace directory is a file of the same format with only the last three parts.
@@ -11,8 +11,10 @@ use super::block::{Block, BlockWriter, Column, Rows};
 use super::codec::{IndexError, Result, ensure};
 use super::dictionary::Dictionary;
 use super::directory::Directory;
-use super::postings::{ListSections, PostingsWriter};
+use super::postings::PostingsWriter;
 use super::section::{Section, SectionReader, SectionWriter};
+use super::shape_table::{ShapeTable, TableSections};
+use super::summary::Summary;
 use crate::scan_cache::{Chunk, Head};
 use insitu_model::store::Work;
 use serde::{Deserialize, Serialize};
@@ -24,7 +26,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Ends every segment. Its last byte is the format's version, and a file of another version counts as absent.
-const MAGIC: [u8; 8] = *b"insitu\0\x0a";
+const MAGIC: [u8; 8] = *b"insitu\0\x0b";
 /// The position of the header, and then [`MAGIC`].
 const FOOTER_BYTES: usize = 4 + MAGIC.len();
 
@@ -70,7 +72,8 @@ pub struct Header {
     pub words: Directory,
     /// The size of the serialized dictionary, which limits merging.
     pub dictionary_size: u64,
-    shape_table: Section,
+    pub summary: Summary,
+    shape_table: TableSections,
     block_table: Section,
 }
 
@@ -103,6 +106,7 @@ impl Header {
         }
         if !self.extents.is_empty() {
             self.words.validate()?;
+            self.summary.constants.validate()?;
         }
         let has_range = |Extent { chunk, .. }: &Extent| chunk.start.offset <= chunk.end.offset;
         let extent_blocks = self.extents.iter().map(|extent| &extent.blocks);
@@ -124,12 +128,6 @@ fn are_consecutive<'a>(mut ranges: impl Iterator<Item = &'a Range<u32>>) -> bool
             (range.start == end && end <= range.end).then_some(range.end)
         })
         .is_some()
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ShapeTable {
-    pub dictionary: Dictionary,
-    pub lists: ListSections,
 }
 
 pub struct Segment {
@@ -158,7 +156,7 @@ impl Segment {
             start: u32::from_le_bytes([a, b, c, d]),
             end,
         };
-        let (header, _): (Header, _) = reader.read_value(section, &Work::default())?;
+        let header: Header = reader.read_value(section, &Work::default())?;
         header.validate()?;
         Ok(Segment {
             id,
@@ -178,24 +176,12 @@ impl Segment {
 
     /// Also returns an estimate of its size in memory.
     pub fn read_shape_table(&self, work: &Work) -> Result<(ShapeTable, usize)> {
-        let (table, size): (ShapeTable, _) =
-            self.reader.read_value(self.header.shape_table, work)?;
-        table.dictionary.validate()?;
-        ensure(
-            table.lists.postings.len() == table.dictionary.shapes.len()
-                && table.lists.stored.len() == table.dictionary.stored_list_count as usize,
-            "shape table",
-        )?;
-        let choice_count: usize = table.dictionary.choices.iter().map(Vec::len).sum();
-        let size = 2 * size
-            + 24 * choice_count
-            + 160 * (table.dictionary.shapes.len() + table.dictionary.templates.len());
-        Ok((table, size))
+        ShapeTable::read(&self.reader, self.header.shape_table, work)
     }
 
     /// Also returns its size in memory.
     pub fn read_block_table(&self, work: &Work) -> Result<(Vec<Block>, usize)> {
-        let (blocks, _): (Vec<Block>, _) = self.reader.read_value(self.header.block_table, work)?;
+        let blocks: Vec<Block> = self.reader.read_value(self.header.block_table, work)?;
         let has_range = |block: &Block| {
             block
                 .start
@@ -303,16 +289,16 @@ impl<W: Write> SegmentWriter<W> {
         let lists = self
             .postings
             .write_lists(&mut self.sections, &self.dictionary.shapes)?;
+        let (shape_table, summary) =
+            ShapeTable::write(&mut self.sections, &self.dictionary, lists)?;
         let header = Header {
             fingerprint_seed,
             extents,
             members: Vec::new(),
             words,
             dictionary_size: self.dictionary.estimate_size() as u64,
-            shape_table: self.sections.write_value(&ShapeTable {
-                dictionary: self.dictionary,
-                lists,
-            })?,
+            summary,
+            shape_table,
             block_table: self.sections.write_value(&self.blocks)?,
             traces: write_traces(&mut self.sections)?,
         };

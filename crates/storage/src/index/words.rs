@@ -141,7 +141,7 @@ pub fn get_length_class(word: &[u8], alphabet: Alphabet) -> u32 {
 }
 
 /// A superset of some words.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WordSet {
     /// One bit per length class.
     lengths: u64,
@@ -157,7 +157,7 @@ impl WordSet {
         self.has_word_without_digit |= alphabet & DIGITS == 0;
     }
 
-    fn extend(&mut self, other: WordSet) {
+    pub fn extend(&mut self, other: WordSet) {
         self.lengths |= other.lengths;
         self.alphabet |= other.alphabet;
         self.has_word_without_digit |= other.has_word_without_digit;
@@ -178,7 +178,7 @@ impl WordSet {
 }
 
 /// The words that a template's text leaves out.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Variables {
     /// Each is in a directory, with every block in which it occurs.
     pub indexed: WordSet,

@@ -98,9 +98,11 @@ impl ColumnTest {
             Test::Compare(compare) if is_number => {
                 compare.matches_number(Number::Float(value.to_f64()))
             }
-            _ => {
-                test.matches(dictionary.get_text(self.template, value, &mut DecimalText::default()))
-            }
+            _ => test.matches(decider.constants.get_text(
+                self.template,
+                value,
+                &mut DecimalText::default(),
+            )),
         };
         let passed = self
             .predicates

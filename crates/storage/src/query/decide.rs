@@ -1,14 +1,14 @@
 //! Evaluates a selection on a shape, in three-valued logic, from whatever is known about a block or a row.
 
+use super::constants::Constants;
 use super::predicates::{Outcome, Predicates};
 use super::prefilter::Prefilter;
 use super::spanning::{TemplateFacts, find_spanning_probes};
 use crate::index::dictionary::{Attributes, FieldKey, Shape, Template};
-use crate::index::segment::ShapeTable;
+use crate::index::shape_table::ShapeTable;
 use insitu_query::filter::{Target, Test};
 use insitu_query::ids::IdKinds;
 use insitu_query::pattern::StepMask;
-use insitu_query::words::has_non_ascii_i;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -64,6 +64,7 @@ impl Verdict {
 pub struct Decider<'a> {
     pub predicates: &'a Predicates<'a>,
     pub table: Arc<ShapeTable>,
+    pub constants: Constants<'a>,
     /// By predicate and template: 0 until the outcome is needed, and then its code.
     outcomes: Vec<AtomicU32>,
     /// By template.
@@ -72,7 +73,6 @@ pub struct Decider<'a> {
     is_borrowed: bool,
     /// Some verbatim rows have escapes.
     has_escapes: bool,
-    has_non_ascii_i: OnceLock<bool>,
     /// By predicate and template, for the phrases that can span values.
     spanning_facts: Vec<OnceLock<Vec<TemplateFacts>>>,
 }
@@ -81,7 +81,8 @@ impl<'a> Decider<'a> {
     /// Past this, outcomes are computed each time, so that a query with many predicates has bounded memory.
     const MAX_OUTCOME_COUNT: usize = 1 << 18;
 
-    pub fn new(predicates: &'a Predicates<'a>, table: Arc<ShapeTable>) -> Decider<'a> {
+    pub fn new(predicates: &'a Predicates<'a>, constants: Constants<'a>) -> Decider<'a> {
+        let table = constants.table.clone();
         let count = (predicates.infos.len() * table.dictionary.templates.len())
             .min(Self::MAX_OUTCOME_COUNT);
         let rows = table.dictionary.shapes.iter().map(|shape| {
@@ -108,7 +109,7 @@ impl<'a> Decider<'a> {
         });
         Decider {
             has_escapes,
-            has_non_ascii_i: OnceLock::new(),
+            constants,
             spanning_facts: vec![OnceLock::new(); count / table.dictionary.templates.len().max(1)],
             predicates,
             table,
@@ -148,18 +149,7 @@ impl<'a> Decider<'a> {
 
     /// Whether some value of the segment has a letter that is not ASCII and folds to `i`.
     fn has_non_ascii_i(&self) -> bool {
-        *self.has_non_ascii_i.get_or_init(|| {
-            let dictionary = &self.table.dictionary;
-            let templates = dictionary.templates.iter();
-            let texts = templates.flat_map(|template| [&template.text, &template.field.name]);
-            dictionary
-                .variables
-                .iter()
-                .any(|variables| variables.has_non_ascii_i())
-                || texts
-                    .chain(dictionary.choices.iter().flatten())
-                    .any(|text| has_non_ascii_i(text))
-        })
+        self.constants.segment.header.summary.has_non_ascii_i
     }
 
     /// Those of `predicates` that have a prefilter.
@@ -184,7 +174,7 @@ impl<'a> Decider<'a> {
             3 => return Outcome::True,
             code => return Outcome::Unknown((code - 4) as u16),
         }
-        let outcome = self.predicates.infos[predicate].decide_template(dictionary, template);
+        let outcome = self.predicates.infos[predicate].decide_template(&self.constants, template);
         let code = match outcome {
             Outcome::Unrelated => 1,
             Outcome::False => 2,
@@ -309,7 +299,7 @@ impl<'a> Decider<'a> {
                 .spanning_facts
                 .get(index)
                 .map_or(&[][..], |facts| facts.get_or_init(create_facts));
-            if find_spanning_probes(spanning, dictionary, shape, cache).is_some_and(is_found) {
+            if find_spanning_probes(spanning, &self.constants, shape, cache).is_some_and(is_found) {
                 open.needs_log = true;
                 result = None;
             }

@@ -5,7 +5,7 @@ use super::scan::ScanTask;
 use crate::content::Locator;
 use crate::index::ExtentRef;
 use crate::index::block::{Block, BlockReader, Column, Rows};
-use crate::index::segment::ShapeTable;
+use crate::index::shape_table::ShapeTable;
 use crate::layout::{LogFile, Part};
 use foldhash::HashMap;
 use std::ops::{ControlFlow, Range};

@@ -2,8 +2,10 @@
 
 use super::NodeSnapshot;
 use super::columns::ColumnTests;
+use super::constants::Constants;
 use super::decide::Decider;
-use super::predicates::Predicates;
+use super::predicates::{Predicates, is_target};
+use super::pruning::look_up_constants;
 use super::scan::get_task_bytes;
 use super::select::{Demand, Sink};
 use super::stored::StoredEntries;
@@ -94,9 +96,16 @@ impl<'a> SegmentPlan<'a> {
             return Ok(None);
         }
         let (index, work) = (&snapshot.shared.index, &*snapshot.work);
+        let Some(words) = look_up_constants(snapshot, used, predicates)? else {
+            return Ok(None);
+        };
+        let table = index.load_shape_table(&used.segment, work)?;
         let mut plan = SegmentPlan {
             segment: &used.segment,
-            decider: Decider::new(predicates, index.load_shape_table(&used.segment, work)?),
+            decider: Decider::new(
+                predicates,
+                Constants::new(&used.segment, table, words, work),
+            ),
             blocks: Arc::default(),
             tables: VerdictTables::default(),
             column_tests: OnceLock::new(),
@@ -109,6 +118,7 @@ impl<'a> SegmentPlan<'a> {
         };
         let extents = plan.find_candidate_extents(snapshot, used);
         plan.add_tasks(snapshot, used, extents)?;
+        plan.load_choices()?;
         if plan.tasks.is_empty() {
             return Ok(None);
         }
@@ -122,6 +132,24 @@ impl<'a> SegmentPlan<'a> {
         plan.add_stored_rows(&list_ids, &task_indexes, work)?;
         plan.group_tasks(sink);
         Ok(Some(plan))
+    }
+
+    /// Reads the lists that the projection needs, and fails if one of those or of the verdicts' lists is damaged.
+    fn load_choices(&self) -> Result<()> {
+        let Decider {
+            constants,
+            table,
+            predicates,
+            ..
+        } = &self.decider;
+        let targets = &predicates.selection.projection.targets;
+        for list in table.choice_lists.iter().filter(|_| !self.tasks.is_empty()) {
+            let field = &table.dictionary.templates[list.template as usize].field;
+            if targets.iter().any(|target| is_target(target, field)) {
+                constants.get_choices(list.template);
+            }
+        }
+        constants.check_choices()
     }
 
     /// The extents in the window in which some shape may match, each with its file and that file's table.

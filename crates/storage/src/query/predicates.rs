@@ -1,12 +1,12 @@
 //! What the index needs to know about a selection's predicates, worked out once for all segments.
 
+use super::constants::{Constants, get_constant_key};
 use super::prefilter::Prefilter;
 use super::select::Selection;
-use crate::index::dictionary::{
-    Dictionary, FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER, Template,
-};
+use crate::index::choices::Choices;
+use crate::index::dictionary::{FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER, Template};
 use crate::index::directory::get_key;
-use crate::index::words::{Alphabet, DIGITS, Variables, get_alphabet, get_word_key, is_hex_id};
+use crate::index::words::{Alphabet, DIGITS, get_alphabet, get_word_key, is_hex_id};
 use foldhash::HashMap;
 use insitu_formats::fingerprint_trace_id;
 use insitu_query::filter::{
@@ -20,6 +20,8 @@ use std::sync::OnceLock;
 
 /// The most words of one predicate that are looked up in directories.
 pub const MAX_PROBED_WORDS: usize = 16;
+/// The most words of a selection that are looked up among a segment's constants.
+const MAX_CONSTANT_KEYS: usize = 256;
 
 /// A lookup that finds the blocks in which a word or trace ID may occur.
 #[derive(Clone, Copy, Default)]
@@ -28,12 +30,13 @@ pub struct Probe {
     pub trace_key: Option<u32>,
 }
 
-struct Word {
-    required: RequiredWord,
-    alphabet: Alphabet,
+pub struct Word {
+    pub required: RequiredWord,
+    pub alphabet: Alphabet,
+    pub constant_key: Option<u32>,
     finder: Finder<'static>,
     /// The word's bit in [`Outcome::Unknown`], or 0 if no probe looks it up.
-    probe_bit: u16,
+    pub probe_bit: u16,
 }
 
 /// What a predicate gives on the values of a template.
@@ -83,6 +86,8 @@ pub struct Predicates<'a> {
     pub selection: &'a Selection<'a>,
     pub infos: Vec<PredicateInfo<'a>>,
     pub probes: Vec<Probe>,
+    /// The keys to look up in each segment's directory of constants, in ascending order.
+    pub constant_keys: Vec<u32>,
     /// By the address of the predicate.
     indexes: HashMap<usize, usize>,
 }
@@ -101,8 +106,16 @@ impl<'a> Predicates<'a> {
             .iter()
             .enumerate()
             .map(|(index, info)| (std::ptr::from_ref(info.predicate).addr(), index));
+        let words = infos
+            .iter()
+            .flat_map(|info| info.conditions.iter().flatten().flatten());
+        let mut constant_keys = Vec::from_iter(words.filter_map(|word| word.constant_key));
+        constant_keys.sort_unstable();
+        constant_keys.dedup();
+        constant_keys.truncate(MAX_CONSTANT_KEYS);
         Predicates {
             selection,
+            constant_keys,
             indexes: indexes.collect(),
             infos,
             probes,
@@ -164,6 +177,7 @@ impl<'a> PredicateInfo<'a> {
                 }
                 Word {
                     finder: Finder::new(text).into_owned(),
+                    constant_key: get_constant_key(&required, alphabet),
                     required,
                     alphabet,
                     probe_bit,
@@ -213,7 +227,21 @@ impl<'a> PredicateInfo<'a> {
             .as_ref()
     }
 
-    pub fn decide_template(&self, dictionary: &Dictionary, id: usize) -> Outcome {
+    /// The words that occur in every value that passes.
+    pub fn list_required_words(&self) -> impl Iterator<Item = &Word> {
+        let conditions = self.conditions.iter();
+        conditions
+            .filter(|alternatives| alternatives.len() == 1)
+            .flatten()
+            .flatten()
+    }
+
+    pub fn decide_template(&self, constants: &Constants<'_>, id: usize) -> Outcome {
+        let dictionary = constants.get_dictionary();
+        let may_have_words = || {
+            self.list_required_words()
+                .all(|word| word.may_be_constant(constants, id))
+        };
         let (template, Predicate { target, test }) = (&dictionary.templates[id], self.predicate);
         let is_anonymous = template.field.targets & FieldKey::ANONYMOUS != 0;
         match (test, template.kind) {
@@ -222,26 +250,50 @@ impl<'a> PredicateInfo<'a> {
             }
             _ if !is_target(target, &template.field) => Outcome::Unrelated,
             (Test::Present, _) if !is_anonymous => Outcome::True,
+            (_, Kind::Exact | Kind::Choice) if !may_have_words() => Outcome::False,
             (_, Kind::Exact) => test.matches(&template.text).into(),
-            (_, Kind::Choice) => decide_choices(test, &dictionary.choices[id]),
-            (_, Kind::Masked) if !has_form(test, &template.text) => Outcome::False,
+            (_, Kind::Choice) => (constants.get_choices(id as u32))
+                .map_or(Outcome::Unknown(0), |choices| self.decide_choices(choices)),
+            (_, Kind::Masked) if !has_form(test, template) => Outcome::False,
             (Test::Subnet(_), Kind::Number) => Outcome::False,
-            _ => match self.find_required_words(template, &dictionary.variables[id]) {
+            _ => match self.find_required_words(constants, id) {
                 None => Outcome::False,
-                Some(words) => match self.test_masked_text(template, words.may_use_variable) {
-                    Some(is_match) => is_match.into(),
-                    None => Outcome::Unknown(words.probe_bits),
-                },
+                Some(words) => {
+                    match self.test_masked_text(template, words.may_use_variable, may_have_words) {
+                        Some(is_match) => is_match.into(),
+                        None => Outcome::Unknown(words.probe_bits),
+                    }
+                }
             },
         }
     }
 
-    /// `None` if no value of `template` has the words that the predicate requires.
-    fn find_required_words(
-        &self,
-        template: &Template,
-        variables: &Variables,
-    ) -> Option<FoundWords> {
+    fn decide_choices(&self, choices: &Choices) -> Outcome {
+        let passes = |text: &[u8]| self.predicate.test.matches(text);
+        let longest = self
+            .list_required_words()
+            .max_by_key(|word| word.required.text.len());
+        let (may_pass, may_fail) =
+            match longest.and_then(|word| choices.find_candidates(&word.finder)) {
+                Some(indexes) if indexes.len() < choices.get_count() => (
+                    indexes
+                        .into_iter()
+                        .filter_map(|index| choices.get(index))
+                        .any(passes),
+                    true,
+                ),
+                _ => (choices.iter().any(passes), !choices.iter().all(passes)),
+            };
+        match may_pass && may_fail {
+            true => Outcome::Unknown(0),
+            false => may_pass.into(),
+        }
+    }
+
+    /// `None` if no value of the template `id` has the words that the predicate requires.
+    fn find_required_words(&self, constants: &Constants<'_>, id: usize) -> Option<FoundWords> {
+        let template = &constants.get_dictionary().templates[id];
+        let variables = &constants.get_dictionary().variables[id];
         let mut found = FoundWords::default();
         let mut may_occur = |word: &Word| {
             let is_unindexed = variables
@@ -249,7 +301,9 @@ impl<'a> PredicateInfo<'a> {
                 .could_match(&word.required, word.alphabet);
             let is_variable =
                 is_unindexed || variables.indexed.could_match(&word.required, word.alphabet);
-            let is_constant = word.is_constant_in(&template.text);
+            let is_constant = word.alphabet & DIGITS == 0
+                && word.may_be_constant(constants, id)
+                && word.occurs_in(&template.text);
             found.may_use_variable |= is_variable;
             found.probe_bits |= if is_constant || is_unindexed {
                 0
@@ -271,7 +325,12 @@ impl<'a> PredicateInfo<'a> {
 
     /// The result for all values of `template`, if its text shows it. Text tests see a placeholder as a word
     /// that they do not name, like any variable that they cannot match.
-    fn test_masked_text(&self, template: &Template, may_use_variable: bool) -> Option<bool> {
+    fn test_masked_text(
+        &self,
+        template: &Template,
+        may_use_variable: bool,
+        may_have_words: impl Fn() -> bool,
+    ) -> Option<bool> {
         let test = &self.predicate.test;
         if !matches!(
             (template.kind, test),
@@ -289,14 +348,16 @@ impl<'a> PredicateInfo<'a> {
         if words().any(|word| word == STANDALONE_PLACEHOLDER) {
             return None;
         }
-        let is_match =
-            !words().any(|word| word.contains(&PLACEHOLDER)) && test.matches(&template.text);
+        let is_match = !words().any(|word| word.contains(&PLACEHOLDER))
+            && may_have_words()
+            && test.matches(&template.text);
         (is_match || !may_use_variable && template.kind == Kind::Masked).then_some(is_match)
     }
 }
 
-/// Whether a value with `masked_text` can be the number, list, duration or address that `test` needs.
-fn has_form(test: &Test, masked_text: &[u8]) -> bool {
+/// Whether a value of the masked `template` can be the number, list, duration or address that `test` needs.
+fn has_form(test: &Test, template: &Template) -> bool {
+    let masked_text = &template.text;
     match test {
         Test::Compare(compare) => {
             // An element of a list that is no number may have any text.
@@ -315,16 +376,6 @@ fn has_form(test: &Test, masked_text: &[u8]) -> bool {
         }
         Test::Subnet(_) => masked_text.contains(&b':'),
         _ => true,
-    }
-}
-
-fn decide_choices(test: &Test, choices: &[Box<[u8]>]) -> Outcome {
-    let mut results = choices.iter().map(|text| test.matches(text));
-    let first = results.next().unwrap_or(false);
-    if results.all(|result| result == first) {
-        first.into()
-    } else {
-        Outcome::Unknown(0)
     }
 }
 
@@ -353,12 +404,16 @@ pub fn is_aggregated(target: &Target, field: &FieldKey, source: &SourceFields) -
 }
 
 impl Word {
-    fn is_constant_in(&self, masked_text: &[u8]) -> bool {
-        self.alphabet & DIGITS == 0
-            && with_folded_case(masked_text, |text| {
-                self.finder.find(text).is_some()
-                    && find_words(text).any(|range| self.required.matches(&text[range]))
-            })
+    #[inline]
+    fn may_be_constant(&self, constants: &Constants<'_>, id: usize) -> bool {
+        constants.may_have_keyed_word(id, &self.required, self.alphabet, self.constant_key)
+    }
+
+    fn occurs_in(&self, text: &[u8]) -> bool {
+        with_folded_case(text, |text| {
+            self.finder.find(text).is_some()
+                && find_words(text).any(|range| self.required.matches(&text[range]))
+        })
     }
 }
 

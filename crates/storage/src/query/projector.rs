@@ -269,12 +269,12 @@ impl<'a> Projector<'a> {
         mut numbers: impl Iterator<Item = Decimal>,
         values: &mut Vec<Value>,
     ) {
-        let dictionary = &self.decider.table.dictionary;
+        let constants = &self.decider.constants;
         values.extend(self.classes[class].values.iter().map(|projected| {
             match projected {
                 Projected::Constant(value) => value.clone(),
                 Projected::Column(template) => Some(
-                    dictionary
+                    constants
                         .get_text(*template, numbers.next()?, &mut DecimalText::default())
                         .into(),
                 ),

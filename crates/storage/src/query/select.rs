@@ -3,6 +3,7 @@
 use super::NodeSnapshot;
 use super::plan::{SegmentPlan, TaskGroup};
 use super::predicates::Predicates;
+use super::pruning::may_have_matches;
 use super::scan::ScanTask;
 use super::sinks::DiscardingSink;
 use crate::content::{LocatedEvent, Locator};
@@ -61,6 +62,8 @@ pub const NAME_SEPARATOR: u8 = 0xff;
 const MAX_PLANNED_SEGMENTS: usize = 8;
 const PLAN_COST_PER_BLOCK: Cost = 100;
 const PLAN_COST_PER_SEGMENT: Cost = 15_000;
+/// Loading a shape, and deciding it for a few predicates.
+const PLAN_COST_PER_SHAPE: Cost = 200;
 
 pub type Value = Option<Arc<[u8]>>;
 
@@ -321,6 +324,12 @@ impl Batch {
     }
 }
 
+fn estimate_plan_cost(used: &SegmentUse) -> Cost {
+    PLAN_COST_PER_SEGMENT
+        + used.segment.get_block_count() as Cost * PLAN_COST_PER_BLOCK
+        + Cost::from(used.segment.header.summary.shape_count) * PLAN_COST_PER_SHAPE
+}
+
 impl NodeSnapshot {
     /// Selects the events that match `steps` and have an ID.
     pub(super) fn select_tuples(
@@ -359,20 +368,21 @@ impl NodeSnapshot {
     pub(super) fn select_matches(&self, selection: &Selection<'_>, sink: &dyn Sink) {
         let selection = &selection.exclude_far_future(self.time);
         let window = selection.get_window();
+        let predicates = Predicates::new(selection, self.shared.fingerprint_seed);
         let segments: Vec<&SegmentUse> = self
             .segments
             .iter()
-            .filter(|used| used.window.overlaps(window))
+            .filter(|used| {
+                used.window.overlaps(window) && may_have_matches(self, used, &predicates)
+            })
             .collect();
-        let predicates = Predicates::new(selection, self.shared.fingerprint_seed);
         let mut scan_tasks = self.list_scan_tasks(window);
         for planned_segments in segments.chunks(MAX_PLANNED_SEGMENTS) {
-            let block_count: usize = planned_segments
+            let cost = planned_segments
                 .iter()
-                .map(|used| used.segment.get_block_count())
+                .copied()
+                .map(estimate_plan_cost)
                 .sum();
-            let cost = planned_segments.len() as Cost * PLAN_COST_PER_SEGMENT
-                + block_count as Cost * PLAN_COST_PER_BLOCK;
             let results = self.shared.pool.map(planned_segments, cost, |used| {
                 SegmentPlan::create(self, used, &predicates, sink)
             });

@@ -1,5 +1,6 @@
 //! Decides from a shape's templates whether a phrase can span its values, as [`Spanning`] defines that.
 
+use super::constants::Constants;
 use crate::index::dictionary::{
     Dictionary, FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER, Shape,
 };
@@ -29,19 +30,19 @@ pub struct TemplateFacts {
 /// template, and may be shorter than the dictionary.
 pub fn find_spanning_probes(
     spanning: &Spanning,
-    dictionary: &Dictionary,
+    constants: &Constants<'_>,
     shape: &Shape,
     cache: &[TemplateFacts],
 ) -> Option<u16> {
     let ids = || shape.templates.iter().map(|&id| id as usize);
     let has_end = |id: usize| {
-        let compute = || has_column_end(spanning, dictionary, id);
+        let compute = || has_column_end(spanning, constants, id);
         cache
             .get(id)
             .map_or_else(compute, |facts| *facts.has_column_end.get_or_init(compute))
     };
     let has_start = |id: usize| {
-        let compute = || has_column_start(spanning, dictionary, id);
+        let compute = || has_column_start(spanning, constants, id);
         cache.get(id).map_or_else(compute, |facts| {
             *facts.has_column_start.get_or_init(compute)
         })
@@ -51,7 +52,7 @@ pub fn find_spanning_probes(
     }
     let mut found = WordMasks::default();
     for id in ids() {
-        let compute = || find_word_masks(spanning, dictionary, id);
+        let compute = || find_word_masks(spanning, constants, id);
         let masks = cache
             .get(id)
             .map_or_else(compute, |facts| *facts.words.get_or_init(compute));
@@ -71,11 +72,11 @@ fn has_unknown_names(spanning: &Spanning, field: &FieldKey) -> bool {
     spanning.has_names && field.targets & FieldKey::ANONYMOUS != 0
 }
 
-/// Whether a variable of the template `id` may be one of `words`, at the edge where its text has the word `edge`.
+/// Whether a variable of the template `id` may be one of `words`, at the edge of its text that `find_edge` finds.
 fn may_have_variable(
     dictionary: &Dictionary,
     id: usize,
-    edge: Option<&[u8]>,
+    find_edge: fn(&[u8]) -> Option<&[u8]>,
     words: &[RequiredWord],
 ) -> bool {
     let variables = &dictionary.variables[id];
@@ -84,39 +85,39 @@ fn may_have_variable(
         variables.indexed.could_match(word, alphabet)
             || variables.unindexed.could_match(word, alphabet)
     };
-    let is_variable = dictionary.templates[id].kind != Kind::Masked
-        || matches!(edge, Some(&[PLACEHOLDER] | STANDALONE_PLACEHOLDER));
-    is_variable && words.iter().any(could_match)
+    let template = &dictionary.templates[id];
+    words.iter().any(could_match)
+        && (template.kind != Kind::Masked
+            || matches!(
+                find_edge(&template.text),
+                Some(&[PLACEHOLDER] | STANDALONE_PLACEHOLDER)
+            ))
 }
 
-fn has_column_end(spanning: &Spanning, dictionary: &Dictionary, id: usize) -> bool {
+fn has_column_end(spanning: &Spanning, constants: &Constants<'_>, id: usize) -> bool {
+    let dictionary = constants.get_dictionary();
     let template = &dictionary.templates[id];
+    let ends = &spanning.column_ends;
     has_unknown_names(spanning, &template.field)
         || spanning.has_names && spanning.has_column_end(&template.field.name)
-        || spanning.has_column_end(&template.text)
-        || dictionary.choices[id]
-            .iter()
-            .any(|choice| spanning.has_column_end(choice))
-        || may_have_variable(
-            dictionary,
-            id,
-            find_last_word(&template.text),
-            &spanning.column_ends,
-        )
+        || constants.has_passing_text(id, ends, |text| spanning.has_column_end(text))
+        || may_have_variable(dictionary, id, find_last_word, ends)
 }
 
-fn has_column_start(spanning: &Spanning, dictionary: &Dictionary, id: usize) -> bool {
-    let text = &dictionary.templates[id].text;
-    let first_word = find_words(text).next().map(|range| &text[range]);
-    let starts = spanning.column_starts.as_deref().unwrap_or_default();
-    spanning.has_column_start(text)
-        || dictionary.choices[id]
-            .iter()
-            .any(|choice| spanning.has_column_start(choice))
-        || may_have_variable(dictionary, id, first_word, starts)
+fn has_column_start(spanning: &Spanning, constants: &Constants<'_>, id: usize) -> bool {
+    let Some(starts) = &spanning.column_starts else {
+        return true;
+    };
+    constants.has_passing_text(id, starts, |text| spanning.has_column_start(text))
+        || may_have_variable(constants.get_dictionary(), id, find_first_word, starts)
 }
 
-fn find_word_masks(spanning: &Spanning, dictionary: &Dictionary, id: usize) -> WordMasks {
+fn find_first_word(text: &[u8]) -> Option<&[u8]> {
+    find_words(text).next().map(|range| &text[range])
+}
+
+fn find_word_masks(spanning: &Spanning, constants: &Constants<'_>, id: usize) -> WordMasks {
+    let dictionary = constants.get_dictionary();
     let template = &dictionary.templates[id];
     let variables = &dictionary.variables[id];
     let mut masks = WordMasks::default();
@@ -125,10 +126,8 @@ fn find_word_masks(spanning: &Spanning, dictionary: &Dictionary, id: usize) -> W
         let is_in_any_block = has_unknown_names(spanning, &template.field)
             || variables.unindexed.could_match(word, alphabet)
             || spanning.has_names && word.occurs_in(&template.field.name)
-            || word.occurs_in(&template.text)
-            || dictionary.choices[id]
-                .iter()
-                .any(|choice| word.occurs_in(choice));
+            || constants
+                .has_passing_text(id, std::slice::from_ref(word), |text| word.occurs_in(text));
         masks.in_any_block |= u16::from(is_in_any_block) << index;
         masks.in_probed_blocks |= u16::from(variables.indexed.could_match(word, alphabet)) << index;
     }

@@ -1,0 +1,96 @@
+//! What rules a segment out before its shape table is read.
+
+use super::codec::Result;
+use super::dictionary::{Dictionary, FieldKey, Kind};
+use super::directory::{Directory, Entry};
+use super::section::SectionWriter;
+use super::words::{DIGITS, Variables, WordSet, get_word_key, visit_words};
+use foldhash::HashSet;
+use insitu_formats::Level;
+use insitu_query::words::{has_non_ascii_i, with_folded_case};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::io::Write;
+
+/// The names of more services than fit in this size are left to the shape table.
+const MAX_SERVICE_BYTES: usize = 2 << 10;
+
+/// Stays in memory, and has a bounded size but for the page offsets of `constants`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Summary {
+    pub shape_count: u32,
+    pub levels: BTreeSet<Level>,
+    /// The services that events name themselves. `None` if not all are known.
+    pub services: Option<BTreeSet<Box<[u8]>>>,
+    /// The union over all templates.
+    pub variables: Variables,
+    /// The case-folded words of all texts and choices.
+    pub constant_words: WordSet,
+    /// For each of those words that has no digit, the IDs of its templates in place of block numbers.
+    pub constants: Directory,
+    /// Some name or value has a letter that is not ASCII and folds to `i`.
+    pub has_non_ascii_i: bool,
+}
+
+impl Summary {
+    /// Writes the pages of `constants`. Also returns, by template, the case-folded words of its text and choices.
+    pub fn write(
+        writer: &mut SectionWriter<impl Write>,
+        dictionary: &Dictionary,
+    ) -> Result<(Summary, Vec<WordSet>)> {
+        let shapes = dictionary.shapes.iter();
+        let mut summary = Summary {
+            shape_count: shapes.len() as u32,
+            levels: shapes.filter_map(|shape| shape.attributes.level).collect(),
+            services: list_services(dictionary),
+            ..Summary::default()
+        };
+        let mut entries = Vec::new();
+        let mut word_sets = Vec::new();
+        let mut keys = HashSet::default();
+        for (id, template) in (0..).zip(&dictionary.templates) {
+            let mut words = WordSet::default();
+            for text in dictionary.list_choices(id).chain([&*template.text]) {
+                summary.has_non_ascii_i |= has_non_ascii_i(text);
+                with_folded_case(text, |text| {
+                    visit_words(text, |range, alphabet| {
+                        words.insert(&text[range.clone()], alphabet);
+                        if alphabet & DIGITS == 0 {
+                            keys.insert(get_word_key(&text[range], alphabet));
+                        }
+                    })
+                });
+            }
+            entries.extend(keys.drain().map(|key| Entry::new(key, id)));
+            keys.shrink_to(64);
+            summary.has_non_ascii_i |= has_non_ascii_i(&template.field.name);
+            summary.variables.extend(dictionary.variables[id as usize]);
+            summary.constant_words.extend(words);
+            word_sets.push(words);
+        }
+        summary.has_non_ascii_i |= summary.variables.has_non_ascii_i();
+        summary.constants = Directory::write_entries(writer, entries, dictionary.templates.len())?;
+        Ok((summary, word_sets))
+    }
+}
+
+fn list_services(dictionary: &Dictionary) -> Option<BTreeSet<Box<[u8]>>> {
+    let mut services = BTreeSet::new();
+    let mut size = 0;
+    for (id, template) in (0..).zip(&dictionary.templates) {
+        if template.field.targets & FieldKey::SERVICE == 0 {
+            continue;
+        }
+        if !matches!(template.kind, Kind::Exact | Kind::Choice) {
+            return None;
+        }
+        let text = (template.kind == Kind::Exact).then_some(&*template.text);
+        for name in dictionary.list_choices(id).chain(text) {
+            size += usize::from(services.insert(name.into())) * name.len();
+            if size > MAX_SERVICE_BYTES {
+                return None;
+            }
+        }
+    }
+    Some(services)
+}

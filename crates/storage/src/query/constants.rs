@@ -1,0 +1,158 @@
+//! A segment's constant text for one selection: which templates have a word, and the lists of choices on demand.
+
+use super::predicates::Predicates;
+use crate::index::choices::Choices;
+use crate::index::codec::{Result, ensure};
+use crate::index::decimal::{Decimal, DecimalText};
+use crate::index::dictionary::{Dictionary, Kind};
+use crate::index::directory::Entry;
+use crate::index::segment::Segment;
+use crate::index::shape_table::ShapeTable;
+use crate::index::words::{Alphabet, DIGITS, get_alphabet, get_word_key};
+use insitu_model::store::Work;
+use insitu_query::filter::{RequiredWord, WordKind};
+use std::sync::{Arc, OnceLock};
+
+/// The key of `word` in the directory of constants, if that can have it.
+pub fn get_constant_key(word: &RequiredWord, alphabet: Alphabet) -> Option<u32> {
+    (word.kind == WordKind::Whole && alphabet & DIGITS == 0)
+        .then(|| get_word_key(&word.text, alphabet))
+}
+
+/// The templates whose texts or choices have the words of a selection.
+pub struct ConstantWords<'a> {
+    /// The keys that were looked up, in ascending order.
+    keys: &'a [u32],
+    /// In ascending order, with templates in place of blocks.
+    entries: Vec<Entry>,
+}
+
+impl<'a> ConstantWords<'a> {
+    pub fn look_up(
+        segment: &Segment,
+        predicates: &'a Predicates<'a>,
+        work: &Work,
+    ) -> Result<ConstantWords<'a>> {
+        let keys = &predicates.constant_keys;
+        let directory = &segment.header.summary.constants;
+        let mut entries = directory.find_entries(&segment.reader, keys, work)?;
+        entries.sort_unstable();
+        Ok(ConstantWords { keys, entries })
+    }
+
+    /// The entries of `key`, or `None` if it was not looked up.
+    #[inline]
+    pub fn find_entries(&self, key: Option<u32>) -> Option<&[Entry]> {
+        let key = key.filter(|key| self.keys.binary_search(key).is_ok())?;
+        let start = (self.entries).partition_point(|entry| entry.get_key() < key);
+        let end = (self.entries).partition_point(|entry| entry.get_key() <= key);
+        Some(&self.entries[start..end])
+    }
+}
+
+pub struct Constants<'a> {
+    pub segment: &'a Segment,
+    pub table: Arc<ShapeTable>,
+    words: ConstantWords<'a>,
+    work: &'a Work,
+    /// One for each of the table's `choice_lists`. `None` if it is damaged.
+    choices: Vec<OnceLock<Option<Choices>>>,
+}
+
+impl<'a> Constants<'a> {
+    pub fn new(
+        segment: &'a Segment,
+        table: Arc<ShapeTable>,
+        words: ConstantWords<'a>,
+        work: &'a Work,
+    ) -> Constants<'a> {
+        Constants {
+            choices: table.choice_lists.iter().map(|_| OnceLock::new()).collect(),
+            segment,
+            table,
+            words,
+            work,
+        }
+    }
+
+    #[inline]
+    pub fn get_dictionary(&self) -> &Dictionary {
+        &self.table.dictionary
+    }
+
+    /// False if neither the text nor a choice of the template `id` has `word`. Reads neither.
+    pub fn may_have_word(&self, id: usize, word: &RequiredWord) -> bool {
+        let alphabet = get_alphabet(&word.text);
+        self.may_have_keyed_word(id, word, alphabet, get_constant_key(word, alphabet))
+    }
+
+    /// [`Self::may_have_word`] for a `word` whose `alphabet` and [`get_constant_key`] are known.
+    #[inline]
+    pub fn may_have_keyed_word(
+        &self,
+        id: usize,
+        word: &RequiredWord,
+        alphabet: Alphabet,
+        key: Option<u32>,
+    ) -> bool {
+        match self.words.find_entries(key) {
+            Some(entries) => entries
+                .binary_search_by_key(&(id as u32), |entry| entry.get_block())
+                .is_ok(),
+            None => (self.table.find_choice_list(id as u32)).is_none_or(|index| {
+                self.table.choice_lists[index]
+                    .words
+                    .could_match(word, alphabet)
+            }),
+        }
+    }
+
+    /// Reads the list on first use. `None` if `template` has none, or if it is damaged, after which
+    /// [`Self::check_choices`] fails.
+    #[inline]
+    pub fn get_choices(&self, template: u32) -> Option<&Choices> {
+        let index = self.table.find_choice_list(template)?;
+        let read_choices = || {
+            let section = self.table.choice_lists[index].section;
+            Choices::read(&self.segment.reader, section, self.work)
+                .inspect_err(|error| self.segment.mark_damaged(error))
+                .ok()
+        };
+        self.choices[index].get_or_init(read_choices).as_ref()
+    }
+
+    /// Fails if a list that was needed so far is damaged.
+    pub fn check_choices(&self) -> Result<()> {
+        let mut lists = self.choices.iter().filter_map(OnceLock::get);
+        ensure(lists.all(Option::is_some), "choice list")
+    }
+
+    /// Whether the text or a choice of the template `id` passes `test`, which implies that it has one of `words`.
+    pub fn has_passing_text(
+        &self,
+        id: usize,
+        words: &[RequiredWord],
+        test: impl Fn(&[u8]) -> bool,
+    ) -> bool {
+        words.iter().any(|word| self.may_have_word(id, word))
+            && (test(&self.get_dictionary().templates[id].text)
+                || (self.get_choices(id as u32)).is_some_and(|choices| choices.iter().any(test)))
+    }
+
+    /// The value of a row that has `number` in the column of `template`.
+    #[inline]
+    pub fn get_text<'b>(
+        &'b self,
+        template: u32,
+        number: Decimal,
+        buffer: &'b mut DecimalText,
+    ) -> &'b [u8] {
+        match self.get_dictionary().templates[template as usize].kind {
+            Kind::Choice => self
+                .get_choices(template)
+                .and_then(|choices| choices.get(number.get_mantissa() as usize))
+                .unwrap_or_default(),
+            _ => number.format(buffer),
+        }
+    }
+}
