@@ -8,6 +8,7 @@ mod indexer;
 mod layouts;
 mod links;
 mod long_lines;
+mod pruning;
 mod random;
 mod shared_directories;
 mod support;
