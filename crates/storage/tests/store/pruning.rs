@@ -12,7 +12,10 @@ const SESSION_COUNT: u64 = 5_000;
 
 fn format_session(number: u64) -> String {
     let random = (number % SESSION_COUNT + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    format!("S{random:x}-{:x}", random.rotate_left(29).wrapping_mul(random))
+    format!(
+        "S{random:x}-{:x}",
+        random.rotate_left(29).wrapping_mul(random)
+    )
 }
 
 /// About 400 bytes, with a session that is one of a long list of choices.
