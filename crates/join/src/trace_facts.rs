@@ -1,10 +1,12 @@
 //! Answers the questions about a whole trace from the facts of its events.
 
 use crate::clocks::{Clocks, TraceEvent};
+use foldhash::HashSet;
 use insitu_model::facts::EventFacts;
 use insitu_model::timeline::{ErrorEvent, find_first_error};
 use insitu_query::pattern::StepMask;
 use insitu_query::{Micros, Resolution};
+use std::cmp::Reverse;
 
 /// The longest time between two of `events` on one node, or the longest duration that one states. Each event
 /// comes with the duration that it states, or 0. May reorder `events`.
@@ -52,7 +54,8 @@ pub(crate) fn find_error_group<'a>(
     let convert_error = |(event, facts): &(TraceEvent, EventFacts<'a>)| {
         let spans = facts.error?;
         let error = ErrorEvent {
-            time: event.time,
+            time: (spans.proxy_duration)
+                .map_or(event.time, |duration| duration.get_range(event.time).1),
             resolution: event.resolution,
             clock: clocks.get_node_clock(Some(event.node), event.time),
             node: event.node,
@@ -61,8 +64,23 @@ pub(crate) fn find_error_group<'a>(
             span: spans.span,
             parent: spans.parent,
         };
-        Some((error, facts.value))
+        Some((
+            error,
+            spans.proxy_duration.map(|duration| duration.length),
+            facts.value,
+        ))
     };
-    let (errors, values): (Vec<_>, Vec<_>) = events.iter().filter_map(convert_error).unzip();
-    values[find_first_error(&errors)?]
+    let mut errors = Vec::from_iter(events.iter().filter_map(convert_error));
+    // A proxy's error is the caller of that of the next faster proxy, and the fastest of all other outermost errors.
+    errors.sort_by_key(|(error, duration, _)| (Reverse(*duration), error.node, error.position));
+    let failed_spans = HashSet::from_iter(errors.iter().filter_map(|entry| entry.0.span));
+    let mut proxy_span = None;
+    for ((error, duration, _), index) in errors.iter_mut().zip(0..) {
+        error.parent = (error.parent.filter(|parent| failed_spans.contains(parent))).or(proxy_span);
+        if duration.is_some() {
+            error.span = Some(index);
+            proxy_span = error.span;
+        }
+    }
+    errors[find_first_error(&Vec::from_iter(errors.iter().map(|entry| entry.0)))?].2
 }

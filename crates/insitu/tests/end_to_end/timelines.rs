@@ -1,7 +1,7 @@
 //! Timelines of the demo's fleet, whose clocks differ by up to 480 ms and were never measured.
 
 use crate::support::{FLEET_START, reserve_machine, start_cluster, write_fleet};
-use insitu_generator::{Fleet, FleetConfig};
+use insitu_generator::{Fleet, FleetConfig, Variant};
 use insitu_testkit::time::SECOND;
 use serde_json::Value;
 use std::collections::HashMap;
@@ -39,12 +39,22 @@ fn check_children_follow_parents(trace: &Value) {
 
 #[test]
 fn children_follow_parents_and_the_first_error_is_the_origin() {
+    check_failed_requests(Vec::new());
+}
+
+#[test]
+fn the_first_error_is_the_origin_behind_a_proxy() {
+    check_failed_requests(vec![Variant::Proxy]);
+}
+
+fn check_failed_requests(variants: Vec<Variant>) {
     let _machine = reserve_machine();
     let logs = tempfile::tempdir().unwrap();
     let config = FleetConfig {
         node_count: 24,
         gigabytes_per_day: 1.0,
         incident_start: Some(FLEET_START),
+        variants,
         ..FleetConfig::default()
     };
     let fleet = Fleet::new(config.clone()).unwrap();
@@ -76,6 +86,7 @@ fn children_follow_parents_and_the_first_error_is_the_origin() {
     assert_eq!(traces.len(), TRACE_COUNT);
 
     let mut origin_count = 0;
+    let mut origin_services: HashMap<&Value, u64> = HashMap::new();
     for trace in &traces {
         check_children_follow_parents(trace);
         let errors = get_array(trace, "events")
@@ -83,8 +94,31 @@ fn children_follow_parents_and_the_first_error_is_the_origin() {
             .filter(|event| event["level"] == "error");
         let origin = errors.min_by_key(|event| get_true_time(event)).unwrap();
         origin_count += usize::from(origin["first_error"] == true);
+        *origin_services.entry(&origin["service"]).or_default() += 1;
     }
     eprintln!("the first error is the origin in {origin_count} of {TRACE_COUNT} traces");
+    assert!(origin_count >= TRACE_COUNT * 99 / 100);
+
+    let oldest_time = traces[TRACE_COUNT - 1]["match_time"].as_str().unwrap();
+    let since = format!("--since={oldest_time}");
+    let arguments = [
+        "traces",
+        &since,
+        "--by=first_error.service",
+        "--output=ndjson",
+        "{level:error}",
+    ];
+    let output = cluster.client.run(&arguments).unwrap();
+    let records = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+    let rows = records
+        .map(Result::unwrap)
+        .filter(|record| record["type"] == "row");
+    let count_origins = |row: Value| {
+        let expected = origin_services.get(&row["group"]["first_error.service"]);
+        row["count"].as_u64().min(expected.copied()).unwrap_or(0) as usize
+    };
+    let origin_count: usize = rows.map(count_origins).sum();
+    eprintln!("--by first_error names the origin's service in {origin_count} traces");
     assert!(origin_count >= TRACE_COUNT * 99 / 100);
 
     let output = cluster

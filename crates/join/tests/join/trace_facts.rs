@@ -7,6 +7,7 @@ use insitu_model::coverage::Coverage;
 use insitu_model::facts::{ErrorSpans, EventFacts};
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{Tuple, TupleRun, Work};
+use insitu_model::timeline::LoggedDuration;
 use insitu_query::pattern::StepMask;
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::{MILLISECOND, SECOND, Window};
@@ -225,6 +226,7 @@ fn the_first_error_is_the_callees_although_its_clock_is_ahead() {
             error: Some(ErrorSpans {
                 span: Some(span),
                 parent,
+                proxy_duration: None,
             }),
             duration: None,
         };
@@ -249,4 +251,39 @@ fn the_first_error_is_the_callees_although_its_clock_is_ahead() {
         ..Event::default()
     };
     assert_eq!(find_group("first_error.service", &[without_error]), None);
+}
+
+#[test]
+fn a_proxys_error_follows_the_errors_that_it_encloses() {
+    let create_error = |node, milliseconds, service: &str, span, length: Option<Micros>| {
+        let facts = EventFacts {
+            value: Some(service.as_bytes()),
+            error: Some(ErrorSpans {
+                span,
+                parent: span.map(|span| span + 1),
+                proxy_duration: length.map(|length| LoggedDuration {
+                    length,
+                    starts_at_event: false,
+                }),
+            }),
+            duration: None,
+        };
+        Event {
+            node,
+            milliseconds,
+            steps: 3,
+            group: Some(postcard::to_vec(&facts).unwrap()),
+            ..Event::default()
+        }
+    };
+    let find_service = |payment_time| {
+        let events = [
+            create_error(0, 100, "edge", None, Some(9_000)),
+            create_error(1, 200, "sidecar", None, Some(8_000)),
+            create_error(2, payment_time, "payment", Some(1 << 40), None),
+        ];
+        find_group("first_error.service", &events)
+    };
+    assert_eq!(find_service(300).as_deref(), Some("payment"));
+    assert_eq!(find_service(60_000).as_deref(), Some("sidecar"));
 }

@@ -1,7 +1,7 @@
 //! Infers the parent of a span whose logs name none, or one without events, such as OpenTelemetry's client span.
 
 use super::clocks::Schedule;
-use super::spans::SpanTree;
+use super::spans::{SpanTree, TreeSpan};
 use insitu_query::Micros;
 use std::cmp::Reverse;
 
@@ -29,7 +29,11 @@ pub(super) fn infer_parents(tree: &mut SpanTree, schedule: &Schedule) -> bool {
     // The sort is stable, so every parent stays before its children, and nesting under an earlier span makes no cycle.
     spans.sort_by_key(|span| (hulls[*span].0, Reverse(hulls[*span].1)));
     nest_in_containing_spans(tree, &spans, &hulls);
-    nest_in_request_span(tree, schedule, &hulls)
+    // Without any logged parent, nothing tells a skewed callee from a later sibling.
+    let has_parent_ids = tree.spans.iter().any(|span| span.parent_id_line.is_some());
+    let is_root = |span: &TreeSpan| has_parent_ids && span.has_id && span.parent_id_line.is_none();
+    nest_in_request_span(tree, schedule, &hulls, is_root)
+        | nest_in_request_span(tree, schedule, &hulls, |span| span.is_proxy)
 }
 
 /// Nests each root under the latest of `sorted_spans` that contains it.
@@ -58,21 +62,18 @@ fn nest_in_containing_spans(
     }
 }
 
-/// Nests the roots that only a clock error keeps outside the request's own span, which is the longest one that has an
-/// ID and names no parent. Without any logged parent, nothing tells a skewed callee from a later sibling.
+/// Nests the roots that only a clock error keeps outside the request's own span, which is the longest one for which
+/// `is_candidate` is true.
 fn nest_in_request_span(
     tree: &mut SpanTree,
     schedule: &Schedule,
     hulls: &[(Micros, Micros)],
+    is_candidate: impl Fn(&TreeSpan) -> bool,
 ) -> bool {
     let get_length = |span: usize| hulls[span].1 - hulls[span].0;
-    let candidates = (0..tree.spans.len()).filter(|index| {
-        let span = &tree.spans[*index];
-        span.has_id && span.parent_id_line.is_none()
-    });
-    let has_parent_ids = tree.spans.iter().any(|span| span.parent_id_line.is_some());
+    let candidates = (0..tree.spans.len()).filter(|index| is_candidate(&tree.spans[*index]));
     let request = candidates.max_by_key(|span| get_length(*span));
-    let Some(request) = request.filter(|span| has_parent_ids && get_length(*span) > 0) else {
+    let Some(request) = request.filter(|span| get_length(*span) > 0) else {
         return false;
     };
     let root = std::iter::successors(Some(request), |span| tree.spans[*span].parent).last();
@@ -84,7 +85,7 @@ fn nest_in_request_span(
         let distance = (hulls[request].0 - hulls[index].0).max(hulls[index].1 - hulls[request].1);
         if span.parent.is_none()
             && Some(index) != root
-            && (span.has_id || has_skew)
+            && (span.has_id || span.is_proxy || has_skew)
             && get_length(index) <= get_length(request)
             && distance <= schedule.get_tolerance(span.node, request_node)
         {

@@ -1,7 +1,7 @@
 //! The tree of a trace's spans.
 
 use super::clocks::Schedule;
-use crate::record::{Line, Span};
+use crate::record::{Line, LineIds, Span};
 use foldhash::HashMap;
 use insitu_query::{Micros, Resolution};
 use std::cmp::Reverse;
@@ -22,6 +22,8 @@ pub(super) struct TreeSpan {
     pub parent: Option<usize>,
     pub is_inferred: bool,
     pub has_id: bool,
+    /// It has no ID, and a line that states a duration is in the trace only by its request ID.
+    pub is_proxy: bool,
     /// The index of a line that names the parent's ID. That parent may have no events.
     pub parent_id_line: Option<usize>,
     /// The earliest and the latest time by the node's clock, logged durations included.
@@ -85,6 +87,7 @@ impl SpanTree {
                 parent: None,
                 is_inferred: false,
                 has_id: line.content.get_span_id().is_some(),
+                is_proxy: false,
                 parent_id_line: None,
                 extent: (start, end),
                 has_duration: false,
@@ -98,6 +101,9 @@ impl SpanTree {
         span.has_duration |= line.duration.is_some()
             || span.extent.0 < span.extent.1
             || (span.first_line != line_index && !span.is_coarse());
+        let is_linked = |ids: &LineIds| ids.trace.is_none() && !ids.is_from_link_field;
+        span.is_proxy |=
+            !span.has_id && line.duration.is_some() && line.ids.as_deref().is_some_and(is_linked);
         if span.parent_id_line.is_none() && line.content.get_parent_span_id().is_some() {
             span.parent_id_line = Some(line_index);
         }
