@@ -2,7 +2,7 @@
 //!
 //! A call stays open when its round stops waiting, so a late node rejoins by answering it.
 
-use super::cut::NodeWait;
+use super::cut::{NodeWait, PendingNodes};
 use super::usage::QueryUsage;
 use crate::agent::admission::Reservation;
 use crate::agent::session::Session;
@@ -310,7 +310,7 @@ impl Calls {
     }
 
     /// A quick count says little about a slow disk's fetch, so only a later pass takes it for a recovery.
-    pub fn is_known_slow(&self, node: NodeIndex) -> bool {
+    fn is_known_slow(&self, node: NodeIndex) -> bool {
         let has_recovered = self.pass_count > 0 && self.nodes[node as usize].is_fast();
         !has_recovered && self.session.agent.peers.is_slow(node)
     }
@@ -328,8 +328,19 @@ impl Calls {
             .is_some_and(|wait| wait.liveness == Liveness::Silent)
     }
 
-    pub fn has_news(&self, node: NodeIndex) -> bool {
-        self.nodes[node as usize].has_news
+    pub fn summarize_nodes(&self, pending_nodes: &[NodeIndex]) -> PendingNodes {
+        let mut state = PendingNodes::default();
+        for &node in pending_nodes {
+            let is_pending = self.is_pending(node);
+            let is_slow = self.is_known_slow(node);
+            let has_news = self.nodes[node as usize].has_news;
+            state.has_pending_node |= is_pending;
+            state.has_pending_slow_node |= is_pending && is_slow;
+            state.has_working_fast_node |= is_pending && !is_slow && !self.is_silent(node);
+            state.has_finished_fast_node |= has_news && !is_pending && !is_slow;
+            state.has_news |= has_news;
+        }
+        state
     }
 
     pub fn clear_news(&mut self, node: NodeIndex) {

@@ -8,8 +8,8 @@ use crate::liveness::timeouts::{
 use crate::protocol::Liveness;
 use std::time::Duration;
 
-/// Each revision of a long query comes this many times later than the last, so that they are few.
-const REVISION_TIME_FACTOR: u32 = 4;
+/// Until a query has this many revisions, the last late reply of a usually fast node starts a pass at once.
+const MAX_IMMEDIATE_REVISIONS: u32 = 3;
 
 /// How long the rounds of one pass wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,23 +41,60 @@ pub(super) struct RoundWait {
     pub is_half_answered: bool,
 }
 
-impl CutRule {
-    /// The rule of a pass that starts when its query is `elapsed` old. With `has_overtaking_node`, a node that is
-    /// usually fast has answered while one that is known to be slow has not, and must not wait for that one.
-    pub fn choose(
-        elapsed: Duration,
-        has_pending_nodes: bool,
-        has_overtaking_node: bool,
-    ) -> CutRule {
-        if elapsed < EARLY_REVISION_PERIOD || has_overtaking_node {
+/// What has happened to the pending nodes of the last revision. A *fast* node is one that is not known to be slow.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct PendingNodes {
+    /// The query still waits for one.
+    pub has_pending_node: bool,
+    pub has_pending_slow_node: bool,
+    /// A fast one is responsive, and has not answered yet.
+    pub has_working_fast_node: bool,
+    /// A fast one has answered all its requests.
+    pub has_finished_fast_node: bool,
+    /// Any has answered a request, or advanced its frontier.
+    pub has_news: bool,
+}
+
+impl PendingNodes {
+    /// The age of the query at which the next pass starts, if the last of `revision_count` revisions ended at
+    /// `last_revision`. `None` while a pass would show nothing new.
+    ///
+    /// The delays grow geometrically, so that revisions are few however many nodes are late.
+    pub fn get_next_pass_time(
+        self,
+        last_revision: Duration,
+        revision_count: u32,
+    ) -> Option<Duration> {
+        let factor = match (self.has_finished_fast_node, self.has_working_fast_node) {
+            _ if !self.has_pending_node => 1.0,
+            _ if !self.has_news => return None,
+            (true, false) if revision_count < MAX_IMMEDIATE_REVISIONS => 1.0,
+            (true, _) => 1.5,
+            (false, _) => 4.0,
+        };
+        Some(
+            last_revision
+                .mul_f64(factor)
+                .min(last_revision + MAX_REVISION_DELAY),
+        )
+    }
+
+    /// The rule of a pass that starts when its query is `elapsed` old. A fast node that was late must not wait for the
+    /// later rounds of a slow one.
+    pub fn choose_rule(self, elapsed: Duration) -> CutRule {
+        if elapsed < EARLY_REVISION_PERIOD
+            || (self.has_finished_fast_node && self.has_pending_slow_node)
+        {
             CutRule::Prompt
-        } else if has_pending_nodes {
+        } else if self.has_pending_node {
             CutRule::Responsive
         } else {
             CutRule::Complete
         }
     }
+}
 
+impl CutRule {
     /// The share of the nodes that have answered never ends a wait by itself: the few nodes with matches have the most
     /// work. But a later round that most nodes have not answered would give a revision without content.
     pub fn is_awaited(self, node: NodeWait, round: RoundWait) -> bool {
@@ -75,18 +112,6 @@ impl CutRule {
                 node.duration < timeout || !(round.is_half_answered || node.is_known_slow)
             }
         }
-    }
-}
-
-/// The age of the query at which a late reply starts a pass, if the last revision ended at `last_revision`.
-pub(super) fn get_next_revision_time(
-    last_revision: Duration,
-    is_known_slow: bool,
-    elapsed: Duration,
-) -> Duration {
-    match elapsed < EARLY_REVISION_PERIOD && !is_known_slow {
-        true => elapsed,
-        false => (last_revision * REVISION_TIME_FACTOR).min(last_revision + MAX_REVISION_DELAY),
     }
 }
 

@@ -1,7 +1,7 @@
 //! Runs a plan's passes until one leaves no node pending.
 
 use super::calls::Calls;
-use super::cut::{CutRule, get_next_revision_time};
+use super::cut::CutRule;
 use super::manifest::build_refused_coverage;
 use super::pass::{Context, Pass};
 use super::planner::plan_query;
@@ -54,7 +54,7 @@ pub(crate) async fn run_query(
             break;
         }
         calls.finish_pass();
-        rule = wait_for_next_pass(&context, &mut calls, &pending_nodes).await;
+        rule = wait_for_next_pass(&context, &mut calls, &pending_nodes, revision).await;
     }
     // The summary leaves before the end of the query is sent to the other nodes.
     output.reserve().await.ok();
@@ -65,24 +65,15 @@ async fn wait_for_next_pass(
     context: &Context<'_>,
     calls: &mut Calls,
     pending_nodes: &[NodeIndex],
+    revision_count: u32,
 ) -> CutRule {
     let last_revision = context.started.elapsed();
     while !context.is_due() {
         let elapsed = context.started.elapsed();
-        let has_pending_nodes = pending_nodes.iter().any(|&node| calls.is_pending(node));
-        let next_times = pending_nodes.iter().filter(|&&node| calls.has_news(node));
-        let next_time = next_times
-            .map(|&node| get_next_revision_time(last_revision, calls.is_known_slow(node), elapsed))
-            .min();
-        if !has_pending_nodes || next_time.is_some_and(|time| time <= elapsed) {
-            let (slow, fast): (Vec<&NodeIndex>, Vec<_>) = pending_nodes
-                .iter()
-                .partition(|&&node| calls.is_known_slow(node));
-            let has_overtaking_node = slow.iter().any(|&&node| calls.is_pending(node))
-                && fast
-                    .iter()
-                    .any(|&&node| calls.has_news(node) && !calls.is_pending(node));
-            return CutRule::choose(elapsed, has_pending_nodes, has_overtaking_node);
+        let state = calls.summarize_nodes(pending_nodes);
+        let next_time = state.get_next_pass_time(last_revision, revision_count);
+        if next_time.is_some_and(|time| time <= elapsed) {
+            return state.choose_rule(elapsed);
         }
         let waiting_for = pending_nodes
             .iter()

@@ -222,6 +222,11 @@ impl RunningCall {
         let liveness = self.detector.observe(observation)?;
         if liveness == Liveness::Stalled {
             self.store_watch.mark_hung(observation);
+            let silence_ms = observation
+                .silence
+                .max(observation.known_silence)
+                .as_millis();
+            tracing::warn!(silence_ms, "a query's read of the logs makes no progress");
             let metrics = &self.session.agent.config.metrics;
             metrics.stalled_store_call_count.fetch_add(1, Relaxed);
         }

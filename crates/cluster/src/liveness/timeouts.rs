@@ -55,7 +55,7 @@ pub const MAX_HOLD_DURATION: Duration = from_millis(100);
 
 /// How long a round of an early revision waits for a responsive node.
 pub const ROUND_TIMEOUT: Duration = from_millis(300);
-/// Until the query is this old, a late reply starts the next revision at once.
+/// Until the query is this old, its passes do not wait for slow nodes.
 pub const EARLY_REVISION_PERIOD: Duration = from_millis(700);
 /// The longest time between a late reply and the revision that includes it.
 pub const MAX_REVISION_DELAY: Duration = Duration::from_secs(10);
