@@ -2,6 +2,7 @@
 
 use insitu_scheduler::{Priority, Scheduler, Work, pin_thread, start_wait};
 use rustix::process::getpriority_process;
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -197,5 +198,37 @@ fn panic_of_a_helper_reaches_the_caller() {
         wait_until(|| started_count.load(Relaxed) == 2);
         assert!(std::thread::current().id() == caller, "in a helper");
         ControlFlow::Continue(())
+    });
+}
+
+#[test]
+fn job_that_waits_for_a_saturated_core_makes_progress() {
+    const TICK_COUNT: u64 = 50;
+    let mut one_core = CpuSet::new();
+    one_core.set(sched_getcpu());
+    let scheduler = Scheduler::new(1, 19).unwrap();
+    let work = create_low_work("a");
+    std::thread::scope(|scope| {
+        for _ in 0..2 {
+            scope.spawn(|| {
+                sched_setaffinity(None, &one_core).unwrap();
+                while !work.is_cancelled.load(Relaxed) {}
+            });
+        }
+        spawn_job(&scheduler, &work, move |work| {
+            sched_setaffinity(None, &one_core).unwrap();
+            while !work.is_cancelled.load(Relaxed) {}
+        });
+        let deadline = Instant::now() + TIMEOUT;
+        let mut cpu_times = Vec::new();
+        while work.progress.load(Relaxed) < TICK_COUNT && Instant::now() < deadline {
+            cpu_times.push(work.get_cpu_time());
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        work.is_cancelled.store(true, Relaxed);
+        assert!(work.progress.load(Relaxed) >= TICK_COUNT);
+        // Most of the progress came while the job did not run.
+        cpu_times.dedup();
+        assert!((cpu_times.len() as u64) < TICK_COUNT / 2, "{cpu_times:?}");
     });
 }

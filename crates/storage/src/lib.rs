@@ -10,10 +10,11 @@
 //! - `layout` splits each listed file into the parts that segments cover and the parts that they do not.
 //! - `stream` orders the files of a stream, joins events that a rotation has split, and dates undated events.
 //! - `query` decides a filter once per shape, reads the log only where that leaves it unknown, and scans the
-//!   parts without an index, for which `scan_cache` stores times and frame boundaries.
+//!   parts without an index, for which `scan_cache` stores times and frame boundaries. If those are long, it
+//!   waits for the indexer instead.
 //!
 //! Invariant: the index changes the cost of an answer and never the answer. Whatever is absent, stale, corrupt
-//! or left out of it is read from the log.
+//! or left out of it is read from the log, except for the archives that a report lists as `assumed`.
 
 mod access;
 mod boundary;

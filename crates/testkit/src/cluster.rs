@@ -126,6 +126,15 @@ impl LocalCluster {
             .with_context(|| format!("node {node} has no running agent"))
     }
 
+    /// The largest resident size of the agent of `node` so far, in bytes.
+    pub fn read_peak_memory(&self, node: &str) -> Result<u64> {
+        let pid = self.get_pid(node)?.as_raw_nonzero();
+        let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+        let peak = peak.context("the process has no VmHWM")?;
+        Ok(peak.trim_end_matches("kB").trim().parse::<u64>()? << 10)
+    }
+
     /// What `insitu local` and the restarted agents wrote to stdout and stderr.
     pub fn read_output(&self) -> String {
         let bytes = fs::read(self.scratch_directory.path().join("output")).unwrap_or_default();

@@ -75,15 +75,6 @@ fn scans_and_indexing_of_long_lines_stay_within_the_memory_limit() {
         }
     });
     cluster.client.wait_until_indexed().unwrap();
-    let pid = cluster.get_pid("alpha").unwrap().as_raw_nonzero();
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let peak = status
-        .lines()
-        .find_map(|line| line.strip_prefix("VmHWM:"))
-        .unwrap();
-    let peak_kibibytes: u64 = peak.trim_end_matches("kB").trim().parse().unwrap();
-    assert!(
-        peak_kibibytes < 256 << 10,
-        "the peak resident size is {peak_kibibytes} KiB"
-    );
+    let peak_bytes = cluster.read_peak_memory("alpha").unwrap();
+    assert!(peak_bytes < 256 << 20, "the peak is {peak_bytes} bytes");
 }

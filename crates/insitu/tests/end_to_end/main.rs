@@ -22,6 +22,7 @@ mod properties;
 mod sample_facts;
 mod samples;
 mod scale;
+mod scheduling;
 mod stalls;
 mod stitching;
 mod support;

@@ -57,8 +57,8 @@ pub fn write_fleet(directory: &Path, config: FleetConfig, duration: Micros) -> R
     window
 }
 
-/// A cluster for a test that is not about stalls. On an overloaded machine, an agent's low-priority threads may
-/// get no CPU for the default stall timeout, and the node is then rightly named as missing.
+/// A cluster for a test that is not about stalls. On an overloaded machine, a whole agent may get no CPU for the
+/// default stall timeout, and the node is then rightly named as missing.
 pub fn start_cluster(logs_directory: &Path) -> LocalCluster {
     let mut cluster = LocalCluster::start(BINARY, logs_directory).unwrap();
     cluster.client.stall_timeout = Some(LONG_STALL_TIMEOUT);

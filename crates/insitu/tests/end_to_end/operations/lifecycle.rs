@@ -248,7 +248,7 @@ fn status_warns_if_the_own_credential_expires_soon() {
 }
 
 #[test]
-fn agent_reports_health_and_metrics_and_lowers_all_but_its_network_threads() {
+fn agent_reports_health_and_metrics_and_indexes_at_low_priority() {
     let installation = Installation::start(&["a"]);
     installation.admin.wait_until_indexed().unwrap();
     assert!(
@@ -266,22 +266,22 @@ fn agent_reports_health_and_metrics_and_lowers_all_but_its_network_threads() {
     assert!(metrics.contains("text/plain; version=0.0.4") && !metrics.contains("# EOF"));
 
     let base_nice = rustix::process::getpriority_process(None).unwrap();
+    let low_nice = (base_nice + 10).min(19);
+    let mut has_low_worker = false;
     for task in fs::read_dir(format!("/proc/{}/task", installation.get_agent_pid("a"))).unwrap() {
         let stat = fs::read_to_string(task.unwrap().path().join("stat")).unwrap();
         let (name, fields) = stat.rsplit_once(") ").unwrap();
         let nice: i32 = fields.split(' ').nth(16).unwrap().parse().unwrap();
-        let is_prompt = ["(network", "(log", "(jemalloc"]
-            .iter()
-            .any(|prefix| name.contains(prefix));
-        assert!(
-            if is_prompt {
-                nice == base_nice
-            } else {
-                nice == (base_nice + 10).min(19)
-            },
-            "{stat}"
-        );
+        match name.split_once('(').unwrap().1 {
+            "worker" => {
+                assert!([base_nice, low_nice].contains(&nice), "{stat}");
+                has_low_worker |= nice == low_nice;
+            }
+            "blocking" => assert_eq!(nice, low_nice, "{stat}"),
+            _ => assert_eq!(nice, base_nice, "{stat}"),
+        }
     }
+    assert!(has_low_worker);
     for line in fs::read_to_string(installation.get_path("a/stderr"))
         .unwrap()
         .lines()
