@@ -212,12 +212,16 @@ fn job_that_waits_for_a_saturated_core_makes_progress() {
         for _ in 0..2 {
             scope.spawn(|| {
                 sched_setaffinity(None, &one_core).unwrap();
-                while !work.is_cancelled.load(Relaxed) {}
+                while !work.is_cancelled.load(Relaxed) {
+                    std::hint::spin_loop();
+                }
             });
         }
         spawn_job(&scheduler, &work, move |work| {
             sched_setaffinity(None, &one_core).unwrap();
-            while !work.is_cancelled.load(Relaxed) {}
+            while !work.is_cancelled.load(Relaxed) {
+                std::hint::spin_loop();
+            }
         });
         let deadline = Instant::now() + TIMEOUT;
         let mut cpu_times = Vec::new();
