@@ -7,6 +7,7 @@
 mod compaction;
 mod control;
 mod disk;
+mod job;
 mod jobs;
 mod recheck;
 

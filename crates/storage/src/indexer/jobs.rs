@@ -3,13 +3,13 @@
 
 use super::control::Demand;
 use super::disk::{Disk, WriteError};
+use super::job::{Job, MAX_LIVE_BYTES, list_jobs};
 use crate::boundary::{find_cursor, guess_cursor};
 use crate::config::IndexConfig;
-use crate::content::{Content, Cursor, EventStream};
+use crate::content::{Cursor, EventStream};
 use crate::index::build::{SegmentBuilder, Stop};
-use crate::layout::{Layout, LogFile, Part};
+use crate::layout::{Layout, Part};
 use crate::pool::Cost;
-use crate::scan_cache::Head;
 use crate::store::Shared;
 use foldhash::{HashMap, HashSet};
 use insitu_formats::Micros;
@@ -26,10 +26,6 @@ const MIN_SLICE_BYTES: u64 = 1 << 20;
 /// A long plain range is indexed from its end, in steps of this many slices, which 1, 2, 3 or 6 threads
 /// finish together.
 const STEP_SLICE_COUNT: u64 = 6;
-/// A range of a file that was written this recently is not backlog, unless it starts more than `MAX_LIVE_BYTES` before
-/// the end that the file had when the indexer started.
-const LIVE_TIME: Micros = 60 * SECOND;
-const MAX_LIVE_BYTES: u64 = 8 << 20;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(300);
 /// A paused decoder keeps its file open, which blocks an unmount.
 const PAUSED_STREAM_TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,63 +33,6 @@ const PAUSED_STREAM_TIMEOUT: Duration = Duration::from_secs(10);
 /// Whether two listings of a generation found a file of the same size and modification time.
 fn is_unchanged(earlier: &Generation, later: &Generation) -> bool {
     (earlier.file_size, earlier.modified) == (later.file_size, later.modified)
-}
-
-/// An unindexed range.
-#[derive(Clone)]
-struct Job {
-    content: Content,
-    head: Head,
-    start: Cursor,
-    end: Option<u64>,
-    stop: Stop,
-    /// An estimate for a compressed file of unknown length.
-    length: u64,
-    /// The newest known time before the range. The job may evict only older segments, so evictions end.
-    time: Micros,
-    is_live: bool,
-    /// A query waits for the range.
-    is_demanded: bool,
-}
-
-impl Job {
-    fn is_rate_limited(&self) -> bool {
-        !self.is_live && !self.is_demanded
-    }
-
-    /// Whether `demand` has a part of the range, other than a tail that the query can scan at once.
-    fn is_in_demand(&self, demand: &Demand) -> bool {
-        let generation = &self.content.generation;
-        demand.lengths.get(&generation.id).is_some_and(|&length| {
-            Some(length) == generation.length
-                || length.saturating_sub(self.start.offset) >= MIN_SLICE_BYTES
-        })
-    }
-
-    /// Ends the job at the shortest length that a demand has, since a snapshot cannot use an extent past its end.
-    fn apply_demands(&mut self, demands: &[Arc<Demand>]) {
-        let generation = &self.content.generation;
-        let demands = demands.iter().filter(|demand| self.is_in_demand(demand));
-        let Some(length) = demands.map(|demand| demand.lengths[&generation.id]).min() else {
-            return;
-        };
-        self.is_demanded = true;
-        if !generation.is_compressed && length < self.start.offset + self.length {
-            self.end = Some(length);
-            self.stop = Stop::BeforeLastFrame;
-            self.length = length - self.start.offset;
-        }
-    }
-
-    /// Leaves out the bytes before `start`.
-    fn advance_to(&mut self, start: Cursor) {
-        self.length -= start.offset - self.start.offset;
-        self.time = start
-            .state
-            .get_time()
-            .map_or(self.time, |time| time.max(self.time));
-        self.start = start;
-    }
 }
 
 /// The jobs of one segment.
@@ -559,41 +498,4 @@ impl Jobs {
         }
         output
     }
-}
-
-fn list_jobs(file: &LogFile, now: Micros, initial_lengths: &HashMap<u64, u64>) -> Vec<Job> {
-    let (content, generation) = (&file.content, &file.content.generation);
-    let mut time = file.head.first_time.unwrap_or(generation.modified);
-    let mut jobs = Vec::new();
-    for part in &file.parts {
-        let (start, end) = match part {
-            Part::Indexed(extent) => {
-                time = time.max(extent.chunk.times.max);
-                continue;
-            }
-            Part::Unindexed { start, end } => (start.clone(), *end),
-        };
-        let length = content.estimate_length(start.offset, end);
-        let initial_length = initial_lengths.get(&generation.id).copied().unwrap_or(0);
-        let stop = match end {
-            Some(_) => Stop::AtBoundary,
-            None if content.is_settled => Stop::AfterLastFrame,
-            None => Stop::BeforeLastFrame,
-        };
-        let is_live = !generation.is_compressed
-            && initial_length.saturating_sub(start.offset) <= MAX_LIVE_BYTES
-            && now.abs_diff(generation.modified) < LIVE_TIME as u64;
-        jobs.push(Job {
-            content: content.clone(),
-            head: file.head,
-            start,
-            end,
-            stop,
-            length,
-            time,
-            is_live,
-            is_demanded: false,
-        });
-    }
-    jobs
 }
