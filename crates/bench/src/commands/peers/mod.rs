@@ -3,6 +3,7 @@
 
 mod engines;
 mod realistic;
+mod timings;
 
 use crate::dataset::{Dataset, Layout};
 use crate::observation::Observation;
@@ -13,8 +14,8 @@ use anyhow::{Result, ensure};
 use engines::{PeerResult, Ripgrep, TIDY_WORKER, Worker, install_sql_engines};
 use insitu_generator::{FLAGSHIP_PATTERN, Variant};
 use insitu_testkit::{Answer, Operation, Query};
-use std::collections::BTreeMap;
 use std::path::PathBuf;
+use timings::Timings;
 
 const BROAD_JOIN_PATTERN: &str = r#"{service:gateway "request received"} then {service:checkout "checkout completed"} within 50ms"#;
 /// The peers take timestamps as logged, so the nodes' clocks must be close for the broad join to have matches.
@@ -262,37 +263,34 @@ impl Peers {
     ) -> Result<()> {
         let answer = testbed.cluster.client.run_query(&case.query)?;
         let expected = Observation::from_answer(&answer, Default::default());
-        let (mut open_times, mut cli_times) = (Vec::new(), Vec::new());
-        let mut peer_times: BTreeMap<String, Vec<f64>> = BTreeMap::new();
+        let mut timings = Timings::default();
         for _ in 0..=repeat_count {
-            for (interface, times) in [
-                (Interface::OpenConnection, &mut open_times),
-                (Interface::CommandLine, &mut cli_times),
+            for (interface, tool) in [
+                (Interface::OpenConnection, "insitu"),
+                (Interface::CommandLine, "CLI"),
             ] {
-                times.push(to_milliseconds(
-                    testbed
-                        .repeat_query(&case.query, interface, &expected)?
-                        .elapsed,
-                ));
+                timings.add_time(
+                    tool,
+                    to_milliseconds(
+                        testbed
+                            .repeat_query(&case.query, interface, &expected)?
+                            .elapsed,
+                    ),
+                );
             }
             for result in self.run_case(dataset, case)? {
                 check_agreement(case, &answer, &result)?;
-                peer_times
-                    .entry(result.peer)
-                    .or_default()
-                    .push(result.elapsed_ms);
+                timings.add_time(&result.peer, result.elapsed_ms);
             }
         }
-        let drop_warm_up = |times: Vec<f64>| times.into_iter().skip(1).collect::<Sample>();
-        let open_times = drop_warm_up(open_times);
+        let open_times = timings.take_sample("insitu");
         println!(
             "{} ({}): insitu {open_times}, CLI {}",
             case.name,
             expected.count,
-            drop_warm_up(cli_times)
+            timings.take_sample("CLI")
         );
-        let describe_peer = |(peer, times): (String, Vec<f64>)| {
-            let times = drop_warm_up(times);
+        let describe_peer = |(peer, times): (String, Sample)| {
             format!(
                 "{peer} {times} {:.1}x",
                 times.get_median() / open_times.get_median()
@@ -300,7 +298,8 @@ impl Peers {
         };
         println!(
             "  {}",
-            peer_times
+            timings
+                .into_samples()
                 .into_iter()
                 .map(describe_peer)
                 .collect::<Vec<_>>()

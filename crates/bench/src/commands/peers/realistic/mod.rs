@@ -8,8 +8,9 @@ mod records;
 
 use super::Arguments;
 use super::engines::{PeerResult, REALISTIC_WORKER, Ripgrep, Worker};
+use super::timings::Timings;
 use crate::dataset::Dataset;
-use crate::statistics::{Sample, to_milliseconds};
+use crate::statistics::to_milliseconds;
 use crate::system;
 use crate::testbed::Testbed;
 use anyhow::{Result, ensure};
@@ -17,7 +18,6 @@ use cases::Case;
 use insitu_model::record::Status;
 use insitu_model::request::{Options, Request};
 use insitu_query::time::Window;
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Instant;
 
@@ -157,8 +157,7 @@ impl Peers {
                 ..Options::default()
             },
         };
-        let mut insitu_times = Vec::new();
-        let mut peer_times: BTreeMap<String, Vec<f64>> = BTreeMap::new();
+        let mut timings = Timings::default();
         let mut differences = Vec::new();
         let mut outcome = String::new();
         for _ in 0..=repeat_count {
@@ -170,7 +169,7 @@ impl Peers {
             let last = revisions
                 .pop()
                 .expect("a response without an error has a summary");
-            insitu_times.push(to_milliseconds(last.elapsed));
+            timings.add_time("insitu", to_milliseconds(last.elapsed));
             outcome = match last.summary.status {
                 Status::Complete => last.summary.count.total.to_string(),
                 status => format!("{}, {status:?}", last.summary.count.total),
@@ -179,18 +178,13 @@ impl Peers {
                 let agreement =
                     answers::check_agreement(case, &last.records, &last.summary, &result);
                 differences.extend(agreement.err().map(|error| error.to_string()));
-                peer_times
-                    .entry(result.peer)
-                    .or_default()
-                    .push(result.elapsed_ms);
+                timings.add_time(&result.peer, result.elapsed_ms);
             }
         }
-        let drop_warm_up = |times: Vec<f64>| times.into_iter().skip(1).collect::<Sample>();
-        let insitu_times = drop_warm_up(insitu_times);
+        let insitu_times = timings.take_sample("insitu");
         let mut cells = vec![format!("insitu {insitu_times}")];
         let mut database_medians = Vec::new();
-        for (peer, times) in peer_times {
-            let times = drop_warm_up(times);
+        for (peer, times) in timings.into_samples() {
             database_medians.extend((peer != Ripgrep::NAME).then(|| times.get_median()));
             cells.push(format!("{peer} {times}"));
         }
