@@ -1,6 +1,7 @@
 //! An agent's settings and counters.
 
 use crate::membership::AgentStatus;
+use crate::protocol::FeatureLevel;
 use insitu_query::Micros;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,6 +13,8 @@ pub struct AgentConfig {
     pub clock_skew: Micros,
     /// Added to the system clock, so that one machine can run agents with skewed clocks.
     pub simulated_clock_offset: Micros,
+    /// [`crate::FEATURE_LEVEL`], except in tests of an upgrade.
+    pub feature_level: FeatureLevel,
     /// Where the history of clock offsets is kept.
     pub state_directory: Option<PathBuf>,
     /// The threads that one join of a partition may use.

@@ -16,7 +16,7 @@
 //! | `liveness` | The failure detector, hedging, and the table of timeouts |
 //! | `agent` | Channels, sessions, admission, pings and clock offsets |
 //! | `membership` | Spreads the inventory, and finds clones, shared files and wrong clocks |
-//! | `protocol` | The messages |
+//! | `protocol` | The messages, their tags, and the feature levels |
 //!
 //! The network, the log store, trust and the [`Runtime`] are traits, so `tests/simulation` runs this same code
 //! on virtual time.
@@ -41,4 +41,5 @@ pub use config::{AgentConfig, Limits, Metrics};
 pub use membership::AgentStatus;
 #[cfg(fuzzing)]
 pub use protocol::decode_every_message;
+pub use protocol::{FEATURE_LEVEL, FeatureLevel};
 pub use runtime::{JobKind, Runtime};

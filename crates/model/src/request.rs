@@ -88,6 +88,8 @@ pub struct Options {
     /// one. An export, which has no `limit`, has only the final one.
     pub revisions: bool,
     /// Overrides of the planner's choices, for tests and benchmarks.
+    /// The nodes below this feature level are missing, even if they could answer.
+    pub min_feature_level: u32,
     pub plan: PlanOverrides,
 }
 
@@ -107,6 +109,7 @@ impl Default for Options {
             nodes: None,
             explain: false,
             revisions: false,
+            min_feature_level: 0,
             plan: PlanOverrides::default(),
         }
     }

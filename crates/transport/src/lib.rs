@@ -26,8 +26,8 @@ pub use listener::Listener;
 pub use network::TlsNetwork;
 pub use socket::TrafficCounters;
 
-/// Covers the frames and the messages in them: increase it when either changes incompatibly. Peers with different
-/// versions do not connect.
+/// Peers with different versions do not connect. It covers the frames of this crate. The messages in them have tags and
+/// feature levels, so a change to those leaves it as it is.
 pub const PROTOCOL_VERSION: u32 = 4;
 
 /// The limit on a message from a node.

@@ -54,6 +54,9 @@ pub struct CommonArguments {
     /// Also print the plan that ran, with time and bytes per round
     #[arg(long)]
     pub explain: bool,
+    /// Name the nodes below this feature level as missing, to check an upgrade
+    #[arg(long, value_name = "LEVEL", hide_short_help = true)]
+    pub min_feature_level: Option<u32>,
     #[arg(long, hide = true, value_parser = clap::value_parser!(u32).range(1..))]
     pub plan_owner_count: Option<u32>,
     #[arg(long, hide = true, value_parser = parse_semi_join)]
@@ -168,6 +171,7 @@ impl CommonArguments {
             nodes: self.nodes.clone(),
             explain: self.explain,
             revisions: false,
+            min_feature_level: self.min_feature_level.unwrap_or(0),
             plan: PlanOverrides {
                 owner_count: self.plan_owner_count,
                 semi_join: self.plan_semi_join,

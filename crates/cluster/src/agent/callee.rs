@@ -191,7 +191,7 @@ impl Callee<'_> {
                 run_call_with_early_frames(session.clone(), call, self.contact.clone()).fuse(),
             );
         }
-        let Ok(operator) = decode_task(&call.task) else {
+        let Ok(operator) = decode_task(&call.task, session.agent.config.feature_level) else {
             self.wire
                 .writer
                 .send(&ToCaller::Refusal(GapReason::Version))

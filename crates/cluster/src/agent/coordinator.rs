@@ -42,13 +42,13 @@ pub(crate) async fn serve_client(
     let interrupt = CancellationToken::new();
     let verified = match verify_query(agent, user, &signed_query) {
         Ok(verified) => verified,
-        Err(Refusal { cause, .. }) => {
+        Err(Refusal { reason, cause }) => {
             agent.record_refusal(user, &cause);
-            return wire
-                .writer
-                .send(&ToClient::Error(cause))
-                .await
-                .unwrap_or_default();
+            let message = match reason {
+                GapReason::Version => ToClient::Outdated(cause),
+                _ => ToClient::Error(cause),
+            };
+            return wire.writer.send(&message).await.unwrap_or_default();
         }
     };
     if let Some(version) = client_inventory {

@@ -6,7 +6,7 @@ use super::{Agent, find_node};
 use crate::fanout::{Topology, Tree};
 use crate::leaf::Leaf;
 use crate::liveness::timeouts::MIN_STALL_TIMEOUT;
-use crate::protocol::{End, NodeIndex, Query, Start, decode};
+use crate::protocol::{End, NodeIndex, Query, Start, decode, describe_outdated_agent};
 use crate::runtime::{JobKind, to_duration};
 use crate::statement::Statement;
 use insitu_model::coverage::GapReason;
@@ -71,6 +71,11 @@ impl VerifiedQuery {
         let verified = verified.map_err(|error| Refusal::new(GapReason::Unauthorized, error))?;
         let query: Query =
             decode(&verified.payload).map_err(|error| Refusal::new(GapReason::Version, error))?;
+        let level = agent.config.feature_level;
+        if query.required_level > level {
+            let cause = describe_outdated_agent(level, query.required_level);
+            return Err(Refusal::new(GapReason::Version, cause));
+        }
         let mut statement = Statement::parse(&query.request)
             .map_err(|error| Refusal::new(GapReason::Version, error))?;
         statement.groups = verified.groups;

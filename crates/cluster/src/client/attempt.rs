@@ -20,6 +20,8 @@ pub(super) enum Event {
     Timelines(Box<TimelinePage>, Vec<Frame>),
     /// The coordinator does not accept the query.
     Rejected(String),
+    /// The same, because its release is too old.
+    Outdated(String),
     Failed(WireError),
 }
 
@@ -102,6 +104,7 @@ impl Connection {
                 )));
             }
             ToClient::Error(cause) => return Ok(Some(Event::Rejected(cause))),
+            ToClient::Outdated(cause) => return Ok(Some(Event::Outdated(cause))),
             ToClient::Frame(header) => self
                 .frames
                 .push(Frame::receive(header, &mut self.wire.reader).await?),

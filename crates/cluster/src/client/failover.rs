@@ -10,7 +10,7 @@ use crate::liveness::timeouts::{
     CONNECT_HEDGE_DELAY, COORDINATOR_HEDGE_DELAY, MAX_ROUND_TRIP, MIN_POLL_PERIOD,
 };
 use crate::liveness::{Race, Signal};
-use crate::protocol::{ClientHedge, Hello, Query, WireError, encode};
+use crate::protocol::{ClientHedge, Hello, Query, WireError, encode, get_required_level};
 use crate::runtime::{to_duration, to_micros};
 use crate::statement::Statement;
 use crate::timelines::build_traces;
@@ -121,7 +121,11 @@ impl Failover {
     ) -> Result<Vec<Record>, ClientError> {
         match event {
             Event::Connected => self.accept_connection(index),
-            Event::Rejected(cause) => self.remove_rejected_attempt(index, &cause)?,
+            Event::Rejected(cause) => {
+                self.rejection_count += 1;
+                self.remove_rejected_attempt(index, &cause)?;
+            }
+            Event::Outdated(cause) => self.remove_rejected_attempt(index, &cause)?,
             Event::Failed(cause) => self.remove_failed_attempt(index, &cause),
             Event::Progress(progress) => {
                 self.accept_sign_of_life(index);
@@ -211,6 +215,7 @@ impl Failover {
         }
         let query = Query {
             id: client.runtime.get_random(),
+            required_level: get_required_level(&request),
             request,
             resume: self.delivery.resume.clone().map(Box::new),
         };
@@ -240,7 +245,6 @@ impl Failover {
     fn remove_rejected_attempt(&mut self, index: usize, cause: &str) -> Result<(), ClientError> {
         let error = self.describe_error(index, cause);
         self.race.attempts.remove(index);
-        self.rejection_count += 1;
         if self.rejection_count >= MAX_REJECTIONS
             || (self.candidates.is_empty() && self.race.attempts.is_empty())
         {

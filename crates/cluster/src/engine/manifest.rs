@@ -5,7 +5,7 @@
 
 use super::plan::NodeScope;
 use crate::agent::session::Session;
-use crate::protocol::{LeafReport, Loss, NodeIndex};
+use crate::protocol::{BASE_LEVEL, FeatureLevel, LeafReport, Loss, NodeIndex};
 use crate::statement::{get_timeline_window, is_administrative};
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
@@ -31,6 +31,8 @@ pub(super) struct Manifest {
     has_hidden_lines: bool,
     /// Those logs can have events of a step.
     has_hidden_tuples: bool,
+    /// The lowest of the nodes that have answered the first round.
+    min_feature_level: Option<FeatureLevel>,
 }
 
 #[derive(Clone, Default)]
@@ -108,6 +110,7 @@ impl Manifest {
                 || scopes.contains(&NodeScope::Deselected {
                     may_have_tuples: true,
                 }),
+            min_feature_level: None,
         }
     }
 
@@ -237,7 +240,18 @@ impl Manifest {
         state.frontier = report.frontier.map(|frontier| (frontier, reason));
         state.clock_offset.clone_from(&report.clock_offset);
         state.ids = report.ids;
+        let level = self
+            .min_feature_level
+            .get_or_insert(self.session.agent.config.feature_level);
+        *level = report.feature_level.min(*level);
         self.add_report(node, report, None);
+    }
+
+    /// The level that all nodes of the pass have. Before the first round, that is the one which the request needs.
+    pub fn get_feature_level(&self) -> FeatureLevel {
+        self.min_feature_level
+            .unwrap_or(0)
+            .max(self.session.query.required_level)
     }
 
     pub fn add_later_report(&mut self, node: NodeIndex, report: LeafReport, round: Round) {
@@ -388,6 +402,19 @@ impl Manifest {
             && self.nodes.iter().all(|state| state.is_excluded)
         {
             notices.push(format!("no node is searched: --nodes {filter:?} is tested on `node:` and the inventory's labels"));
+        }
+        let required_level = self.session.query.required_level;
+        let is_outdated = |&node: &NodeIndex| {
+            matches!(
+                self.nodes[node as usize].loss,
+                Some((GapReason::Version, _))
+            )
+        };
+        let outdated = BTreeSet::from_iter((0..self.nodes.len() as NodeIndex).filter(is_outdated));
+        if required_level > BASE_LEVEL && !outdated.is_empty() {
+            let notice =
+                format!("this query needs feature level {required_level}; upgrade the agent");
+            notices.push(format_notice((&notice, &outdated)));
         }
         if self.notices.len() > MAX_NOTICES {
             notices.push(format!(

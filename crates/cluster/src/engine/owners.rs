@@ -5,8 +5,8 @@ use super::pass::Pass;
 use crate::fanout::Updates;
 use crate::leaf::{OwnerOutput, Senders};
 use crate::liveness::timeouts::{MAX_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
+use crate::operators::Operator;
 use crate::operators::probe::Probe;
-use crate::operators::{Operator, encode_task};
 use crate::protocol::{Liveness, NodeIndex, Usage, Value, decode};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -48,10 +48,11 @@ impl Pass<'_> {
         let number = self.calls.take_call_number();
         let call_owner = |(index, operator): (usize, &O)| {
             let candidates = self.list_owner_candidates(index, operators.len());
-            receive_output::<T>(
-                self.calls
-                    .call_owner(number, encode_task(operator), candidates),
-            )
+            receive_output::<T>(self.calls.call_owner(
+                number,
+                self.encode_task(operator),
+                candidates,
+            ))
         };
         let mut replies = FuturesUnordered::from_iter(operators.iter().enumerate().map(call_owner));
         let context = self.context;

@@ -8,7 +8,7 @@ use crate::agent::admission::Reservation;
 use crate::agent::session::Session;
 use crate::liveness::Contact;
 use crate::liveness::timeouts::LATE_ROUND_TIMEOUT;
-use crate::protocol::{Cursor, Frame, Losses, NodeIndex, Outgoing, ToClient};
+use crate::protocol::{BASE_LEVEL, Cursor, Frame, Losses, NodeIndex, Outgoing, ToClient};
 use crate::runtime::{run_until, to_duration};
 use crate::timelines::TimelinePage;
 use insitu_model::coverage::{GapReason, Round};
@@ -307,8 +307,15 @@ impl<'a> Pass<'a> {
             None if self.manifest.is_complete() => Status::Complete,
             None => Status::Partial,
         };
+        let describe_plan = || {
+            let description = self.context.plan.stage.describe(&draft.decisions);
+            match self.manifest.get_feature_level() {
+                BASE_LEVEL => description,
+                level => format!("{description} (feature level {level})"),
+            }
+        };
         let plan = self.request.options.explain.then(|| record::Plan {
-            description: self.context.plan.stage.describe(&draft.decisions),
+            description: describe_plan(),
             rounds: self.calls.usage.list_round_stats(),
         });
         Summary {

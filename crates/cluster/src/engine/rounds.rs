@@ -27,7 +27,7 @@ impl Pass<'_> {
         let mut request = RoundRequest {
             round: Round::Count,
             mode: CallMode::First,
-            task: encode_task(&operator),
+            task: self.encode_task(&operator),
         };
         let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
         let targets = Vec::from_iter(self.manifest.list_live_nodes().into_iter().map(Target::new));
@@ -82,7 +82,7 @@ impl Pass<'_> {
             } else {
                 CallMode::Later
             },
-            task: encode_task(&operator),
+            task: self.encode_task(&operator),
         };
         let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
         let targets = self.build_targets(arguments);
@@ -102,7 +102,7 @@ impl Pass<'_> {
         let request = RoundRequest {
             round: O::ROUND,
             mode: CallMode::Later,
-            task: encode_task(&operator),
+            task: self.encode_task(&operator),
         };
         let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
         let mut targets = self
@@ -119,6 +119,10 @@ impl Pass<'_> {
             self.accept_block(&request, block, &mut merger);
         }
         (merger.reply, nodes)
+    }
+
+    pub(super) fn encode_task(&self, operator: &impl Operator) -> Task {
+        encode_task(operator, self.manifest.get_feature_level())
     }
 
     /// Leaves out the nodes that are not in the manifest.
@@ -329,8 +333,9 @@ impl Pass<'_> {
         let nodes = self.manifest.list_live_nodes().into_iter().filter(is_idle);
         let targets = Vec::from_iter(nodes.map(Target::new));
         if !targets.is_empty() {
+            let task = self.encode_task(&Probe);
             self.calls
-                .start_call(Probe::ROUND, CallMode::Later, encode_task(&Probe), targets);
+                .start_call(Probe::ROUND, CallMode::Later, task, targets);
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::fanout::Updates;
 use crate::liveness::timeouts::MIN_POLL_PERIOD;
 use crate::liveness::{Contact, Detector, Ticker};
 use crate::operators::{Operator, Reply, decode_task};
-use crate::protocol::{Block, Call, CallMode, Frame, Liveness, Update, Value};
+use crate::protocol::{Block, Call, CallMode, FeatureLevel, Frame, Liveness, Update, Value};
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
@@ -27,6 +27,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 pub(crate) struct NodeCall {
     pub session: Arc<Session>,
     pub number: u32,
+    /// The reply must use nothing of a higher level.
+    pub feature_level: FeatureLevel,
     pub(super) mode: CallMode,
     /// The node ignores its events outside it.
     range: Window,
@@ -152,6 +154,7 @@ fn start_call(
         let node_call = NodeCall {
             session: call_session,
             number: call.number,
+            feature_level: call.task.feature_level,
             mode: call.mode,
             range: Window {
                 since: target.frontier.unwrap_or(Micros::MIN),
@@ -160,7 +163,7 @@ fn start_call(
             contact,
             notifications: sender,
         };
-        let operator = decode_task(&call.task)?;
+        let operator = decode_task(&call.task, node_call.session.agent.config.feature_level)?;
         operator.start(node_call, target.argument).await
     };
     let running = RunningCall {

@@ -188,6 +188,7 @@ impl Leaf {
                 window,
                 self.statement.groups.is_none(),
             );
+            report.feature_level = self.agent.config.feature_level;
             report.clock_offset.clone_from(&self.start.clock_offset);
         }
         let is_empty =

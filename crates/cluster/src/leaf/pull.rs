@@ -50,7 +50,7 @@ impl NodeCall {
         let call = Call {
             number: self.number,
             mode: CallMode::Later,
-            task: encode_task(&operator),
+            task: encode_task(&operator, self.feature_level),
             targets: senders.targets,
             is_regional: false,
         };

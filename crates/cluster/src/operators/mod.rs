@@ -26,7 +26,7 @@ pub(crate) mod select_tuples;
 
 use crate::fanout::Merger;
 use crate::leaf::{Leaf, NodeCall};
-use crate::protocol::{Block, Frame, Task, Value, WireError, decode, encode};
+use crate::protocol::{Block, FeatureLevel, Frame, Task, Value, WireError, decode, encode};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -90,17 +90,22 @@ impl<Output> From<Output> for Reply<Output> {
     }
 }
 
-pub(crate) fn encode_task<O: Operator>(operator: &O) -> Task {
+pub(crate) fn encode_task<O: Operator>(operator: &O, feature_level: FeatureLevel) -> Task {
     Task {
         tag: O::TAG,
         parameters: encode(operator),
+        feature_level,
     }
 }
 
 /// Defines the functions that know every operator.
 macro_rules! register_operators {
     ($($operator:ty),* $(,)?) => {
-        pub(crate) fn decode_task(task: &Task) -> Result<Box<dyn AnyOperator>, WireError> {
+        /// Fails if `task` is of a level above `own_level`, where ignoring an unknown field could give a wrong reply.
+        pub(crate) fn decode_task(task: &Task, own_level: FeatureLevel) -> Result<Box<dyn AnyOperator>, WireError> {
+            if task.feature_level > own_level {
+                return Err(WireError::Malformed);
+            }
             // Two operators with one tag are an unreachable pattern, which the lints reject.
             match task.tag {
                 $(<$operator>::TAG => Ok(Box::new(decode::<$operator>(&task.parameters)?)),)*

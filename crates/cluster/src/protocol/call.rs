@@ -1,6 +1,6 @@
 //! A call and its updates. Their operator's own values are opaque bytes, so routing needs no operator.
 
-use super::{Frame, NodeIndex, tag_enum, tag_struct};
+use super::{FeatureLevel, Frame, NodeIndex, tag_enum, tag_struct};
 use bytes::Bytes;
 use insitu_join::ClockOffset;
 use insitu_model::coverage::GapReason;
@@ -33,10 +33,13 @@ tag_struct!(Call {
 pub(crate) struct Task {
     pub tag: u32,
     pub parameters: Bytes,
+    /// The task and its replies use nothing of a higher level, and a relay or leaf of a lower one refuses it.
+    pub feature_level: FeatureLevel,
 }
 tag_struct!(Task {
     1: tag,
-    2: parameters
+    2: parameters,
+    3: feature_level,
 });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,12 +137,15 @@ pub(crate) struct LeafReport {
     pub clock_offset: Option<ClockOffset>,
     /// Only the first round of a query for traces has it.
     pub ids: IdPresence,
+    /// The node's own. Only the first round has it.
+    pub feature_level: FeatureLevel,
 }
 tag_struct!(LeafReport {
     1: store,
     2: frontier,
     3: clock_offset,
-    4: ids
+    4: ids,
+    5: feature_level,
 });
 
 /// In increasing order of silence. None is permanent: a node that answers again is responsive.

@@ -1,14 +1,25 @@
-//! Compares the tags of all messages with `tests/golden/schema.txt`.
+//! Compares the tags of all messages and samples of the packed formats with the files in `tests/golden`.
 //!
-//! `INSITU_GOLDEN=add cargo test -p insitu-cluster golden` adds new tags to the file. `INSITU_GOLDEN=replace` also
+//! `INSITU_GOLDEN=add cargo test -p insitu-cluster golden` adds new lines to them. `INSITU_GOLDEN=replace` also
 //! removes lines, which is safe only for a renamed field or for one that no release has sent.
 
-use super::codec::Value;
+use super::codec::{Value, encode};
 use super::{FromClient, Hello, Ping, Pong, Query, ToCallee, ToCaller, ToClient};
 use crate::operators::{Operator, describe_operators};
+use bytes::Bytes;
+use insitu_join::links::{Link, encode_ids, encode_links};
+use insitu_join::{BatchWriter, IdFilter};
+use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
+use insitu_model::facts::{ErrorSpans, EventFacts};
+use insitu_model::links::TupleOrigin;
+use insitu_model::record::{ContentFields, LineContent};
+use insitu_model::store::{Tuple, TupleRun};
+use insitu_model::timeline::LoggedDuration;
+use insitu_query::Resolution;
+use insitu_query::ids::Id;
+use insitu_query::time::Window;
+use parking_lot::Mutex;
 use std::collections::BTreeSet;
-
-const SCHEMA_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/schema.txt");
 
 /// One line per tag.
 #[derive(Default)]
@@ -65,22 +76,108 @@ fn tags_match_the_golden_schema() {
     ];
     roots.iter().for_each(|describe| _ = describe(&mut schema));
     describe_operators(&mut schema);
-    let text = std::fs::read_to_string(SCHEMA_PATH).unwrap();
+    check_golden_file("schema.txt", &schema.0);
+}
+
+/// These formats are packed by hand and have no tags. A change to one needs a new feature level.
+#[test]
+fn packed_formats_match_their_golden_samples() {
+    const FINGERPRINTS: [u64; 3] = [
+        0x0123_4567_89ab_cdef,
+        0x7777_0000_1111_2222,
+        0xfedc_ba98_7654_3210,
+    ];
+    let ids = FINGERPRINTS.map(|fingerprint| Id {
+        rank: 2,
+        fingerprint,
+    });
+    let link = Link {
+        child: ids[0],
+        parent: Id { rank: 0, ..ids[1] },
+        times: Window {
+            since: 5_000_000,
+            until: 9_000_000,
+        },
+    };
+    let facts = EventFacts {
+        value: Some(b"tenant"),
+        error: Some(ErrorSpans {
+            span: Some(300),
+            parent: None,
+            proxy_duration: Some(LoggedDuration {
+                length: 2_000,
+                starts_at_event: true,
+            }),
+        }),
+        duration: Some(1_500),
+    };
+    let content = LineContent::from(ContentFields {
+        span_id: Some("a1"),
+        service: "app",
+        path: "/var/log/app.log",
+        text: b"started",
+        ..ContentFields::default()
+    });
+    let spec = AggregateSpec {
+        by: GroupBy::Fields(vec!["route".into(), "zone".into()]),
+        step: Some(60_000_000),
+        ..AggregateSpec::default()
+    };
+    let mut aggregate = Aggregate::default();
+    aggregate.add(&spec, 61_000_000, &[Some(b"/cart"), None], 2, Some(12.5));
+    let samples = [
+        ("sorted set", IdFilter::encode_sorted_set(&FINGERPRINTS)),
+        ("Bloom filter", IdFilter::encode_bloom(&FINGERPRINTS)),
+        ("IDs", encode_ids(&ids)),
+        ("links", encode_links(vec![link], &ids)),
+        ("tuple batch", encode_tuples(&FINGERPRINTS)),
+        ("event facts", postcard::to_vec(&facts).unwrap()),
+        ("line content", encode(&content).into()),
+        ("aggregate cells", encode(&aggregate.cells).into()),
+    ];
+    let lines = samples.map(|(name, bytes)| format!("{name}: {:x}", Bytes::from(bytes)));
+    check_golden_file("packed.txt", &lines.into());
+}
+
+fn encode_tuples(fingerprints: &[u64]) -> Vec<u8> {
+    let build_tuple = |(index, &fingerprint): (i64, _)| Tuple {
+        fingerprint,
+        time: 1_800_000_000_000_000 + index * 250_001,
+        steps: 1 << index,
+        resolution: Resolution::Microsecond,
+        origin: TupleOrigin::default(),
+    };
+    let batches = Mutex::new(Vec::new());
+    let add_batch = |_, batch: Vec<u8>| batches.lock().extend(batch);
+    let writer = BatchWriter::new(1, 0..1, 0, &add_batch);
+    writer.push_run(&TupleRun {
+        stream: 4,
+        position: 70_000,
+        tuples: (0..).zip(fingerprints).map(build_tuple).collect(),
+        groups: Vec::new(),
+    });
+    writer.finish();
+    batches.into_inner()
+}
+
+fn check_golden_file(name: &str, lines: &BTreeSet<String>) {
+    let path = format!("{}/tests/golden/{name}", env!("CARGO_MANIFEST_DIR"));
+    let text = std::fs::read_to_string(&path).unwrap();
     let golden = BTreeSet::from_iter(text.lines().map(String::from));
     let mode = std::env::var("INSITU_GOLDEN").unwrap_or_default();
-    let removed = Vec::from_iter(golden.difference(&schema.0));
+    let removed = Vec::from_iter(golden.difference(lines));
     assert!(
         removed.is_empty() || mode == "replace",
-        "these tags have changed, and other releases may rely on them; if none does, set INSITU_GOLDEN=replace: {removed:#?}"
+        "these lines of {name} have changed; if no release relies on them, set INSITU_GOLDEN=replace: {removed:#?}"
     );
-    let added = Vec::from_iter(schema.0.difference(&golden));
+    let added = Vec::from_iter(lines.difference(&golden));
     if mode.is_empty() {
         assert!(
             added.is_empty(),
-            "record these new tags with INSITU_GOLDEN=add: {added:#?}"
+            "add these lines to {name} with INSITU_GOLDEN=add: {added:#?}"
         );
     } else {
-        let lines = schema.0.iter().flat_map(|line| [line, "\n"]);
-        std::fs::write(SCHEMA_PATH, String::from_iter(lines)).unwrap();
+        let text = String::from_iter(lines.iter().flat_map(|line| [line, "\n"]));
+        std::fs::write(path, text).unwrap();
     }
 }

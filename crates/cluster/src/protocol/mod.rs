@@ -2,6 +2,7 @@
 
 mod call;
 pub(crate) mod codec;
+mod features;
 mod frames;
 #[cfg(test)]
 pub(crate) mod golden;
@@ -12,6 +13,8 @@ pub(crate) use call::{
     Block, Call, CallMode, LeafReport, Liveness, RouteFailure, Target, Task, Update, Usage,
 };
 pub(crate) use codec::{Value, decode, encode, tag_enum, tag_struct};
+pub(crate) use features::{BASE_LEVEL, describe_outdated_agent, get_required_level};
+pub use features::{FEATURE_LEVEL, FeatureLevel};
 pub(crate) use frames::{Frame, FrameHeader, FrameKind, MAX_TEXT_FRAME_BYTES};
 pub(crate) use wire::{Wire, WireError, WireReader, WireWriter};
 
@@ -74,11 +77,14 @@ pub(crate) struct Query {
     pub id: u64,
     pub request: Request,
     pub resume: Option<Box<Resume>>,
+    /// The client works it out, since an older agent does not see the options that need a newer one.
+    pub required_level: FeatureLevel,
 }
 tag_struct!(Query {
     1: id,
     2: request,
-    3: resume
+    3: resume,
+    4: required_level,
 });
 
 /// Continues a result whose first records came from another coordinator.
@@ -155,6 +161,8 @@ pub(crate) enum ToClient {
     Inventory(Bytes),
     /// The first message, if the client has a newer inventory.
     NeedInventory,
+    /// Like [`ToClient::Error`], if a coordinator of a newer release may accept the query.
+    Outdated(String),
 }
 tag_enum!(ToClient {
     1: Heartbeat,
@@ -166,6 +174,7 @@ tag_enum!(ToClient {
     7: Error(value),
     8: Inventory(value),
     9: NeedInventory,
+    10: Outdated(value),
 });
 
 /// What a coordinator queues for its client.
@@ -318,6 +327,6 @@ pub fn decode_every_message(bytes: &[u8]) {
     check::<Ping>(bytes);
     check::<Pong>(bytes);
     if let Ok(task) = decode::<Task>(bytes) {
-        crate::operators::decode_task(&task).ok();
+        crate::operators::decode_task(&task, FEATURE_LEVEL).ok();
     }
 }

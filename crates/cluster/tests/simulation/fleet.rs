@@ -4,7 +4,8 @@ use crate::network::{CLIENT, Direction, Endpoint, Switch};
 use crate::runtime::{Process, START_TIME};
 use crate::store::{Event, FINGERPRINT_SEED, Logs, Store};
 use insitu_cluster::{
-    AgentConfig, AgentStatus, Client, ClientError, Limits, Metrics, Response, Runtime, run_agent_on,
+    AgentConfig, AgentStatus, Client, ClientError, FEATURE_LEVEL, Limits, Metrics, Response,
+    Runtime, run_agent_on,
 };
 use insitu_model::coverage::{GapReason, NodeStatus};
 use insitu_model::record::{Line, Record, Summary, Trace};
@@ -44,6 +45,7 @@ pub struct SimulatedNode {
     pub logs: Arc<Logs>,
     pub trust: Arc<Trust>,
     pub clock_offset: Micros,
+    pub feature_level: u32,
     /// Of the agent that started last.
     pub status: Mutex<Arc<AgentStatus>>,
     process: Mutex<Option<(Arc<Process>, Arc<Metrics>)>>,
@@ -149,6 +151,7 @@ impl Fleet {
             }),
             trust: Arc::new(Trust(Mutex::new(inventory.clone()))),
             clock_offset: 0,
+            feature_level: FEATURE_LEVEL,
             status: Mutex::default(),
             process: Mutex::default(),
         };
@@ -203,6 +206,7 @@ impl Fleet {
             join_thread_count: 2,
             clock_skew: CLOCK_SKEW,
             simulated_clock_offset: 0,
+            feature_level: node.feature_level,
             state_directory: None,
             limits: self.limits.clone(),
             metrics: metrics.clone(),

@@ -20,3 +20,4 @@ mod scale;
 mod shuffle;
 mod stalls;
 mod store;
+mod upgrades;

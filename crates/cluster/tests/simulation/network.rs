@@ -35,6 +35,8 @@ pub struct SwitchState {
     pub far_channel_count: u64,
     /// By source and destination.
     link_faults: BTreeMap<(usize, usize), LinkFault>,
+    /// While it is present, each message to a client is added.
+    pub client_messages: Option<Vec<Bytes>>,
     /// Of the messages between agents.
     pub message_count: u64,
     pub received_bytes: BTreeMap<usize, u64>,
@@ -94,6 +96,7 @@ impl Switch {
             get_extra_latency: |_, _| Duration::ZERO,
             far_channel_count: 0,
             link_faults: BTreeMap::new(),
+            client_messages: None,
             message_count: 0,
             received_bytes: BTreeMap::new(),
             cuts: BTreeSet::new(),
@@ -223,6 +226,9 @@ impl Pipe {
             switch.message_count += 1;
             *switch.received_bytes.entry(self.route.1).or_default() +=
                 length as u64 + FRAME_OVERHEAD_BYTES;
+        }
+        if let (CLIENT, Some(messages)) = (self.route.1, &mut switch.client_messages) {
+            messages.extend(message.clone());
         }
         let mut state = self.state.lock();
         state.queued_bytes += length;

@@ -184,6 +184,9 @@ fn build_agent_config(config: &AgentFile, node: &Node) -> AgentConfig {
         join_thread_count: config.limits.scan_threads.get(),
         clock_skew: config.clock_skew.0,
         simulated_clock_offset: config.simulated_clock_offset.0,
+        feature_level: config
+            .simulated_feature_level
+            .unwrap_or(insitu_cluster::FEATURE_LEVEL),
         state_directory: Some(config.state_directory.clone()),
         limits: config.limits.get_query_limits(),
         metrics: Arc::default(),

@@ -37,6 +37,8 @@ pub struct AgentFile {
     pub clock_skew: Duration,
     /// Added to the agent's clock, for demonstrations and tests on one machine.
     pub simulated_clock_offset: Duration<true>,
+    /// Replaces this release's feature level, for tests of an upgrade.
+    pub simulated_feature_level: Option<u32>,
     /// Only in an inventory file.
     pub roles: Vec<String>,
     pub labels: BTreeMap<String, String>,
@@ -73,6 +75,7 @@ impl Default for AgentFile {
             log_level: LogLevel(tracing::Level::INFO.into()),
             clock_skew: Duration(DEFAULT_CLOCK_SKEW),
             simulated_clock_offset: Duration(0),
+            simulated_feature_level: None,
             roles: Vec::new(),
             labels: BTreeMap::new(),
             source: Vec::new(),

@@ -29,3 +29,4 @@ mod support;
 mod terminal;
 mod timelines;
 mod tutorial;
+mod upgrades;

@@ -12,14 +12,14 @@ use std::time::Duration;
 
 const NODES: [&str; 3] = ["alpha", "beta", "gamma"];
 /// Makes a small cluster use relays and several owners.
-const RELAY_PLAN: [&str; 3] = [
+pub const RELAY_PLAN: [&str; 3] = [
     "--plan-flat-fan-out=false",
     "--plan-direct-shuffle=false",
     "--plan-owner-count=3",
 ];
 
 /// Each trace has the events `start`, `work` and `end`, a second apart, on three consecutive nodes.
-fn create_logs(nodes: &[impl AsRef<str>], trace_count: usize) -> ScriptedLogs {
+pub fn create_logs(nodes: &[impl AsRef<str>], trace_count: usize) -> ScriptedLogs {
     let mut logs = ScriptedLogs::new(nodes).unwrap();
     for trace in 0..trace_count {
         for (step, message) in ["start", "work", "end"].into_iter().enumerate() {
@@ -35,14 +35,14 @@ fn create_logs(nodes: &[impl AsRef<str>], trace_count: usize) -> ScriptedLogs {
     logs
 }
 
-fn list_nodes(node_count: usize) -> Vec<String> {
+pub fn list_nodes(node_count: usize) -> Vec<String> {
     (0..node_count)
         .map(|index| format!("host-{index}"))
         .collect()
 }
 
 /// One query of each kind.
-fn build_queries(arguments: &[&str]) -> Vec<Query> {
+pub fn build_queries(arguments: &[&str]) -> Vec<Query> {
     let queries = [
         Query::search("start or end", ALL_TIME),
         Query::new(
@@ -58,7 +58,7 @@ fn build_queries(arguments: &[&str]) -> Vec<Query> {
     queries.map(|query| query.with_arguments(arguments)).into()
 }
 
-fn get_node_state<'a>(answer: &'a Answer, name: &str) -> (NodeStatus, Option<&'a str>) {
+pub fn get_node_state<'a>(answer: &'a Answer, name: &str) -> (NodeStatus, Option<&'a str>) {
     let nodes = &answer.summary.coverage.nodes;
     let node = nodes.iter().find(|node| node.node == name).unwrap();
     (node.status, node.reason.as_deref())

@@ -46,7 +46,8 @@ tag_struct!(Options {
     11: explain,
     12: revisions,
     13: plan,
-    14: nodes
+    14: nodes,
+    15: min_feature_level,
 });
 tag_struct!(PlanOverrides {
     1: owner_count,

@@ -1,0 +1,26 @@
+//! Feature levels, with which agents of different releases answer one query.
+//!
+//! A level stands for all operators, message variants, packed formats and meanings of a query that a release knows. An
+//! agent refuses a query or a task above its own level. The first round runs at the level that the request needs, and
+//! tells the coordinator each node's. The other rounds run at the lowest of those.
+//!
+//! A release raises [`FEATURE_LEVEL`] if an earlier one would answer wrongly by ignoring something new. If users ask
+//! for that, [`get_required_level`] gets a case. If the planner chooses it, that checks `Manifest::get_feature_level`.
+
+use insitu_model::request::Request;
+
+pub type FeatureLevel = u32;
+
+/// This release's level.
+pub const FEATURE_LEVEL: FeatureLevel = 1;
+/// That of the first release with tagged messages.
+pub(crate) const BASE_LEVEL: FeatureLevel = 1;
+
+/// The lowest level at which a node answers `request` rightly.
+pub(crate) fn get_required_level(request: &Request) -> FeatureLevel {
+    request.options.min_feature_level.max(BASE_LEVEL)
+}
+
+pub(crate) fn describe_outdated_agent(level: FeatureLevel, required_level: FeatureLevel) -> String {
+    format!("the agent has feature level {level}, and the query needs level {required_level}")
+}

@@ -1,0 +1,38 @@
+//! Real agents in the middle of an upgrade.
+
+use crate::partial_answers::{RELAY_PLAN, build_queries, create_logs, get_node_state, list_nodes};
+use crate::support::{Fixture, share_machine};
+use insitu_cluster::FEATURE_LEVEL;
+use insitu_testkit::answer::NodeStatus;
+
+#[test]
+fn fleet_with_two_feature_levels_answers_whole_and_names_outdated_nodes() {
+    let _machine = share_machine();
+    let nodes = list_nodes(9);
+    let logs = create_logs(&nodes, 90);
+    let (outdated, upgraded) = nodes.split_at(4);
+    let next_level = FEATURE_LEVEL + 1;
+    for node in upgraded {
+        let setting = format!("simulated_feature_level = {next_level}");
+        logs.write_settings(node, &setting).unwrap();
+    }
+    let fixture = Fixture::start_scripted(&logs);
+    let requirement = format!("--min-feature-level={next_level}");
+    for arguments in [&[][..], &RELAY_PLAN] {
+        for query in build_queries(arguments) {
+            for coordinator in ["--coordinator=host-0", "--coordinator=host-8"] {
+                fixture.check_query(&query.clone().with_arguments(&[coordinator]));
+            }
+            let answer = fixture.check_claims(&query.with_arguments(&[&requirement]));
+            for node in &nodes {
+                let is_named =
+                    get_node_state(&answer, node) == (NodeStatus::Missing, Some("version"));
+                assert_eq!(is_named, outdated.contains(node), "{node}");
+            }
+            let notice = format!(
+                "host-0 and 3 more: this query needs feature level {next_level}; upgrade the agent"
+            );
+            assert!(answer.summary.notices.contains(&notice));
+        }
+    }
+}
