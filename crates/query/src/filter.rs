@@ -100,6 +100,15 @@ impl Test {
             _ => Vec::new(),
         }
     }
+
+    /// The case-folded text of a phrase or a whole value without wildcards.
+    pub fn get_plain_text(&self) -> Option<&[u8]> {
+        match self {
+            Test::Phrase(phrase) => phrase.segments.get_only(),
+            Test::Equals(equals) => equals.as_exact(),
+            _ => None,
+        }
+    }
 }
 
 impl Predicate {

@@ -1,5 +1,6 @@
 //! The covering index: its file format, how it is built, and the set of segments that queries see.
 
+pub mod addresses;
 pub mod block;
 pub mod build;
 pub mod choices;

@@ -130,6 +130,14 @@ impl Segments {
         self.is_latin1 && str::from_utf8(value).is_ok()
     }
 
+    /// The text, unless it has a wildcard.
+    pub(super) fn get_only(&self) -> Option<&[u8]> {
+        match self.finders.as_slice() {
+            [only] => Some(only.needle()),
+            _ => None,
+        }
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = &[u8]> {
         self.finders.iter().map(Finder::needle)
     }
@@ -275,10 +283,7 @@ impl Equals {
 
     /// The case-folded value, unless it has a wildcard.
     pub fn as_exact(&self) -> Option<&[u8]> {
-        match self.segments.finders.as_slice() {
-            [only] => Some(only.needle()),
-            _ => None,
-        }
+        self.segments.get_only()
     }
 
     pub(super) fn get_required_words(&self) -> Vec<RequiredWord> {

@@ -13,18 +13,20 @@ mod variables;
 use super::block::{Block, Rows};
 use super::codec::Result;
 use super::decimal::Decimal;
-use super::dictionary::{Dictionary, DictionaryBuilder, Kind, Template};
+use super::dictionary::{Attributes, Dictionary, DictionaryBuilder, FieldKey, Kind, Template};
 use super::directory::{Directory, Entry, get_key};
 use super::segment::{Extent, SegmentWriter};
+use super::words::SPAN_ID_CLASSES;
 use crate::content::{EventStream, Stage, TimeRange};
 use crate::scan_cache::{Chunk, Head};
 use budget::Budget;
-use collect::{Collector, StreamContext};
+use collect::{ANONYMOUS_FIELD, Collector, StreamContext};
 use foldhash::HashMap;
 use generalize::Mapping;
 use insitu_logfiles::ReadError;
 use mappings::apply_mappings;
 use shapes::Shapes;
+use std::sync::Arc;
 
 /// A block ends after the read that brings it to this size, which is just under four reads.
 const BLOCK_BYTES: u64 = 900 << 10;
@@ -215,7 +217,11 @@ impl SegmentBuilder {
     /// The bytes of the segment's file.
     pub fn finish(mut self) -> Result<Vec<u8>> {
         let log_bytes = self.get_log_bytes();
-        let budget = Budget::new(log_bytes, &self.collector.rows);
+        let budget = Budget::new(
+            log_bytes,
+            &self.collector.rows,
+            self.collector.value_ids.len(),
+        );
         self.collector.count_values();
         let shapes = Shapes::assign(&self.collector, &budget);
         let mut mappings: Vec<Option<&Mapping>> = vec![None; self.collector.values.len()];
@@ -233,14 +239,34 @@ impl SegmentBuilder {
         let traces = self.write_blocks(&mut writer, shape_ids, &numbers)?;
 
         let tokens = std::mem::take(&mut self.collector.tokens);
+        let mut has_columns = vec![false; self.collector.fields.len()];
+        for mapping in mappings.iter().flatten() {
+            has_columns[mapping.field] |= mapping.kind == Kind::Number;
+        }
         let (mut words, dropped_lengths) = tokens.finish(
-            self.collector.fields.len(),
+            &has_columns,
             budget.get_word_bytes(writer.get_size(), traces.len()),
+            budget.address_bytes,
         );
         for (value, &template_id) in self.collector.values.iter().zip(&ids.templates) {
             if let Some(template_id) = template_id {
-                writer.dictionary.variables[template_id as usize]
+                let has_dropped_words = writer.dictionary.variables[template_id as usize]
                     .unindex(dropped_lengths[value.field]);
+                if has_dropped_words {
+                    let template = &mut writer.dictionary.templates[template_id as usize];
+                    Arc::make_mut(&mut template.field).targets |= FieldKey::PARTLY_INDEXED;
+                }
+            }
+        }
+        let span_flags = [
+            Attributes::HAS_INDEXED_SPAN_ID,
+            Attributes::HAS_INDEXED_PARENT_SPAN_ID,
+        ];
+        for (class, flag) in SPAN_ID_CLASSES.into_iter().zip(span_flags) {
+            if dropped_lengths[ANONYMOUS_FIELD] >> class & 1 == 1 {
+                for shape in &mut writer.dictionary.shapes {
+                    shape.attributes.flags &= !flag;
+                }
             }
         }
         // A discarded block can leave entries behind.

@@ -41,6 +41,9 @@ impl FieldKey {
     pub const ANONYMOUS: u8 = 16;
     /// A pair in a message, which hides no label of the source.
     pub const MENTION: u8 = 32;
+    /// The word directory left out some of the field's words. It keeps a merge from joining the field's templates
+    /// with those of segments that have all words.
+    pub const PARTLY_INDEXED: u8 = 64;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -86,6 +89,9 @@ impl Attributes {
     pub const HAS_SPAN_ID: u16 = 4;
     pub const HAS_PARENT_SPAN_ID: u16 = 8;
     pub const HAS_TIME_FIELD: u16 = 16;
+    /// The word directory has the event's span ID.
+    pub const HAS_INDEXED_SPAN_ID: u16 = 256;
+    pub const HAS_INDEXED_PARENT_SPAN_ID: u16 = 512;
     /// The raw bytes spell letters, digits and simple punctuation as the values do.
     pub const IS_VERBATIM: u16 = 64;
     /// Each value is a substring of the raw bytes.

@@ -15,6 +15,16 @@ pub const LETTERS: Alphabet = NON_ASCII - 1 - DIGITS;
 const NON_ASCII: Alphabet = 1 << 36;
 /// A letter that is not ASCII and folds to `i`.
 const NON_ASCII_I: Alphabet = 1 << 37;
+/// Marks a set that has an address, as [`super::addresses::find_addresses`] defines it.
+pub const ADDRESS: Alphabet = 1 << 38;
+/// These mark a set that has its event's span ID, and its parent span ID.
+pub const SPAN_IDS: [Alphabet; 2] = [1 << 39, 1 << 40];
+/// The length of the span IDs that the word directory has.
+pub const SPAN_ID_BYTES: usize = 16;
+/// Longer words share this length class. The classes above it are for tokens that are chosen by their meaning.
+const MAX_LENGTH_CLASS: usize = 60;
+pub const ADDRESS_CLASS: u32 = 61;
+pub const SPAN_ID_CLASSES: [u32; 2] = [62, 63];
 /// A shorter word is hashed in a register.
 pub const SHORT_WORD_BYTES: usize = 16;
 
@@ -134,7 +144,7 @@ pub fn is_hex_id(word: &[u8], alphabet: Alphabet) -> bool {
 #[inline]
 pub fn get_length_class(word: &[u8], alphabet: Alphabet) -> u32 {
     if alphabet & NON_ASCII == 0 {
-        word.len().min(63) as u32
+        word.len().min(MAX_LENGTH_CLASS) as u32
     } else {
         0
     }
@@ -155,6 +165,15 @@ impl WordSet {
         self.lengths |= 1 << get_length_class(word, alphabet);
         self.alphabet |= alphabet;
         self.has_word_without_digit |= alphabet & DIGITS == 0;
+    }
+
+    #[inline]
+    pub fn insert_address(&mut self) {
+        self.alphabet |= ADDRESS;
+    }
+
+    pub fn has_address(&self) -> bool {
+        self.alphabet & ADDRESS != 0
     }
 
     pub fn extend(&mut self, other: WordSet) {
@@ -201,14 +220,27 @@ impl Variables {
         self.unindexed.extend(other.unindexed);
     }
 
-    /// Records that the words of the length classes in the mask `lengths` are not in a directory.
-    pub fn unindex(&mut self, lengths: u64) {
-        if self.indexed.lengths & lengths != 0 {
+    /// Records that the tokens of the classes in the mask `lengths` are not in a directory. Returns whether
+    /// there are any.
+    pub fn unindex(&mut self, mut lengths: u64) -> bool {
+        let has_addresses = lengths >> ADDRESS_CLASS & 1 == 1 && self.indexed.has_address();
+        if has_addresses {
+            self.unindexed.insert_address();
+        }
+        for (class, marker) in SPAN_ID_CLASSES.into_iter().zip(SPAN_IDS) {
+            if lengths >> class & 1 == 1 && self.indexed.alphabet & marker != 0 {
+                lengths |= 1 << SPAN_ID_BYTES;
+            }
+        }
+        let has_words = self.indexed.lengths & lengths != 0;
+        if has_words {
             self.unindexed.extend(WordSet {
                 lengths: self.indexed.lengths & lengths,
+                alphabet: self.indexed.alphabet & !ADDRESS,
                 ..self.indexed
             });
             self.indexed.lengths &= !lengths;
         }
+        has_addresses || has_words
     }
 }

@@ -257,6 +257,11 @@ impl<'a> Decider<'a> {
                     .level
                     .map(|level| test.matches(level.as_str().as_bytes())),
                 (_, Test::SameTraceId(_)) if !is_found(1) => Some(false),
+                _ if is_in_word_directory(target, attributes)
+                    && !is_found(info.word_probe_bits) =>
+                {
+                    Some(false)
+                }
                 _ => {
                     open.needs_log = true;
                     None
@@ -334,6 +339,15 @@ fn is_in_trace_column(target: &Target, attributes: Attributes) -> bool {
     match target {
         Target::RequestId => attributes.get_id_kinds().has_any(IdKinds::LONE_REQUEST),
         _ => !attributes.get_id_kinds().has_any(IdKinds::SEVERAL_TRACES),
+    }
+}
+
+/// Whether the value of `target`, which has no template, is one word that the word directory has.
+fn is_in_word_directory(target: &Target, attributes: Attributes) -> bool {
+    match target {
+        Target::SpanId => attributes.has(Attributes::HAS_INDEXED_SPAN_ID),
+        Target::ParentSpanId => attributes.has(Attributes::HAS_INDEXED_PARENT_SPAN_ID),
+        _ => false,
     }
 }
 

@@ -3,6 +3,7 @@
 use super::constants::{Constants, get_constant_key};
 use super::prefilter::Prefilter;
 use super::select::Selection;
+use crate::index::addresses::find_addresses;
 use crate::index::choices::Choices;
 use crate::index::dictionary::{FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER, Template};
 use crate::index::directory::get_key;
@@ -74,6 +75,9 @@ pub struct PredicateInfo<'a> {
     conditions: Vec<Vec<Vec<Word>>>,
     /// The index of the predicate's first probe.
     pub first_probe: usize,
+    /// The bits of the probes for the required words, and the bit of the probe for a required address, or 0.
+    pub word_probe_bits: u16,
+    address_probe_bit: u16,
     /// Set for [`Test::SameTraceId`].
     pub fingerprint: Option<u64>,
     literals: OnceLock<Vec<Alternatives>>,
@@ -134,6 +138,8 @@ impl<'a> PredicateInfo<'a> {
             predicate,
             conditions: Vec::new(),
             first_probe: probes.len(),
+            word_probe_bits: 0,
+            address_probe_bit: 0,
             fingerprint: None,
             literals: OnceLock::new(),
             literal_prefilters: Default::default(),
@@ -174,6 +180,7 @@ impl<'a> PredicateInfo<'a> {
                         trace_key: fingerprint.map(get_key),
                     });
                     probe_bit = 1 << probe_count;
+                    info.word_probe_bits |= probe_bit;
                 }
                 Word {
                     finder: Finder::new(text).into_owned(),
@@ -187,6 +194,18 @@ impl<'a> PredicateInfo<'a> {
                 .into_iter()
                 .map(|words| words.into_iter().map(&mut create_word).collect());
             info.conditions.push(alternatives.collect());
+        }
+        let probe_count = probes.len() - info.first_probe;
+        if let Some(text) = predicate.test.get_plain_text()
+            && let Some(range) = find_addresses(text).next()
+            && text.is_ascii()
+            && probe_count < MAX_PROBED_WORDS
+        {
+            probes.push(Probe {
+                word_key: Some(get_word_key(&text[range], DIGITS)),
+                trace_key: None,
+            });
+            info.address_probe_bit = 1 << probe_count;
         }
         info
     }
@@ -295,6 +314,10 @@ impl<'a> PredicateInfo<'a> {
         let template = &constants.get_dictionary().templates[id];
         let variables = &constants.get_dictionary().variables[id];
         let mut found = FoundWords::default();
+        if self.address_probe_bit != 0 && !variables.unindexed.has_address() {
+            variables.indexed.has_address().then_some(())?;
+            found.probe_bits = self.address_probe_bit;
+        }
         let mut may_occur = |word: &Word| {
             let is_unindexed = variables
                 .unindexed

@@ -13,3 +13,4 @@ mod random;
 mod shared_directories;
 mod support;
 mod unindexed;
+mod wide_events;

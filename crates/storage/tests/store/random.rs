@@ -91,6 +91,13 @@ impl LogGenerator {
                     let name: String = self.create_name().chars().map(convert).collect();
                     format!("user{name}ok")
                 }
+                7 if template.random_bool(0.5) => {
+                    format!("10.{}.0.{}", self.draw_skewed(300), self.draw_skewed(1_200))
+                }
+                8 if template.random_bool(0.5) => {
+                    let [head, middle, tail] = [(); 3].map(|()| self.random.random::<u32>());
+                    format!("{head:08x}-{:04x}-4abc-face-{tail:012x}", middle >> 16)
+                }
                 _ => WORDS.choose(&mut template).unwrap().to_string(),
             };
         }
@@ -354,7 +361,7 @@ impl QueryGenerator {
         };
         let (word, last) = (
             &value[words[index].clone()],
-            &words[(index + self.random.random_range(0..3)).min(words.len() - 1)],
+            &words[(index + self.random.random_range(0..5)).min(words.len() - 1)],
         );
         let phrase = &value[words[index].start..last.end];
         let cut = word

@@ -4,11 +4,18 @@
 //! what those leave of the target size, and have a minimum for logs whose short lines leave nothing.
 
 use super::collect::Row;
+use std::ops::Range;
 
 /// The target size of a segment, in ten-thousandths of its log's size. It leaves room for gzip checkpoints.
 const TARGET_SHARE: u64 = 365;
+/// Events with many fields have more columns and IDs for each byte. The target grows to `WIDE_TARGET_SHARE` over
+/// this range of values per event.
+const WIDE_VALUE_COUNTS: Range<u64> = 12..28;
+const WIDE_TARGET_SHARE: u64 = 560;
 /// Templates are compressed, and merged segments have each only once.
 const TEMPLATE_SHARE: u64 = 300;
+/// For addresses in the word directory, on top of the target. Access logs have one per line and little else to search.
+const ADDRESS_SHARE: u64 = 120;
 /// Estimates of what is always stored, in bits.
 const ROW_BITS: u64 = 24;
 const TRACE_BITS: u64 = 88;
@@ -24,11 +31,13 @@ pub struct Budget {
     /// For the templates of each field.
     pub template_bytes: u64,
     pub column_bytes: u64,
+    pub address_bytes: u64,
     total_bytes: u64,
 }
 
 impl Budget {
-    pub fn new(log_bytes: u64, rows: &[Row]) -> Budget {
+    /// `value_count` is the number of values in all `rows`.
+    pub fn new(log_bytes: u64, rows: &[Row], value_count: usize) -> Budget {
         let mut recent = [0; RECENT_COUNT];
         let is_new = |row: &&Row| {
             std::mem::replace(
@@ -39,11 +48,16 @@ impl Budget {
         let (row_count, trace_count) =
             (rows.len() as u64, rows.iter().filter(is_new).count() as u64);
         let required_bytes = (row_count * ROW_BITS + trace_count * TRACE_BITS) / 8;
-        let total_bytes = (log_bytes * TARGET_SHARE / 10_000)
+        let Range { start, end } = WIDE_VALUE_COUNTS;
+        let width = (value_count as u64 / row_count.max(1)).clamp(start, end);
+        let share =
+            TARGET_SHARE + (WIDE_TARGET_SHARE - TARGET_SHARE) * (width - start) / (end - start);
+        let total_bytes = (log_bytes * share / 10_000)
             .max(required_bytes + row_count * MIN_OPTIONAL_ROW_BITS / 8);
         Budget {
             template_bytes: log_bytes * TEMPLATE_SHARE / 10_000 + BASE_BYTES,
             column_bytes: (total_bytes - required_bytes) * 3 / 4 + BASE_BYTES,
+            address_bytes: log_bytes * ADDRESS_SHARE / 10_000,
             total_bytes,
         }
     }

@@ -165,6 +165,7 @@ impl Collector {
             Action::AddWords => {
                 let text = Padded::new(logged.value, buffer, scratch);
                 self.add_text(index, self.fields[index].text_id, text, event);
+                self.add_addresses(index, self.fields[index].text_id, logged.value, event);
                 None
             }
         }
@@ -246,6 +247,14 @@ impl Collector {
             (
                 Attributes::HAS_PARENT_SPAN_ID,
                 event.parent_span_id.is_some(),
+            ),
+            (
+                Attributes::HAS_INDEXED_SPAN_ID,
+                self.tokens.add_span_id(0, event.span_id),
+            ),
+            (
+                Attributes::HAS_INDEXED_PARENT_SPAN_ID,
+                self.tokens.add_span_id(1, event.parent_span_id),
             ),
             (Attributes::HAS_TIME_FIELD, has_time_field),
             (

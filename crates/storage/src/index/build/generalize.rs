@@ -6,6 +6,7 @@ use super::collect::{
     ANONYMOUS_FIELD, Collector, MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, split_prefix,
 };
 use super::tokens::{Token, Tokens};
+use crate::index::addresses::find_addresses;
 use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::{FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER};
 use crate::index::words::{Variables, get_alphabet};
@@ -306,6 +307,14 @@ impl FieldPlan {
                     word,
                     get_alphabet(word),
                 ));
+            }
+            if value.kind == Kind::Exact && !matches!(mapping.kind, Kind::Exact | Kind::Choice) {
+                for range in find_addresses(&value.text) {
+                    mapping.variables.indexed.insert_address();
+                    mapping
+                        .tokens
+                        .push(Token::from_address(self.index, &value.text[range]));
+                }
             }
         }
     }

@@ -1,11 +1,18 @@
 //! The entries of the word directory while a segment is built.
 
+use super::collect::ANONYMOUS_FIELD;
 use crate::index::directory::{Entry, KEY_BITS, sort_by_directory_key};
-use crate::index::words::{Alphabet, DIGITS, Variables, get_length_class, get_word_key};
+use crate::index::words::{
+    ADDRESS_CLASS, Alphabet, DIGITS, SPAN_ID_BYTES, SPAN_ID_CLASSES, Variables, get_length_class,
+    get_word_key,
+};
 use foldhash::HashMap;
+use insitu_formats::scan::is_lowercase_hex;
 
 /// Numbers up to this length occur in nearly every block, so their entries would exclude nothing.
 const MAX_COMMON_NUMBER_LENGTH: usize = 3;
+/// Words up to this length are in so many blocks that their entries exclude little.
+const MAX_SHORT_WORD_LENGTH: u32 = 4;
 const BLOCK_BITS: u32 = 14;
 pub const MAX_BLOCK_COUNT: usize = 1 << BLOCK_BITS;
 const LENGTH_BITS: u32 = 6;
@@ -21,6 +28,18 @@ const FURTHER_ENTRY_BITS: u64 = 5;
 pub struct Token(u64);
 
 impl Token {
+    /// A token without a key.
+    #[inline(always)]
+    pub fn from_class(field: usize, length_class: u32) -> Token {
+        Token((field as u64) << LENGTH_BITS | u64::from(length_class))
+    }
+
+    /// The token of `address`, which is in a value of `field`.
+    #[inline]
+    pub fn from_address(field: usize, address: &[u8]) -> Token {
+        Token::from_class(field, ADDRESS_CLASS).with_key(get_word_key(address, DIGITS))
+    }
+
     /// `self` has only a class.
     #[inline(always)]
     pub fn with_key(self, key: u32) -> Token {
@@ -95,9 +114,21 @@ impl Tokens {
             return None;
         }
         variables.indexed.insert(word, alphabet);
-        Some(Token(
-            (field as u64) << LENGTH_BITS | u64::from(get_length_class(word, alphabet)),
-        ))
+        Some(Token::from_class(field, get_length_class(word, alphabet)))
+    }
+
+    /// Adds `id`, which is an event's span ID if `index` is 0 and its parent span ID if it is 1. Returns false for an
+    /// ID that the directory does not take.
+    #[inline(always)]
+    pub fn add_span_id(&mut self, index: usize, id: Option<&[u8]>) -> bool {
+        let id = id.and_then(|id| <&[u8; SPAN_ID_BYTES]>::try_from(id).ok());
+        let Some(id) = id.filter(|id| is_lowercase_hex(id)) else {
+            return false;
+        };
+        let class = Token::from_class(ANONYMOUS_FIELD, SPAN_ID_CLASSES[index]);
+        // The alphabet of digits skips the case folding, which `id` does not need.
+        self.add(class.with_key(get_word_key(id, DIGITS)));
+        true
     }
 
     #[inline(always)]
@@ -121,19 +152,34 @@ impl Tokens {
         size_of_val(self.tokens.as_slice())
     }
 
-    /// Leaves out the costliest classes until the rest fits in about `max_bytes`. Returns the sorted entries,
-    /// and for each field the mask of the length classes that were left out.
-    pub fn finish(mut self, field_count: usize, max_bytes: u64) -> (Vec<Entry>, Vec<u64>) {
+    /// Leaves out the classes that cost most for their use until the rest fits in about `max_bytes`. Addresses
+    /// may take `address_bytes` more. `has_columns` is by field. Returns the sorted entries, and for each field the
+    /// mask of the classes that were left out.
+    pub fn finish(
+        mut self,
+        has_columns: &[bool],
+        max_bytes: u64,
+        address_bytes: u64,
+    ) -> (Vec<Entry>, Vec<u64>) {
         sort_by_directory_key(&mut self.tokens, Token::get_key);
-        let mut dropped_lengths = vec![0u64; field_count];
-        while let excess_bits @ 1.. = self.estimate_bits(|_, _| {}).saturating_sub(8 * max_bytes) {
+        let mut dropped_lengths = vec![0u64; has_columns.len()];
+        let get_excess_bits = |tokens: &Tokens| {
+            let mut address_bits = 0;
+            let total_bits = tokens.estimate_bits(|class, bits| {
+                address_bits += bits * u64::from(class % (1 << LENGTH_BITS) == ADDRESS_CLASS);
+            });
+            total_bits.saturating_sub(8 * max_bytes + address_bits.min(8 * address_bytes))
+        };
+        while let excess_bits @ 1.. = get_excess_bits(&self) {
             let mut class_bits: HashMap<u32, u64> = HashMap::default();
             self.estimate_bits(|class, bits| *class_bits.entry(class).or_default() += bits);
             let mut classes: Vec<(u64, u32)> = class_bits
                 .into_iter()
                 .map(|(class, bits)| (bits, class))
                 .collect();
-            classes.sort_unstable();
+            classes.sort_unstable_by_key(|&(bits, class)| {
+                (bits * get_cost_factor(class, has_columns), class)
+            });
             // Classes can share words, so the saving may be smaller than their sum, and the loop repeats.
             let mut saved_bits = 0;
             while saved_bits < excess_bits
@@ -148,6 +194,11 @@ impl Tokens {
                 dropped_lengths[(class >> LENGTH_BITS) as usize] >> (class % (1 << LENGTH_BITS)) & 1
                     == 0
             });
+        }
+        let span_classes = SPAN_ID_CLASSES.iter().map(|class| 1 << class).sum::<u64>();
+        let dropped_span_classes = dropped_lengths[ANONYMOUS_FIELD] & span_classes;
+        for lengths in &mut dropped_lengths {
+            *lengths |= dropped_span_classes;
         }
         (
             self.tokens.into_iter().map(Token::to_entry).collect(),
@@ -168,5 +219,17 @@ impl Tokens {
             total += bits;
         }
         total
+    }
+}
+
+/// The factor on the size of `class` when classes are ranked. It is high if filters lose little without the class.
+fn get_cost_factor(class: u32, has_columns: &[bool]) -> u64 {
+    match class % (1 << LENGTH_BITS) {
+        ADDRESS_CLASS => 1,
+        _ if has_columns[(class >> LENGTH_BITS) as usize] => 64,
+        1..=MAX_SHORT_WORD_LENGTH => 32,
+        length_class if length_class == SPAN_ID_CLASSES[1] => 32,
+        length_class if length_class == SPAN_ID_CLASSES[0] => 6,
+        _ => 4,
     }
 }

@@ -4,13 +4,14 @@
 
 use super::padded::{PADDING_BYTES, Padded};
 use super::tokens::{Token, Tokens};
+use crate::index::addresses::find_addresses;
 use crate::index::dictionary::PLACEHOLDER;
 use crate::index::words::{
-    Alphabet, DIGITS, HEX_DIGITS, LETTERS, SHORT_WORD_BYTES, Variables, fold_short_word,
-    get_alphabet, get_short_word_key, is_hex_id, visit_words,
+    ADDRESS_CLASS, Alphabet, DIGITS, HEX_DIGITS, LETTERS, SHORT_WORD_BYTES, SPAN_ID_BYTES,
+    SPAN_IDS, Variables, fold_short_word, get_alphabet, get_short_word_key, is_hex_id, visit_words,
 };
 use insitu_formats::Event;
-use insitu_formats::scan::{is_lowercase_hex, match_range};
+use insitu_formats::scan::{compact_uuid, is_lowercase_hex, match_range};
 use std::ops::Range;
 use wide::u8x16;
 
@@ -20,10 +21,15 @@ const SHORT_COPY_BYTES: usize = 32;
 /// A text that has this many different letters before its end is assumed to have all.
 const MANY_LETTERS: u32 = 18;
 
+const UUID_BYTES: usize = 36;
+/// The first word of a UUID, which stands for all of it in the directory, and its other words.
+const UUID_HEAD_BYTES: usize = 8;
+const UUID_TAIL_WORDS: [Range<usize>; 4] = [9..13, 14..18, 19..23, 24..UUID_BYTES];
+
 /// The words of a longer event stay out of the directory, since their tokens would take more memory than the event.
 pub const MAX_TOKENIZED_EVENT_BYTES: usize = 256 << 10;
 
-/// Where a value has a short ASCII word that the directory should have.
+/// Where a value has a short ASCII word or an address that the directory should have.
 pub struct WordSlot {
     start: usize,
     length: usize,
@@ -42,7 +48,14 @@ impl WordSlot {
 /// The words for which [`VariableCollector::mask_digits`] adds tokens. Returns `None` unless they are at the
 /// same offsets, and the variables are the same, for each value that differs from `text` in digits and IDs.
 pub fn find_word_slots(text: &[u8], field: usize, event: &Event<'_>) -> Option<Vec<WordSlot>> {
-    let mut slots = text.is_ascii().then(Vec::new);
+    let create_address_slot = |range: Range<usize>| WordSlot {
+        start: range.start,
+        length: range.len(),
+        class: Token::from_class(field, ADDRESS_CLASS),
+    };
+    let mut slots: Option<Vec<WordSlot>> = text
+        .is_ascii()
+        .then(|| find_addresses(text).map(create_address_slot).collect());
     visit_words(text, |range, alphabet| {
         let word = &text[range.clone()];
         if alphabet & DIGITS == 0 {
@@ -73,6 +86,16 @@ fn is_own_id(word: &[u8], event: &Event<'_>) -> bool {
     find_id(word, ids)
         .and_then(|index| ids[index])
         .is_some_and(|id| std::ptr::eq(id, word))
+}
+
+/// Whether `text` starts with a UUID in lower case that ends a word.
+#[inline(always)]
+fn starts_with_uuid(text: &[u8]) -> bool {
+    text.get(UUID_TAIL_WORDS[0].end) == Some(&b'-')
+        && text.get(..UUID_BYTES).and_then(compact_uuid).is_some()
+        && text
+            .get(UUID_BYTES)
+            .is_none_or(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric())
 }
 
 /// One bit for each of up to [`WINDOW_BYTES`] bytes.
@@ -201,7 +224,7 @@ impl<'a> VariableCollector<'a> {
         mut visit: impl FnMut(Range<usize>),
     ) {
         let (bytes, mut position) = (text.get_text(), 0);
-        while position < bytes.len() {
+        'windows: while position < bytes.len() {
             let mut window = Window::new(text, position);
             // A word at the window's end may go on, so the next window starts with it.
             let length = WINDOW_BYTES - (window.digits | window.letters).leading_ones() as usize;
@@ -225,7 +248,18 @@ impl<'a> VariableCollector<'a> {
                 let range = position + start as usize..position + end as usize;
                 let classes = [window.digits & bits != 0, window.letters & bits != 0];
                 self.add_ascii_word(text, range.clone(), classes, IS_ALL.then_some(letters));
-                visit(range);
+                visit(range.clone());
+                if range.len() == UUID_HEAD_BYTES && starts_with_uuid(&bytes[range.start..]) {
+                    for word in UUID_TAIL_WORDS {
+                        let word = range.start + word.start..range.start + word.end;
+                        let unindexed = &mut self.variables.unindexed;
+                        unindexed.insert(&bytes[word.clone()], HEX_DIGITS);
+                        unindexed.insert(&bytes[word.clone()], HEX_DIGITS & !DIGITS);
+                        visit(word);
+                    }
+                    position = range.start + UUID_BYTES;
+                    continue 'windows;
+                }
             }
             position += length;
         }
@@ -285,7 +319,7 @@ impl<'a> VariableCollector<'a> {
         );
     }
 
-    /// The event's trace ID is already in the trace directory, and span IDs would fill the word directory.
+    /// The event's trace ID is already in the trace directory, and its span IDs are in the word directory.
     #[inline(always)]
     fn add_word(&mut self, word: &[u8], alphabet: Alphabet) {
         let ids = [
@@ -300,6 +334,10 @@ impl<'a> VariableCollector<'a> {
         };
         match id_index {
             Some(0) => self.variables.indexed.insert(word, alphabet),
+            Some(index) if word.len() == SPAN_ID_BYTES => self
+                .variables
+                .indexed
+                .insert(word, alphabet | SPAN_IDS[index - 1]),
             Some(_) => self.variables.unindexed.insert(word, alphabet),
             None => {
                 if let Some(token) =

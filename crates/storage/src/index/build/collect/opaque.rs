@@ -1,6 +1,9 @@
-//! Summarizes the words of timestamps and IDs, which get neither a template nor directory entries.
+//! Summarizes the words of timestamps and IDs, which get no template, and directory entries only as IDs of their event.
 
-use crate::index::words::{DIGITS, HEX_DIGITS, Variables, visit_words};
+use crate::index::addresses::find_addresses;
+use crate::index::words::{
+    Alphabet, DIGITS, HEX_DIGITS, SPAN_ID_BYTES, SPAN_IDS, Variables, visit_words,
+};
 use insitu_formats::scan::{compact_uuid, is_lowercase_hex, match_range};
 use insitu_formats::{Event, Field, Role};
 use wide::u8x16;
@@ -11,8 +14,8 @@ const FORM_COUNT: usize = 4;
 /// The values that a field's variables are known to cover.
 #[derive(Default)]
 pub struct OpaqueSummary {
-    /// The length of the last hex ID, and whether it was the trace ID.
-    last_id: (usize, bool),
+    /// The length of the last hex ID, and its marker if a directory has it.
+    last_id: (usize, Option<Alphabet>),
     /// Whether all lower-case UUIDs are covered, without and with OpenStack's prefix.
     has_uuids: [bool; 2],
     /// The last other values, by their length. All that differ from one only in their digits are covered too.
@@ -30,9 +33,18 @@ impl OpaqueSummary {
             _ => false,
         };
         if is_id {
-            let is_trace_id = logged.role == Role::TraceId
-                && event.trace_id.is_some_and(|id| std::ptr::eq(id, text));
-            (self.last_id != (text.len(), is_trace_id)).then(|| self.add_id(text, is_trace_id))
+            let (indexed_id, marker) = match logged.role {
+                Role::TraceId => (event.trace_id, 0),
+                Role::SpanId if text.len() == SPAN_ID_BYTES => (event.span_id, SPAN_IDS[0]),
+                Role::ParentSpanId if text.len() == SPAN_ID_BYTES => {
+                    (event.parent_span_id, SPAN_IDS[1])
+                }
+                _ => (None, 0),
+            };
+            let marker = indexed_id
+                .is_some_and(|id| std::ptr::eq(id, text))
+                .then_some(marker);
+            (self.last_id != (text.len(), marker)).then(|| self.add_id(text, marker))
         } else if let uuid = text.strip_prefix(b"req-").unwrap_or(text)
             && compact_uuid(uuid).is_some()
         {
@@ -48,15 +60,15 @@ impl OpaqueSummary {
     }
 
     #[cold]
-    fn add_id(&mut self, text: &[u8], is_trace_id: bool) -> Variables {
-        self.last_id = (text.len(), is_trace_id);
+    fn add_id(&mut self, text: &[u8], marker: Option<Alphabet>) -> Variables {
+        self.last_id = (text.len(), marker);
         let mut variables = Variables::default();
-        let words = if is_trace_id {
+        let words = if marker.is_some() {
             &mut variables.indexed
         } else {
             &mut variables.unindexed
         };
-        words.insert(text, HEX_DIGITS);
+        words.insert(text, HEX_DIGITS | marker.unwrap_or(0));
         words.insert(text, HEX_DIGITS & !DIGITS);
         variables
     }
@@ -90,6 +102,9 @@ fn summarize_text(text: &[u8], last_text: &mut Vec<u8>) -> Variables {
     visit_words(text, |range, alphabet| {
         variables.unindexed.insert(&text[range], widen(alphabet))
     });
+    if find_addresses(text).next().is_some() {
+        variables.unindexed.insert_address();
+    }
     text.clone_into(last_text);
     variables
 }

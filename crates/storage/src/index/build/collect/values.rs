@@ -2,10 +2,11 @@
 
 use super::fields::{Field, MAX_OCCURRENCE};
 use super::{Collector, hash_text};
+use crate::index::addresses::find_addresses;
 use crate::index::build::padded::Padded;
 use crate::index::build::short_key::ShortKey;
 use crate::index::build::tokens::Token;
-use crate::index::build::variables::VariableCollector;
+use crate::index::build::variables::{MAX_TOKENIZED_EVENT_BYTES, VariableCollector};
 use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::{FieldKey, Kind};
 use crate::index::words::Variables;
@@ -178,6 +179,12 @@ impl Collector {
         } else {
             self.add_masked_value(index, padded, event)
         };
+        if !matches!(
+            self.values[value_id as usize].kind,
+            Kind::Exact | Kind::Number
+        ) {
+            self.add_addresses(index, value_id, text, event);
+        }
         // What becomes of a word as long as an ID depends on the event.
         if let Some(key) = ShortKey::new(padded, index as u32)
             && self.tokens.added_count <= token_count + 1
@@ -245,6 +252,19 @@ impl Collector {
             .variables
             .extend(collector.variables);
         id
+    }
+
+    /// Adds the addresses in `text`, which is a whole value of the field `index`, to the variables of the value `id`.
+    #[inline]
+    pub(super) fn add_addresses(&mut self, index: usize, id: u32, text: &[u8], event: &Event<'_>) {
+        let variables = &mut self.values[id as usize].variables;
+        for range in find_addresses(text) {
+            if event.raw.len() > MAX_TOKENIZED_EVENT_BYTES {
+                return variables.unindexed.insert_address();
+            }
+            variables.indexed.insert_address();
+            self.tokens.add(Token::from_address(index, &text[range]));
+        }
     }
 
     fn add_masked_value(&mut self, index: usize, text: Padded<'_>, event: &Event<'_>) -> u32 {

@@ -1,0 +1,95 @@
+//! Filters on events with many varied fields read few of the log's bytes.
+
+use crate::support::{count_matches, create_index_config, open_indexed, write_log};
+use insitu_model::store::LogStore;
+use rand::prelude::*;
+use std::fmt::Write;
+use std::sync::Arc;
+use tempfile::TempDir;
+
+const EVENT_COUNT: usize = 20_000;
+
+/// Events in which each text field has its own templates, in any combination with those of the others.
+fn create_log() -> String {
+    let mut random = StdRng::seed_from_u64(5);
+    let mut log = String::new();
+    let name_item = |index: u8| {
+        format!(
+            "{}{}",
+            char::from(b'g' + index / 8),
+            char::from(b'k' + index % 8)
+        )
+    };
+    for index in 0..EVENT_COUNT {
+        let [first, second, third, fourth]: [u8; 4] = random.random();
+        let [span, parent, head, tail]: [u64; 4] = random.random();
+        let [table, page, action] = [(); 3].map(|()| name_item(random.random_range(0..40)));
+        let lock = if index % 5 == 0 { " SKIP LOCKED" } else { "" };
+        let cause = if index % 400 == 0 {
+            "starvation"
+        } else {
+            "none"
+        };
+        writeln!(
+            log,
+            r#"{{"ts":"2023-11-15T01:{:02}:{:02}Z","level":"info","msg":"served {action} in {first} steps","trace_id":"{:032x}","span_id":"{span:016x}","parent_span_id":"{parent:016x}","peer":"from {first}.{second}.{third}.{fourth}:443","job":"{:08x}-{:04x}-4{:03x}-a{:03x}-{:012x}","path":"/{page}/{}?cause={cause}&n={second}","query":"SELECT * FROM {table} WHERE id = {}{lock} LIMIT 1","padding":"{}"}}"#,
+            index / 600,
+            index / 10 % 60,
+            index / 8 + 1,
+            head >> 32,
+            head & 0xffff,
+            head >> 16 & 0xfff,
+            tail & 0xfff,
+            tail >> 16,
+            index + 100,
+            index + 100,
+            "-".repeat(400),
+        )
+        .unwrap();
+    }
+    log
+}
+
+fn open_store(log: &str) -> (Arc<dyn LogStore>, TempDir) {
+    let root = tempfile::tempdir().unwrap();
+    let logs = root.path().join("logs");
+    std::fs::create_dir(&logs).unwrap();
+    write_log(&logs.join("app.log.1"), log.as_bytes());
+    (
+        open_indexed(&logs, create_index_config(&root.path().join("index"))),
+        root,
+    )
+}
+
+#[test]
+fn an_id_or_an_address_reads_one_block() {
+    let log = create_log();
+    let (store, _root) = open_store(&log);
+    let line = log.lines().nth(EVENT_COUNT / 2).unwrap();
+    let get_value = |prefix: &str| {
+        line.split_once(prefix)
+            .unwrap()
+            .1
+            .split(['"', ':'])
+            .next()
+            .unwrap()
+    };
+    let span_id = get_value(r#""span_id":""#);
+    let address = get_value("from ");
+    let uuid = get_value(r#""job":""#);
+    let filters = [
+        format!("span_id:{span_id}"),
+        span_id.to_uppercase(),
+        format!("parent_span_id:{}", get_value(r#""parent_span_id":""#)),
+        address.into(),
+        format!(r#"peer:"from {address}:443""#),
+        uuid.into(),
+        format!("job:{uuid}"),
+    ];
+    for filter in filters {
+        let (count, log_bytes) = count_matches(&*store, &filter);
+        assert_eq!(count, 1, "{filter}");
+        assert!(log_bytes < 1_500_000, "{filter} read {log_bytes} bytes");
+    }
+    assert_eq!(count_matches(&*store, &uuid[24..]).0, 1);
+}
