@@ -78,6 +78,18 @@ pub trait LinkSnapshot {
         steps: &[StepScan],
         visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
     );
+
+    /// Like [`Self::visit_events`], but may leave out the events that have no pair with a child of `child_ranks`,
+    /// and whose primary IDs are of the key field.
+    fn visit_linking_events(
+        &self,
+        ids: &[Id],
+        _child_ranks: RankMask,
+        window: Window,
+        visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
+    ) {
+        self.visit_events(ids, window, &[], visit);
+    }
 }
 
 /// The ranks that occur in a set of events.

@@ -43,7 +43,7 @@ use insitu_model::store::{
 };
 use insitu_query::Micros;
 use insitu_query::filter::Filter;
-use insitu_query::ids::{Id, Rank};
+use insitu_query::ids::{Id, Rank, RankMask};
 use insitu_query::time::Window;
 use pairs::ScannedRange;
 use parking_lot::Mutex;
@@ -221,6 +221,17 @@ impl LinkSnapshot for NodeSnapshot {
         steps: &[StepScan],
         visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
     ) {
-        self.find_events(ids, window, steps, visit);
+        self.find_events(ids, u8::MAX, window, steps, visit);
+    }
+
+    fn visit_linking_events(
+        &self,
+        ids: &[Id],
+        child_ranks: RankMask,
+        window: Window,
+        visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
+    ) {
+        let kinds = pairs::get_linking_kinds(&self.get_fields().ids, child_ranks);
+        self.find_events(ids, kinds, window, &[], visit);
     }
 }

@@ -143,7 +143,7 @@ fn find_children(
     let candidates = Mutex::new(LinkCollector::new(context, usize::MAX));
     let found_parents = Mutex::new(BTreeMap::new());
     let pair_times = Mutex::new(None::<Window>);
-    snapshot.visit_events(parents, context.get_pair_window(), &[], &|event| {
+    snapshot.visit_linking_events(parents, child_ranks, context.get_pair_window(), &|event| {
         let pairs = Pair::list_from_ids(
             context.fields,
             context.fingerprint_seed,

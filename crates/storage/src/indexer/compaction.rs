@@ -7,6 +7,7 @@ use crate::index::trace_directory::group_by_directory;
 use crate::layout::{Layout, SegmentUse};
 use crate::store::Shared;
 use insitu_model::store::Work;
+use insitu_query::time::Window;
 use std::sync::Arc;
 
 /// About an hour of a busy node. It bounds the memory of a merge and of a query's plan.
@@ -104,17 +105,36 @@ fn choose_merge_inputs(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<
         Phase::AfterBackfill => vec![(0..1, FAN_IN), (1..4, 2)],
     };
     tiers.into_iter().find_map(|(tiers, min_count)| {
-        let mut candidates: Vec<&SegmentUse> = uses
+        let candidates: Vec<&SegmentUse> = uses
             .iter()
             .rev()
             .filter(|used| tiers.contains(&get_tier(used)))
             .collect();
-        if phase == Phase::Backfill {
-            // Segments that were built one after the other are adjacent, in whichever direction it goes.
-            candidates.sort_by_key(|used| used.segment.id);
-        }
-        find_run(&candidates, min_count, |run| count_fitting(run, quota)).map(<[_]>::to_vec)
+        let count_fitting = |run: &[&SegmentUse]| count_fitting(run, quota);
+        let run = match min_count {
+            BACKFILL_FAN_IN => find_backfill_run(&candidates, |used| used.window, count_fitting),
+            _ => find_run(&candidates, min_count, count_fitting),
+        };
+        run.map(<[_]>::to_vec)
     })
+}
+
+/// A backfill builds segments of several days at once, and fills the gaps between them later. So a run of `candidates`,
+/// which are oldest first, has no gap that is longer than the segments on its two sides.
+fn find_backfill_run<T>(
+    candidates: &[T],
+    get_window: impl Fn(&T) -> Window,
+    count_fitting: impl Fn(&[T]) -> usize,
+) -> Option<&[T]> {
+    let get_length = |window: Window| window.until.saturating_sub(window.since);
+    let are_adjacent = |older: &T, newer: &T| {
+        let older = get_window(older);
+        let newer = get_window(newer);
+        newer.since.saturating_sub(older.until)
+            <= get_length(older).saturating_add(get_length(newer))
+    };
+    (candidates.chunk_by(are_adjacent))
+        .find_map(|run| find_run(run, BACKFILL_FAN_IN, &count_fitting))
 }
 
 /// The first run of `candidates` that is worth a merge. `count_fitting` limits the length of a run.
@@ -232,4 +252,29 @@ pub fn rebuild(
             .filter(|&is_complete| is_complete)?;
     }
     builder.finish().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use insitu_query::time::{DAY, MINUTE};
+
+    /// The first `count` minutes of `day`, one per segment.
+    fn list_windows(day: i64, count: i64) -> impl Iterator<Item = Window> {
+        (0..count).map(move |minute| Window {
+            since: day * DAY + minute * MINUTE,
+            until: day * DAY + (minute + 1) * MINUTE,
+        })
+    }
+
+    #[test]
+    fn a_backfill_merges_segments_of_one_day() {
+        let find = |counts: [i64; 3]| {
+            let days = (0..).zip(counts);
+            let windows = Vec::from_iter(days.flat_map(|(day, count)| list_windows(day, count)));
+            find_backfill_run(&windows, |window| *window, |run| run.len().min(4)).map(<[_]>::to_vec)
+        };
+        assert_eq!(find([3, 2, 3]), None);
+        assert_eq!(find([3, 5, 3]), Some(list_windows(1, 4).collect()));
+    }
 }

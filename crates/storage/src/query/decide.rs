@@ -61,11 +61,54 @@ impl Verdict {
     }
 }
 
+/// An [`Outcome`] and what its template says of the target, as flags that combine over a shape. It is never 0.
+#[derive(Clone, Copy)]
+struct OutcomeCode(u32);
+
+impl OutcomeCode {
+    const IS_UNRELATED: u32 = 1;
+    const IS_FALSE: u32 = 2;
+    const IS_TRUE: u32 = 4;
+    /// The probe bits are in the upper half.
+    const IS_UNKNOWN: u32 = 8;
+    /// An event's own value hides the file's.
+    const MAY_HAVE_OWN_VALUE: u32 = 16;
+    const HAS_OWN_VALUE: u32 = 32;
+
+    fn new(outcome: Outcome, target: &Target, field: &FieldKey) -> OutcomeCode {
+        let code = match outcome {
+            Outcome::Unrelated => return OutcomeCode(Self::IS_UNRELATED),
+            Outcome::False => Self::IS_FALSE,
+            Outcome::True => Self::IS_TRUE,
+            Outcome::Unknown(probe_bits) => Self::IS_UNKNOWN | u32::from(probe_bits) << u16::BITS,
+        };
+        let is_mention =
+            matches!(target, Target::Named(_)) && field.targets & FieldKey::MENTION != 0;
+        OutcomeCode(
+            match (is_mention, field.targets & FieldKey::ANONYMOUS != 0) {
+                (true, _) => code,
+                (false, true) => code | Self::MAY_HAVE_OWN_VALUE,
+                (false, false) => code | Self::MAY_HAVE_OWN_VALUE | Self::HAS_OWN_VALUE,
+            },
+        )
+    }
+
+    #[inline]
+    fn get_outcome(self) -> Outcome {
+        match self.0 & (Self::MAY_HAVE_OWN_VALUE - 1) {
+            Self::IS_UNRELATED => Outcome::Unrelated,
+            Self::IS_FALSE => Outcome::False,
+            Self::IS_TRUE => Outcome::True,
+            _ => Outcome::Unknown((self.0 >> u16::BITS) as u16),
+        }
+    }
+}
+
 pub struct Decider<'a> {
     pub predicates: &'a Predicates<'a>,
     pub table: Arc<ShapeTable>,
     pub constants: Constants<'a>,
-    /// By predicate and template: 0 until the outcome is needed, and then its code.
+    /// By predicate and template: 0 until the outcome is needed, and then its [`OutcomeCode`].
     outcomes: Vec<AtomicU32>,
     /// By template.
     column_shapes: Vec<OnceLock<Box<[bool]>>>,
@@ -163,26 +206,50 @@ impl<'a> Decider<'a> {
 
     #[inline]
     pub fn get_outcome(&self, predicate: usize, template: usize) -> Outcome {
-        let dictionary = &self.table.dictionary;
-        let cell = self
-            .outcomes
-            .get(predicate * dictionary.templates.len() + template);
+        self.get_code(predicate, self.get_codes(predicate), template)
+            .get_outcome()
+    }
+
+    /// The cells of `predicate` in `outcomes`, by template. Later predicates may have none.
+    #[inline]
+    fn get_codes(&self, predicate: usize) -> &[AtomicU32] {
+        let start = predicate * self.table.dictionary.templates.len();
+        self.outcomes.get(start..).unwrap_or_default()
+    }
+
+    #[inline(always)]
+    fn get_code(&self, predicate: usize, codes: &[AtomicU32], template: usize) -> OutcomeCode {
+        let cell = codes.get(template);
         match cell.map_or(0, |cell| cell.load(Ordering::Relaxed)) {
-            0 => {}
-            1 => return Outcome::Unrelated,
-            2 => return Outcome::False,
-            3 => return Outcome::True,
-            code => return Outcome::Unknown((code - 4) as u16),
+            0 => {
+                let code = self.compute_code(predicate, template);
+                cell.inspect(|cell| cell.store(code.0, Ordering::Relaxed));
+                code
+            }
+            code => OutcomeCode(code),
         }
-        let outcome = self.predicates.infos[predicate].decide_template(&self.constants, template);
-        let code = match outcome {
-            Outcome::Unrelated => 1,
-            Outcome::False => 2,
-            Outcome::True => 3,
-            Outcome::Unknown(probe_bits) => 4 + u32::from(probe_bits),
-        };
-        cell.inspect(|cell| cell.store(code, Ordering::Relaxed));
-        outcome
+    }
+
+    #[inline(never)]
+    fn compute_code(&self, predicate: usize, template: usize) -> OutcomeCode {
+        let info = &self.predicates.infos[predicate];
+        let field = &self.table.dictionary.templates[template].field;
+        OutcomeCode::new(
+            info.decide_template(&self.constants, template),
+            &info.predicate.target,
+            field,
+        )
+    }
+
+    /// False if `target` sees only the file's value in all of the segment's events.
+    #[inline]
+    fn may_have_templates(&self, target: &Target) -> bool {
+        let services = &self.constants.segment.header.summary.services;
+        match target {
+            Target::Node | Target::Path => false,
+            Target::Service => services.as_ref().is_none_or(|names| !names.is_empty()),
+            _ => true,
+        }
     }
 
     /// By shape: whether its rows have a value in the column of `template`.
@@ -238,6 +305,9 @@ impl<'a> Decider<'a> {
             &info.predicate.test,
             shape.attributes,
         );
+        if !self.may_have_templates(target) {
+            return Some(block.source_results[index]);
+        }
         let is_miss = row.misses.unbounded_shr(index as u32) & 1 == 1
             && (info.fingerprint.is_some() && is_in_trace_column(target, attributes)
                 || self
@@ -272,30 +342,26 @@ impl<'a> Decider<'a> {
             open.needs_log |= !is_miss;
             return is_miss.then_some(false);
         }
-        let (mut result, mut has_own_value, mut may_have_own_value) = (Some(false), false, false);
+        let codes = self.get_codes(index);
+        let mut result = Some(false);
+        let mut flags = 0;
         for &id in &shape.templates {
-            let (outcome, template) = (
-                self.get_outcome(index, id as usize),
-                &self.table.dictionary.templates[id as usize],
-            );
-            match outcome {
-                Outcome::Unrelated => continue,
-                Outcome::True => return Some(true),
-                Outcome::Unknown(probe_bits) if !is_miss && is_found(probe_bits) => {
-                    match decide_column(index, template, row, open) {
-                        Some(true) => return Some(true),
-                        Some(false) => {}
-                        None => result = None,
-                    }
-                }
-                Outcome::False | Outcome::Unknown(_) => {}
-            }
-            if matches!(target, Target::Named(_)) && template.field.targets & FieldKey::MENTION != 0
-            {
+            let code = self.get_code(index, codes, id as usize);
+            flags |= code.0;
+            if code.0 & (OutcomeCode::IS_TRUE | OutcomeCode::IS_UNKNOWN) == 0 {
                 continue;
             }
-            may_have_own_value = true;
-            has_own_value |= template.field.targets & FieldKey::ANONYMOUS == 0;
+            let Outcome::Unknown(probe_bits) = code.get_outcome() else {
+                return Some(true);
+            };
+            if !is_miss && is_found(probe_bits) {
+                let template = &self.table.dictionary.templates[id as usize];
+                match decide_column(index, template, row, open) {
+                    Some(true) => return Some(true),
+                    Some(false) => {}
+                    None => result = None,
+                }
+            }
         }
         if let Some(spanning) = info.predicate.get_spanning().filter(|_| !is_miss) {
             let dictionary = &self.table.dictionary;
@@ -309,8 +375,8 @@ impl<'a> Decider<'a> {
                 result = None;
             }
         }
-        match block.source_results[index] && !has_own_value {
-            true => (!may_have_own_value).then_some(true),
+        match block.source_results[index] && flags & OutcomeCode::HAS_OWN_VALUE == 0 {
+            true => (flags & OutcomeCode::MAY_HAVE_OWN_VALUE == 0).then_some(true),
             false => result,
         }
     }

@@ -105,6 +105,23 @@ impl NodeSnapshot {
     }
 }
 
+/// The [`IdKinds`] of the events that may have a child of `child_ranks`, or a primary ID of a later field than the key.
+pub fn get_linking_kinds(fields: &IdFields, child_ranks: RankMask) -> u8 {
+    let is_linking = |&kind: &u8| {
+        fields
+            .list_ranks()
+            .filter(|&rank| rank != KEY_RANK)
+            .any(|rank| {
+                let (is_primary, is_child) = get_rank_presence(fields, rank, IdKinds(kind));
+                is_primary || is_child && child_ranks >> rank & 1 == 1
+            })
+    };
+    match fields.has_trace_key() {
+        true => (0..u8::BITS).map(|bit| 1 << bit).filter(is_linking).sum(),
+        false => u8::MAX,
+    }
+}
+
 /// Whether IDs of `rank` may be primary, and whether they may be children, in events with `kinds`.
 fn get_rank_presence(fields: &IdFields, rank: Rank, kinds: IdKinds) -> (bool, bool) {
     let has = |kind| kinds.has_any(kind);

@@ -24,6 +24,8 @@ struct EventSearch<'a> {
     fields: &'a IdFields,
     ids: HashSet<Id>,
     fingerprints: FingerprintSet,
+    /// An event without any of these [`IdKinds`] need not be visited.
+    kinds: u8,
     window: Window,
     selection: Selection<'a>,
     visit: &'a (dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
@@ -32,10 +34,12 @@ struct EventSearch<'a> {
 }
 
 impl NodeSnapshot {
-    /// The trace directory has trace and request IDs. The values of other fields are read from the log.
+    /// The trace directory has trace and request IDs. The values of other fields are read from the log. An event without
+    /// any of the [`IdKinds`] `kinds` may be left out.
     pub(super) fn find_events(
         &self,
         ids: &[Id],
+        kinds: u8,
         window: Window,
         steps: &[StepScan],
         visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
@@ -47,6 +51,7 @@ impl NodeSnapshot {
             fields,
             ids: ids.iter().copied().collect(),
             fingerprints: FingerprintSet::new(&list_fingerprints(ids)),
+            kinds,
             window,
             selection: Selection::from_steps(steps, fields, Projection::default()),
             visit,
@@ -58,7 +63,7 @@ impl NodeSnapshot {
             let search = create_search(&indexed_ids);
             let lookup = IdLookup {
                 fingerprints: Some(&list_fingerprints(&indexed_ids)),
-                kinds: u8::MAX,
+                kinds,
                 window,
             };
             self.run_lookup(
@@ -90,7 +95,7 @@ impl EventSearch<'_> {
             match lookup.find_events(
                 (&group.segment.reader, work),
                 (block, &group.table.dictionary.shapes),
-                &self.fingerprints,
+                (&self.fingerprints, self.kinds),
             ) {
                 Ok(mut locators) => {
                     locators.retain(|locator| {

@@ -1,7 +1,7 @@
 //! Detects a growing file whose timestamps state no zone and are in another zone than its source's.
 
 use crate::content::parse_events;
-use crate::layout::LogFile;
+use crate::layout::{LogFile, Part};
 use crate::scan_cache::ScanCache;
 use insitu_formats::{Micros, ReadState};
 use insitu_model::store::Work;
@@ -26,7 +26,8 @@ pub fn describe_wrong_zone(
     scan_cache: &ScanCache,
     work: &Arc<Work>,
 ) -> Option<String> {
-    let (content, generation) = (&file.content, &file.content.generation);
+    let content = &file.content;
+    let generation = &content.generation;
     let modified = generation.modified;
     let is_growing = !generation.is_compressed
         && modified > now - DAY
@@ -37,15 +38,7 @@ pub fn describe_wrong_zone(
     {
         return None;
     }
-    let offset = generation
-        .length?
-        .saturating_sub(SEARCHED_BYTES)
-        .max(generation.start);
-    let length = generation.length?.checked_sub(offset)? as usize;
-    let bytes = content.open_reader(work).read_prefix(offset, length).ok()?;
-    let mut parser = content.create_parser(ReadState::default());
-    parse_events(&mut parser, &bytes, offset, true, |_| {});
-    let state = parser.get_state();
+    let state = find_last_state(file, work)?;
     let lead = state.get_time().filter(|_| state.is_zone_assumed())? - modified;
     let zone_offset = (lead + OFFSET_STEP / 2).div_euclid(OFFSET_STEP) * OFFSET_STEP;
     (zone_offset != 0 && zone_offset.abs() <= MAX_OFFSET && (lead - zone_offset).abs() <= MAX_WRITE_DELAY).then(|| {
@@ -57,4 +50,29 @@ pub fn describe_wrong_zone(
             if zone_offset < 0 { "before" } else { "after" },
         )
     })
+}
+
+/// The parser's state after the last timestamp of `file`. Reads nothing if the index has that, or shows that the file's
+/// timestamps state their zone.
+fn find_last_state(file: &LogFile, work: &Arc<Work>) -> Option<ReadState> {
+    match file.parts.as_slice() {
+        [.., Part::Indexed(extent)] => return Some(extent.chunk.end.state.clone()),
+        [.., Part::Indexed(_), Part::Unindexed { start, .. }]
+            if start.state.get_time().is_some() && !start.state.is_zone_assumed() =>
+        {
+            return None;
+        }
+        _ => {}
+    }
+    let generation = &file.content.generation;
+    let offset = (generation.length?.saturating_sub(SEARCHED_BYTES)).max(generation.start);
+    let length = generation.length?.checked_sub(offset)? as usize;
+    let bytes = file
+        .content
+        .open_reader(work)
+        .read_prefix(offset, length)
+        .ok()?;
+    let mut parser = file.content.create_parser(ReadState::default());
+    parse_events(&mut parser, &bytes, offset, true, |_| {});
+    Some(parser.get_state().clone())
 }

@@ -47,12 +47,12 @@ pub struct TraceLookup {
 }
 
 impl TraceLookup {
-    /// The events of `traces` in `block`, in file order. `modified` is the time of the events that have none.
+    /// The events of `traces` in `block`, in file order, that have any of the ID `kinds`.
     pub fn find_events(
         &mut self,
         (reader, work): (&SectionReader, &Work),
         (block, shapes): (&Block, &[Shape]),
-        traces: &FingerprintSet,
+        (traces, kinds): (&FingerprintSet, u8),
     ) -> Result<Vec<Locator>> {
         let columns = [
             Column::Starts,
@@ -72,6 +72,7 @@ impl TraceLookup {
             [start_column, shape_column, time_column],
             (block, shapes),
             &rows,
+            kinds,
         )
     }
 }
@@ -139,12 +140,13 @@ fn mask_codes(codes: &[u32; MASK_LENGTH], min_code: u32) -> u32 {
     mask
 }
 
-/// `rows` ascend.
+/// `rows` ascend. Leaves out those without any of the ID `kinds`.
 #[multiversion(targets("x86_64+avx2"))]
 fn locate_rows(
     [mut start_column, mut shape_column, mut time_column]: [Decoder<'_>; 3],
     (block, shapes): (&Block, &[Shape]),
     mut rows: &[usize],
+    kinds: u8,
 ) -> Result<Vec<Locator>> {
     let (mut group_time, time_unit) = (time_column.read_signed()?, time_column.read_signed()?);
     let (mut group_start, mut group_row) = (start_column.read_varint()? as u32, 0);
@@ -165,6 +167,11 @@ fn locate_rows(
             .map(|row| row - group_row)
             .filter(|&index| index < GROUP_LENGTH)
         {
+            rows = &rows[1..];
+            let attributes = shapes[shape_ids[index] as usize].attributes;
+            if kinds != u8::MAX && !attributes.get_id_kinds().has_any(kinds) {
+                continue;
+            }
             let start = group_start.wrapping_add(sum_values(&lengths[..index]));
             let end = if index < length_count {
                 start.wrapping_add(lengths[index])
@@ -173,17 +180,13 @@ fn locate_rows(
             };
             ensure(start < end && end <= block.length, "row length")?;
             let difference = Decoder(time_column.0).sum_group(length_count, index)?;
-            let (time, attributes) = (
-                group_time.wrapping_add(difference.wrapping_mul(time_unit)),
-                shapes[shape_ids[index] as usize].attributes,
-            );
+            let time = group_time.wrapping_add(difference.wrapping_mul(time_unit));
             locators.push(Locator {
                 offset: block.start.offset + u64::from(start),
                 frames: block.get_frames(start.into()..end.into()),
                 time,
                 resolution: attributes.resolution,
             });
-            rows = &rows[1..];
         }
         let difference = time_column.sum_group(length_count, length_count)?;
         group_time = group_time.wrapping_add(difference.wrapping_mul(time_unit));
