@@ -53,6 +53,8 @@ pub(super) struct PendingNodes {
     pub has_finished_fast_node: bool,
     /// Any has answered a request, or advanced its frontier.
     pub has_news: bool,
+    /// The last revision had no range of most nodes.
+    pub was_mostly_empty: bool,
 }
 
 impl PendingNodes {
@@ -70,6 +72,7 @@ impl PendingNodes {
             _ if !self.has_news => return None,
             (true, false) if revision_count < MAX_IMMEDIATE_REVISIONS => 1.0,
             (true, _) => 1.5,
+            (false, _) if self.was_mostly_empty => 1.5,
             (false, _) => 4.0,
         };
         Some(

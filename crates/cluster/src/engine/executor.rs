@@ -1,7 +1,7 @@
 //! Runs a plan's passes until one leaves no node pending.
 
 use super::calls::Calls;
-use super::cut::CutRule;
+use super::cut::{CutRule, PendingNodes};
 use super::manifest::build_refused_coverage;
 use super::pass::{Context, Pass};
 use super::planner::plan_query;
@@ -48,30 +48,45 @@ pub(crate) async fn run_query(
         let mut pass = Pass::new(&context, &mut calls, rule);
         run_stage(&mut pass, &plan.stage).await;
         let pending_nodes = pass.manifest.list_pending_nodes();
+        let was_mostly_empty = pass.manifest.is_mostly_empty();
         let summary = Record::Summary(Box::new(pass.into_summary(revision)));
         context.send(ToClient::Records(vec![summary])).await;
         if pending_nodes.is_empty() {
             break;
         }
         calls.finish_pass();
-        rule = wait_for_next_pass(&context, &mut calls, &pending_nodes, revision).await;
+        let last = LastRevision {
+            number: revision,
+            pending_nodes,
+            was_mostly_empty,
+        };
+        rule = wait_for_next_pass(&context, &mut calls, &last).await;
     }
     // The summary leaves before the end of the query is sent to the other nodes.
     output.reserve().await.ok();
 }
 
-/// Returns once a pass would show something new about the `pending_nodes` of the last one, with that pass's rule.
+struct LastRevision {
+    number: u32,
+    pending_nodes: Vec<NodeIndex>,
+    was_mostly_empty: bool,
+}
+
+/// Returns once a pass would show something new about the pending nodes of the `last` one, with that pass's rule.
 async fn wait_for_next_pass(
     context: &Context<'_>,
     calls: &mut Calls,
-    pending_nodes: &[NodeIndex],
-    revision_count: u32,
+    last: &LastRevision,
 ) -> CutRule {
+    let pending_nodes = &last.pending_nodes;
     let last_revision = context.started.elapsed();
     while !context.is_due() {
         let elapsed = context.started.elapsed();
-        let state = calls.summarize_nodes(pending_nodes);
-        let next_time = state.get_next_pass_time(last_revision, revision_count);
+        let state = PendingNodes {
+            was_mostly_empty: last.was_mostly_empty,
+            ..calls.summarize_nodes(pending_nodes)
+        };
+        let next_time = state.get_next_pass_time(last_revision, last.number);
         if next_time.is_some_and(|time| time <= elapsed) {
             return state.choose_rule(elapsed);
         }

@@ -166,6 +166,19 @@ impl Manifest {
         pending.map(|(node, _)| node).collect()
     }
 
+    /// Whether most of the nodes that have or may get a range have none yet.
+    pub fn is_mostly_empty(&self) -> bool {
+        let counted = self
+            .nodes
+            .iter()
+            .filter(|state| state.snapshot_time.is_some());
+        let awaited = self
+            .nodes
+            .iter()
+            .filter(|state| state.snapshot_time.is_none() && state.is_pending());
+        awaited.count() > counted.count()
+    }
+
     pub fn list_losses(&self) -> Vec<Loss> {
         let get_loss = |(node, state): (NodeIndex, &NodeState)| {
             let (reason, round) = state.loss?;

@@ -6,10 +6,10 @@ use insitu_query::Micros;
 use insitu_query::time::Window;
 use std::time::Duration;
 
-/// Costs are in bytes that must be read from the log. The first slice takes about a quarter of a second on a cold disk.
-const FIRST_SLICE_COST: f64 = 32e6;
+/// Costs are in bytes that must be read from the log. The first slice takes about an eighth of a second on a cold disk.
+const FIRST_SLICE_COST: f64 = 16e6;
 /// An hour of a busy host's indexed log, even with a margin of another hour, is one slice.
-const COST_PER_INDEXED_BYTE: f64 = 1.0 / 80.0;
+const COST_PER_INDEXED_BYTE: f64 = 1.0 / 160.0;
 /// A slice takes the rest too, unless that makes it more than this many times as large.
 const MAX_LAST_SLICE_FACTOR: f64 = 1.5;
 const MIN_SLICE_DURATION: Duration = Duration::from_millis(200);
