@@ -1,9 +1,11 @@
 //! The flags of the query commands, and the queries that they stand for.
 
+mod causes;
 mod commands;
 mod common;
 mod links;
 
+pub use causes::{CompareArguments, PatternsArguments};
 pub use commands::{
     CancelArguments, ContextArguments, FieldsArguments, QueriesArguments, SearchArguments,
     StatsArguments, StatusArguments, TraceArguments, TracesArguments, ValuesArguments,

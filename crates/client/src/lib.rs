@@ -34,10 +34,13 @@ impl Query {
     /// Makes a pattern query that has no aggregate also count its matches over time, in at most 720 buckets.
     /// Returns whether it did.
     pub fn add_default_histogram(&mut self, now: Micros) -> bool {
-        let Operation::Traces {
-            aggregate: aggregate @ None,
-            ..
-        } = &mut self.request.operation
+        let (
+            Operation::Traces {
+                aggregate: aggregate @ None,
+                ..
+            },
+            None,
+        ) = (&mut self.request.operation, &self.request.options.analysis)
         else {
             return false;
         };

@@ -1,6 +1,7 @@
 //! A request's operation with its text parsed.
 
 use insitu_join::get_negated_window;
+use insitu_model::causes::Analysis;
 use insitu_model::facts::FactSpec;
 use insitu_model::links::QueryFields;
 use insitu_model::request::{Operation, Request};
@@ -159,8 +160,20 @@ pub(crate) fn is_administrative(operation: &Operation) -> bool {
 }
 
 /// For the audit log and the list of running queries.
-pub(crate) fn describe_operation(operation: &Operation) -> String {
-    match operation {
+pub(crate) fn describe_request(request: &Request) -> String {
+    let analysis = &request.options.analysis;
+    match &request.operation {
+        Operation::Search { filter, .. } if let Some(Analysis::Patterns { .. }) = analysis => {
+            format!("patterns {filter}")
+        }
+        Operation::Search { filter: text, .. } | Operation::Traces { pattern: text, .. }
+            if let Some(Analysis::Compare { baseline, .. }) = analysis =>
+        {
+            match baseline {
+                Some(baseline) => format!("compare {text} --baseline {baseline}"),
+                None => format!("compare {text}"),
+            }
+        }
         Operation::Search { filter, .. } => format!("search {filter}"),
         Operation::Traces { pattern, .. } => format!("traces {pattern}"),
         Operation::Trace { trace_id } => format!("trace {trace_id}"),

@@ -4,6 +4,7 @@
 //! and progress and the footer to stderr. Whatever comes from a log or an agent passes through
 //! [`style::escape_text`] before it can reach a terminal.
 
+mod causes;
 mod changes;
 mod chart;
 mod console;

@@ -24,7 +24,7 @@ mod time_set;
 pub use collect::MAX_PARENT_COUNT;
 pub use graph::LinkGraph;
 pub use keyless::{KeylessCollector, KeylessTuples};
-pub use lines::visit_trace_lines;
+pub use lines::{visit_trace_events, visit_trace_lines};
 pub use members::{Member, MemberSearch};
 pub use node::{MAX_LINK_COUNT, TooManyLinks, answer_request, pack_partitions};
 pub use packing::{decode_ids, decode_links, encode_ids, encode_links};

@@ -4,9 +4,11 @@
 //!   [`store`] is what the cluster asks of one node's logs, and [`links`] the part of that about IDs.
 //!   [`facts`] is what its tuples carry. [`varint`] encodes integers for the index and the join.
 //! - **Results.** [`timeline`] stitches a trace's lines, and [`aggregate`] merges counts and percentiles.
+//!   [`causes`] groups messages by template, and ranks differences.
 //!   [`ndjson`] writes and reads records, and [`display`] extracts an event's readable text.
 
 pub mod aggregate;
+pub mod causes;
 pub mod coverage;
 pub mod display;
 pub mod facts;

@@ -2,7 +2,7 @@
 
 use crate::facts::FactSpec;
 use crate::record::Line;
-use crate::store::{StepScan, Tuple, TupleRun};
+use crate::store::{ParsedEvent, StepScan, Tuple, TupleRun};
 use insitu_query::Micros;
 use insitu_query::extract::Extracts;
 use insitu_query::ids::{Id, IdFields, LoggedId, Rank, RankMask};
@@ -152,6 +152,8 @@ pub struct FoundEvent<'a> {
     /// As [`IdFields::list_ids`] gives them.
     pub ids: &'a [LoggedId<'a>],
     pub create_line: &'a dyn Fn() -> Line,
+    /// `None` in a store whose events have no fields.
+    pub parsed: Option<ParsedEvent<'a>>,
 }
 
 /// What a tuple's fingerprint is, before it is resolved to a trace.

@@ -1,5 +1,6 @@
 //! Records as the JSON lines that the CLI and the HTTP API write, and back. docs/cli.md has the format.
 
+mod causes;
 mod events;
 mod reports;
 mod shared_events;
@@ -7,9 +8,11 @@ mod summary;
 
 pub use events::{format_line_id, parse_line_id};
 
+use crate::causes::differences::Difference;
 use crate::display::EventParser;
 use crate::record::{Progress, Record};
 use crate::request::Request;
+use causes::JsonPattern;
 use events::{JsonLine, JsonTrace};
 use insitu_query::Micros;
 use insitu_query::time::format_utc;
@@ -24,6 +27,8 @@ enum JsonRecord {
     Line(JsonLine),
     Trace(JsonTrace),
     Row(JsonRow),
+    Pattern(JsonPattern),
+    Difference(Difference),
     Node(JsonNode),
     Query(JsonRunningQuery),
     Progress(Progress),
@@ -67,6 +72,8 @@ pub fn write_record(
         Record::Line(line) => JsonRecord::Line(JsonLine::new(line, parser)),
         Record::Trace(trace) => JsonRecord::Trace(JsonTrace::new(trace, parser)),
         Record::Row(row) => JsonRecord::Row(JsonRow::new(row, request)),
+        Record::Template(row) => JsonRecord::Pattern(JsonPattern::new(*row, parser)),
+        Record::Difference(row) => JsonRecord::Difference(row),
         Record::Node(node) => JsonRecord::Node(node.into()),
         Record::Query(query) => JsonRecord::Query(query.into()),
         Record::Progress(progress) => JsonRecord::Progress(progress),
@@ -125,6 +132,8 @@ impl<R: BufRead> ResultReader<R> {
                 JsonRecord::Line(line) => records.push(Record::Line(line.into())),
                 JsonRecord::Trace(trace) => records.push(Record::Trace(trace.into())),
                 JsonRecord::Row(row) => rows.push(row),
+                JsonRecord::Pattern(row) => records.push(Record::Template(Box::new(row.into()))),
+                JsonRecord::Difference(row) => records.push(Record::Difference(row)),
                 JsonRecord::Node(node) => records.push(Record::Node(node.into())),
                 JsonRecord::Query(query) => records.push(Record::Query(query.into())),
                 JsonRecord::Progress(_) => {}

@@ -5,6 +5,8 @@ mod content;
 pub use content::{ContentFields, LineContent};
 
 use crate::aggregate::Row;
+use crate::causes::differences::Difference;
+use crate::causes::templates::TemplateRow;
 use crate::coverage::{Coverage, GapReason, Round};
 use crate::store::StoreStatus;
 use crate::timeline::LoggedDuration;
@@ -22,6 +24,8 @@ pub enum Record {
     Line(Line),
     Trace(Trace),
     Row(Row),
+    Template(Box<TemplateRow>),
+    Difference(Difference),
     Node(NodeReport),
     Query(RunningQuery),
     Progress(Progress),

@@ -1,6 +1,7 @@
 //! What a client asks. Filters and patterns travel as text, and each agent parses them.
 
 use crate::aggregate::{AggregateSpec, GroupBy};
+use crate::causes::Analysis;
 use crate::links::FieldOptions;
 use crate::record::LineKey;
 use insitu_query::Micros;
@@ -91,6 +92,8 @@ pub struct Options {
     /// The nodes below this feature level are missing, even if they could answer.
     pub min_feature_level: u32,
     pub plan: PlanOverrides,
+    /// For a search or a pattern query. `limit` then counts its rows.
+    pub analysis: Option<Analysis>,
 }
 
 impl Default for Options {
@@ -111,6 +114,7 @@ impl Default for Options {
             revisions: false,
             min_feature_level: 0,
             plan: PlanOverrides::default(),
+            analysis: None,
         }
     }
 }

@@ -2,10 +2,12 @@
 //! becomes a gap in [`Snapshot::get_report`].
 
 use crate::aggregate::{Aggregate, AggregateSpec};
+use crate::causes::templates::Templates;
 use crate::coverage::Gap;
 use crate::links::{FoundEvent, LinkSnapshot, TupleOrigin};
-use crate::record::{Line, LineKey};
-use insitu_query::filter::Filter;
+use crate::record::{EventId, Line, LineKey};
+use insitu_formats::Event;
+use insitu_query::filter::{Filter, SourceFields};
 use insitu_query::ids::{Id, IdFields};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -103,6 +105,17 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate;
 
+    /// Groups the matching events by the template of their message.
+    fn count_templates(&self, filter: &Filter, window: Window) -> Templates;
+
+    /// Visits the events in the window that match the filter and that `is_sampled` accepts, from several threads.
+    fn visit_sample(
+        &self,
+        selection: (&Filter, Window),
+        is_sampled: &(dyn Fn(EventId) -> bool + Sync),
+        visit: &(dyn Fn(&ParsedEvent<'_>) + Sync),
+    );
+
     /// Where the content that may have events in `window` lies in time, without reading any. It decides only how a
     /// long scan is split. Empty if slices of `window` would each have to read most of that content.
     fn list_extents(&self, _window: Window) -> Vec<Extent> {
@@ -122,6 +135,15 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
 
     /// What the calls so far could not cover within `window`.
     fn get_report(&self, window: Window) -> SnapshotReport;
+}
+
+/// An event as its source's format reads it.
+#[derive(Clone, Copy)]
+pub struct ParsedEvent<'a> {
+    pub event: &'a Event<'a>,
+    pub source: &'a SourceFields,
+    pub time: Micros,
+    pub id: EventId,
 }
 
 /// A part of a node's logs.

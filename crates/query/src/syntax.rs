@@ -91,3 +91,9 @@ pub fn parse_pattern(text: &str) -> Result<Pattern, SyntaxError> {
 pub fn quote_value(value: &str) -> String {
     format!("\"{}\"", value.replace('\\', "\\\\").replace('"', "\\\""))
 }
+
+/// Whether `text` starts as a pattern does and a filter cannot: with a brace, after any parentheses.
+pub fn is_pattern_text(text: &str) -> bool {
+    let is_prefix = |character: char| character == '(' || character.is_whitespace();
+    text.trim_start_matches(is_prefix).starts_with('{')
+}

@@ -10,9 +10,9 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::{StreamExt, stream};
 use insitu_client::arguments::{
-    BuildQuery, CancelArguments, ContextArguments, FieldsArguments, QueriesArguments,
-    SearchArguments, StatsArguments, StatusArguments, TraceArguments, TracesArguments,
-    ValuesArguments, parse_parameters,
+    BuildQuery, CancelArguments, CompareArguments, ContextArguments, FieldsArguments,
+    PatternsArguments, QueriesArguments, SearchArguments, StatsArguments, StatusArguments,
+    TraceArguments, TracesArguments, ValuesArguments, parse_parameters,
 };
 use insitu_client::{CancellationToken, run_query};
 use insitu_cluster::Client;
@@ -34,6 +34,8 @@ pub(crate) fn create_router() -> Router<Client> {
         .route("/api/v1/traces", get(stream_result::<TracesArguments>))
         .route("/api/v1/trace", get(stream_result::<TraceArguments>))
         .route("/api/v1/stats", get(stream_result::<StatsArguments>))
+        .route("/api/v1/patterns", get(stream_result::<PatternsArguments>))
+        .route("/api/v1/compare", get(stream_result::<CompareArguments>))
         .route("/api/v1/fields", get(stream_result::<FieldsArguments>))
         .route("/api/v1/values", get(stream_result::<ValuesArguments>))
         .route("/api/v1/context", get(stream_result::<ContextArguments>))

@@ -1,6 +1,7 @@
 //! One query's view of the node.
 
 mod blocks;
+mod causes;
 mod columns;
 mod constants;
 mod decide;
@@ -34,12 +35,13 @@ use crate::layout::{Layout, LogFile, SegmentUse, group_by_segment};
 use crate::store::Shared;
 use duplicates::DuplicateFinder;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::causes::templates::Templates;
 use insitu_model::facts::FactSpec;
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
-use insitu_model::record::{Line, LineKey};
+use insitu_model::record::{EventId, Line, LineKey};
 use insitu_model::store::{
-    Extent, FoundLines, LinePage, LineSearch, Snapshot, SnapshotReport, StepCounts, StepScan,
-    Tuple, TupleRun, Work,
+    Extent, FoundLines, LinePage, LineSearch, ParsedEvent, Snapshot, SnapshotReport, StepCounts,
+    StepScan, Tuple, TupleRun, Work,
 };
 use insitu_query::Micros;
 use insitu_query::filter::Filter;
@@ -149,6 +151,19 @@ impl Snapshot for NodeSnapshot {
             &sink,
         );
         sink.into_aggregate()
+    }
+
+    fn count_templates(&self, filter: &Filter, window: Window) -> Templates {
+        self.collect_templates(filter, window)
+    }
+
+    fn visit_sample(
+        &self,
+        selection: (&Filter, Window),
+        is_sampled: &(dyn Fn(EventId) -> bool + Sync),
+        visit: &(dyn Fn(&ParsedEvent<'_>) + Sync),
+    ) {
+        self.read_sample(selection, is_sampled, visit);
     }
 
     fn has_events_outside(&self, window: Window) -> bool {

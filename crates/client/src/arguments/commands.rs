@@ -18,7 +18,7 @@ const MAX_CONTEXT: i64 = 1_000;
 const MAX_GROUP_FIELDS: usize = 8;
 
 /// The filter that `words` spell, which is `*` if there are none.
-fn check_filter(words: &[String]) -> Result<String, ArgumentError> {
+pub(super) fn check_filter(words: &[String]) -> Result<String, ArgumentError> {
     let text = if words.is_empty() {
         "*".to_owned()
     } else {

@@ -104,7 +104,7 @@ fn parse_semi_join(text: &str) -> Result<SemiJoin, &'static str> {
     }
 }
 
-fn parse_bound(
+pub(super) fn parse_bound(
     flag: &'static str,
     text: &str,
     now: &ZonedDateTime,
@@ -172,6 +172,7 @@ impl CommonArguments {
             explain: self.explain,
             revisions: false,
             min_feature_level: self.min_feature_level.unwrap_or(0),
+            analysis: None,
             plan: PlanOverrides {
                 owner_count: self.plan_owner_count,
                 semi_join: self.plan_semi_join,

@@ -153,7 +153,7 @@ impl Session {
             target: "audit",
             user = self.user,
             query_id = format_args!("{:016x}", self.query.id),
-            text = crate::statement::describe_operation(&self.get_request().operation),
+            text = crate::statement::describe_request(self.get_request()),
             since = window.since,
             until = window.until,
             is_coordinator = self.interrupt.is_some(),

@@ -34,7 +34,7 @@ impl TimelineNotes {
 
     pub fn amend_summary(self, summary: &mut Summary, request: &Request) {
         match request.operation {
-            Operation::Traces { .. } => {}
+            Operation::Traces { .. } if request.options.analysis.is_none() => {}
             // Another ID may have had the same fingerprint.
             Operation::Trace { .. } if request.options.limit != Some(0) => {
                 summary.count.total = self.trace_count;

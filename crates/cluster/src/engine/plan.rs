@@ -4,6 +4,7 @@ use crate::protocol::NodeIndex;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::record::LineKey;
 use insitu_model::request::SemiJoin;
+use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use std::fmt;
 
@@ -19,13 +20,36 @@ pub(super) struct Plan {
 /// The rounds of one pass.
 #[derive(Debug, PartialEq)]
 pub(super) enum Stage {
-    SearchLines { context: u32 },
-    ReadContext { key: LineKey, context: u32 },
-    AggregateLines { aggregate: AggregateSpec },
-    MatchTraces { aggregate: Option<AggregateSpec> },
-    LookUpTrace { trace_id: String },
+    SearchLines {
+        context: u32,
+    },
+    ReadContext {
+        key: LineKey,
+        context: u32,
+    },
+    AggregateLines {
+        aggregate: AggregateSpec,
+    },
+    MatchTraces {
+        aggregate: Option<AggregateSpec>,
+    },
+    ListTemplates {
+        new_since: Option<Micros>,
+        includes_possible: bool,
+    },
+    CompareEvents {
+        sample_size: u32,
+    },
+    CompareTraces {
+        sample_size: u32,
+    },
+    LookUpTrace {
+        trace_id: String,
+    },
     ReportStatus,
-    ListQueries { cancelled_id: Option<u64> },
+    ListQueries {
+        cancelled_id: Option<u64>,
+    },
 }
 
 /// What a node can contribute.
@@ -95,6 +119,13 @@ impl Stage {
             }
             Stage::AggregateLines { .. } => {
                 "each node aggregates its events, and relays merge the groups".into()
+            }
+            Stage::ListTemplates { .. } => {
+                "each node counts its templates, relays merge them, and only the examples are read"
+                    .into()
+            }
+            Stage::CompareEvents { .. } => {
+                "nodes count each side, and send the field values of a hash sample of it".into()
             }
             Stage::LookUpTrace { .. } => "every node looks the trace's fingerprint up".into(),
             _ => Vec::from_iter(decisions.iter().map(Decision::to_string)).join("; "),

@@ -6,6 +6,7 @@ use crate::leaf::ENCODED_TUPLE_BYTES;
 use crate::operators::select_tuples::NodeTuples;
 use crate::protocol::NodeIndex;
 use crate::statement::{Statement, has_revisions};
+use insitu_model::causes::{Analysis, MAX_SAMPLE_SIZE};
 use insitu_model::request::{Operation, PlanOverrides, Request, SemiJoin};
 use insitu_query::filter::{Predicate, Target};
 use insitu_query::pattern::StepMask;
@@ -39,7 +40,29 @@ const FILTER_BYTES_PER_ID: f64 = 1.2;
 const MIN_SAVING_FACTOR: f64 = 1.25;
 
 pub(super) fn plan_query(request: &Request, statement: &Statement, nodes: &[Node]) -> Plan {
+    let analysis = &request.options.analysis;
     let stage = match request.operation.clone() {
+        Operation::Search { .. }
+            if let &Some(Analysis::Patterns {
+                new_since,
+                includes_possible,
+            }) = analysis =>
+        {
+            Stage::ListTemplates {
+                new_since,
+                includes_possible,
+            }
+        }
+        Operation::Search { .. } if let &Some(Analysis::Compare { sample_size, .. }) = analysis => {
+            Stage::CompareEvents {
+                sample_size: sample_size.min(MAX_SAMPLE_SIZE),
+            }
+        }
+        Operation::Traces { .. } if let &Some(Analysis::Compare { sample_size, .. }) = analysis => {
+            Stage::CompareTraces {
+                sample_size: sample_size.min(MAX_SAMPLE_SIZE),
+            }
+        }
         Operation::Search { context, .. } => Stage::SearchLines { context },
         Operation::Context { key, count } => Stage::ReadContext {
             key,
@@ -59,10 +82,12 @@ pub(super) fn plan_query(request: &Request, statement: &Statement, nodes: &[Node
             may_have_tuples: may_refute_absence(statement, node),
         },
         Stage::ReadContext { key, .. } if key.node != node.name => NodeScope::Excluded,
-        Stage::MatchTraces { .. } if is_ruled_out(statement, node, false) => {
+        Stage::MatchTraces { .. } | Stage::CompareTraces { .. }
+            if is_ruled_out(statement, node, false) =>
+        {
             NodeScope::TimelinesOnly
         }
-        Stage::SearchLines { .. } | Stage::AggregateLines { .. }
+        Stage::SearchLines { .. } | Stage::AggregateLines { .. } | Stage::ListTemplates { .. }
             if is_ruled_out(statement, node, true) =>
         {
             match is_ruled_out(statement, node, false) {

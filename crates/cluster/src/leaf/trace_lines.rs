@@ -2,9 +2,10 @@
 
 use super::{Leaf, narrow_window};
 use crate::protocol::tag_struct;
-use insitu_join::links::{Member, visit_trace_lines};
+use insitu_join::links::{Member, visit_trace_events, visit_trace_lines};
 use insitu_model::record::Line;
 use insitu_model::request::Operation;
+use insitu_model::store::ParsedEvent;
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
@@ -50,6 +51,22 @@ impl TraceSet {
 }
 
 impl Leaf {
+    /// Passes each event of `traces` in `range` to `visit` with its trace's fingerprint, from several threads.
+    pub fn visit_trace_events(
+        &self,
+        (traces, members): (&TraceSet, &[Member]),
+        range: Window,
+        visit: &(dyn Fn(u64, &ParsedEvent<'_>) + Sync),
+    ) {
+        visit_trace_events(
+            &*self.get_snapshot(),
+            &self.statement.fields.ids,
+            (&traces.list_fingerprints(), members),
+            narrow_window(self.get_timeline_window(), range),
+            visit,
+        );
+    }
+
     /// Passes each line of `traces` in `range` to `add_line` with its trace's fingerprint, in any order, until that
     /// breaks.
     pub fn fold_trace_lines<State: Send>(

@@ -3,7 +3,7 @@
 use super::{Operator, Reply};
 use crate::leaf::NodeCall;
 use crate::protocol::{Block, tag_struct};
-use crate::statement::describe_operation;
+use crate::statement::describe_request;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::RunningQuery;
 use insitu_model::request::Operation;
@@ -52,7 +52,7 @@ impl Operator for ListQueries {
                 user: other.user.clone(),
                 coordinator: agent.config.node.clone(),
                 started: other.start.parameters.started,
-                text: describe_operation(&other.get_request().operation),
+                text: describe_request(other.get_request()),
             });
         }
         Ok(call.build_block(queries))

@@ -5,7 +5,10 @@
 
 pub(crate) mod add_links;
 pub(crate) mod aggregate;
+pub(crate) mod compare_events;
+pub(crate) mod compare_traces;
 pub(crate) mod count_lines;
+pub(crate) mod count_templates;
 pub(crate) mod fetch_step_events;
 pub(crate) mod fetch_traces;
 pub(crate) mod find_lines;
@@ -123,7 +126,12 @@ macro_rules! register_operators {
 register_operators!(
     add_links::AddLinks,
     aggregate::AggregateLines,
+    compare_events::CountSide,
+    compare_events::SampleEvents,
+    compare_traces::ReadTraceFeatures,
+    compare_traces::SampleIds,
     count_lines::CountLines,
+    count_templates::CountTemplates,
     fetch_step_events::FetchStepEvents,
     fetch_traces::FetchTraces,
     find_lines::FindLines,

@@ -2,8 +2,10 @@
 
 use crate::runtime::START_TIME;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::causes::templates::Templates;
 use insitu_model::links::*;
 use insitu_model::record::{ContentFields, EventId, Line, LineKey};
+use insitu_model::store::ParsedEvent;
 use insitu_model::store::*;
 use insitu_query::filter::{Filter, Predicate, Target};
 use insitu_query::ids::{Id, KEY_RANK, LoggedId, Rank};
@@ -248,6 +250,19 @@ impl Snapshot for StoreSnapshot {
             .collect()
     }
 
+    fn count_templates(&self, _: &Filter, _: Window) -> Templates {
+        unreachable!("simulated events have no messages")
+    }
+
+    fn visit_sample(
+        &self,
+        _: (&Filter, Window),
+        _: &(dyn Fn(EventId) -> bool + Sync),
+        _: &(dyn Fn(&ParsedEvent<'_>) + Sync),
+    ) {
+        unreachable!("simulated events have no fields")
+    }
+
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {
         let mut aggregate = Aggregate::default();
         self.logs
@@ -318,6 +333,7 @@ impl LinkSnapshot for StoreSnapshot {
                         is_primary: true,
                         text: text.as_bytes(),
                     }],
+                    parsed: None,
                     create_line: &|| Line {
                         steps: self.logs.get_steps(event, steps),
                         ..self.logs.get_line(index)

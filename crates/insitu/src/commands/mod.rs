@@ -27,6 +27,10 @@ pub enum Command {
     Trace(query::Arguments<arguments::TraceArguments>),
     /// Count events by field and over time, with sums and percentiles
     Stats(query::Arguments<arguments::StatsArguments>),
+    /// Group messages by template, or list the templates that are new
+    Patterns(query::Arguments<arguments::PatternsArguments>),
+    /// Rank the field values that set matching events or traces apart from the others
+    Compare(query::Arguments<arguments::CompareArguments>),
     /// List the names of the fields that events have
     Fields(query::Arguments<arguments::FieldsArguments>),
     /// List the most frequent values of a field
@@ -70,6 +74,8 @@ impl Command {
             Command::Traces(arguments) => block_on(query::run(arguments)),
             Command::Trace(arguments) => block_on(query::run(arguments)),
             Command::Stats(arguments) => block_on(query::run(arguments)),
+            Command::Patterns(arguments) => block_on(query::run(arguments)),
+            Command::Compare(arguments) => block_on(query::run(arguments)),
             Command::Fields(arguments) => block_on(query::run(arguments)),
             Command::Values(arguments) => block_on(query::run(arguments)),
             Command::Context(arguments) => block_on(query::run(arguments)),

@@ -6,6 +6,7 @@ use super::style::{
     escape_text, format_count, format_elapsed, format_quantity, format_variant, truncate_text,
 };
 use insitu_model::aggregate::GroupBy;
+use insitu_model::causes::Analysis;
 use insitu_model::coverage::{Coverage, GapReason, NodeCoverage, NodeStatus};
 use insitu_model::record::{Estimate, Progress, Status, Summary};
 use insitu_model::request::{Operation, Request};
@@ -127,6 +128,18 @@ fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> 
             );
             if request.options.limit == Some(0) {
                 total
+            } else if let Some(analysis) = &request.options.analysis {
+                let noun = match analysis {
+                    Analysis::Patterns {
+                        new_since: None, ..
+                    } => "template",
+                    Analysis::Patterns { .. } => "new template",
+                    Analysis::Compare { .. } => "difference",
+                };
+                format!(
+                    "showing {} of {total}",
+                    format_quantity(summary.returned, noun)
+                )
             } else {
                 format!("showing {} of {total}", format_count(summary.returned))
             }
@@ -431,6 +444,11 @@ pub fn describe_query(request: &Request) -> Option<String> {
         Operation::Trace { trace_id } => ("trace", trace_id),
         Operation::Stats { filter, .. } => ("stats", filter),
         _ => return None,
+    };
+    let command = match request.options.analysis {
+        Some(Analysis::Patterns { .. }) => "patterns",
+        Some(Analysis::Compare { .. }) => "compare",
+        None => command,
     };
     (!text.is_empty()).then(|| format!("insitu {command} '{}'", escape_text(text)))
 }

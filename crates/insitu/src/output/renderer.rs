@@ -2,6 +2,7 @@
 
 mod revisions;
 
+use super::causes::CauseRows;
 use super::lines::{LineWriter, MAX_CONTEXT_LINES};
 use super::style::{BOLD, Terminal, escape_lines};
 use super::{
@@ -36,6 +37,7 @@ pub struct Renderer {
     /// Lines that wait to be arranged in file order.
     context_lines: Vec<Line>,
     rows: Vec<Row>,
+    cause_rows: CauseRows,
     nodes: Vec<NodeReport>,
     queries: Vec<RunningQuery>,
     missing_nodes: Vec<String>,
@@ -61,6 +63,7 @@ impl Renderer {
             error_terminal: Terminal::detect(io::stderr(), arguments.color, zone),
             context_lines: Vec::new(),
             rows: Vec::new(),
+            cause_rows: CauseRows::default(),
             nodes: Vec::new(),
             queries: Vec::new(),
             missing_nodes: Vec::new(),
@@ -155,6 +158,9 @@ impl Renderer {
                 self.max_timeline_rows = self.max_timeline_rows.and(Some(folding::MAX_LISTED_ROWS));
             }
             Record::Row(row) => self.rows.push(row),
+            record @ (Record::Template(_) | Record::Difference(_)) => {
+                self.cause_rows.add_record(record)
+            }
             Record::Node(node) => self.nodes.push(node),
             Record::Query(query) => self.queries.push(query),
         }
@@ -253,6 +259,10 @@ impl Renderer {
                 reports::format_nodes(terminal, &self.nodes, &summary.coverage)
             }
             (Operation::ListQueries, _) => reports::format_queries(terminal, &self.queries),
+            _ if request.options.analysis.is_some() && !is_count_only => match self.format {
+                Format::Raw => self.cause_rows.format_tsv(),
+                _ => self.cause_rows.format_text(terminal),
+            },
             _ if self.has_default_histogram => {
                 chart::format_histogram(terminal, request, &self.rows, summary)
             }

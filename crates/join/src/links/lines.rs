@@ -5,7 +5,7 @@ use super::members::list_own_ids;
 use foldhash::HashMap;
 use insitu_model::links::{FoundEvent, LinkSnapshot};
 use insitu_model::record::{Line, LineIds};
-use insitu_model::store::StepScan;
+use insitu_model::store::{ParsedEvent, StepScan};
 use insitu_query::ids::{Id, IdFields, KEY_RANK, LoggedId, is_unpaired_request};
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
@@ -18,6 +18,47 @@ pub fn visit_trace_lines(
     (traces, members): (&[u64], &[Member]),
     (window, steps): (Window, &[StepScan]),
     visit: &(dyn Fn(u64, Line) -> ControlFlow<()> + Sync),
+) {
+    visit_paths(
+        snapshot,
+        fields,
+        (traces, members),
+        (window, steps),
+        &|event, paths| {
+            let mut line = (event.create_line)();
+            line.ids = list_line_ids(fields, event, paths, &line);
+            visit(paths[0].0, line)
+        },
+    );
+}
+
+/// Like [`visit_trace_lines`], with each event's fields instead of its line.
+pub fn visit_trace_events(
+    snapshot: &dyn LinkSnapshot,
+    fields: &IdFields,
+    traces: (&[u64], &[Member]),
+    window: Window,
+    visit: &(dyn Fn(u64, &ParsedEvent<'_>) + Sync),
+) {
+    visit_paths(snapshot, fields, traces, (window, &[]), &|event, paths| {
+        event
+            .parsed
+            .iter()
+            .for_each(|parsed| visit(paths[0].0, parsed));
+        ControlFlow::Continue(())
+    });
+}
+
+/// Takes an event with those of its primary IDs that lead to one trace, each with that trace's fingerprint.
+type VisitPaths<'a> =
+    &'a (dyn Fn(&FoundEvent<'_>, &[(u64, &LoggedId<'_>)]) -> ControlFlow<()> + Sync);
+
+fn visit_paths(
+    snapshot: &dyn LinkSnapshot,
+    fields: &IdFields,
+    (traces, members): (&[u64], &[Member]),
+    (window, steps): (Window, &[StepScan]),
+    visit: VisitPaths<'_>,
 ) {
     const ALL_TIMES: &[Window] = &[Window::ALL];
     let mut traces_by_id: HashMap<Id, Vec<(u64, &[Window])>> = HashMap::default();
@@ -41,9 +82,7 @@ pub fn visit_trace_lines(
         }
         paths.sort_by_key(|(trace, _)| *trace);
         for paths in paths.chunk_by(|left, right| left.0 == right.0) {
-            let mut line = (event.create_line)();
-            line.ids = list_line_ids(fields, event, paths, &line);
-            visit(paths[0].0, line)?;
+            visit(event, paths)?;
         }
         ControlFlow::Continue(())
     });

@@ -1,11 +1,14 @@
 //! The JSON form of the summary, which also records the query.
 
+use super::causes::JsonAnalysis;
 use super::{JsonTime, format_line_id, parse_line_id};
 use crate::aggregate::{AggregateSpec, GroupBy};
+use crate::causes::Analysis;
 use crate::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use crate::record::{Count, Estimate, LineKey, Plan, Stats, Status, Summary};
 use crate::request::{Operation, Options, Request};
 use insitu_query::Micros;
+use insitu_query::syntax::is_pattern_text;
 use insitu_query::time::{Window, format_duration, get_current_time, parse_duration};
 use serde::{Deserialize, Serialize};
 
@@ -216,6 +219,8 @@ enum JsonCommand {
     Trace,
     Stats,
     Fields,
+    Patterns,
+    Compare,
     Context,
     Status,
     Queries,
@@ -246,6 +251,8 @@ struct JsonQuery {
     margin: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     clock_skew: Option<String>,
+    #[serde(flatten)]
+    analysis: JsonAnalysis,
 }
 
 impl JsonQuery {
@@ -281,7 +288,12 @@ impl JsonQuery {
             format_duration(options.margin)
         };
         JsonQuery {
-            command,
+            command: match options.analysis {
+                Some(Analysis::Patterns { .. }) => JsonCommand::Patterns,
+                Some(Analysis::Compare { .. }) => JsonCommand::Compare,
+                None => command,
+            },
+            analysis: JsonAnalysis::new(options.analysis.clone()),
             text,
             since: (window.since != Micros::MIN).then_some(JsonTime(window.since)),
             until: (window.until != Micros::MAX).then_some(JsonTime(window.until)),
@@ -327,7 +339,14 @@ impl JsonQuery {
                     count: context,
                 }
             }
-            JsonCommand::Search | JsonCommand::Context => Operation::Search {
+            JsonCommand::Compare if is_pattern_text(&text) => Operation::Traces {
+                pattern: text,
+                aggregate: None,
+            },
+            JsonCommand::Search
+            | JsonCommand::Context
+            | JsonCommand::Patterns
+            | JsonCommand::Compare => Operation::Search {
                 filter: text,
                 context,
             },
@@ -358,6 +377,8 @@ impl JsonQuery {
             window,
             options: Options {
                 limit: self.limit,
+                analysis: matches!(self.command, JsonCommand::Patterns | JsonCommand::Compare)
+                    .then(|| self.analysis.into_analysis()),
                 margin: match self.margin.as_deref() {
                     Some("all") => Micros::MAX,
                     margin => margin

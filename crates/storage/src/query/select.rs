@@ -7,6 +7,7 @@ use super::pruning::may_have_matches;
 use super::scan::ScanTask;
 use super::sinks::DiscardingSink;
 use crate::content::{LocatedEvent, Locator};
+use crate::index::codec::IndexError;
 use crate::index::dictionary::Attributes;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, TASK_COST};
@@ -384,6 +385,10 @@ impl NodeSnapshot {
                 .map(estimate_plan_cost)
                 .sum();
             let results = self.shared.pool.map(planned_segments, cost, |used| {
+                // A visitor would see the events of a damaged block twice.
+                if selection.visit.is_some() && used.segment.is_damaged() {
+                    return Err(IndexError::Stale);
+                }
                 SegmentPlan::create(self, used, &predicates, sink)
             });
             let mut plans = Vec::new();

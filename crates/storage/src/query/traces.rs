@@ -1,6 +1,7 @@
 //! Finds the events that have given primary IDs.
 
 use super::NodeSnapshot;
+use super::causes::build_parsed_event;
 use super::lines::create_line;
 use super::lookup::{BlockGroup, IdLookup};
 use super::scan::ScanTask;
@@ -177,6 +178,7 @@ impl EventSearch<'_> {
             let flow = (self.visit)(&FoundEvent {
                 time: located.locator.time,
                 ids: &ids,
+                parsed: Some(build_parsed_event(file, located)),
                 create_line: &|| {
                     self.snapshot.add_event_notices(file, located);
                     let mut line = create_line(file, located);

@@ -4,8 +4,9 @@ use super::links::find_links;
 use crate::engine::pass::Pass;
 use crate::protocol::NodeIndex;
 use insitu_join::links::{LinkGraph, LinkReply, LinkRequest, Member, MemberSearch, ParentSearch};
+use insitu_query::Micros;
 use insitu_query::ids::{Id, IdField};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 /// What a fetch needs besides the fingerprints of its traces. It is empty unless some ID is linked.
 #[derive(Default)]
@@ -18,6 +19,7 @@ pub(super) struct Members {
 impl Members {
     /// For each node of the manifest, the members of `traces` that it may have events of.
     pub fn list_arguments(&self, pass: &Pass<'_>, traces: &[u64]) -> Vec<(NodeIndex, Vec<Member>)> {
+        let traces: HashSet<&u64> = traces.iter().collect();
         let members = Vec::from_iter(
             self.members
                 .iter()
@@ -102,6 +104,26 @@ pub(super) async fn find_traces_of_id(
         has_own_lines || !is_own(id) || graph.get_links().iter().any(|link| link.parent == *id)
     });
     (ids.into_iter().map(|id| id.fingerprint).collect(), graph)
+}
+
+/// The fingerprints of the traces of `ids` in their order, and the links on the way. Each ID has the time of an event.
+pub(super) async fn resolve_ids(
+    pass: &mut Pass<'_>,
+    ids: Vec<(Id, Micros)>,
+) -> (Vec<u64>, LinkGraph) {
+    let child_ranks = pass.manifest.get_id_presence().child_ranks;
+    let mut search = ParentSearch::new(ids.iter().map(|(id, _)| *id).collect(), child_ranks);
+    while let Some(request) = search.take_request() {
+        search.add_reply(run_round(pass, request).await);
+    }
+    let graph = search.into_graph();
+    let mut traces = Vec::new();
+    for (id, time) in ids {
+        let mut roots = vec![id];
+        graph.resolve_ids(&pass.session.leaf.statement.fields.ids, time, &mut roots);
+        traces.extend(roots.iter().map(|root| root.fingerprint));
+    }
+    (traces, graph)
 }
 
 /// If the links are too many, the timelines lack their lines, and the result is truncated.

@@ -2,12 +2,14 @@
 
 mod administration;
 mod aggregates;
+mod comparison;
 mod incremental_fetch;
 mod line_merger;
 mod lines;
 mod links;
 mod members;
 mod selections;
+mod templates;
 mod timelines;
 mod traces;
 
@@ -20,6 +22,16 @@ pub(super) async fn run_stage(pass: &mut Pass<'_>, stage: &Stage) {
         Stage::ReadContext { key, context } => lines::read_context(pass, key, *context).await,
         Stage::AggregateLines { aggregate } => aggregates::aggregate_lines(pass, aggregate).await,
         Stage::MatchTraces { aggregate } => traces::match_traces(pass, aggregate.as_ref()).await,
+        &Stage::ListTemplates {
+            new_since,
+            includes_possible,
+        } => templates::list_templates(pass, new_since, includes_possible).await,
+        Stage::CompareEvents { sample_size } => {
+            comparison::compare_events(pass, *sample_size).await
+        }
+        Stage::CompareTraces { sample_size } => {
+            comparison::compare_traces(pass, *sample_size).await
+        }
         Stage::LookUpTrace { trace_id } => timelines::look_up_trace(pass, trace_id).await,
         Stage::ReportStatus => administration::report_status(pass).await,
         Stage::ListQueries { cancelled_id } => {

@@ -14,6 +14,7 @@ use crate::operators::join_partition::{
 use crate::operators::read_partition::{ReadPartition, SelectedTuples};
 use crate::operators::read_tuples::ReadTuples;
 use crate::protocol::Cursor;
+use crate::timelines::Matcher;
 use insitu_join::JoinResult;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::coverage::{GapReason, Round};
@@ -26,9 +27,16 @@ const WINNERS_PER_JOIN: u64 = 200_000;
 
 /// The result of one join. Only the winners down to `min_match_time` are all known.
 #[derive(Default)]
-struct JoinPage {
-    result: JoinResult,
-    min_match_time: Option<Micros>,
+pub(super) struct JoinPage {
+    pub result: JoinResult,
+    pub min_match_time: Option<Micros>,
+}
+
+/// The first page of a pattern's matches, and what further pages and the fetch need.
+pub(super) struct Joined {
+    pub selections: Selections,
+    pub page: JoinPage,
+    matcher: Matcher,
 }
 
 /// The winners of one join, without those of earlier pages.
@@ -52,10 +60,9 @@ impl JoinPage {
     }
 }
 
-pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&AggregateSpec>) {
-    let Some(pattern) = pass.session.leaf.statement.get_pattern() else {
-        return;
-    };
+/// Also sets the counts of the summary. `None` if the query has no pattern.
+pub(super) async fn join_pattern(pass: &mut Pass<'_>) -> Option<Joined> {
+    let pattern = pass.session.leaf.statement.get_pattern()?;
     let mut selections = select_within_budget(pass, pattern).await;
     let max_match_time = match pass.get_cursor() {
         Some(Cursor::Trace { match_time, .. }) => *match_time,
@@ -68,13 +75,29 @@ pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&Aggrega
         page = join_tuples(pass, &mut selections, max_match_time).await;
     }
     // The count and each match's certainty stand for the manifest at this point, whatever the fetch loses.
-    let mut matcher = build_matcher(pass, selections.key.since, None);
+    let matcher = build_matcher(pass, selections.key.since, None);
     pass.manifest.freeze_count();
     pass.manifest
         .check_clock_offsets(selections.by_node.keys().copied());
     pass.summary.step_counts = selections.count_steps(pattern);
     pass.summary.count = page.result.get_count(!matcher.has_gaps);
     pass.summary.first_seen = page.result.first_match_time;
+    Some(Joined {
+        selections,
+        page,
+        matcher,
+    })
+}
+
+pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&AggregateSpec>) {
+    let Some(Joined {
+        mut selections,
+        mut page,
+        mut matcher,
+    }) = join_pattern(pass).await
+    else {
+        return;
+    };
     let aggregate_result = std::mem::take(&mut page.result.aggregate);
     let undecided_count = page.result.undecided_count;
     while emit_winners(
@@ -125,7 +148,11 @@ async fn join_tuples(
         let max_limit =
             WINNERS_PER_JOIN.div_ceil(u64::from(partition_count) * pass.get_page_divisor() as u64);
         let bounds = PageBounds {
-            limit: pass.get_remaining_count().min(max_limit),
+            // A comparison samples from all matches, and its limit counts rows.
+            limit: match pass.request.options.analysis {
+                Some(_) => max_limit,
+                None => pass.get_remaining_count().min(max_limit),
+            },
             max_match_time,
         };
         let Some(shuffle) = shuffle else {

@@ -48,6 +48,7 @@ tag_struct!(Options {
     13: plan,
     14: nodes,
     15: min_feature_level,
+    20: analysis
 });
 tag_struct!(PlanOverrides {
     1: owner_count,

@@ -19,6 +19,8 @@ tag_enum!(Record {
     5: Query(value),
     6: Progress(value),
     7: Summary(value),
+    8: Template(value),
+    9: Difference(value),
 });
 tag_struct!(EventId {
     1: generation,

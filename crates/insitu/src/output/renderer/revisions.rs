@@ -1,6 +1,7 @@
 //! Revisions in a terminal: the first one with results at once, a live footer, and at the end what has changed.
 
 use super::Renderer;
+use crate::output::causes::CauseRows;
 use crate::output::changes::{Change, PrintedResults, ResultKey};
 use crate::output::style::{BOLD, WARNING, escape_text, format_quantity};
 use crate::output::{folding, footer, timeline};
@@ -15,6 +16,8 @@ pub(super) struct RevisionState {
     printed_count: Option<u64>,
     /// The records of the latest revision after that one.
     later_records: Vec<Record>,
+    /// The table of an analysis that is on the screen.
+    printed_table: String,
     pub live_footer: Option<String>,
 }
 
@@ -26,6 +29,9 @@ impl Renderer {
     ) -> io::Result<()> {
         match (record, state.printed_count) {
             (Record::Progress(progress), _) => self.render_progress(&progress),
+            (Record::Summary(summary), _) if self.request.options.analysis.is_some() => {
+                self.render_analysis(state, &summary)?;
+            }
             (Record::Summary(summary), None) if summary.is_final => {
                 state.live_footer = None;
                 self.render_summary(summary)?;
@@ -52,6 +58,30 @@ impl Renderer {
                 self.render_record(record)?;
             }
             (record, Some(_)) => state.later_records.push(record),
+        }
+        Ok(())
+    }
+
+    /// Prints the first table that has rows, and the final one whole if it differs, since any row's rank may change.
+    fn render_analysis(&mut self, state: &mut RevisionState, summary: &Summary) -> io::Result<()> {
+        let table = self.format_tables(summary);
+        self.cause_rows = CauseRows::default();
+        if table != state.printed_table && (summary.is_final || state.printed_table.is_empty()) {
+            if !state.printed_table.is_empty() {
+                self.write_heading(if table.is_empty() {
+                    "the final result has no rows"
+                } else {
+                    "final rows:"
+                })?;
+            }
+            self.chunk.stdout.extend(table.bytes());
+            state.printed_table = table;
+        }
+        state.live_footer = None;
+        if summary.is_final {
+            self.render_footer(summary);
+        } else if self.error_terminal.width.is_some() {
+            state.live_footer = Some(footer::describe_revision(&self.error_terminal, summary));
         }
         Ok(())
     }

@@ -1,0 +1,139 @@
+//! `insitu compare`: reads the fields of a sample of the matches and of the baseline, and ranks their differences.
+
+use super::lines::accept_line_counts;
+use super::members::{find_members, resolve_ids};
+use super::traces::join_pattern;
+use crate::engine::pass::Pass;
+use crate::leaf::TraceSet;
+use crate::operators::compare_events::{
+    CountSide, CountedSide, SampleEvents, Side, build_service_spec,
+};
+use crate::operators::compare_traces::{ReadTraceFeatures, SampleIds, TraceFeatures};
+use crate::runtime::{JobKind, run_blocking};
+use insitu_join::links::LinkGraph;
+use insitu_model::causes::differences::rank_differences;
+use insitu_model::causes::features::Features;
+use insitu_model::record::Record;
+use insitu_model::request::Operation;
+use insitu_query::Micros;
+use insitu_query::ids::Id;
+use std::collections::BTreeSet;
+
+/// The IDs that are drawn for the baseline, as a multiple of the sample's size, since those of matches are dropped.
+const MAX_OVERSAMPLING: usize = 4;
+
+pub(super) async fn compare_events(pass: &mut Pass<'_>, sample_size: u32) {
+    let counted = pass
+        .scan(CountSide {
+            side: Side::Matches,
+        })
+        .await
+        .output;
+    accept_line_counts(pass, &counted.counts);
+    pass.summary.first_seen = counted.services.get_first_time();
+    if pass.summary.count.total == 0 || pass.get_remaining_count() == 0 {
+        return;
+    }
+    let matches = sample_events(pass, Side::Matches, &counted, sample_size).await;
+    let rows = (counted.services).into_rows(&build_service_spec(), &pass.manifest.build_coverage());
+    let mut services = Vec::from_iter(rows.into_iter().filter_map(|mut row| row.group.pop()?));
+    services.sort_unstable();
+    let side = Side::Baseline { services };
+    let counted = pass
+        .gather_from_all(CountSide { side: side.clone() })
+        .await
+        .output;
+    let baseline = sample_events(pass, side, &counted, sample_size).await;
+    emit_differences(pass, matches, baseline).await;
+}
+
+async fn sample_events(
+    pass: &mut Pass<'_>,
+    side: Side,
+    counted: &CountedSide,
+    sample_size: u32,
+) -> Features {
+    let fraction = f64::from(sample_size) / counted.services.get_total().max(1) as f64;
+    // The conversion saturates, so a side within `sample_size` is read whole.
+    let max_hash = (fraction * u64::MAX as f64) as u64;
+    let nodes = counted.counts.0.keys().map(|&node| (node, ()));
+    (pass.gather(SampleEvents { side, max_hash }, nodes).await).output
+}
+
+pub(super) async fn compare_traces(pass: &mut Pass<'_>, sample_size: u32) {
+    let Some(joined) = join_pattern(pass).await else {
+        return;
+    };
+    let sample_size = sample_size as usize;
+    let winners = &joined.page.result.winners;
+    if winners.is_empty() || pass.get_remaining_count() == 0 {
+        return;
+    }
+    // The baseline can only leave out the matches that are known.
+    let since = joined.page.min_match_time.unwrap_or(Micros::MIN);
+    if joined.page.min_match_time.is_some() {
+        let count = winners.len();
+        (pass.summary.notices).push(format!(
+            "the samples are from the time of the newest {count} matches"
+        ));
+    }
+    let matching = BTreeSet::from_iter(winners.iter().map(|winner| winner.fingerprint));
+    let sampled = Vec::from_iter(matching.iter().copied().take(sample_size));
+    let matches = read_features(pass, &sampled, &joined.selections.links.graph).await;
+
+    let operator = SampleIds {
+        baseline: Side::Baseline {
+            services: matches.services.into_iter().collect(),
+        },
+        since,
+        limit: (sample_size + matching.len()).min(MAX_OVERSAMPLING * sample_size) as u32,
+    };
+    let ids = pass.gather_from_all(operator).await.output.into_iter();
+    let ids = ids.map(|((fingerprint, rank), time)| (Id { rank, fingerprint }, time));
+    let (mut others, graph) = resolve_ids(pass, ids.collect()).await;
+    let mut known = matching;
+    others.retain(|&trace| known.insert(trace));
+    others.truncate(sample_size);
+    let baseline = read_features(pass, &others, &graph).await;
+    emit_differences(pass, matches.features, baseline.features).await;
+}
+
+async fn read_features(pass: &mut Pass<'_>, traces: &[u64], graph: &LinkGraph) -> TraceFeatures {
+    let members = find_members(pass, traces, graph).await;
+    let arguments = members.list_arguments(pass, traces);
+    let traces = TraceSet::new(traces.iter().copied(), pass.request.window.since);
+    (pass.gather(ReadTraceFeatures { traces }, arguments).await).output
+}
+
+async fn emit_differences(pass: &mut Pass<'_>, matches: Features, baseline: Features) {
+    if matches.is_capped || baseline.is_capped {
+        pass.truncate("the sample has too many values, so the fields with the most are left out; lower --sample");
+    }
+    let has_baseline = !baseline.fields.is_empty();
+    let leaf = pass.session.leaf.clone();
+    let rank = move || {
+        let query = match &leaf.request.operation {
+            Operation::Search { filter: text, .. } | Operation::Traces { pattern: text, .. } => {
+                text
+            }
+            _ => "",
+        };
+        rank_differences(matches, baseline, (query, &leaf.statement.list_filters()))
+    };
+    let rows = match run_blocking(&*pass.session.agent.runtime, JobKind::Compute, rank).await {
+        Ok(rows) => rows,
+        Err(reason) => return pass.truncate_for(reason),
+    };
+    if rows.is_empty() {
+        pass.summary.notices.push(match has_baseline {
+            true => {
+                "no field value is significantly more frequent in the matches than in the baseline"
+                    .to_owned()
+            }
+            false => "the baseline is empty; choose another with --baseline".to_owned(),
+        });
+    }
+    let limit = usize::try_from(pass.get_remaining_count()).unwrap_or(usize::MAX);
+    let records = rows.into_iter().take(limit).map(Record::Difference);
+    pass.emit(Vec::from_iter(records)).await;
+}

@@ -1,0 +1,145 @@
+//! `insitu patterns`: counts the templates, and reads an example of each listed one.
+
+use super::lines::accept_line_counts;
+use crate::agent::find_node;
+use crate::engine::pass::Pass;
+use crate::operators::count_templates::CountTemplates;
+use crate::operators::find_lines::CompactKey;
+use crate::operators::read_lines::{LineKeys, MAX_PAGE_BYTES, ReadLines};
+use crate::protocol::NodeIndex;
+use crate::runtime::{JobKind, run_blocking};
+use insitu_model::causes::templates::{TemplateRow, TemplateStats};
+use insitu_model::coverage::{Coverage, GapReason};
+use insitu_model::record::{Line, LineKey, Record};
+use insitu_query::Micros;
+use insitu_query::time::Window;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+const ROWS_PER_PAGE: usize = 500;
+
+type Ranked = Vec<(String, TemplateStats)>;
+
+pub(super) async fn list_templates(
+    pass: &mut Pass<'_>,
+    new_since: Option<Micros>,
+    includes_possible: bool,
+) {
+    let output = pass.scan(CountTemplates).await.output;
+    accept_line_counts(pass, &output.counts);
+    let count_error = output.templates.count_error;
+    let rank = move || output.templates.into_ranked();
+    let mut ranked = match run_blocking(&*pass.session.agent.runtime, JobKind::Compute, rank).await
+    {
+        Ok(ranked) => ranked,
+        Err(reason) => return pass.truncate_for(reason),
+    };
+    let extents = ranked.iter().map(|(_, stats)| Window {
+        since: stats.first_seen,
+        until: stats.newest.time + 1,
+    });
+    let extent = extents.reduce(Window::unite).unwrap_or(Window::at(0));
+    pass.summary.first_seen = (!ranked.is_empty()).then_some(extent.since);
+    report_count_error(pass, count_error, &ranked, new_since.is_some());
+
+    let coverage = pass.manifest.build_coverage();
+    let before = new_since.map(|until| Window {
+        until,
+        ..pass.request.window
+    });
+    let doubt = before.and_then(|before| find_common_doubt(&coverage, before, count_error));
+    let is_possibly_old = |stats: &TemplateStats| {
+        before.is_some_and(|before| doubt.is_some() || !stats.is_absence_shown(before))
+    };
+    if let Some(before) = before {
+        ranked.retain(|(_, stats)| stats.first_seen >= before.until);
+        let doubtful_count = ranked
+            .iter()
+            .filter(|(_, stats)| is_possibly_old(stats))
+            .count();
+        if doubtful_count > 0 {
+            let cause = doubt
+                .as_deref()
+                .unwrap_or("their logs do not reach back far enough");
+            let treatment = match includes_possible {
+                true => "marked",
+                false => "left out; --possible lists them",
+            };
+            pass.summary.notices.push(format!(
+                "{cause}, so {doubtful_count} of the templates that are first seen after --new-since may be old, and are {treatment}"
+            ));
+        }
+        ranked.retain(|(_, stats)| includes_possible || !is_possibly_old(stats));
+    }
+
+    ranked.truncate(usize::try_from(pass.get_remaining_count()).unwrap_or(usize::MAX));
+    for page in ranked.chunks(ROWS_PER_PAGE) {
+        let mut examples = read_examples(pass, page).await;
+        let build_row = |(template, stats): &(String, TemplateStats)| {
+            Record::Template(Box::new(TemplateRow {
+                template: template.clone(),
+                count: stats.count,
+                first_seen: stats.first_seen,
+                last_seen: stats.newest.time,
+                level: stats.level,
+                services: stats.services.iter().cloned().collect(),
+                series: stats.histogram.build_series(extent),
+                example: examples.remove(&stats.newest),
+                is_possibly_old: is_possibly_old(stats),
+            }))
+        };
+        pass.emit(Vec::from_iter(page.iter().map(build_row))).await;
+    }
+}
+
+/// Evicted templates truncate a result only if one of them may belong in it.
+fn report_count_error(pass: &mut Pass<'_>, count_error: u64, ranked: &Ranked, needs_all: bool) {
+    if count_error == 0 {
+        return;
+    }
+    let text = format!(
+        "too many templates: rare ones are left out, and a count may be {count_error} too low"
+    );
+    let last_listed =
+        (pass.request.options.limit).and_then(|limit| ranked.get(limit.saturating_sub(1) as usize));
+    match last_listed {
+        Some((_, stats)) if !needs_all && stats.count > count_error => {
+            pass.summary.notices.push(text)
+        }
+        _ => pass.truncate(text),
+    }
+}
+
+/// Why any template may have occurred in `before` without being counted.
+fn find_common_doubt(coverage: &Coverage, before: Window, count_error: u64) -> Option<String> {
+    let incomplete = coverage.list_failed_nodes().into_iter().find(|node| {
+        (node.gaps.iter())
+            .any(|gap| gap.reason != GapReason::BeforeOldestLog && gap.window.overlaps(before))
+    });
+    let cause = incomplete.map(|node| format!("the earlier logs of {} are not covered", node.node));
+    cause.or_else(|| (count_error > 0).then(|| "rare templates were dropped".to_owned()))
+}
+
+async fn read_examples(
+    pass: &mut Pass<'_>,
+    page: &[(String, TemplateStats)],
+) -> BTreeMap<LineKey, Line> {
+    let mut keys = Vec::from_iter(page.iter().map(|(_, stats)| &stats.newest));
+    keys.sort_unstable_by_key(|&key| Reverse(key));
+    let mut arguments: BTreeMap<NodeIndex, LineKeys> = BTreeMap::new();
+    for key in keys {
+        if let Some(node) = find_node(&pass.session.inventory, &key.node) {
+            let argument = arguments.entry(node).or_default();
+            argument.keys.push(CompactKey::new(node, key, 0));
+            argument.max_bytes += 4 * MAX_PAGE_BYTES / page.len() as u64;
+        }
+    }
+    let lines = (pass
+        .gather(ReadLines { context: 0 }, arguments)
+        .await
+        .output)
+        .lines;
+    (lines.into_iter())
+        .map(|line| (line.key.clone(), line))
+        .collect()
+}

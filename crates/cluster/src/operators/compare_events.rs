@@ -1,0 +1,172 @@
+//! The rounds of `insitu compare FILTER`: count one side, and read the fields of a hash sample of it.
+
+use super::count_lines::LineCounts;
+use super::{Operator, Reply};
+use crate::leaf::{Leaf, NodeCall, Slicing, narrow_window};
+use crate::protocol::{Block, tag_enum, tag_struct};
+use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
+use insitu_model::causes::Analysis;
+use insitu_model::causes::features::Features;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::record::EventId;
+use insitu_model::request::Operation;
+use insitu_query::filter::Filter;
+use insitu_query::syntax::{parse_filter, quote_value};
+use insitu_query::time::Window;
+use insitu_trust::{Inventory, Node};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// One side of a comparison.
+#[derive(Clone)]
+pub(crate) enum Side {
+    Matches,
+    /// `services` are those of the matches. They apply unless the request has a baseline of its own.
+    Baseline {
+        services: Vec<String>,
+    },
+}
+tag_enum!(Side {
+    1: Matches,
+    2: Baseline { 1: services }
+});
+
+impl Side {
+    /// Fails unless the signed request is a comparison. The baseline of a filter leaves its matches out.
+    pub fn build_filter(&self, leaf: &Leaf) -> Result<Filter, GapReason> {
+        let Some(Analysis::Compare { baseline, .. }) = &leaf.request.options.analysis else {
+            return Err(GapReason::Unauthorized);
+        };
+        let query = leaf.statement.get_filter().cloned();
+        let Side::Baseline { services } = self else {
+            return query.ok_or(GapReason::Failed);
+        };
+        let texts = match baseline {
+            Some(text) => vec![text.clone()],
+            None => Vec::from_iter(
+                services
+                    .iter()
+                    .map(|name| format!("service={}", quote_value(name))),
+            ),
+        };
+        let filters = texts
+            .iter()
+            .map(|text| parse_filter(text).map_err(|_| GapReason::Failed));
+        let mut filter = Filter::Or(filters.collect::<Result<_, _>>()?);
+        leaf.statement.fields.extracts.bind_filter(&mut filter);
+        let exclusion = query.map(|query| Filter::Not(Box::new(query)));
+        Ok(Filter::And([filter].into_iter().chain(exclusion).collect()))
+    }
+}
+
+/// Groups by service.
+pub(crate) fn build_service_spec() -> AggregateSpec {
+    AggregateSpec {
+        by: GroupBy::Fields(vec!["service".to_owned()]),
+        ..AggregateSpec::default()
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct CountSide {
+    pub side: Side,
+}
+tag_struct!(CountSide { 1: side });
+
+#[derive(Default)]
+pub(crate) struct CountedSide {
+    pub counts: LineCounts,
+    /// Of [`build_service_spec`].
+    pub services: Aggregate,
+}
+tag_struct!(CountedSide {
+    1: counts,
+    2: services
+});
+
+impl Operator for CountSide {
+    const TAG: u32 = 49;
+    const ROUND: Round = Round::Count;
+    type Argument = ();
+    type Output = CountedSide;
+
+    fn is_allowed(&self, (): &(), operation: &Operation, _: &Inventory) -> bool {
+        matches!(operation, Operation::Search { .. })
+    }
+
+    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        call.scan(self, Slicing::Disjoint, count_side).await
+    }
+
+    fn merge(&self, reply: &mut Reply<CountedSide>, other: CountedSide, _: &[Node]) {
+        reply.output.counts.merge(other.counts);
+        reply.output.services.merge(other.services);
+    }
+}
+
+fn count_side(
+    operator: &CountSide,
+    leaf: &Leaf,
+    range: Window,
+) -> Result<Reply<CountedSide>, GapReason> {
+    let filter = operator.side.build_filter(leaf)?;
+    let window = narrow_window(leaf.request.window, range);
+    let services = (leaf.get_snapshot()).aggregate(&filter, window, &build_service_spec());
+    let counts = LineCounts::new(leaf.node, services.get_total());
+    Ok(CountedSide { counts, services }.into())
+}
+
+#[derive(Clone)]
+pub(crate) struct SampleEvents {
+    pub side: Side,
+    /// An event is in the sample if the hash of its identity is at most this.
+    pub max_hash: u64,
+}
+tag_struct!(SampleEvents {
+    1: side,
+    2: max_hash
+});
+
+impl Operator for SampleEvents {
+    const TAG: u32 = 50;
+    const ROUND: Round = Round::Fetch;
+    type Argument = ();
+    type Output = Features;
+
+    fn is_allowed(&self, (): &(), operation: &Operation, _: &Inventory) -> bool {
+        matches!(operation, Operation::Search { .. })
+    }
+
+    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        call.read_store(self, sample_events).await
+    }
+
+    fn merge(&self, reply: &mut Reply<Features>, other: Features, _: &[Node]) {
+        reply.output.merge(other);
+    }
+}
+
+fn sample_events(
+    operator: &SampleEvents,
+    leaf: &Leaf,
+    range: Window,
+) -> Result<Reply<Features>, GapReason> {
+    let filter = operator.side.build_filter(leaf)?;
+    let window = narrow_window(leaf.request.window, range);
+    let hash_event = |id: EventId| {
+        xxh3_64_with_seed(
+            &id.offset.to_le_bytes(),
+            id.generation ^ u64::from(leaf.node),
+        )
+    };
+    let features = Mutex::new(Features::default());
+    leaf.get_snapshot().visit_sample(
+        (&filter, window),
+        &|id| hash_event(id) <= operator.max_hash,
+        &|parsed| {
+            let item = hash_event(parsed.id) as u32;
+            (features.lock()).add_event(item, parsed, &leaf.statement.fields.extracts);
+        },
+    );
+    Ok(features.into_inner().into())
+}

@@ -1,0 +1,234 @@
+//! Ranks the field values that set the matches apart from a baseline. `journal/causes.md` explains the statistic.
+
+mod field_kinds;
+
+use super::features::{Features, FieldValues, count_distinct_items};
+use field_kinds::{Restatements, has_meaningful_order, is_symptom};
+use foldhash::HashMap;
+use insitu_query::filter::Filter;
+use insitu_query::number::Number;
+use insitu_query::syntax::quote_value;
+use serde::{Deserialize, Serialize};
+
+/// The standard deviations of the confidence bound of a value's difference.
+const VALUE_DEVIATIONS: f64 = 2.5;
+/// A range is the best of many thresholds, so its bound is wider.
+const RANGE_DEVIATIONS: f64 = 3.2;
+/// The factor of the score of a symptom, and of a field that the baseline mostly lacks.
+const SYMPTOM_WEIGHT: f64 = 0.2;
+/// A lower score is left out.
+const MIN_SCORE: f64 = 0.005;
+/// A field with fewer distinct numbers is a category.
+const MIN_RANGE_VALUES: usize = 6;
+/// A value of a field that hardly repeats in the baseline needs this many matches, which one request rarely has.
+const MIN_ID_MATCHES: usize = 10;
+
+/// One row of `insitu compare`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Difference {
+    pub field: String,
+    /// As logged, or a range such as `>=500`.
+    pub value: String,
+    /// Selects the events that have the value.
+    pub filter: String,
+    /// The fraction of the sampled matches that have the value.
+    pub share: f64,
+    pub baseline_share: f64,
+    /// From 0 to 1. Rows are in descending order of it.
+    pub score: f64,
+    /// The number of matches that `share` is a fraction of.
+    pub sample_size: u64,
+    pub baseline_sample_size: u64,
+}
+
+/// A number for the matches, and one for the baseline.
+type Pair = [usize; 2];
+
+/// Newcombe's lower confidence bound of `counts[0] / totals[0] - counts[1] / totals[1]`, from Wilson's intervals.
+fn bound_difference(counts: Pair, totals: Pair, deviations: f64) -> f64 {
+    if totals.contains(&0) {
+        return 0.0;
+    }
+    let square = deviations * deviations;
+    let [(share, lower), (baseline_share, upper)] = [(0, -1.0), (1, 1.0)].map(|(side, sign)| {
+        let count = counts[side] as f64;
+        let total = totals[side] as f64;
+        let radius = deviations * (count * (total - count) / total + square / 4.0).sqrt();
+        let bound = (count + square / 2.0 + sign * radius) / (total + square);
+        (count / total, bound)
+    });
+    share - baseline_share - (share - lower).hypot(upper - baseline_share)
+}
+
+fn quote_unless_plain(text: &str) -> String {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    match text.starts_with(char::is_alphanumeric) && text.bytes().all(is_plain) {
+        true => text.to_owned(),
+        false => quote_value(text),
+    }
+}
+
+/// One field in both samples.
+struct FieldComparison<'a> {
+    name: &'a str,
+    values: [&'a FieldValues; 2],
+    totals: Pair,
+    /// The items that have the field.
+    present_counts: Pair,
+}
+
+impl FieldComparison<'_> {
+    /// A value must also differ among the items that have the field. Otherwise only the field's presence differs.
+    fn compute_score(&self, counts: Pair, deviations: f64) -> f64 {
+        let overall = bound_difference(counts, self.totals, deviations);
+        let conditional = bound_difference(counts, self.present_counts, deviations);
+        let [presence, baseline_presence] =
+            [0, 1].map(|side| self.present_counts[side] as f64 / self.totals[side] as f64);
+        let is_rare_in_baseline = baseline_presence < presence / 4.0;
+        let floor = overall * SYMPTOM_WEIGHT * f64::from(is_rare_in_baseline);
+        overall.min(conditional.max(floor))
+    }
+
+    fn build_row(&self, operator: &str, value: &str, counts: Pair, score: f64) -> Difference {
+        let weight = if is_symptom(self.name) {
+            SYMPTOM_WEIGHT
+        } else {
+            1.0
+        };
+        Difference {
+            field: self.name.to_owned(),
+            value: [operator.trim_start_matches('='), value].concat(),
+            filter: [
+                &quote_unless_plain(self.name),
+                operator,
+                &quote_unless_plain(value),
+            ]
+            .concat(),
+            share: counts[0] as f64 / self.totals[0] as f64,
+            baseline_share: counts[1] as f64 / self.totals[1] as f64,
+            score: score * weight,
+            sample_size: self.totals[0] as u64,
+            baseline_sample_size: self.totals[1] as u64,
+        }
+    }
+
+    fn list_value_rows(&self, restatements: &Restatements<'_>) -> Vec<Difference> {
+        let is_id = 2 * self.values[1].len() > self.present_counts[1].max(MIN_ID_MATCHES);
+        let min_count = if is_id { MIN_ID_MATCHES } else { 2 };
+        let frequent = (self.values[0].iter()).filter(|(_, items)| items.len() >= min_count);
+        let rows = frequent.filter_map(|(value, items)| {
+            let counts = [items.len(), self.values[1].get(value).map_or(0, Vec::len)];
+            let score = self.compute_score(counts, VALUE_DEVIATIONS);
+            (score > 0.0 && !restatements.has_value(self.name, value))
+                .then(|| self.build_row("=", value, counts, score))
+        });
+        rows.collect()
+    }
+
+    /// The best range of the numbers whose product with `sign` is at least a threshold.
+    fn find_range_row(&self, operator: &str, sign: f64) -> Option<Difference> {
+        let extremes = self.values.map(|values| list_extremes(values, sign));
+        let thresholds = extremes[0].chunk_by(|left, right| left.0 == right.0);
+        let scored = thresholds.map(|equal| {
+            let (threshold, text) = equal[0];
+            let counts = [0, 1].map(|side| {
+                let numbers = &extremes[side];
+                numbers.len() - numbers.partition_point(|(number, _)| *number < threshold)
+            });
+            (self.compute_score(counts, RANGE_DEVIATIONS), text, counts)
+        });
+        let (score, text, counts) = scored.max_by(|left, right| left.0.total_cmp(&right.0))?;
+        Some(self.build_row(operator, text, counts, score))
+    }
+
+    /// The rows of the values, or one range if that has a higher score than each of them.
+    fn list_rows(&self, restatements: &Restatements<'_>) -> Vec<Difference> {
+        let rows = self.list_value_rows(restatements);
+        let value_count = self.values[0].len().max(self.values[1].len());
+        if value_count < MIN_RANGE_VALUES || !has_meaningful_order(self.name) {
+            return rows;
+        }
+        let ranges = [(">=", 1.0), ("<=", -1.0)].into_iter();
+        let ranges = ranges.filter_map(|(operator, sign)| self.find_range_row(operator, sign));
+        let best = ranges.max_by(|left, right| left.score.total_cmp(&right.score));
+        match best.filter(|range| rows.iter().all(|row| row.score < range.score)) {
+            Some(range) => vec![range],
+            None => rows,
+        }
+    }
+}
+
+/// For each item, the largest product of `sign` and one of its numbers, with that number's text. In ascending order.
+fn list_extremes(values: &FieldValues, sign: f64) -> Vec<(f64, &str)> {
+    let mut extremes: HashMap<u32, (f64, &str)> = HashMap::default();
+    for (text, items) in values {
+        let number = Number::parse(text.as_bytes()).map(Number::to_f64);
+        let Some(number) = number.filter(|number| number.is_finite()) else {
+            continue;
+        };
+        let candidate = (sign * number, text.as_str());
+        for &item in items {
+            let extreme = extremes.entry(item).or_insert(candidate);
+            if candidate > *extreme {
+                *extreme = candidate;
+            }
+        }
+    }
+    let mut extremes = Vec::from_iter(extremes.into_values());
+    extremes.sort_unstable_by(|left, right| left.0.total_cmp(&right.0).then(left.1.cmp(right.1)));
+    extremes
+}
+
+/// The values that are significantly more frequent in `matches` than in `baseline`, best first. Those that restate
+/// `filters`, which are parsed from `query`, are left out.
+pub fn rank_differences(
+    mut matches: Features,
+    mut baseline: Features,
+    (query, filters): (&str, &[&Filter]),
+) -> Vec<Difference> {
+    matches.remove_repeated_items();
+    baseline.remove_repeated_items();
+    let totals = [matches.count_items(), baseline.count_items()];
+    if totals.contains(&0) {
+        return Vec::new();
+    }
+    let restatements = Restatements::new(query, filters);
+    let no_values = FieldValues::default();
+    let mut rows = Vec::new();
+    for (name, values) in &matches.fields {
+        let baseline_values = baseline.fields.get(name);
+        if restatements.has_field(name) || (baseline.is_capped && baseline_values.is_none()) {
+            continue;
+        }
+        let values = [values, baseline_values.unwrap_or(&no_values)];
+        let comparison = FieldComparison {
+            name,
+            values,
+            totals,
+            present_counts: values.map(count_distinct_items),
+        };
+        rows.extend(comparison.list_rows(&restatements));
+    }
+    rows.retain(|row| row.score >= MIN_SCORE);
+    rows.sort_unstable_by(|left, right| {
+        (right.score.total_cmp(&left.score)).then_with(|| left.filter.cmp(&right.filter))
+    });
+    rows
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Newcombe 1998, "Interval estimation for the difference between independent proportions", table II, method 10.
+    #[test]
+    fn bounds_equal_the_published_ones() {
+        for (counts, totals, expected) in [
+            ([56, 48], [70, 80], 0.0524),
+            ([9, 3], [10, 10], 0.1705),
+            ([10, 0], [10, 20], 0.6791),
+        ] {
+            assert!((bound_difference(counts, totals, 1.96) - expected).abs() < 1e-4);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Mergeable counts of message templates, and the rows of `insitu patterns`.
+
+use super::histogram::{Histogram, Series};
+use super::merging::merge_variants;
+use crate::record::{Line, LineKey};
+use crate::store::ParsedEvent;
+use compact_str::CompactString;
+use foldhash::HashMap;
+use insitu_query::time::Window;
+use insitu_query::{Level, Micros};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The limit on the templates of one node or subtree, which take about 30 MB.
+const MAX_TEMPLATES: usize = 60_000;
+/// A template lists the first of its services in alphabetical order.
+const MAX_SERVICES: usize = 16;
+const MAX_SERVICE_BYTES: usize = 128;
+/// A template that is absent from a part of a log where its rate predicts fewer events than this may be old.
+const MIN_EXPECTED_EVENTS: f64 = 0.1;
+
+/// The events of one template.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TemplateStats {
+    pub count: u64,
+    pub first_seen: Micros,
+    /// The example.
+    pub newest: LineKey,
+    /// The highest.
+    pub level: Option<Level>,
+    pub services: BTreeSet<CompactString>,
+    pub histogram: Histogram,
+    /// The oldest time of any log that has the template.
+    pub log_start: Micros,
+}
+
+impl TemplateStats {
+    pub(super) fn merge(&mut self, other: TemplateStats) {
+        self.count += other.count;
+        self.first_seen = self.first_seen.min(other.first_seen);
+        if other.newest > self.newest {
+            self.newest = other.newest;
+        }
+        self.level = self.level.max(other.level);
+        self.services.extend(other.services);
+        self.limit_services();
+        self.histogram.merge(&other.histogram);
+        self.log_start = self.log_start.min(other.log_start);
+    }
+
+    fn limit_services(&mut self) {
+        while self.services.len() > MAX_SERVICES {
+            self.services.pop_last();
+        }
+    }
+
+    /// Whether a log with the template starts early enough to show that it was absent from `before`.
+    pub fn is_absence_shown(&self, before: Window) -> bool {
+        let covered_duration = before.until.saturating_sub(self.log_start) as f64;
+        let rate = self.count as f64 / (self.newest.time - before.until).max(1) as f64;
+        self.log_start <= before.since || rate * covered_duration >= MIN_EXPECTED_EVENTS
+    }
+}
+
+/// One node's or one subtree's templates. Past [`MAX_TEMPLATES`], the rarest are evicted.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Templates {
+    pub entries: HashMap<String, TemplateStats>,
+    /// The number of events, also of evicted templates.
+    pub total: u64,
+    /// The most by which eviction can have lowered a count.
+    pub count_error: u64,
+}
+
+impl Templates {
+    /// Adds `parsed`, which has `template` and is in a log whose oldest time is `log_start`.
+    pub fn add_event(&mut self, template: &str, parsed: &ParsedEvent<'_>, log_start: Micros) {
+        self.total += 1;
+        let create_key = || LineKey {
+            time: parsed.time,
+            node: parsed.source.node.as_str().into(),
+            id: parsed.id,
+        };
+        let stats = match self.entries.get_mut(template) {
+            Some(stats) => stats,
+            None => (self.entries.entry(template.to_owned())).or_insert(TemplateStats {
+                count: 0,
+                first_seen: parsed.time,
+                newest: create_key(),
+                level: None,
+                services: BTreeSet::new(),
+                histogram: Histogram::default(),
+                log_start,
+            }),
+        };
+        stats.count += 1;
+        stats.first_seen = stats.first_seen.min(parsed.time);
+        if (parsed.time, parsed.id) > (stats.newest.time, stats.newest.id) {
+            stats.newest.time = parsed.time;
+            stats.newest.id = parsed.id;
+        }
+        stats.level = stats.level.max(parsed.event.level);
+        stats.histogram.add(parsed.time);
+        stats.log_start = stats.log_start.min(log_start);
+        let service = (parsed.event.service).unwrap_or(parsed.source.service.as_bytes());
+        let service = String::from_utf8_lossy(&service[..service.len().min(MAX_SERVICE_BYTES)]);
+        if !stats.services.contains(&*service) {
+            stats.services.insert(service.into());
+            stats.limit_services();
+        }
+    }
+
+    pub fn merge(&mut self, mut other: Templates) {
+        if other.entries.len() > self.entries.len() {
+            std::mem::swap(self, &mut other);
+        }
+        self.total += other.total;
+        self.count_error += other.count_error;
+        for (template, stats) in other.entries {
+            match self.entries.get_mut(&template) {
+                Some(known) => known.merge(stats),
+                None => drop(self.entries.insert(template, stats)),
+            }
+        }
+        if self.entries.len() > MAX_TEMPLATES {
+            self.evict_rarest();
+        }
+    }
+
+    /// Leaves at most half of [`MAX_TEMPLATES`]. Merging variants loses no event, so it is tried first.
+    fn evict_rarest(&mut self) {
+        self.entries = merge_variants(std::mem::take(&mut self.entries));
+        let mut counts = Vec::from_iter(self.entries.values().map(|stats| stats.count));
+        if let Some(index) = counts.len().checked_sub(MAX_TEMPLATES / 2 + 1) {
+            let max_evicted_count = *counts.select_nth_unstable(index).1;
+            (self.entries).retain(|_, stats| stats.count > max_evicted_count);
+            self.count_error += max_evicted_count;
+        }
+    }
+
+    /// The final templates, the most frequent first.
+    pub fn into_ranked(self) -> Vec<(String, TemplateStats)> {
+        let mut ranked = Vec::from_iter(merge_variants(self.entries));
+        ranked.sort_unstable_by(|left, right| {
+            (right.1.count, &left.0).cmp(&(left.1.count, &right.0))
+        });
+        ranked
+    }
+}
+
+/// One row of `insitu patterns`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TemplateRow {
+    pub template: String,
+    pub count: u64,
+    pub first_seen: Micros,
+    pub last_seen: Micros,
+    pub level: Option<Level>,
+    pub services: Vec<CompactString>,
+    /// The rows of one result have the same buckets.
+    pub series: Series,
+    /// The newest event, unless its node was lost before it was read.
+    pub example: Option<Line>,
+    /// The template is listed as new, but content outside the coverage may have it earlier.
+    pub is_possibly_old: bool,
+}
