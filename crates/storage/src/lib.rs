@@ -12,6 +12,7 @@
 //! - `query` decides a filter once per shape, reads the log only where that leaves it unknown, and scans the
 //!   parts without an index, for which `scan_cache` stores times and frame boundaries. If those are long, it
 //!   waits for the indexer instead.
+//! - `tail_cache` indexes the newest events of live files in memory.
 //!
 //! Invariant: the index changes the cost of an answer and never the answer. Whatever is absent, stale, corrupt
 //! or left out of it is read from the log, except for the archives that a report lists as `assumed`.
@@ -31,6 +32,7 @@ mod scan_cache;
 mod source;
 mod store;
 mod stream;
+mod tail_cache;
 
 pub use config::{IndexConfig, OpenError, SourceConfig, StoreConfig};
 pub use insitu_logfiles::SourcePaths;

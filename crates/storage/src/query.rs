@@ -25,6 +25,7 @@ mod select;
 mod sinks;
 mod spanning;
 mod stored;
+mod tail;
 mod task;
 mod traces;
 mod unindexed;

@@ -12,6 +12,7 @@ use crate::pool::Pool;
 use crate::query::NodeSnapshot;
 use crate::scan_cache::ScanCache;
 use crate::source::Source;
+use crate::tail_cache::TailCache;
 use insitu_logfiles::{Catalog, Listing, Stream};
 use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_query::Micros;
@@ -33,6 +34,7 @@ pub struct Shared {
     pub catalog: Catalog,
     pub access_groups: AccessGroups,
     pub scan_cache: ScanCache,
+    pub tail_cache: TailCache,
     pub index: Index,
     pub pool: Pool,
     /// `None` without an index.
@@ -89,6 +91,7 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
             .map_err(|error| OpenError(error.to_string()))?,
         access_groups: AccessGroups::new(&config.sources)?,
         scan_cache: ScanCache::default(),
+        tail_cache: TailCache::default(),
         index: Index::default(),
         indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),
         pool: Pool {

@@ -20,6 +20,7 @@ use super::words::SPAN_ID_CLASSES;
 use crate::content::{EventStream, Stage, TimeRange};
 use crate::scan_cache::{Chunk, Head};
 use budget::Budget;
+pub use collect::has_only_simple_escapes;
 use collect::{ANONYMOUS_FIELD, Collector, StreamContext};
 use foldhash::HashMap;
 use generalize::Mapping;

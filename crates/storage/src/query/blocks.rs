@@ -117,7 +117,7 @@ impl NodeSnapshot {
                 plan.segment.mark_damaged(&error);
                 output.batch.flush(task.file, sink)?;
                 self.select_by_scan(
-                    selection,
+                    plan.decider.predicates,
                     &ScanTask::from_block(task.file, view.block),
                     sink,
                 )?;

@@ -3,10 +3,12 @@
 use super::NodeSnapshot;
 use super::lookup::{BlockGroup, IdLookup};
 use super::scan::ScanTask;
+use super::tail::TailFilter;
 use crate::content::{LocatedEvent, TimeRange};
 use crate::index::block::{Block, BlockReader, Column, FingerprintSet};
 use crate::index::codec::Result;
 use crate::layout::LogFile;
+use crate::tail_cache::TailRow;
 use insitu_model::links::{IdPresence, Pair};
 use insitu_query::ids::{Id, IdField, IdFields, IdKinds, KEY_RANK, Rank, RankMask};
 use insitu_query::time::Window;
@@ -207,15 +209,20 @@ impl PairSearch<'_> {
     }
 
     fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {
-        self.snapshot.scan(task, |located| {
-            if let Some(located) = located
-                && located.event.request_id.is_some()
-                && self.window.contains(located.locator.time)
-            {
-                self.add_event(task.file, &located);
-            }
-            ControlFlow::Continue(())
-        })
+        let is_needed = |row: &TailRow| {
+            let [_, request] = row.fingerprints;
+            row.kinds.has_any(IdKinds::PAIRED_REQUEST) && self.is_child(request)
+        };
+        self.snapshot
+            .scan_candidates(task, &TailFilter::Rows(&is_needed), |located| {
+                if let Some(located) = located
+                    && located.event.request_id.is_some()
+                    && self.window.contains(located.locator.time)
+                {
+                    self.add_event(task.file, &located);
+                }
+                ControlFlow::Continue(())
+            })
     }
 
     fn add_event(&self, file: &LogFile, located: &LocatedEvent<'_, '_>) {

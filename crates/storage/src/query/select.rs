@@ -6,6 +6,7 @@ use super::predicates::Predicates;
 use super::pruning::may_have_matches;
 use super::scan::ScanTask;
 use super::sinks::DiscardingSink;
+use super::tail::TailFilter;
 use crate::content::{LocatedEvent, Locator};
 use crate::index::codec::IndexError;
 use crate::index::dictionary::Attributes;
@@ -404,7 +405,7 @@ impl NodeSnapshot {
         }
         let cost = scan_tasks.iter().map(ScanTask::estimate_cost).sum();
         let _ = self.shared.pool.run(&scan_tasks, cost, |task| {
-            self.select_by_scan(selection, task, sink)
+            self.select_by_scan(&predicates, task, sink)
         });
     }
 
@@ -443,15 +444,16 @@ impl NodeSnapshot {
 
     pub(super) fn select_by_scan(
         &self,
-        selection: &Selection<'_>,
+        predicates: &Predicates<'_>,
         task: &ScanTask<'_>,
         sink: &dyn Sink,
     ) -> ControlFlow<()> {
+        let selection = predicates.selection;
         if sink.get_demand(task.get_window()) == Demand::Nothing {
             return ControlFlow::Continue(());
         }
         let mut batch = Batch::default();
-        self.scan(task, |located| {
+        self.scan_candidates(task, &TailFilter::Steps(predicates), |located| {
             let Some(located) = located else {
                 return batch.flush(task.file, sink);
             };

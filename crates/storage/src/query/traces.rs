@@ -6,10 +6,12 @@ use super::lines::create_line;
 use super::lookup::{BlockGroup, IdLookup};
 use super::scan::ScanTask;
 use super::select::{Projection, Selection};
+use super::tail::TailFilter;
 use crate::content::LocatedEvent;
 use crate::index::block::{FingerprintSet, TraceLookup};
 use crate::layout::LogFile;
 use crate::located::LocatedReader;
+use crate::tail_cache::TailRow;
 use foldhash::HashSet;
 use insitu_model::links::FoundEvent;
 use insitu_model::store::StepScan;
@@ -117,15 +119,21 @@ impl EventSearch<'_> {
     }
 
     fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {
-        self.snapshot.scan(task, |located| {
-            if let Some(located) = located
-                && self.window.contains(located.locator.time)
-                && self.may_have_id(&located)
-            {
-                self.test_event(task.file, &located, || true);
-            }
-            self.check_stop()
-        })
+        let is_needed = |row: &TailRow| {
+            row.kinds.has_any(IdKinds::SEVERAL_TRACES)
+                || (row.fingerprints.iter())
+                    .any(|&fingerprint| self.fingerprints.contains(fingerprint))
+        };
+        self.snapshot
+            .scan_candidates(task, &TailFilter::Rows(&is_needed), |located| {
+                if let Some(located) = located
+                    && self.window.contains(located.locator.time)
+                    && self.may_have_id(&located)
+                {
+                    self.test_event(task.file, &located, || true);
+                }
+                self.check_stop()
+            })
     }
 
     fn check_stop(&self) -> ControlFlow<()> {

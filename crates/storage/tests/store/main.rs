@@ -7,6 +7,7 @@ mod host;
 mod indexer;
 mod layouts;
 mod links;
+mod live_tail;
 mod long_lines;
 mod pruning;
 mod random;

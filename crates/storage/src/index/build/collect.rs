@@ -290,7 +290,7 @@ impl Collector {
 }
 
 /// Whether `raw` is one line in which no escape or colour code can hide a letter or digit.
-fn has_only_simple_escapes(raw: &[u8]) -> bool {
+pub fn has_only_simple_escapes(raw: &[u8]) -> bool {
     let is_simple = |index: usize| {
         matches!(
             raw[index..],

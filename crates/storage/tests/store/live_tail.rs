@@ -1,0 +1,79 @@
+//! The index in memory of a live file's newest events changes no answer, and saves parsing them again.
+
+use crate::indexer::create_content;
+use crate::random::{LogGenerator, QueryGenerator};
+use crate::support::*;
+use insitu_model::store::LogStore;
+use insitu_storage::{IndexConfig, open_store};
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+
+fn append(path: &Path, bytes: &[u8]) {
+    let file = OpenOptions::new().create(true).append(true).open(path);
+    file.unwrap().write_all(bytes).unwrap();
+}
+
+/// With `is_paused`, the indexer never has the free space to write, so all content stays in the tail.
+fn open_live(logs: &Path, directory: &Path, is_paused: bool) -> Arc<dyn LogStore> {
+    let index = IndexConfig {
+        min_free_bytes: if is_paused { 1 << 60 } else { 0 },
+        ..create_index_config(directory)
+    };
+    open_store(create_config(logs, Some(index))).unwrap()
+}
+
+#[test]
+fn a_growing_file_gives_one_answer() {
+    for seed in 0..get_seed_count(6) {
+        let logs = tempfile::tempdir().unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let content = LogGenerator::new(seed).create_log(seed as u32 % 6, 240_000);
+        let lines = Vec::from_iter(content.split_inclusive(|&byte| byte == b'\n'));
+        let mut queries = QueryGenerator::new(seed, [&content]);
+        let store = open_live(logs.path(), directory.path(), seed % 4 != 3);
+        let scanning = open_scanning(logs.path());
+        for lines in lines.chunks(lines.len().div_ceil(16)) {
+            append(&logs.path().join("app.log"), &lines.concat());
+            let query = queries.create_query();
+            let case = format!("seed {seed}, {:?}", query.filters);
+            assert_same_answer(
+                &run_query(&*store, &query),
+                &run_query(&*scanning, &query),
+                &case,
+            );
+        }
+    }
+}
+
+#[test]
+fn a_later_query_reads_only_new_bytes_and_sees_an_edit() {
+    let logs = tempfile::tempdir().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let path = logs.path().join("app.log");
+    append(&path, &create_content(0..4_000));
+    let store = open_live(logs.path(), directory.path(), true);
+    let mut line_count = 4_000;
+    // A file counts as live for a second after a write, which a busy machine may take for one query.
+    wait_until(|| {
+        append(&path, &create_content(line_count..line_count + 1));
+        line_count += 1;
+        let (count, log_bytes) = count_matches(&*store, "level:error or service:billing");
+        assert_eq!(count, 0);
+        log_bytes < 50_000
+    });
+    assert_eq!(
+        count_matches(&*store, "retrying").0,
+        line_count.div_ceil(50)
+    );
+    let edited = fs::read_to_string(&path)
+        .unwrap()
+        .replace("\"warn\"", "\"crit\"");
+    let mut file = OpenOptions::new().write(true).open(&path).unwrap();
+    file.write_all(edited.as_bytes()).unwrap();
+    assert_eq!(
+        count_matches(&*store, "level>=error").0,
+        line_count.div_ceil(50)
+    );
+}
