@@ -46,6 +46,17 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
     /// `max_tuple_count`, the same scan also yields their tuples.
     fn count_steps(&self, steps: &[StepScan], max_tuple_count: u64) -> StepCounts;
 
+    /// Like [`Self::count_steps`], but may yield up to `max_costly_count` tuples if finding them again would take
+    /// another read of the log.
+    fn count_costly_steps(
+        &self,
+        steps: &[StepScan],
+        max_tuple_count: u64,
+        _max_costly_count: u64,
+    ) -> StepCounts {
+        self.count_steps(steps, max_tuple_count)
+    }
+
     /// Emits one tuple for each primary ID of each event that matches a step. Runs come in any order, and
     /// from several threads. `group_by` names a field whose value each tuple carries.
     fn read_tuples(

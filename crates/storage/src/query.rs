@@ -106,7 +106,16 @@ impl NodeSnapshot {
 
 impl Snapshot for NodeSnapshot {
     fn count_steps(&self, steps: &[StepScan], max_tuple_count: u64) -> StepCounts {
-        let sink = CountSink::new(steps.len(), max_tuple_count);
+        self.count_costly_steps(steps, max_tuple_count, max_tuple_count)
+    }
+
+    fn count_costly_steps(
+        &self,
+        steps: &[StepScan],
+        max_tuple_count: u64,
+        max_costly_count: u64,
+    ) -> StepCounts {
+        let sink = CountSink::new(steps.len(), max_tuple_count, max_costly_count, &self.work);
         self.select_tuples(steps, Projection::default(), &sink);
         let counts = sink.into_counts();
         let finder = DuplicateFinder::new(self);

@@ -24,6 +24,8 @@ use std::sync::{Arc, OnceLock};
 pub(crate) const ENCODED_TUPLE_BYTES: u64 = 11;
 /// A selection up to this size stays in memory, so that a rare step is scanned only once.
 const MAX_HELD_TUPLES: u64 = 1 << 17;
+/// The same for a selection that took a read of the log, which the join would repeat.
+const MAX_COSTLY_TUPLES: u64 = 1 << 19;
 /// The selections that a node keeps, with a filter and without. The coordinator uses only those of its last two passes,
 /// which have up to three without a filter, and the rest allows for calls that a replaced relay delivers late.
 const MAX_SELECTIONS: usize = 8;
@@ -212,8 +214,15 @@ impl Leaf {
         let (steps, tuple_count) = match selection.filter.is_some() || selection.graph.is_some() {
             true => self.scan_tuples(selection, &FactSpec::default()),
             false => {
-                let max_count = if facts.is_empty() { MAX_HELD_TUPLES } else { 0 };
-                let steps = self.get_snapshot().count_steps(&selection.scans, max_count);
+                let snapshot = self.get_snapshot();
+                let steps = match facts.is_empty() {
+                    true => snapshot.count_costly_steps(
+                        &selection.scans,
+                        MAX_HELD_TUPLES,
+                        MAX_COSTLY_TUPLES,
+                    ),
+                    false => snapshot.count_steps(&selection.scans, 0),
+                };
                 let tuple_count = match &steps.runs {
                     Some(runs) => runs.iter().map(|run| run.tuples.len() as u64).sum(),
                     None => steps.counts.iter().sum(),

@@ -5,37 +5,55 @@ use super::select::{Batch, Demand, NAME_SEPARATOR, Projection, Sink};
 use crate::layout::LogFile;
 use crate::pool::{Cost, TASK_COST};
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
-use insitu_model::store::{LineSearch, MAX_RUN_TUPLES, StepCounts, TupleRun};
+use insitu_model::store::{LineSearch, MAX_RUN_TUPLES, StepCounts, TupleRun, Work};
 use insitu_query::Micros;
 use insitu_query::extract::Extracts;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::cmp::Reverse;
 use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 
 const MAX_THREAD_AGGREGATE_BYTES: usize = 512 << 10;
 /// Each run costs a header in every hash partition, and the owners decode long runs faster.
 const RUN_TUPLES: usize = 24 << 10;
+/// Tuples are costly if at least this many log bytes were read for each.
+const COSTLY_TUPLE_BYTES: u64 = 64;
 const TASK_COST_PER_LINE: Cost = 25;
 
 /// Counts the matches of each step, and keeps them while they are few.
-pub struct CountSink {
+pub struct CountSink<'a> {
     max_tuple_count: u64,
+    /// The limit instead, while the tuples are costly.
+    max_costly_count: u64,
+    work: &'a Work,
+    /// The log bytes of `work` before this count.
+    initial_log_bytes: u64,
+    /// Some matches were only counted.
+    is_over_limit: AtomicBool,
     /// Two lower bounds on the sum of the final counts: from the index, and from the matches so far.
     expected_count: AtomicU64,
     accepted_count: AtomicU64,
     totals: Mutex<StepCounts>,
 }
 
-impl CountSink {
-    pub fn new(step_count: usize, max_tuple_count: u64) -> CountSink {
+impl<'a> CountSink<'a> {
+    pub fn new(
+        step_count: usize,
+        max_tuple_count: u64,
+        max_costly_count: u64,
+        work: &'a Work,
+    ) -> CountSink<'a> {
         let totals = Mutex::new(StepCounts {
             counts: vec![0; step_count],
             runs: Some(Vec::new()),
         });
         CountSink {
             max_tuple_count,
+            max_costly_count,
+            work,
+            initial_log_bytes: work.log_bytes_read.load(Ordering::Relaxed),
+            is_over_limit: false.into(),
             expected_count: 0.into(),
             accepted_count: 0.into(),
             totals,
@@ -52,14 +70,19 @@ impl CountSink {
     }
 
     fn keeps_runs(&self) -> bool {
-        self.expected_count
-            .load(Ordering::Relaxed)
-            .max(self.accepted_count.load(Ordering::Relaxed))
-            <= self.max_tuple_count
+        let load = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
+        let log_bytes = load(&self.work.log_bytes_read) - self.initial_log_bytes;
+        let max_costly_count = self.max_costly_count.min(log_bytes / COSTLY_TUPLE_BYTES);
+        if load(&self.expected_count).max(load(&self.accepted_count))
+            > self.max_tuple_count.max(max_costly_count)
+        {
+            self.is_over_limit.store(true, Ordering::Relaxed);
+        }
+        !self.is_over_limit.load(Ordering::Relaxed)
     }
 }
 
-impl Sink for CountSink {
+impl Sink for CountSink<'_> {
     fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
         visit_runs(file, batch, |run| {
             let StepCounts { counts, runs } = &mut *self.totals.lock();

@@ -1,7 +1,9 @@
 //! A query reads only the parts of a segment that its filter needs.
 
+use crate::indexer::Node;
 use crate::support::*;
-use insitu_model::store::{LogStore, Work};
+use insitu_model::store::{LogStore, StepScan, Work};
+use insitu_query::syntax::parse_filter;
 use insitu_query::time::Window;
 use std::fs;
 use std::sync::Arc;
@@ -102,4 +104,23 @@ fn damage_to_a_part_that_is_read_on_demand_changes_no_answer() {
         assert_same_answer(&run_query(&*store, &query), &expected, filter);
         wait_until(|| !path.exists());
     }
+}
+
+#[test]
+fn more_tuples_are_kept_only_if_they_took_a_read_of_the_log() {
+    let node = Node::new(9_000);
+    let store = node.open();
+    let count_kept = |filter: &str, max_costly_count| {
+        let step = StepScan {
+            filter: parse_filter(filter).unwrap(),
+            window: Window::ALL,
+        };
+        let snapshot = store.open_snapshot(Arc::default());
+        let steps = snapshot.count_costly_steps(&[step], 100, max_costly_count);
+        assert_eq!(steps.counts, [180], "{filter}");
+        (steps.runs).map(|runs| runs.iter().map(|run| run.tuples.len()).sum::<usize>())
+    };
+    assert_eq!(count_kept("~\"retry.*charge\"", 1_000), Some(180));
+    assert_eq!(count_kept("~\"retry.*charge\"", 150), None);
+    assert_eq!(count_kept("retrying", 1_000), None);
 }
