@@ -69,11 +69,8 @@ fn a_later_query_reads_only_new_bytes_and_sees_an_edit() {
     );
     let edited = fs::read_to_string(&path)
         .unwrap()
-        .replace("\"warn\"", "\"crit\"");
+        .replacen("\"warn\"", "\"crit\"", 1);
     let mut file = OpenOptions::new().write(true).open(&path).unwrap();
     file.write_all(edited.as_bytes()).unwrap();
-    assert_eq!(
-        count_matches(&*store, "level>=error").0,
-        line_count.div_ceil(50)
-    );
+    assert_eq!(count_matches(&*store, "level>=error").0, 1);
 }
