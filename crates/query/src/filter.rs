@@ -101,6 +101,16 @@ impl Test {
         }
     }
 
+    /// For each of [`Self::get_required_words`], the text between it and the previous word in every value that
+    /// passes. `None` for a first word, a word after a wildcard, and text that is not ASCII.
+    pub fn list_word_separators(&self) -> Vec<Option<Vec<u8>>> {
+        match self {
+            Test::Phrase(phrase) => phrase.segments.list_word_separators(),
+            Test::Equals(equals) => equals.segments.list_word_separators(),
+            _ => Vec::new(),
+        }
+    }
+
     /// The case-folded text of a phrase or a whole value without wildcards.
     pub fn get_plain_text(&self) -> Option<&[u8]> {
         match self {

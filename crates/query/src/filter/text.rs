@@ -142,6 +142,20 @@ impl Segments {
         self.finders.iter().map(Finder::needle)
     }
 
+    pub(super) fn list_word_separators(&self) -> Vec<Option<Vec<u8>>> {
+        let mut separators = Vec::new();
+        for segment in self.iter() {
+            let mut previous_end = None;
+            for range in find_words(segment) {
+                let start = previous_end
+                    .replace(range.end)
+                    .filter(|_| segment.is_ascii());
+                separators.push(start.map(|start| segment[start..range.start].to_vec()));
+            }
+        }
+        separators
+    }
+
     pub(super) fn get_required_words(&self) -> Vec<RequiredWord> {
         let mut words = Vec::new();
         for (index, segment) in self.iter().enumerate() {

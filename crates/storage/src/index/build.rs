@@ -343,13 +343,17 @@ impl SegmentBuilder {
                     builder.add_template(&Template {
                         field,
                         kind: *kind,
-                        text: text.as_slice().into(),
+                        text: (*mapping)
+                            .map_or(&[][..], Mapping::get_template_text)
+                            .into(),
                     })
                 });
                 builder.add_variables(id, *variables);
+                // The values come in the order in which their mappings numbered them.
                 if *kind == Kind::Choice {
-                    // The values come in the order in which their mappings numbered them.
                     builder.add_choice(id, &value.text);
+                } else if *kind == Kind::MaskedChoice {
+                    builder.add_choice(id, text);
                 }
                 Some(id)
             };

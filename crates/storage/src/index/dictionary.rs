@@ -17,6 +17,8 @@ use std::sync::Arc;
 pub const PLACEHOLDER: u8 = b'0';
 /// The same for a word of a script without spaces. Like that word, it does not join the words that it touches.
 pub const STANDALONE_PLACEHOLDER: &[u8] = "〇".as_bytes();
+/// Ends a choice of a [`Kind::MaskedChoice`] template that is a prefix.
+pub const PREFIX_END: u8 = 0;
 
 /// The rows of a shape are stored in a list if its message has at most this share of all rows.
 const RARE_MESSAGE_DIVISOR: u64 = 16;
@@ -58,14 +60,27 @@ pub enum Kind {
     Number,
     /// The value is one of the template's choices, and a numeric column has its index.
     Choice,
+    /// The same, but each choice is the text of a masked template, or that of a prefix and then [`PREFIX_END`].
+    MaskedChoice,
     /// Any number of values, of which only the words are known.
     Text,
 }
 
 impl Kind {
     pub fn has_column(self) -> bool {
+        matches!(self, Kind::Number | Kind::Choice | Kind::MaskedChoice)
+    }
+
+    /// Whether the column gives each row's whole value.
+    pub fn has_column_values(self) -> bool {
         matches!(self, Kind::Number | Kind::Choice)
     }
+}
+
+/// The kind and the text of the template that a choice of a [`Kind::MaskedChoice`] template stands for. A masked text
+/// that ends in [`PREFIX_END`] itself is a prefix too, which no word follows.
+pub fn parse_masked_choice(choice: &[u8]) -> (Kind, &[u8]) {
+    (choice.strip_suffix(&[PREFIX_END])).map_or((Kind::Masked, choice), |text| (Kind::Prefix, text))
 }
 
 /// A set of values of one field.
@@ -130,7 +145,7 @@ pub struct Dictionary {
     pub templates: Vec<Template>,
     /// One per template.
     pub variables: Vec<Variables>,
-    /// For the templates of [`Kind::Choice`]. A query reads single lists instead.
+    /// For the templates with choices. A query reads single lists instead.
     pub choices: BTreeMap<u32, Choices>,
     /// The most frequent first, which keeps the shape column narrow.
     pub shapes: Vec<Shape>,
@@ -138,7 +153,7 @@ pub struct Dictionary {
 }
 
 impl Dictionary {
-    /// Empty unless `template` is of [`Kind::Choice`].
+    /// Empty unless `template` has choices.
     pub fn list_choices(&self, template: u32) -> impl Iterator<Item = &[u8]> {
         self.choices
             .get(&template)

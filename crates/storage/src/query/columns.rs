@@ -1,6 +1,6 @@
 //! Tests predicates on whole columns of numbers and choices, so that only the rows with a *hit* cost more.
 
-use super::decide::{Decider, PredicateMask, get_hit_bit};
+use super::decide::{Decider, PredicateMask, get_candidate_bit, get_hit_bit};
 use super::predicates::Outcome;
 use crate::index::block::{NumberColumns, Rows};
 use crate::index::codec::{Result, ensure};
@@ -93,7 +93,11 @@ impl ColumnTest {
     #[inline(never)]
     fn compute_hits(&self, decider: &Decider<'_>, value: Decimal) -> PredicateMask {
         let dictionary = &decider.table.dictionary;
-        let is_number = dictionary.templates[self.template as usize].kind == Kind::Number;
+        let kind = dictionary.templates[self.template as usize].kind;
+        if kind == Kind::MaskedChoice {
+            return self.compute_masked_hits(decider, value);
+        }
+        let is_number = kind == Kind::Number;
         let passes = |test: &Test| match test {
             Test::Compare(compare) if is_number => {
                 compare.matches_number(Number::Float(value.to_f64()))
@@ -110,6 +114,24 @@ impl ColumnTest {
             .filter(|&&index| passes(&decider.predicates.infos[index].predicate.test));
         passed.fold(0, |hits, &index| hits | get_hit_bit(index))
     }
+
+    fn compute_masked_hits(&self, decider: &Decider<'_>, value: Decimal) -> PredicateMask {
+        let constants = &decider.constants;
+        let mut buffer = DecimalText::default();
+        let choice = constants.get_text(self.template, value, &mut buffer);
+        let get_bit = |&index: &usize| {
+            let info = &decider.predicates.infos[index];
+            match info.decide_masked_choice(constants, self.template as usize, choice) {
+                Outcome::True => get_hit_bit(index),
+                Outcome::Unknown(_) => get_candidate_bit(index),
+                _ => 0,
+            }
+        };
+        self.predicates
+            .iter()
+            .map(get_bit)
+            .fold(0, |hits, bit| hits | bit)
+    }
 }
 
 impl ColumnTests {
@@ -124,13 +146,24 @@ impl ColumnTests {
         }
         let create_test = |(template, row_count): (usize, u64)| {
             let is_open = |&index: &usize| {
-                row_count > 0 && matches!(decider.get_outcome(index, template), Outcome::Unknown(_))
+                row_count > 0
+                    && match decider.get_outcome(index, template) {
+                        Outcome::Unknown(_) => {
+                            dictionary.templates[template].kind.has_column_values()
+                        }
+                        outcome => matches!(outcome, Outcome::ByChoice { .. }),
+                    }
             };
             let predicates: Vec<usize> = (0..decider.predicates.infos.len())
                 .filter(is_open)
                 .collect();
             (!predicates.is_empty()).then(|| {
-                let cache_length = (row_count / ROWS_PER_CACHED_VALUE).min(MAX_CACHED_VALUES);
+                let cache_length = match dictionary.templates[template].kind {
+                    // The hits of a masked choice take long to compute, and the list is in memory anyway.
+                    Kind::MaskedChoice => (decider.constants.get_choices(template as u32))
+                        .map_or(0, |choices| choices.get_count() as u64),
+                    _ => (row_count / ROWS_PER_CACHED_VALUE).min(MAX_CACHED_VALUES),
+                };
                 let cache = (0..cache_length).map(|_| AtomicU64::new(0)).collect();
                 ColumnTest {
                     template: template as u32,

@@ -139,7 +139,7 @@ impl<'a> Constants<'a> {
                 || (self.get_choices(id as u32)).is_some_and(|choices| choices.iter().any(test)))
     }
 
-    /// The value of a row that has `number` in the column of `template`.
+    /// The value or the masked choice of a row that has `number` in the column of `template`.
     #[inline]
     pub fn get_text<'b>(
         &'b self,
@@ -148,7 +148,7 @@ impl<'a> Constants<'a> {
         buffer: &'b mut DecimalText,
     ) -> &'b [u8] {
         match self.get_dictionary().templates[template as usize].kind {
-            Kind::Choice => self
+            Kind::Choice | Kind::MaskedChoice => self
                 .get_choices(template)
                 .and_then(|choices| choices.get(number.get_mantissa() as usize))
                 .unwrap_or_default(),

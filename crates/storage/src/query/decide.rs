@@ -3,8 +3,8 @@
 use super::constants::Constants;
 use super::predicates::{Outcome, Predicates};
 use super::prefilter::Prefilter;
-use super::spanning::{TemplateFacts, find_spanning_probes};
-use crate::index::dictionary::{Attributes, FieldKey, Shape, Template};
+use super::spanning::{TemplateFacts, may_span_values};
+use crate::index::dictionary::{Attributes, FieldKey, Shape};
 use crate::index::shape_table::ShapeTable;
 use insitu_query::filter::{Target, Test};
 use insitu_query::ids::IdKinds;
@@ -28,10 +28,17 @@ pub struct BlockFacts {
 pub type PredicateMask = u64;
 
 /// Among a row's column hits, this bit stands for its predicate and all later ones.
-const SHARED_HIT_BIT: PredicateMask = 1 << (PredicateMask::BITS - 1);
+const SHARED_HIT_BIT: PredicateMask = 1 << (CANDIDATE_SHIFT - 1);
+/// The column hits from this bit on are for the predicates that are unknown for one of the row's masked choices.
+const CANDIDATE_SHIFT: u32 = PredicateMask::BITS / 2;
 
 pub fn get_hit_bit(predicate: usize) -> PredicateMask {
     1 << predicate.min(SHARED_HIT_BIT.ilog2() as usize)
+}
+
+/// The column hit for a masked choice for which `predicate` is unknown.
+pub fn get_candidate_bit(predicate: usize) -> PredicateMask {
+    get_hit_bit(predicate) << CANDIDATE_SHIFT
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -74,6 +81,9 @@ impl OutcomeCode {
     /// An event's own value hides the file's.
     const MAY_HAVE_OWN_VALUE: u32 = 16;
     const HAS_OWN_VALUE: u32 = 32;
+    /// Either makes an unknown outcome an [`Outcome::ByChoice`].
+    const HAS_MATCHING_CHOICE: u32 = 64;
+    const HAS_UNKNOWN_CHOICE: u32 = 128;
 
     fn new(outcome: Outcome, target: &Target, field: &FieldKey) -> OutcomeCode {
         let code = match outcome {
@@ -81,6 +91,15 @@ impl OutcomeCode {
             Outcome::False => Self::IS_FALSE,
             Outcome::True => Self::IS_TRUE,
             Outcome::Unknown(probe_bits) => Self::IS_UNKNOWN | u32::from(probe_bits) << u16::BITS,
+            Outcome::ByChoice {
+                has_matches,
+                probe_bits,
+            } => {
+                let encode_probes = |bits| Self::HAS_UNKNOWN_CHOICE | u32::from(bits) << u16::BITS;
+                Self::IS_UNKNOWN
+                    | (Self::HAS_MATCHING_CHOICE * u32::from(has_matches))
+                    | probe_bits.map_or(0, encode_probes)
+            }
         };
         let is_mention =
             matches!(target, Target::Named(_)) && field.targets & FieldKey::MENTION != 0;
@@ -95,11 +114,18 @@ impl OutcomeCode {
 
     #[inline]
     fn get_outcome(self) -> Outcome {
+        let probe_bits = (self.0 >> u16::BITS) as u16;
         match self.0 & (Self::MAY_HAVE_OWN_VALUE - 1) {
             Self::IS_UNRELATED => Outcome::Unrelated,
             Self::IS_FALSE => Outcome::False,
             Self::IS_TRUE => Outcome::True,
-            _ => Outcome::Unknown((self.0 >> u16::BITS) as u16),
+            _ if self.0 & (Self::HAS_MATCHING_CHOICE | Self::HAS_UNKNOWN_CHOICE) == 0 => {
+                Outcome::Unknown(probe_bits)
+            }
+            _ => Outcome::ByChoice {
+                has_matches: self.0 & Self::HAS_MATCHING_CHOICE != 0,
+                probe_bits: (self.0 & Self::HAS_UNKNOWN_CHOICE != 0).then_some(probe_bits),
+            },
         }
     }
 }
@@ -351,16 +377,36 @@ impl<'a> Decider<'a> {
             if code.0 & (OutcomeCode::IS_TRUE | OutcomeCode::IS_UNKNOWN) == 0 {
                 continue;
             }
-            let Outcome::Unknown(probe_bits) = code.get_outcome() else {
-                return Some(true);
-            };
-            if !is_miss && is_found(probe_bits) {
-                let template = &self.table.dictionary.templates[id as usize];
-                match decide_column(index, template, row, open) {
-                    Some(true) => return Some(true),
-                    Some(false) => {}
-                    None => result = None,
+            let value_result = match code.get_outcome() {
+                Outcome::True => Some(true),
+                Outcome::Unknown(probe_bits) if !is_miss && is_found(probe_bits) => {
+                    if self.table.dictionary.templates[id as usize]
+                        .kind
+                        .has_column_values()
+                    {
+                        decide_column(index, false, row, open)
+                    } else {
+                        open.needs_log = true;
+                        None
+                    }
                 }
+                Outcome::ByChoice {
+                    has_matches,
+                    probe_bits,
+                } if !is_miss => {
+                    let has_candidates = probe_bits.is_some_and(is_found);
+                    if has_matches || has_candidates {
+                        decide_column(index, has_candidates, row, open)
+                    } else {
+                        Some(false)
+                    }
+                }
+                _ => Some(false),
+            };
+            match value_result {
+                Some(true) => return Some(true),
+                Some(false) => {}
+                None => result = None,
             }
         }
         if let Some(spanning) = info.predicate.get_spanning().filter(|_| !is_miss) {
@@ -370,7 +416,7 @@ impl<'a> Decider<'a> {
                 .spanning_facts
                 .get(index)
                 .map_or(&[][..], |facts| facts.get_or_init(create_facts));
-            if find_spanning_probes(spanning, &self.constants, shape, cache).is_some_and(is_found) {
+            if may_span_values(spanning, &self.constants, shape, cache, is_found) {
                 open.needs_log = true;
                 result = None;
             }
@@ -382,22 +428,27 @@ impl<'a> Decider<'a> {
     }
 }
 
-/// Whether a column of the row passes `predicate`. If that is unknown for `template`, notes in `open` what would
-/// decide it.
+/// Whether a column of the row passes `predicate`. If that is unknown, notes in `open` what would decide it.
+/// `has_candidates` says that a variable of a masked choice may pass in the row's block.
 #[inline]
 fn decide_column(
     predicate: usize,
-    template: &Template,
+    has_candidates: bool,
     row: RowFacts,
     open: &mut Verdict,
 ) -> Option<bool> {
-    match row.column_hits.map(|hits| hits & get_hit_bit(predicate)) {
-        _ if !template.kind.has_column() => open.needs_log = true,
-        None => open.needs_numbers = true,
-        Some(SHARED_HIT_BIT) => open.needs_log = true,
-        Some(hit) => return Some(hit != 0),
+    let Some(hits) = row.column_hits else {
+        open.needs_numbers = true;
+        return None;
+    };
+    let hit = hits & get_hit_bit(predicate);
+    if hit == SHARED_HIT_BIT
+        || hit == 0 && has_candidates && hits & get_candidate_bit(predicate) != 0
+    {
+        open.needs_log = true;
+        return None;
     }
-    None
+    Some(hit != 0)
 }
 
 /// Whether the only value of `target`, which is an ID, is the one in the row's trace column.

@@ -1,11 +1,12 @@
 //! What the index needs to know about a selection's predicates, worked out once for all segments.
 
-use super::constants::{Constants, get_constant_key};
+mod templates;
+
+use super::constants::get_constant_key;
 use super::prefilter::Prefilter;
 use super::select::Selection;
 use crate::index::addresses::find_addresses;
-use crate::index::choices::Choices;
-use crate::index::dictionary::{FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER, Template};
+use crate::index::dictionary::FieldKey;
 use crate::index::directory::get_key;
 use crate::index::words::{Alphabet, DIGITS, get_alphabet, get_word_key, is_hex_id};
 use foldhash::HashMap;
@@ -14,8 +15,8 @@ use insitu_query::filter::{
     Alternatives, Filter, Predicate, REQUEST_ID_NAME, RequiredWord, SourceFields, Target, Test,
     WordKind,
 };
-use insitu_query::names::{is_same_name, is_within_name};
-use insitu_query::words::{find_words, with_folded_case};
+use insitu_query::names::is_same_name;
+use insitu_query::words::find_words;
 use memchr::memmem::Finder;
 use std::sync::OnceLock;
 
@@ -38,6 +39,8 @@ pub struct Word {
     finder: Finder<'static>,
     /// The word's bit in [`Outcome::Unknown`], or 0 if no probe looks it up.
     pub probe_bit: u16,
+    /// What is between the previous word and this one, if that is known.
+    separator: Option<Vec<u8>>,
 }
 
 /// What a predicate gives on the values of a template.
@@ -49,6 +52,13 @@ pub enum Outcome {
     True,
     /// False in a block that any of these probes of the predicate does not find.
     Unknown(u16),
+    /// The template's masked choices have different outcomes.
+    ByChoice {
+        /// That of some choice is true.
+        has_matches: bool,
+        /// Those of some choices are unknown, and false in a block that any of these probes does not find.
+        probe_bits: Option<u16>,
+    },
 }
 
 impl From<bool> for Outcome {
@@ -59,14 +69,6 @@ impl From<bool> for Outcome {
             Outcome::False
         }
     }
-}
-
-/// Where a template may have the words that a predicate requires.
-#[derive(Default)]
-struct FoundWords {
-    /// The probes that must find a block in which a value passes.
-    probe_bits: u16,
-    may_use_variable: bool,
 }
 
 pub struct PredicateInfo<'a> {
@@ -165,6 +167,7 @@ impl<'a> PredicateInfo<'a> {
             }
             test => vec![vec![test.get_required_words()]],
         };
+        let mut separators = predicate.test.list_word_separators().into_iter();
         for alternatives in conditions {
             let is_required = alternatives.len() == 1;
             let mut create_word = |required: RequiredWord| {
@@ -188,6 +191,7 @@ impl<'a> PredicateInfo<'a> {
                     required,
                     alphabet,
                     probe_bit,
+                    separator: separators.next().flatten(),
                 }
             };
             let alternatives = alternatives
@@ -254,152 +258,6 @@ impl<'a> PredicateInfo<'a> {
             .flatten()
             .flatten()
     }
-
-    pub fn decide_template(&self, constants: &Constants<'_>, id: usize) -> Outcome {
-        let dictionary = constants.get_dictionary();
-        let may_have_words = || {
-            self.list_required_words()
-                .all(|word| word.may_be_constant(constants, id))
-        };
-        let (template, Predicate { target, test }) = (&dictionary.templates[id], self.predicate);
-        let is_anonymous = template.field.targets & FieldKey::ANONYMOUS != 0;
-        match (test, template.kind) {
-            (Test::Present, _) if matches!(target, Target::Named(name) if is_within_name(&template.field.name, name)) => {
-                Outcome::True
-            }
-            _ if !is_target(target, &template.field) => Outcome::Unrelated,
-            (Test::Present, _) if !is_anonymous => Outcome::True,
-            (_, Kind::Exact | Kind::Choice) if !may_have_words() => Outcome::False,
-            (_, Kind::Exact) => test.matches(&template.text).into(),
-            (_, Kind::Choice) => (constants.get_choices(id as u32))
-                .map_or(Outcome::Unknown(0), |choices| self.decide_choices(choices)),
-            (_, Kind::Masked) if !has_form(test, template) => Outcome::False,
-            (Test::Subnet(_), Kind::Number) => Outcome::False,
-            _ => match self.find_required_words(constants, id) {
-                None => Outcome::False,
-                Some(words) => {
-                    match self.test_masked_text(template, words.may_use_variable, may_have_words) {
-                        Some(is_match) => is_match.into(),
-                        None => Outcome::Unknown(words.probe_bits),
-                    }
-                }
-            },
-        }
-    }
-
-    fn decide_choices(&self, choices: &Choices) -> Outcome {
-        let passes = |text: &[u8]| self.predicate.test.matches(text);
-        let longest = self
-            .list_required_words()
-            .max_by_key(|word| word.required.text.len());
-        let (may_pass, may_fail) =
-            match longest.and_then(|word| choices.find_candidates(&word.finder)) {
-                Some(indexes) if indexes.len() < choices.get_count() => (
-                    indexes
-                        .into_iter()
-                        .filter_map(|index| choices.get(index))
-                        .any(passes),
-                    true,
-                ),
-                _ => (choices.iter().any(passes), !choices.iter().all(passes)),
-            };
-        match may_pass && may_fail {
-            true => Outcome::Unknown(0),
-            false => may_pass.into(),
-        }
-    }
-
-    /// `None` if no value of the template `id` has the words that the predicate requires.
-    fn find_required_words(&self, constants: &Constants<'_>, id: usize) -> Option<FoundWords> {
-        let template = &constants.get_dictionary().templates[id];
-        let variables = &constants.get_dictionary().variables[id];
-        let mut found = FoundWords::default();
-        if self.address_probe_bit != 0 && !variables.unindexed.has_address() {
-            variables.indexed.has_address().then_some(())?;
-            found.probe_bits = self.address_probe_bit;
-        }
-        let mut may_occur = |word: &Word| {
-            let is_unindexed = variables
-                .unindexed
-                .could_match(&word.required, word.alphabet);
-            let is_variable =
-                is_unindexed || variables.indexed.could_match(&word.required, word.alphabet);
-            let is_constant = word.alphabet & DIGITS == 0
-                && word.may_be_constant(constants, id)
-                && word.occurs_in(&template.text);
-            found.may_use_variable |= is_variable;
-            found.probe_bits |= if is_constant || is_unindexed {
-                0
-            } else {
-                word.probe_bit
-            };
-            is_constant || is_variable
-        };
-        // Every alternative is visited, since each may use a variable.
-        let is_possible = self.conditions.iter().all(|alternatives| {
-            alternatives
-                .iter()
-                .filter(|words| words.iter().all(&mut may_occur))
-                .count()
-                > 0
-        });
-        is_possible.then_some(found)
-    }
-
-    /// The result for all values of `template`, if its text shows it. Text tests see a placeholder as a word
-    /// that they do not name, like any variable that they cannot match.
-    fn test_masked_text(
-        &self,
-        template: &Template,
-        may_use_variable: bool,
-        may_have_words: impl Fn() -> bool,
-    ) -> Option<bool> {
-        let test = &self.predicate.test;
-        if !matches!(
-            (template.kind, test),
-            (Kind::Masked, Test::Phrase(_) | Test::Equals(_)) | (Kind::Prefix, Test::Phrase(_))
-        ) {
-            return None;
-        }
-        let words = || {
-            self.conditions
-                .iter()
-                .flatten()
-                .flatten()
-                .map(|word| &word.required.text)
-        };
-        if words().any(|word| word == STANDALONE_PLACEHOLDER) {
-            return None;
-        }
-        let is_match = !words().any(|word| word.contains(&PLACEHOLDER))
-            && may_have_words()
-            && test.matches(&template.text);
-        (is_match || !may_use_variable && template.kind == Kind::Masked).then_some(is_match)
-    }
-}
-
-/// Whether a value of the masked `template` can be the number, list, duration or address that `test` needs.
-fn has_form(test: &Test, template: &Template) -> bool {
-    let masked_text = &template.text;
-    match test {
-        Test::Compare(compare) => {
-            // An element of a list that is no number may have any text.
-            let is_list =
-                masked_text.contains(&b' ') && masked_text.iter().any(|byte| b",:".contains(byte));
-            let starts_like_number = masked_text
-                .first()
-                .is_some_and(|byte| b"0+-.".contains(byte));
-            starts_like_number
-                && (is_list
-                    || compare.durations.is_some()
-                    || masked_text.iter().all(|byte| b"0+-.eE".contains(byte)))
-        }
-        Test::Subnet(subnet) if subnet.is_ipv4() => {
-            memchr::memmem::find(masked_text, b"0.0.0.0").is_some()
-        }
-        Test::Subnet(_) => masked_text.contains(&b':'),
-        _ => true,
-    }
 }
 
 /// Whether `target` may see the values of `field`.
@@ -424,20 +282,6 @@ pub fn is_target(target: &Target, field: &FieldKey) -> bool {
 pub fn is_aggregated(target: &Target, field: &FieldKey, source: &SourceFields) -> bool {
     is_target(target, field)
         && (field.targets & FieldKey::MENTION == 0 || !target.is_label_of(source))
-}
-
-impl Word {
-    #[inline]
-    fn may_be_constant(&self, constants: &Constants<'_>, id: usize) -> bool {
-        constants.may_have_keyed_word(id, &self.required, self.alphabet, self.constant_key)
-    }
-
-    fn occurs_in(&self, text: &[u8]) -> bool {
-        with_folded_case(text, |text| {
-            self.finder.find(text).is_some()
-                && find_words(text).any(|range| self.required.matches(&text[range]))
-        })
-    }
 }
 
 /// The words of a lower-case ASCII substring of a value. Those at its ends may be longer in the value.

@@ -171,8 +171,10 @@ impl<'a> Projector<'a> {
                     elements.iter().map(|template| &*template.text),
                 )));
             }
-            (elements.len() == 1 && shape.number_templates.contains(&id))
-                .then_some(Projected::Column(id))
+            (elements.len() == 1
+                && first.kind.has_column_values()
+                && shape.number_templates.contains(&id))
+            .then_some(Projected::Column(id))
         };
         let mut values = projection
             .targets

@@ -1,9 +1,7 @@
 //! Decides from a shape's templates whether a phrase can span its values, as [`Spanning`] defines that.
 
 use super::constants::Constants;
-use crate::index::dictionary::{
-    Dictionary, FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER, Shape,
-};
+use crate::index::dictionary::{FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER, Shape};
 use crate::index::words::get_alphabet;
 use insitu_query::filter::{RequiredWord, Spanning};
 use insitu_query::words::{find_last_word, find_words};
@@ -18,37 +16,54 @@ struct WordMasks {
     in_probed_blocks: u16,
 }
 
+/// The blocks in which a value of a template may start or end with one of some words.
+#[derive(Clone, Copy, Default)]
+struct EdgeBlocks {
+    is_in_any_block: bool,
+    /// Those that any of these probes finds.
+    probe_bits: u16,
+}
+
 /// What one template can contribute to one phrase, computed on first use.
 #[derive(Clone, Default)]
 pub struct TemplateFacts {
-    has_column_end: OnceLock<bool>,
-    has_column_start: OnceLock<bool>,
+    column_end: OnceLock<EdgeBlocks>,
+    column_start: OnceLock<EdgeBlocks>,
     words: OnceLock<WordMasks>,
 }
 
-/// `None` if no row of `shape` can match, and else the probes that must find a block in which one does. `cache` is by
-/// template, and may be shorter than the dictionary.
-pub fn find_spanning_probes(
+/// Whether a row of `shape` can match in a block for which `is_found` says whether all of some probes find it. `cache`
+/// is by template, and may be shorter than the dictionary.
+pub fn may_span_values(
     spanning: &Spanning,
     constants: &Constants<'_>,
     shape: &Shape,
     cache: &[TemplateFacts],
-) -> Option<u16> {
+    is_found: impl Fn(u16) -> bool,
+) -> bool {
     let ids = || shape.templates.iter().map(|&id| id as usize);
+    let is_in_block = |blocks: EdgeBlocks| {
+        let mut bits = (0..u16::BITS - blocks.probe_bits.leading_zeros()).map(|index| 1 << index);
+        blocks.is_in_any_block || bits.any(|bit| blocks.probe_bits & bit != 0 && is_found(bit))
+    };
     let has_end = |id: usize| {
-        let compute = || has_column_end(spanning, constants, id);
-        cache
-            .get(id)
-            .map_or_else(compute, |facts| *facts.has_column_end.get_or_init(compute))
+        let compute = || find_column_end(spanning, constants, id);
+        is_in_block(
+            cache
+                .get(id)
+                .map_or_else(compute, |facts| *facts.column_end.get_or_init(compute)),
+        )
     };
     let has_start = |id: usize| {
-        let compute = || has_column_start(spanning, constants, id);
-        cache.get(id).map_or_else(compute, |facts| {
-            *facts.has_column_start.get_or_init(compute)
-        })
+        let compute = || find_column_start(spanning, constants, id);
+        is_in_block(
+            cache
+                .get(id)
+                .map_or_else(compute, |facts| *facts.column_start.get_or_init(compute)),
+        )
     };
     if !ids().any(has_end) || !ids().any(has_start) {
-        return None;
+        return false;
     }
     let mut found = WordMasks::default();
     for id in ids() {
@@ -64,7 +79,7 @@ pub fn find_spanning_probes(
         .iter()
         .fold(0, |mask, (index, _)| mask | 1 << index);
     let probes = required & !found.in_any_block;
-    (probes & !found.in_probed_blocks == 0).then_some(probes)
+    probes & !found.in_probed_blocks == 0 && is_found(probes)
 }
 
 /// Whether the unknown names of `field` may have any word of the phrase.
@@ -72,44 +87,64 @@ fn has_unknown_names(spanning: &Spanning, field: &FieldKey) -> bool {
     spanning.has_names && field.targets & FieldKey::ANONYMOUS != 0
 }
 
-/// Whether a variable of the template `id` may be one of `words`, at the edge of its text that `find_edge` finds.
-fn may_have_variable(
-    dictionary: &Dictionary,
+/// Where a variable of the template `id` may be one of `words`, at the edge of a text that `find_edge` finds.
+fn find_edge_variables(
+    spanning: &Spanning,
+    constants: &Constants<'_>,
     id: usize,
     find_edge: fn(&[u8]) -> Option<&[u8]>,
     words: &[RequiredWord],
-) -> bool {
-    let variables = &dictionary.variables[id];
-    let could_match = |word: &RequiredWord| {
-        let alphabet = get_alphabet(&word.text);
-        variables.indexed.could_match(word, alphabet)
-            || variables.unindexed.could_match(word, alphabet)
-    };
-    let template = &dictionary.templates[id];
-    words.iter().any(could_match)
-        && (template.kind != Kind::Masked
-            || matches!(
-                find_edge(&template.text),
-                Some(&[PLACEHOLDER] | STANDALONE_PLACEHOLDER)
-            ))
-}
-
-fn has_column_end(spanning: &Spanning, constants: &Constants<'_>, id: usize) -> bool {
+) -> EdgeBlocks {
     let dictionary = constants.get_dictionary();
+    let variables = &dictionary.variables[id];
+    let mut blocks = EdgeBlocks::default();
+    for word in words {
+        let alphabet = get_alphabet(&word.text);
+        blocks.is_in_any_block |= variables.unindexed.could_match(word, alphabet);
+        if variables.indexed.could_match(word, alphabet) {
+            match spanning.words.iter().find(|(_, probed)| probed == word) {
+                Some((index, _)) => blocks.probe_bits |= 1 << index,
+                None => blocks.is_in_any_block = true,
+            }
+        }
+    }
+    let is_placeholder = |text: &[u8]| {
+        matches!(
+            find_edge(text),
+            Some(&[PLACEHOLDER] | STANDALONE_PLACEHOLDER)
+        )
+    };
     let template = &dictionary.templates[id];
-    let ends = &spanning.column_ends;
-    has_unknown_names(spanning, &template.field)
-        || spanning.has_names && spanning.has_column_end(&template.field.name)
-        || constants.has_passing_text(id, ends, |text| spanning.has_column_end(text))
-        || may_have_variable(dictionary, id, find_last_word, ends)
+    let has_variable_edge = (blocks.is_in_any_block || blocks.probe_bits != 0)
+        && (template.kind != Kind::Masked || is_placeholder(&template.text));
+    if has_variable_edge {
+        blocks
+    } else {
+        EdgeBlocks::default()
+    }
 }
 
-fn has_column_start(spanning: &Spanning, constants: &Constants<'_>, id: usize) -> bool {
+fn find_column_end(spanning: &Spanning, constants: &Constants<'_>, id: usize) -> EdgeBlocks {
+    let template = &constants.get_dictionary().templates[id];
+    let ends = &spanning.column_ends;
+    let mut blocks = find_edge_variables(spanning, constants, id, find_last_word, ends);
+    blocks.is_in_any_block |= has_unknown_names(spanning, &template.field)
+        || spanning.has_names && spanning.has_column_end(&template.field.name)
+        || constants.has_passing_text(id, ends, |text| spanning.has_column_end(text));
+    blocks
+}
+
+fn find_column_start(spanning: &Spanning, constants: &Constants<'_>, id: usize) -> EdgeBlocks {
     let Some(starts) = &spanning.column_starts else {
-        return true;
+        return EdgeBlocks {
+            is_in_any_block: true,
+            probe_bits: 0,
+        };
     };
-    constants.has_passing_text(id, starts, |text| spanning.has_column_start(text))
-        || may_have_variable(constants.get_dictionary(), id, find_first_word, starts)
+    let mut blocks = find_edge_variables(spanning, constants, id, find_first_word, starts);
+    blocks.is_in_any_block |=
+        constants.has_passing_text(id, starts, |text| spanning.has_column_start(text));
+    blocks
 }
 
 fn find_first_word(text: &[u8]) -> Option<&[u8]> {

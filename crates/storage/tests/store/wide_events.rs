@@ -32,7 +32,7 @@ fn create_log() -> String {
         };
         writeln!(
             log,
-            r#"{{"ts":"2023-11-15T01:{:02}:{:02}Z","level":"info","msg":"served {action} in {first} steps","trace_id":"{:032x}","span_id":"{span:016x}","parent_span_id":"{parent:016x}","peer":"from {first}.{second}.{third}.{fourth}:443","job":"{:08x}-{:04x}-4{:03x}-a{:03x}-{:012x}","path":"/{page}/{}?cause={cause}&n={second}","query":"SELECT * FROM {table} WHERE id = {}{lock} LIMIT 1","padding":"{}"}}"#,
+            r#"{{"ts":"2023-11-15T01:{:02}:{:02}Z","level":"info","msg":"served {action} in {first} steps","trace_id":"{:032x}","span_id":"{span:016x}","parent_span_id":"{parent:016x}","peer":"from {first}.{second}.{third}.{fourth}:443","job":"{:08x}-{:04x}-4{:03x}-a{:03x}-{:012x}","url":"/{page}/{}?cause={cause}&n={second}","query":"SELECT * FROM {table} WHERE id = {}{lock} LIMIT 1","padding":"{}"}}"#,
             index / 600,
             index / 10 % 60,
             index / 8 + 1,
@@ -92,4 +92,28 @@ fn an_id_or_an_address_reads_one_block() {
         assert!(log_bytes < 1_500_000, "{filter} read {log_bytes} bytes");
     }
     assert_eq!(count_matches(&*store, &uuid[24..]).0, 1);
+}
+
+#[test]
+fn constant_words_of_every_field_read_no_log() {
+    let log = create_log();
+    let (store, _root) = open_store(&log);
+    let cases = [
+        ("starvation", "starvation"),
+        (r#""skip locked""#, "SKIP LOCKED"),
+        (r#"url:*"cause=starvation"*"#, "cause=starvation"),
+        (r#"query:*"from gk where"*"#, "FROM gk WHERE"),
+    ];
+    for (filter, text) in cases {
+        let expected_count = log.matches(text).count() as u64;
+        assert!(expected_count > 0, "{filter}");
+        assert_eq!(
+            count_matches(&*store, filter),
+            (expected_count, 0),
+            "{filter}"
+        );
+    }
+    let (count, log_bytes) = count_matches(&*store, r#""n=7""#);
+    assert_eq!(count, log.matches(r#"n=7""#).count() as u64);
+    assert!(log_bytes > 0);
 }

@@ -1,5 +1,6 @@
 //! Chooses each field's templates once all values are known, so that any log has a bounded dictionary.
 
+mod masked_choices;
 mod words;
 
 use super::collect::{
@@ -63,6 +64,7 @@ const MIN_EXACT_REPEATS: u32 = 4;
 pub struct Mapping {
     pub field: usize,
     pub kind: Kind,
+    /// The template's text, or the choice for [`Kind::MaskedChoice`].
     pub text: Vec<u8>,
     /// The value's words from this index of its text on are variables, and so are those below `min_word_count`.
     covered_length: usize,
@@ -76,13 +78,20 @@ pub struct Mapping {
 }
 
 impl Mapping {
+    pub fn get_template_text(&self) -> &[u8] {
+        match self.kind {
+            Kind::MaskedChoice => &[],
+            _ => &self.text,
+        }
+    }
+
     /// Equal for the mappings of one template. It has no empty slice, because `memcmp` with AVX-512 takes
     /// hundreds of cycles for the dangling pointer of one.
     pub fn get_template_key(&self) -> (usize, Kind, Option<&[u8]>) {
         (
             self.field,
             self.kind,
-            Some(self.text.as_slice()).filter(|text| !text.is_empty()),
+            Some(self.get_template_text()).filter(|text| !text.is_empty()),
         )
     }
 }
@@ -103,6 +112,8 @@ pub struct FieldPlan {
     has_choices: bool,
     /// The estimated size of the field's numeric column, or 0 if it has none.
     pub column_bytes: u64,
+    /// A column of [`Kind::MaskedChoice`] has been tried for the field.
+    has_tried_masked_choices: bool,
     /// Set by the first detail that needs them.
     words: Option<FieldWords>,
 }
@@ -173,6 +184,7 @@ impl FieldPlan {
             is_message: field.key.targets & FieldKey::MESSAGE != 0,
             is_ordinary: field.key.targets & (FieldKey::MESSAGE | FieldKey::SERVICE) == 0,
             has_choices,
+            has_tried_masked_choices: false,
             words: None,
             column_bytes: (u64::from(column_count) * u64::from((max_number | 1).ilog2() + 1))
                 .div_ceil(8),
@@ -205,6 +217,22 @@ impl FieldPlan {
         } else {
             detail
         };
+        let min_count = match detail {
+            Detail::Frequent(min_count) => min_count,
+            _ => 0,
+        };
+        self.map_values(collector, detail, min_count, true);
+    }
+
+    /// A template with fewer rows than `min_count` is replaced by plain words. With `restores_only_texts`, a masked
+    /// template whose rows all have one value becomes exact.
+    fn map_values(
+        &mut self,
+        collector: &Collector,
+        detail: Detail,
+        min_count: u32,
+        restores_only_texts: bool,
+    ) {
         (self.detail, self.mappings) = (detail, Vec::new());
         let values: Vec<&Value> = self
             .value_ids
@@ -221,11 +249,6 @@ impl FieldPlan {
                 (1, values.iter().map(|value| value.text.len()).sum());
             return;
         }
-        let min_count = if let Detail::Frequent(min_count) = detail {
-            min_count
-        } else {
-            0
-        };
         let mut words = self
             .words
             .take()
@@ -269,7 +292,7 @@ impl FieldPlan {
                 (Kind::Exact | Kind::Masked | Kind::Prefix, _) if row_count < min_count => {
                     mappings[index] = map_value(index, Detail::Words, usize::MAX);
                 }
-                (Kind::Masked, Some(text)) if row_count > 1 => {
+                (Kind::Masked, Some(text)) if row_count > 1 && restores_only_texts => {
                     mappings[index] = self.create_mapping(Kind::Exact, text.to_vec())
                 }
                 _ => {}

@@ -13,8 +13,10 @@ use std::hint::select_unpredictable;
 #[derive(Clone, Copy, Default)]
 struct Task {
     number: Decimal,
-    /// The collector has the occurrence's number, which replaces `number`.
+    /// The collector has the occurrence's number.
     is_collected: bool,
+    /// That number replaces `number`.
+    keeps_collected: bool,
     has_column: bool,
     has_tokens: bool,
 }
@@ -37,6 +39,7 @@ pub fn apply_mappings(
         mapping.map_or(Task::default(), |mapping| Task {
             number: mapping.number.unwrap_or_default(),
             is_collected: kind == Kind::Number,
+            keeps_collected: kind == Kind::Number && mapping.kind == Kind::Number,
             has_column: mapping.kind.has_column(),
             has_tokens: !mapping.tokens.is_empty(),
         })
@@ -72,7 +75,7 @@ pub fn apply_mappings(
             );
             let task = tasks[id as usize];
             numbers[number_count] = select_unpredictable(
-                task.is_collected,
+                task.keeps_collected,
                 collected.unwrap_or_default(),
                 task.number,
             );

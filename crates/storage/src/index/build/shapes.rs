@@ -13,6 +13,9 @@ const MAX_PATTERN_SLOTS: usize = 1 << 13;
 
 pub struct Shapes {
     pub plans: Vec<FieldPlan>,
+    /// For the templates of each field.
+    max_template_bytes: u64,
+    free_column_bytes: u64,
     /// By value ID: a number that is equal for the values of one template.
     pub template_ids: Vec<u32>,
     pub shapes: Vec<(Attributes, Vec<u32>)>,
@@ -24,18 +27,28 @@ impl Shapes {
     pub fn assign(collector: &Collector, budget: &Budget) -> Shapes {
         let row_count = collector.rows.len();
         let mut plans = FieldPlan::create_all(collector);
-        limit_columns(&mut plans, budget.column_bytes);
+        let mut free_column_bytes = limit_columns(&mut plans, budget.column_bytes);
         for plan in &mut plans {
             let max_count = MAX_FIELD_TEMPLATES + if plan.is_message { row_count / 16 } else { 0 };
-            plan.apply(collector, plan.get_first_detail(collector, max_count));
-            while plan.template_count > max_count
-                || plan.template_bytes as u64 > budget.template_bytes
+            let mut try_masked_choices = |plan: &mut FieldPlan| {
+                plan.try_masked_choices(collector, budget.template_bytes, &mut free_column_bytes)
+            };
+            let first_detail = plan.get_first_detail(collector, max_count);
+            if first_detail > plan.detail && try_masked_choices(plan) {
+                continue;
+            }
+            plan.apply(collector, first_detail);
+            while (plan.template_count > max_count
+                || plan.template_bytes as u64 > budget.template_bytes)
+                && !try_masked_choices(plan)
             {
                 plan.apply(collector, plan.detail.reduce());
             }
         }
         let mut shapes = Shapes {
             plans,
+            max_template_bytes: budget.template_bytes,
+            free_column_bytes,
             template_ids: Vec::new(),
             shapes: Vec::new(),
             shape_ids: Vec::new(),
@@ -164,7 +177,13 @@ impl Shapes {
         candidates.truncate(candidates.len().div_ceil(8));
         for plan in &mut candidates {
             let previous_count = plan.template_count;
-            while plan.template_count >= previous_count {
+            while plan.template_count >= previous_count
+                && !plan.try_masked_choices(
+                    collector,
+                    self.max_template_bytes,
+                    &mut self.free_column_bytes,
+                )
+            {
                 plan.apply(collector, plan.detail.reduce());
             }
         }
@@ -231,8 +250,8 @@ fn hash_templates(tag: u32, templates: &[u32]) -> u64 {
     )
 }
 
-/// Keeps the smallest numeric columns that fit in `max_bytes`.
-fn limit_columns(plans: &mut [FieldPlan], mut max_bytes: u64) {
+/// Keeps the smallest numeric columns that fit in `max_bytes`, and returns the bytes that are left.
+fn limit_columns(plans: &mut [FieldPlan], mut max_bytes: u64) -> u64 {
     let mut plans: Vec<&mut FieldPlan> = plans
         .iter_mut()
         .filter(|plan| plan.detail > Detail::Exact)
@@ -244,4 +263,5 @@ fn limit_columns(plans: &mut [FieldPlan], mut max_bytes: u64) {
             None => plan.column_bytes = 0,
         }
     }
+    max_bytes
 }
