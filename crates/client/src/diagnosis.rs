@@ -37,12 +37,14 @@ pub struct SeenFields {
     /// The indexes of the `--by` fields.
     groups: BTreeSet<usize>,
     has_value: bool,
+    has_distinct_value: bool,
 }
 
 impl SeenFields {
     pub fn add_record(&mut self, record: &Record) {
         if let Record::Row(row) = record {
             self.has_rows |= row.count > 0;
+            self.has_distinct_value |= row.distinct.is_some_and(|distinct| distinct.count > 0);
             self.has_value |= row.value.is_some();
             self.groups
                 .extend((0..row.group.len()).filter(|&index| row.group[index].is_some()));
@@ -65,7 +67,8 @@ impl SeenFields {
             .filter(|(index, _)| !self.groups.contains(index));
         let names = absent
             .map(|(_, name)| name)
-            .chain(spec.value.iter().filter(|_| !self.has_value));
+            .chain(spec.value.iter().filter(|_| !self.has_value))
+            .chain(spec.distinct.iter().filter(|_| !self.has_distinct_value));
         let get_logged_name = |name: &String| match Target::from_name(name) {
             Target::Named(name) => Some(name),
             _ => None,

@@ -37,7 +37,7 @@ pub struct OutputArguments {
     /// Format of the results; raw is the source bytes only
     #[arg(long, short, value_name = "FORMAT", default_value = "text")]
     output: Format,
-    /// In text output, show every event of a timeline in full, without folding
+    /// In text output, show every event of a timeline in full, without folding, and each line's logger header
     #[arg(long)]
     full: bool,
     /// In text output, show one line per trace instead of its timeline

@@ -4,16 +4,20 @@
 //! smallest groups are evicted, so the large ones remain, with counts that are too low by a known bound.
 
 mod buckets;
+mod distinct;
 mod elements;
+mod ranking;
 mod rows;
 mod sketch;
 
 pub use buckets::UtcOffset;
+pub use distinct::{DistinctCount, DistinctSketch, MAX_EXACT_DISTINCT};
 pub use elements::pack_elements;
+pub use ranking::SortOrder;
 pub use rows::Row;
 pub use sketch::{PERCENTILE_ERROR, Sketch, ValueSummary};
 
-use elements::{expand_elements, is_packed};
+use elements::{expand_elements, is_packed, unpack_elements};
 use foldhash::fast::FixedState;
 use insitu_query::Micros;
 use insitu_query::number::{Number, parse_numbers};
@@ -38,8 +42,13 @@ pub struct AggregateSpec {
     pub utc_offsets: Vec<UtcOffset>,
     /// The numeric field to sum and to take percentiles of.
     pub value: Option<String>,
-    /// Returns only this many of the largest groups.
+    /// Returns only this many of the first groups.
     pub top: Option<u32>,
+    pub sort: SortOrder,
+    /// The field whose distinct values to count.
+    pub distinct: Option<String>,
+    /// Unless it is empty, only the groups whose hash is in one of these ascending, inclusive ranges are kept.
+    pub hash_ranges: Vec<(u64, u64)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -63,11 +72,13 @@ enum Summand<'a> {
 pub struct Cell {
     pub count: u64,
     pub sketch: Option<Box<Sketch>>,
+    pub distinct: Option<Box<DistinctSketch>>,
 }
 
 impl Cell {
     fn get_sketch_size(&self) -> usize {
         self.sketch.as_deref().map_or(0, Sketch::get_size)
+            + self.distinct.as_deref().map_or(0, DistinctSketch::get_size)
     }
 }
 
@@ -89,6 +100,7 @@ pub struct Aggregate {
 impl Aggregate {
     /// Adds `count` events or traces at `time`, each with `value`. `key` has one value per field of `spec.by`, and
     /// `None` where the field is absent. They count once for each distinct element of a value from [`pack_elements`].
+    /// With `spec.distinct`, that field's value follows the others in `key`.
     pub fn add(
         &mut self,
         spec: &AggregateSpec,
@@ -131,6 +143,10 @@ impl Aggregate {
             return;
         }
         let bucket = spec.get_bucket(time).unwrap_or(0);
+        let (distinct, key) = match key.split_last() {
+            Some((value, key)) if spec.distinct.is_some() => (*value, key),
+            _ => (None, key),
+        };
         let (number, text) = match summand {
             Summand::Number(number) => (number, None),
             Summand::Text(text) => (None, Some(text)),
@@ -143,13 +159,25 @@ impl Aggregate {
         {
             let expansion = expand_elements(spec, key, text);
             for (group, numbers) in expansion.groups {
-                self.add_to_cell(bucket, &group, count, numbers.into_iter().chain(number));
+                self.add_to_cell(
+                    spec,
+                    (bucket, &group),
+                    distinct,
+                    count,
+                    numbers.into_iter().chain(number),
+                );
             }
             self.count_error += count * u64::from(expansion.is_truncated);
         } else if let Some(text) = text {
-            self.add_to_cell(bucket, key, count, parse_numbers(text).map(Number::to_f64));
+            self.add_to_cell(
+                spec,
+                (bucket, key),
+                distinct,
+                count,
+                parse_numbers(text).map(Number::to_f64),
+            );
         } else {
-            self.add_to_cell(bucket, key, count, number.into_iter());
+            self.add_to_cell(spec, (bucket, key), distinct, count, number.into_iter());
         }
         // Every event has the field `node` once, so that name counts the events.
         if !matches!(spec.by, GroupBy::FieldName) || key == [Some(&b"node"[..])] {
@@ -160,8 +188,9 @@ impl Aggregate {
 
     fn add_to_cell(
         &mut self,
-        bucket: Micros,
-        key: &[Option<&[u8]>],
+        spec: &AggregateSpec,
+        (bucket, key): (Micros, &[Option<&[u8]>]),
+        distinct: Option<&[u8]>,
         count: u64,
         numbers: impl Iterator<Item = f64>,
     ) {
@@ -176,11 +205,18 @@ impl Aggregate {
             );
             buffer.extend_from_slice(field.unwrap_or_default());
         }
-        self.update_cell(&buffer, count, |sketch| {
-            for number in numbers.filter(|number| number.is_finite()) {
-                sketch.get_or_insert_default().add(number, count);
-            }
-        });
+        if spec.is_selected(&buffer) {
+            self.update_cell(&buffer, count, |cell| {
+                for number in numbers.filter(|number| number.is_finite()) {
+                    cell.sketch.get_or_insert_default().add(number, count);
+                }
+                if distinct.is_some() {
+                    let sketch = cell.distinct.get_or_insert_default();
+                    (unpack_elements(distinct).into_iter().flatten())
+                        .for_each(|value| sketch.add(value));
+                }
+            });
+        }
         buffer.clear();
         self.key_buffer = buffer;
         self.enforce_size_limit();
@@ -191,9 +227,12 @@ impl Aggregate {
             std::mem::swap(self, &mut other);
         }
         for (key, cell) in &other.cells {
-            self.update_cell(key, cell.count, |sketch| {
-                if let Some(other_sketch) = &cell.sketch {
-                    sketch.get_or_insert_default().merge(other_sketch);
+            self.update_cell(key, cell.count, |merged| {
+                if let Some(sketch) = &cell.sketch {
+                    merged.sketch.get_or_insert_default().merge(sketch);
+                }
+                if let Some(sketch) = &cell.distinct {
+                    merged.distinct.get_or_insert_default().merge(sketch);
                 }
             });
         }
@@ -204,12 +243,7 @@ impl Aggregate {
     }
 
     #[inline]
-    fn update_cell(
-        &mut self,
-        key: &[u8],
-        count: u64,
-        update_sketch: impl FnOnce(&mut Option<Box<Sketch>>),
-    ) {
+    fn update_cell(&mut self, key: &[u8], count: u64, update_sketches: impl FnOnce(&mut Cell)) {
         let cell = match self.cells.get_mut(key) {
             Some(cell) => cell,
             None => {
@@ -221,7 +255,7 @@ impl Aggregate {
         };
         let previous_size = cell.get_sketch_size();
         cell.count = cell.count.saturating_add(count);
-        update_sketch(&mut cell.sketch);
+        update_sketches(cell);
         self.size_bytes = self
             .size_bytes
             .saturating_add(cell.get_sketch_size() - previous_size);
@@ -251,6 +285,10 @@ impl Aggregate {
         };
         self.cells.retain(|key, cell| get_rank(key, cell) > median);
         self.count_error = self.count_error.saturating_add(median.0);
+        self.measure_size();
+    }
+
+    fn measure_size(&mut self) {
         let sizes = self
             .cells
             .iter()

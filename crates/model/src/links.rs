@@ -1,15 +1,19 @@
 //! What linking IDs asks of one node's logs. [`insitu_query::ids`] defines ranks and primary IDs.
 
 use crate::facts::FactSpec;
-use crate::record::Line;
+use crate::record::{Columns, Line};
 use crate::store::{ParsedEvent, StepScan, Tuple, TupleRun};
+use insitu_formats::Event;
 use insitu_query::Micros;
 use insitu_query::extract::Extracts;
+use insitu_query::filter::{SourceFields, Target};
 use insitu_query::ids::{Id, IdFields, LoggedId, Rank, RankMask};
 use insitu_query::time::Window;
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
 use std::sync::Arc;
+
+const MAX_COLUMNS: usize = 64;
 
 /// The options that define fields, and how events form traces.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +26,8 @@ pub struct FieldOptions {
     pub no_link: bool,
     /// Regexes whose named groups are fields.
     pub extracts: Vec<String>,
+    /// The fields whose values each line of a search has in [`Line::columns`].
+    pub columns: Vec<String>,
 }
 
 /// The parsed form of [`FieldOptions`].
@@ -29,6 +35,7 @@ pub struct FieldOptions {
 pub struct QueryFields {
     pub ids: IdFields,
     pub extracts: Extracts,
+    columns: Vec<(String, Target)>,
 }
 
 impl QueryFields {
@@ -37,7 +44,28 @@ impl QueryFields {
         let extracts = Extracts::parse(&options.extracts)?;
         let key = options.key.as_deref();
         let ids = IdFields::new(key, &options.links, !options.no_link, &extracts)?;
-        Ok(QueryFields { ids, extracts })
+        if options.columns.len() > MAX_COLUMNS {
+            return Err(format!("--fields takes at most {MAX_COLUMNS} field names"));
+        }
+        let columns =
+            (options.columns.iter()).map(|name| (name.clone(), extracts.find_target(name)));
+        let columns = columns.collect();
+        Ok(QueryFields {
+            ids,
+            extracts,
+            columns,
+        })
+    }
+
+    /// The [`Line::columns`] of `event`.
+    pub fn list_columns(&self, event: &Event<'_>, source: &SourceFields) -> Columns {
+        let list_values = |target: &Target| {
+            let values = target.list_elements(event, source);
+            Vec::from_iter(values.map(|value| String::from_utf8_lossy(value).into_owned()))
+        };
+        (self.columns.iter())
+            .map(|(name, target)| (name.clone(), list_values(target)))
+            .collect()
     }
 }
 

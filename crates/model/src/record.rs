@@ -75,7 +75,12 @@ pub struct Line {
     pub placement: Placement,
     /// `None` outside a trace, and if the trace ID in `content` is the event's only ID and names its trace.
     pub ids: Option<Box<LineIds>>,
+    /// Empty unless a search has `--fields`.
+    pub columns: Columns,
 }
+
+/// By field name, its value or the elements of its array. An absent field has none.
+pub type Columns = std::collections::BTreeMap<String, Vec<String>>;
 
 /// How a line belongs to one trace.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,10 +1,12 @@
 //! The arguments of each query command.
 
 use super::common::{CommonArguments, parse_positive_duration};
+use super::links::parse_field_name;
 use super::{ArgumentError, BuildQuery, LinkArguments};
 use crate::{Extension, Query};
-use insitu_model::aggregate::{AggregateSpec, GroupBy};
+use insitu_model::aggregate::{AggregateSpec, GroupBy, SortOrder};
 use insitu_model::facts::{FIRST_ERROR_PREFIX, FactSpec};
+use insitu_model::links::QueryFields;
 use insitu_model::ndjson::parse_line_id;
 use insitu_model::record::LineKey;
 use insitu_model::request::Operation;
@@ -72,6 +74,9 @@ pub struct SearchArguments {
     /// Print matches oldest first, and keep printing new ones until Ctrl-C
     #[arg(long, short, conflicts_with_all = ["until", "context"])]
     pub follow: bool,
+    /// Show these fields of each event as columns; repeat the flag or separate names with commas
+    #[arg(long, value_name = "FIELD", value_delimiter = ',', value_parser = parse_field_name)]
+    pub fields: Vec<String>,
     #[command(flatten)]
     pub common: CommonArguments,
 }
@@ -82,7 +87,9 @@ impl BuildQuery for SearchArguments {
             filter: check_filter(&self.query)?,
             context: self.context.unwrap_or(0),
         };
-        let request = self.common.build_request(operation, now)?;
+        let mut request = self.common.build_request(operation, now)?;
+        request.options.fields.columns.clone_from(&self.fields);
+        QueryFields::parse(&request.options.fields).map_err(ArgumentError::Invalid)?;
         Ok(Query {
             request,
             extension: self.follow.then_some(Extension::Follow),
@@ -214,20 +221,46 @@ pub struct StatsArguments {
     /// Also give the sum, extremes and percentiles (within 1%) of this numeric field
     #[arg(long, value_name = "FIELD")]
     pub value: Option<String>,
-    /// Return only the N largest groups [default: all]
+    /// Also count the distinct values of this field: exactly up to 10,000, and then within 2%
+    #[arg(long, value_name = "FIELD", value_parser = parse_field_name)]
+    pub distinct: Option<String>,
+    /// Order the groups by count, or by the sum, max, p50, p90, p95 or p99 of --value
+    #[arg(long, value_name = "STATISTIC", default_value = "count", value_parser = parse_sort_order)]
+    pub sort: SortOrder,
+    /// Return only the first N groups [default: all]
     #[arg(long, value_name = "N", conflicts_with = "limit")]
     pub top: Option<u32>,
     #[command(flatten)]
     pub common: CommonArguments,
 }
 
+fn parse_sort_order(text: &str) -> Result<SortOrder, &'static str> {
+    Ok(match text.to_ascii_lowercase().as_str() {
+        "count" => SortOrder::Count,
+        "sum" => SortOrder::Sum,
+        "max" => SortOrder::Max,
+        "p50" => SortOrder::P50,
+        "p90" => SortOrder::P90,
+        "p95" => SortOrder::P95,
+        "p99" => SortOrder::P99,
+        _ => return Err("expected count, sum, max, p50, p90, p95 or p99"),
+    })
+}
+
 impl BuildQuery for StatsArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
+        if self.sort != SortOrder::Count && self.value.is_none() {
+            return Err(ArgumentError::Invalid(
+                "--sort needs --value, the numeric field to sort by".to_owned(),
+            ));
+        }
         let by = build_group_by(&self.by)?;
         let aggregate = AggregateSpec {
             by,
             step: self.step,
             value: self.value.clone(),
+            distinct: self.distinct.clone(),
+            sort: self.sort,
             top: self.top,
             ..AggregateSpec::default()
         };

@@ -18,7 +18,7 @@ pub struct LinkArguments {
     pub no_link: bool,
 }
 
-fn parse_field_name(text: &str) -> Result<String, &'static str> {
+pub(super) fn parse_field_name(text: &str) -> Result<String, &'static str> {
     let name = Some(text.trim()).filter(|name| !name.is_empty());
     name.map(Into::into).ok_or("expected a field name")
 }

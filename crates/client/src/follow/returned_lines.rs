@@ -232,6 +232,7 @@ mod tests {
             parts: Vec::new(),
             is_unterminated: !text.ends_with('\n'),
             is_last_in_file: true,
+            columns: Default::default(),
             steps: 0,
             is_matched: false,
             is_context: false,

@@ -4,15 +4,18 @@ use super::count_lines::LineCounts;
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, Slicing, narrow_window};
 use crate::protocol::{Block, tag_struct};
-use insitu_model::aggregate::Aggregate;
+use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 
 #[derive(Clone)]
-pub(crate) struct AggregateLines;
-tag_struct!(AggregateLines {});
+pub(crate) struct AggregateLines {
+    /// See [`AggregateSpec::hash_ranges`].
+    pub hash_ranges: Vec<(u64, u64)>,
+}
+tag_struct!(AggregateLines { 1: hash_ranges });
 
 #[derive(Default)]
 pub(crate) struct Groups {
@@ -45,7 +48,7 @@ impl Operator for AggregateLines {
 }
 
 fn aggregate_lines(
-    _: &AggregateLines,
+    operator: &AggregateLines,
     leaf: &Leaf,
     range: Window,
 ) -> Result<Reply<Groups>, GapReason> {
@@ -55,6 +58,10 @@ fn aggregate_lines(
         .operation
         .get_aggregate()
         .ok_or(GapReason::Failed)?;
+    let spec = &AggregateSpec {
+        hash_ranges: operator.hash_ranges.clone(),
+        ..spec.clone()
+    };
     let window = narrow_window(leaf.request.window, range);
     let aggregate = leaf.get_snapshot().aggregate(filter, window, spec);
     let counts = LineCounts::new(leaf.node, aggregate.get_total());

@@ -125,6 +125,7 @@ impl Logs {
             is_matched: false,
             is_context: false,
             is_last_in_file: false,
+            columns: Default::default(),
             duration: None,
             placement: Default::default(),
             ids: None,

@@ -1,7 +1,7 @@
 //! Counts over time, one character per bucket.
 
 use super::style::{ACCENT, DIM, Terminal, format_count};
-use insitu_model::aggregate::{AggregateSpec, Row};
+use insitu_model::aggregate::{AggregateSpec, DistinctCount, Row};
 use insitu_model::record::Summary;
 use insitu_model::request::Request;
 use insitu_query::Micros;
@@ -89,6 +89,7 @@ impl Axis {
             group: Vec::new(),
             count: 0,
             value: None,
+            distinct: spec.distinct.as_ref().map(|_| DistinctCount::ZERO),
             is_partial: false,
             covered: Some(range.intersect(self.window)).filter(|covered| *covered != range),
         }

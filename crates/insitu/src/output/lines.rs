@@ -16,6 +16,8 @@ use unicode_width::UnicodeWidthStr;
 
 /// A longer source is not cut, but no longer widens its column.
 pub const MAX_SOURCE_WIDTH: usize = 44;
+/// The same for a column of `--fields`.
+const MAX_COLUMN_WIDTH: usize = 60;
 /// The number of lines that are arranged in blocks at a time.
 pub const MAX_CONTEXT_LINES: usize = 100_000;
 /// Blank lines up to this many bytes may lie between the events of a block.
@@ -27,6 +29,11 @@ pub struct LineWriter {
     pub parser: EventParser,
     /// The widest source so far. The column can only grow, since lines stream.
     source_width: usize,
+    /// The names of `--fields`, each with its width so far. They replace the usual columns.
+    columns: Vec<(String, usize)>,
+    has_written_heading: bool,
+    /// The logger's header, such as its thread and class, follows the fields.
+    shows_headers: bool,
 }
 
 /// The node, preceded by the service unless the node is named after it.
@@ -45,8 +52,15 @@ pub fn format_source(line: &Line) -> String {
     }
 }
 
+fn format_column(line: &Line, name: &str) -> String {
+    match line.columns.get(name).filter(|values| !values.is_empty()) {
+        Some(values) => escape_text(&values.join(",")).into_owned(),
+        None => "-".to_owned(),
+    }
+}
+
 impl LineWriter {
-    pub fn new(request: &Request) -> LineWriter {
+    pub fn new(request: &Request, shows_headers: bool) -> LineWriter {
         let mut searched_words = Vec::new();
         if let Operation::Search { filter, .. } = &request.operation
             && let Ok(filter) = parse_filter(filter)
@@ -65,10 +79,16 @@ impl LineWriter {
             searched_words,
             parser: EventParser::default(),
             source_width: 0,
+            columns: Vec::from_iter(
+                (request.options.fields.columns.iter())
+                    .map(|name| (name.clone(), escape_text(name).width())),
+            ),
+            has_written_heading: false,
+            shows_headers,
         }
     }
 
-    /// Widens the source column in advance, so that the first batch of `records` is aligned.
+    /// Widens the columns in advance, so that the first batch of `records` is aligned.
     pub fn fit_sources(&mut self, records: &[Record]) {
         let measure_source = |record: &Record| {
             if let Record::Line(line) = record {
@@ -77,6 +97,16 @@ impl LineWriter {
                 0
             }
         };
+        for record in records {
+            if let Record::Line(line) = record {
+                for (name, width) in &mut self.columns {
+                    *width = format_column(line, name)
+                        .width()
+                        .min(MAX_COLUMN_WIDTH)
+                        .max(*width);
+                }
+            }
+        }
         if self.source_width == 0 {
             self.source_width = records.iter().map(measure_source).max().unwrap_or(0);
         }
@@ -114,6 +144,16 @@ impl LineWriter {
         write!(output, "{}", terminal.paint(style, &text[written_length..]))
     }
 
+    /// One row of the `--fields` table, with `format_cell` of each name.
+    fn format_columns(&self, format_cell: impl Fn(&str) -> String) -> String {
+        let cells = self.columns.iter().map(|(name, width)| {
+            let cell = format_cell(name);
+            let padding = " ".repeat(width.saturating_sub(cell.width()) + 2);
+            cell + &padding
+        });
+        String::from_iter(cells).trim_end().to_owned()
+    }
+
     pub fn write_line(
         &mut self,
         output: &mut impl Write,
@@ -121,6 +161,22 @@ impl LineWriter {
         line: &Line,
         marker: &str,
     ) -> io::Result<()> {
+        if !self.columns.is_empty() {
+            if !std::mem::replace(&mut self.has_written_heading, true) {
+                let heading = self.format_columns(|name| escape_text(name).into_owned());
+                writeln!(
+                    output,
+                    "{}{}",
+                    " ".repeat(marker.len()),
+                    terminal.paint(BOLD, heading)
+                )?;
+            }
+            return writeln!(
+                output,
+                "{marker}{}",
+                self.format_columns(|name| format_column(line, name))
+            );
+        }
         let text = self.parser.parse_line(line);
         let source = format_source(line);
         self.source_width = self.source_width.max(source.width()).min(MAX_SOURCE_WIDTH);
@@ -139,11 +195,15 @@ impl LineWriter {
         )?;
         let message_style = if marker.starts_with('>') { BOLD } else { PLAIN };
         let fields = escape_text(&text.fields);
-        let header = escape_text(&text.header);
+        let header = escape_text(if self.shows_headers {
+            text.header.as_str()
+        } else {
+            ""
+        });
         let parts = [
-            (DIM, &*header),
             (message_style, first_line),
             (DIM, &*fields),
+            (DIM, &*header),
         ];
         for (style, part) in parts.into_iter().filter(|(_, part)| !part.is_empty()) {
             output.write_all(b" ")?;

@@ -54,7 +54,7 @@ impl Renderer {
             format: arguments.output,
             max_timeline_rows: (!arguments.full).then_some(folding::MAX_ROWS),
             is_list: arguments.list,
-            line_writer: LineWriter::new(&request),
+            line_writer: LineWriter::new(&request, arguments.full),
             revisions: (request.options.revisions && arguments.output == Format::Text)
                 .then(RevisionState::default),
             request,

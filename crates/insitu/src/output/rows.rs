@@ -51,7 +51,7 @@ pub fn format_rows(
         .step
         .and_then(|step| Axis::new(step, rows, summary, 200));
     let mut text = match axis {
-        Some(axis) if !names.is_empty() && spec.value.is_none() => {
+        Some(axis) if !names.is_empty() && spec.value.is_none() && spec.distinct.is_none() => {
             format_sparklines(terminal, &names, rows, axis)
         }
         Some(axis) if names.is_empty() && axis.bucket_count <= MAX_FILLED_ROWS => format_table(
@@ -121,6 +121,8 @@ fn format_table(
     columns.extend(step.map(|_| ("time", Align::Left)));
     columns.push(("count", Align::Right));
     columns.extend(total.map(|_| ("share", Align::Right)));
+    let has_distinct = rows.iter().any(|row| row.distinct.is_some());
+    columns.extend(has_distinct.then_some(("distinct", Align::Right)));
     let count_values = |row: &Row| row.value.as_ref().map_or(0, |value| value.count);
     let has_value_counts = has_values && rows.iter().any(|row| count_values(row) != row.count);
     columns.extend(has_value_counts.then_some(("with value", Align::Right)));
@@ -153,6 +155,10 @@ fn format_table(
         cells.extend(
             total.map(|total| format!("{:.1}%", 100.0 * row.count as f64 / total.max(1) as f64)),
         );
+        cells.extend(row.distinct.map(|distinct| {
+            let mark = if distinct.is_exact { "" } else { "≈" };
+            format!("{mark}{}", format_count(distinct.count))
+        }));
         cells.extend(has_value_counts.then(|| format_count(count_values(row))));
         if has_values {
             cells.extend(row.value.iter().flat_map(list_values).map(format_number));
@@ -207,7 +213,7 @@ fn format_sparklines(terminal: &Terminal, names: &[String], rows: &[Row], axis: 
     table.format(terminal) + &format_clipped_legend(axis.has_clipped_bucket())
 }
 
-/// Tab-separated values without a header: the group, the time, the count, and the statistics of a value.
+/// Tab-separated values without a header: the group, the time, the count, the distinct count, and the statistics of a value.
 pub fn format_tsv(rows: &[Row]) -> String {
     let format_row = |row: &Row| {
         let mut cells: Vec<String> = row
@@ -217,6 +223,7 @@ pub fn format_tsv(rows: &[Row]) -> String {
             .collect();
         cells.extend(row.time.map(|time| format_utc(time).to_string()));
         cells.push(row.count.to_string());
+        cells.extend(row.distinct.map(|distinct| distinct.count.to_string()));
         cells.extend(
             row.value
                 .iter()

@@ -20,6 +20,7 @@ mod parsing;
 mod partial_answers;
 mod promises;
 mod properties;
+mod rankings;
 mod sample_facts;
 mod samples;
 mod scale;

@@ -33,7 +33,7 @@ pub(super) fn is_packed(value: &[u8]) -> bool {
 }
 
 /// At least one element, which is `None` for an absent value.
-fn unpack_elements(value: Option<&[u8]>) -> Vec<Option<&[u8]>> {
+pub(super) fn unpack_elements(value: Option<&[u8]>) -> Vec<Option<&[u8]>> {
     let mut rest = value
         .and_then(|value| value.strip_prefix(ARRAY_MARKER))
         .unwrap_or_default();

@@ -1,6 +1,6 @@
 //! The rows of a finished aggregate.
 
-use super::{ABSENT_LENGTH, Aggregate, AggregateSpec, Cell, GroupBy, ValueSummary};
+use super::{ABSENT_LENGTH, Aggregate, AggregateSpec, Cell, DistinctCount, GroupBy, ValueSummary};
 use crate::coverage::Coverage;
 use foldhash::HashMap;
 use insitu_query::Micros;
@@ -18,6 +18,8 @@ pub struct Row {
     pub group: Vec<Option<String>>,
     pub count: u64,
     pub value: Option<ValueSummary>,
+    /// Set with [`AggregateSpec::distinct`].
+    pub distinct: Option<DistinctCount>,
     /// A gap in the coverage overlaps the row's time, so `count` may be too low.
     pub is_partial: bool,
     /// The part of the bucket that lies in the window, unless that is all of it.
@@ -25,9 +27,10 @@ pub struct Row {
 }
 
 /// The cells of one group, each with the start of its bucket.
-struct Group<'a> {
-    key: &'a [u8],
-    total: u128,
+pub(super) struct Group<'a> {
+    pub key: &'a [u8],
+    pub total: u128,
+    rank: f64,
     cells: Vec<(Micros, &'a Cell)>,
 }
 
@@ -61,7 +64,7 @@ fn list_gap_buckets(
 }
 
 impl Aggregate {
-    fn list_top_groups(&self, spec: &AggregateSpec) -> Vec<Group<'_>> {
+    pub(super) fn list_top_groups(&self, spec: &AggregateSpec) -> Vec<Group<'_>> {
         let mut cells: HashMap<&[u8], Vec<(Micros, &Cell)>> = HashMap::default();
         for (key, cell) in &self.cells {
             if let Some((bucket, group)) = key.split_first_chunk() {
@@ -76,14 +79,14 @@ impl Aggregate {
         }
         let groups = cells.into_iter().map(|(key, cells)| Group {
             key,
+            rank: spec.sort.compute_rank(cells.iter().map(|(_, cell)| *cell)),
             total: cells.iter().map(|(_, cell)| u128::from(cell.count)).sum(),
             cells,
         });
         let mut groups: Vec<Group<'_>> = groups.collect();
         let compare_groups = |left: &Group<'_>, right: &Group<'_>| {
-            right
-                .total
-                .cmp(&left.total)
+            (right.rank.total_cmp(&left.rank))
+                .then(right.total.cmp(&left.total))
                 .then_with(|| split_values(left.key).cmp(split_values(right.key)))
         };
         if let Some(top) = spec
@@ -98,7 +101,7 @@ impl Aggregate {
         groups
     }
 
-    /// The result rows: the largest group first, and each group's buckets oldest first. Those whose time a
+    /// The result rows: the groups in the order of `spec.sort`, and each group's buckets oldest first. Those whose time a
     /// gap of `coverage` overlaps are marked partial. An empty bucket has a row only if it is partial.
     pub fn into_rows(self, spec: &AggregateSpec, coverage: &Coverage) -> Vec<Row> {
         let groups = self.list_top_groups(spec);
@@ -127,6 +130,10 @@ impl Aggregate {
                         .collect(),
                     count: cell.count,
                     value: cell.sketch.as_ref().map(|sketch| sketch.summarize()),
+                    distinct: spec.distinct.as_ref().map(|_| match &cell.distinct {
+                        Some(sketch) => sketch.count_values(),
+                        None => DistinctCount::ZERO,
+                    }),
                     covered: range
                         .map(|range| range.intersect(window))
                         .filter(|covered| Some(*covered) != range && covered.since < covered.until),

@@ -4,7 +4,8 @@ use super::shared_events::{JsonSharedEvent, restore_links};
 use super::{JsonTime, is_false};
 use crate::display::EventParser;
 use crate::record::{
-    Certainty, ClockCorrection, ContentFields, EventId, Line, LineKey, Part, Placement, Span, Trace,
+    Certainty, ClockCorrection, Columns, ContentFields, EventId, Line, LineKey, Part, Placement,
+    Span, Trace,
 };
 use crate::timeline::place_as_logged;
 use base64::Engine;
@@ -13,6 +14,7 @@ use compact_str::CompactString;
 use insitu_query::pattern::{MAX_STEPS, StepMask};
 use insitu_query::{Level, Micros, Resolution};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::collections::BTreeMap;
 use std::fmt::Display;
 
 /// The `id` of a line. It sorts like `(node, id)`, since the comma sorts before every character of a node name.
@@ -85,6 +87,49 @@ impl From<f64> for JsonMillis {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum JsonFields {
+    /// As text output shows them.
+    Readable(String),
+    /// Those of `--fields`.
+    Columns(BTreeMap<String, JsonColumn>),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum JsonColumn {
+    Single(Option<String>),
+    Array(Vec<String>),
+}
+
+impl JsonFields {
+    fn from_columns(columns: Columns) -> Option<JsonFields> {
+        let convert_values = |mut values: Vec<String>| match values.len() {
+            0 | 1 => JsonColumn::Single(values.pop()),
+            _ => JsonColumn::Array(values),
+        };
+        let has_columns = !columns.is_empty();
+        let columns = columns
+            .into_iter()
+            .map(|(name, values)| (name, convert_values(values)));
+        has_columns.then(|| JsonFields::Columns(columns.collect()))
+    }
+
+    fn into_columns(self) -> Columns {
+        let JsonFields::Columns(columns) = self else {
+            return Columns::new();
+        };
+        let list_values = |column| match column {
+            JsonColumn::Single(value) => Vec::from_iter(value),
+            JsonColumn::Array(values) => values,
+        };
+        (columns.into_iter())
+            .map(|(name, column)| (name, list_values(column)))
+            .collect()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
 pub(super) struct JsonLine {
     id: JsonLineId,
     node: CompactString,
@@ -109,7 +154,7 @@ pub(super) struct JsonLine {
     #[serde(skip_serializing_if = "Option::is_none")]
     message: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    fields: Option<String>,
+    fields: Option<JsonFields>,
     /// Set for the events of a trace.
     #[serde(skip_serializing_if = "Option::is_none")]
     matched: Option<bool>,
@@ -173,7 +218,7 @@ impl JsonLine {
             unterminated: line.is_unterminated,
             context: line.is_context,
             message,
-            fields,
+            fields: JsonFields::from_columns(line.columns).or(fields.map(JsonFields::Readable)),
             matched: None,
             span: None,
             offset_ms: None,
@@ -219,6 +264,10 @@ impl From<JsonLine> for Line {
             is_matched: line.matched == Some(true),
             is_context: line.context,
             is_last_in_file: false,
+            columns: line
+                .fields
+                .map(JsonFields::into_columns)
+                .unwrap_or_default(),
             duration: None,
             placement: Placement {
                 span: line.span.unwrap_or(0),

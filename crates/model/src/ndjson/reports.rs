@@ -1,7 +1,7 @@
 //! The JSON form of aggregate rows, node reports and running queries.
 
 use super::JsonTime;
-use crate::aggregate::{Row, ValueSummary};
+use crate::aggregate::{DistinctCount, Row, ValueSummary};
 use crate::coverage::GapReason;
 use crate::record::{NodeHealth, NodeReport, RunningQuery};
 use crate::request::Request;
@@ -20,6 +20,10 @@ pub(super) struct JsonRow {
     count: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     value: Option<ValueSummary>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    distinct: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    distinct_exact: Option<bool>,
     partial: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     covered: Option<JsonCovered>,
@@ -44,6 +48,8 @@ impl JsonRow {
             group,
             count: row.count,
             value: row.value,
+            distinct: row.distinct.map(|distinct| distinct.count),
+            distinct_exact: row.distinct.map(|distinct| distinct.is_exact),
             partial: row.is_partial,
             covered: row.covered.map(|window| JsonCovered {
                 from: JsonTime(window.since),
@@ -64,6 +70,10 @@ impl JsonRow {
             group,
             count: self.count,
             value: self.value,
+            distinct: self.distinct.map(|count| DistinctCount {
+                count,
+                is_exact: self.distinct_exact != Some(false),
+            }),
             is_partial: self.partial,
             covered: self.covered.map(|range| Window {
                 since: range.from.0,

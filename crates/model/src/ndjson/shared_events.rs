@@ -69,6 +69,7 @@ impl JsonSharedEvent {
             is_matched: self.matched,
             is_context: false,
             is_last_in_file: false,
+            columns: Default::default(),
             duration: None,
             placement: Placement {
                 span: self.span,

@@ -2,9 +2,10 @@
 
 use super::causes::JsonAnalysis;
 use super::{JsonTime, format_line_id, parse_line_id};
-use crate::aggregate::{AggregateSpec, GroupBy};
+use crate::aggregate::{AggregateSpec, GroupBy, SortOrder};
 use crate::causes::Analysis;
 use crate::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
+use crate::links::FieldOptions;
 use crate::record::{Count, Estimate, LineKey, Plan, Stats, Status, Summary};
 use crate::request::{Operation, Options, Request};
 use insitu_query::Micros;
@@ -244,6 +245,12 @@ struct JsonQuery {
     #[serde(skip_serializing_if = "Option::is_none")]
     top: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    sort: Option<SortOrder>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    distinct: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    fields: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     context: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
     lookback: Option<String>,
@@ -302,6 +309,9 @@ impl JsonQuery {
             step: spec.step.map(format_duration),
             value: spec.value,
             top: spec.top,
+            sort: Some(spec.sort).filter(|sort| *sort != SortOrder::Count),
+            distinct: spec.distinct,
+            fields: options.fields.columns.clone(),
             context: (context > 0).then_some(context),
             lookback: is_pattern.then(|| format_duration(options.lookback)),
             margin: is_pattern.then_some(margin),
@@ -325,6 +335,8 @@ impl JsonQuery {
             step,
             value: self.value,
             top: self.top,
+            sort: self.sort.unwrap_or_default(),
+            distinct: self.distinct,
             ..AggregateSpec::default()
         };
         let (text, context) = (self.text, self.context.unwrap_or(0));
@@ -377,6 +389,10 @@ impl JsonQuery {
             window,
             options: Options {
                 limit: self.limit,
+                fields: FieldOptions {
+                    columns: self.fields,
+                    ..FieldOptions::default()
+                },
                 analysis: matches!(self.command, JsonCommand::Patterns | JsonCommand::Compare)
                     .then(|| self.analysis.into_analysis()),
                 margin: match self.margin.as_deref() {

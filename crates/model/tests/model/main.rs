@@ -38,6 +38,7 @@ fn build_line(node: &str, position: u64, time: i64) -> Line {
         is_matched: false,
         is_context: false,
         is_last_in_file: false,
+        columns: Default::default(),
         duration: None,
         placement: Default::default(),
         ids: None,

@@ -102,6 +102,10 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
             count: 1,
             value: None,
             is_partial: true,
+            distinct: Some(insitu_model::aggregate::DistinctCount {
+                count: 20_000,
+                is_exact: false,
+            }),
             covered: Some(insitu_query::time::Window { since: 5, until: 9 }),
         }),
         Record::Summary(Box::new(summary)),

@@ -226,7 +226,12 @@ impl NodeSnapshot {
                 }
                 self.add_event_notices(file, &located);
                 positions.push(position);
-                lines.push(create_line(file, &located));
+                lines.push(Line {
+                    columns: self
+                        .get_fields()
+                        .list_columns(located.event, file.get_fields()),
+                    ..create_line(file, &located)
+                });
                 frame_ends.push(located.buffer_offset + located.event.frame.end as u64);
             });
             for (line, &frame_end) in lines.iter_mut().rev().zip(frame_ends.iter().rev()) {
@@ -324,6 +329,7 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
         is_matched: false,
         is_context: false,
         is_last_in_file: false,
+        columns: Default::default(),
         duration: find_logged_duration(event),
         placement: Placement::default(),
         ids: None,

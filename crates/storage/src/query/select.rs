@@ -230,7 +230,7 @@ impl<'a> Selection<'a> {
 }
 
 impl<'a> Projection<'a> {
-    /// The field of `spec.value`, if any, and then the key.
+    /// The field of `spec.value`, if any, and then the key, which ends with that of `spec.distinct`.
     pub fn from_aggregate(spec: &'a AggregateSpec, extracts: &Extracts) -> Projection<'a> {
         let key_names = if let GroupBy::Fields(names) = &spec.by {
             names.as_slice()
@@ -241,6 +241,7 @@ impl<'a> Projection<'a> {
             .value
             .iter()
             .chain(key_names)
+            .chain(&spec.distinct)
             .map(|name| extracts.find_target(name))
             .collect();
         Projection {

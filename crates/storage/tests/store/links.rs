@@ -330,6 +330,7 @@ fn check_query(
         ranked_fields.extend(Some(field).filter(|field| !ranked_fields.contains(field)));
     }
     let options = FieldOptions {
+        columns: Vec::new(),
         key: Some(FIELD_NAMES[key].into()),
         links: links
             .iter()

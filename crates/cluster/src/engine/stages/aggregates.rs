@@ -1,6 +1,7 @@
 //! `insitu stats`, and the rows of any aggregate.
 
 use super::lines::accept_line_counts;
+use super::top_groups::find_top_groups;
 use crate::engine::pass::Pass;
 use crate::operators::aggregate::AggregateLines;
 use crate::runtime::{JobKind, run_blocking};
@@ -8,10 +9,24 @@ use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::record::Record;
 
 pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
-    let groups = pass.scan(AggregateLines).await.output;
+    let groups = pass
+        .scan(AggregateLines {
+            hash_ranges: Vec::new(),
+        })
+        .await
+        .output;
     accept_line_counts(pass, &groups.counts);
     pass.summary.first_seen = groups.aggregate.get_first_time();
-    emit_rows(pass, groups.aggregate, spec).await;
+    let mut aggregate = groups.aggregate;
+    // An early revision does not wait for further scans.
+    if aggregate.is_capped()
+        && (spec.top.is_some() || spec.distinct.is_some())
+        && pass.manifest.list_pending_nodes().is_empty()
+        && let Some(top_groups) = find_top_groups(pass, &aggregate, spec).await
+    {
+        aggregate = top_groups;
+    }
+    emit_rows(pass, aggregate, spec).await;
 }
 
 pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &AggregateSpec) {

@@ -11,6 +11,7 @@ mod members;
 mod selections;
 mod templates;
 mod timelines;
+mod top_groups;
 mod traces;
 
 use super::pass::Pass;

@@ -2,7 +2,8 @@
 
 use crate::protocol::{tag_enum, tag_struct};
 use insitu_model::aggregate::{
-    Aggregate, AggregateSpec, Cell, GroupBy, Row, Sketch, UtcOffset, ValueSummary,
+    Aggregate, AggregateSpec, Cell, DistinctCount, DistinctSketch, GroupBy, Row, Sketch, SortOrder,
+    UtcOffset, ValueSummary,
 };
 use insitu_model::links::{FieldOptions, IdPresence};
 use insitu_model::request::{Operation, Options, PlanOverrides, Request, SemiJoin};
@@ -65,7 +66,8 @@ tag_struct!(FieldOptions {
     1: key,
     2: links,
     3: no_link,
-    4: extracts
+    4: extracts,
+    5: columns
 });
 tag_struct!(IdPresence {
     1: primary_ranks,
@@ -76,7 +78,27 @@ tag_struct!(AggregateSpec {
     2: step,
     3: utc_offsets,
     4: value,
-    5: top
+    5: top,
+    6: sort,
+    7: distinct,
+    8: hash_ranges
+});
+tag_enum!(SortOrder {
+    1: Count,
+    2: Sum,
+    3: Max,
+    4: P50,
+    5: P90,
+    6: P95,
+    7: P99
+});
+tag_struct!(DistinctSketch {
+    1: hashes,
+    2: registers
+});
+tag_struct!(DistinctCount {
+    1: count,
+    2: is_exact
 });
 tag_enum!(GroupBy {
     1: Nothing,
@@ -85,7 +107,8 @@ tag_enum!(GroupBy {
 });
 tag_struct!(Cell {
     1: count,
-    2: sketch
+    2: sketch,
+    3: distinct
 });
 tag_struct!(Aggregate {
     1: cells,
@@ -105,7 +128,8 @@ tag_struct!(Row {
     3: count,
     4: value,
     5: is_partial,
-    6: covered
+    6: covered,
+    7: distinct
 });
 tag_struct!(Sketch {
     1: bins,

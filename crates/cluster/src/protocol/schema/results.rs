@@ -47,6 +47,7 @@ tag_struct!(Line {
     13: duration,
     14: placement,
     15: ids,
+    16: columns,
 });
 tag_struct!(LineIds {
     1: trace,

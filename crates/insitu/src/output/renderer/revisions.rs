@@ -218,8 +218,19 @@ impl Renderer {
 
 /// Whether only the mark of a gap differs.
 fn is_row_equal(left: &Row, right: &Row) -> bool {
-    (left.time, &left.group, left.count, &left.value)
-        == (right.time, &right.group, right.count, &right.value)
+    (
+        left.time,
+        &left.group,
+        left.count,
+        &left.value,
+        left.distinct,
+    ) == (
+        right.time,
+        &right.group,
+        right.count,
+        &right.value,
+        right.distinct,
+    )
 }
 
 fn are_rows_equal(left: &[Row], right: &[Row]) -> bool {

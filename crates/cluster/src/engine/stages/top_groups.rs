@@ -1,0 +1,118 @@
+//! Further rounds for an aggregate that has evicted groups, whose rows are few although its groups are many.
+
+use crate::engine::pass::Pass;
+use crate::operators::aggregate::AggregateLines;
+use crate::runtime::to_duration;
+use insitu_model::aggregate::{Aggregate, AggregateSpec, MAX_AGGREGATE_BYTES, SortOrder};
+use tokio::time::Instant;
+
+/// The groups that are counted again besides the `top` first. Each lowers the bound on all others.
+const EXTRA_CANDIDATES: u32 = 5_000;
+/// The limit on the scans for parts of the groups, which covers about 4 million groups without percentiles.
+const MAX_PARTS: f64 = 64.0;
+/// The fraction of the groups in the first part, from which the size of the next ones follows.
+const FIRST_FRACTION: f64 = 1.0 / MAX_PARTS;
+const PART_BYTES: f64 = 0.8 * MAX_AGGREGATE_BYTES as f64;
+/// The parts are given up if they would end after this fraction of the timeout.
+const TIMEOUT_FRACTION: f64 = 0.8;
+/// The limit on the groups that are kept from all parts.
+const MAX_RESULT_BYTES: usize = 8 * MAX_AGGREGATE_BYTES;
+
+/// The exact rows of `capped`, or rows with exact counts and a notice that bounds the other groups. `None` if neither
+/// is affordable.
+pub(super) async fn find_top_groups(
+    pass: &mut Pass<'_>,
+    capped: &Aggregate,
+    spec: &AggregateSpec,
+) -> Option<Aggregate> {
+    let mut bounded = None;
+    if let (Some(top), SortOrder::Count) = (spec.top, spec.sort) {
+        bounded = recount_candidates(pass, capped, spec, top).await;
+    }
+    if let Some((aggregate, bound)) = &bounded
+        && let counts = aggregate.list_top_counts(spec)
+        && counts.last().is_none_or(|(_, count)| count > bound)
+        && Some(counts.len() as u32) == spec.top
+    {
+        return bounded.map(|(aggregate, _)| aggregate);
+    }
+    if let Some(aggregate) = aggregate_in_parts(pass, spec).await {
+        return Some(aggregate);
+    }
+    let (aggregate, bound) = bounded?;
+    pass.summary.notices.push(format!(
+        "too many groups to rank them all: the counts are exact, and a group that is left out has at most {bound} events or fewer than the last row"
+    ));
+    Some(aggregate)
+}
+
+/// `None` if the query is due, or if the selected groups do not fit.
+async fn aggregate_ranges(pass: &mut Pass<'_>, hash_ranges: Vec<(u64, u64)>) -> Option<Aggregate> {
+    if pass.context.is_due() {
+        return None;
+    }
+    let groups = pass
+        .gather_from_all(AggregateLines { hash_ranges })
+        .await
+        .output;
+    Some(groups.aggregate).filter(|aggregate| !aggregate.is_capped())
+}
+
+/// The exact counts of the first groups of `capped`, and an upper bound of any other group's count.
+async fn recount_candidates(
+    pass: &mut Pass<'_>,
+    capped: &Aggregate,
+    spec: &AggregateSpec,
+    top: u32,
+) -> Option<(Aggregate, u64)> {
+    // With buckets, the error holds for each cell and not for a group.
+    if spec.step.is_some() {
+        return None;
+    }
+    // A group with percentiles or distinct values takes much more memory.
+    let is_small = spec.value.is_none() && spec.distinct.is_none();
+    let extra_count = if is_small { EXTRA_CANDIDATES } else { top };
+    let candidates = capped.list_top_counts(&AggregateSpec {
+        top: Some(top.saturating_add(extra_count)),
+        ..spec.clone()
+    });
+    let bound = candidates.last()?.1 + capped.get_count_error();
+    let mut ranges = Vec::from_iter(candidates.iter().map(|&(hash, _)| (hash, hash)));
+    ranges.sort_unstable();
+    Some((aggregate_ranges(pass, ranges).await?, bound))
+}
+
+/// Scans once for each range of the groups' hashes, and keeps the first groups of each.
+async fn aggregate_in_parts(pass: &mut Pass<'_>, spec: &AggregateSpec) -> Option<Aggregate> {
+    let mut result = Aggregate::default();
+    let mut fraction = FIRST_FRACTION;
+    let mut first_hash = 0u64;
+    for _ in 0..2 * MAX_PARTS as usize {
+        let last_hash = first_hash.saturating_add((fraction * u64::MAX as f64) as u64);
+        let started = Instant::now();
+        match aggregate_ranges(pass, vec![(first_hash, last_hash)]).await {
+            Some(part) => {
+                fraction *= (PART_BYTES / part.get_size_bytes().max(1) as f64).min(8.0);
+                result.add_part(part, spec);
+                if last_hash == u64::MAX {
+                    return Some(result);
+                }
+                first_hash = last_hash + 1;
+            }
+            None => fraction /= 2.0,
+        }
+        let remaining_parts = (1.0 - first_hash as f64 / u64::MAX as f64) / fraction;
+        let expected_duration =
+            pass.context.started.elapsed() + started.elapsed().mul_f64(remaining_parts);
+        let is_too_slow =
+            expected_duration > to_duration(pass.request.options.timeout).mul_f64(TIMEOUT_FRACTION);
+        // The size of the parts is not known before the first has been scaled.
+        if (is_too_slow && first_hash > u64::MAX / 32)
+            || fraction < FIRST_FRACTION
+            || result.get_size_bytes() > MAX_RESULT_BYTES
+        {
+            break;
+        }
+    }
+    None
+}
