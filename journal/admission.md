@@ -52,3 +52,9 @@ for 2 s after a refusal. Building a refusal, with its entry for every node, was 
 | 100, 20 coordinators | short | 13.8 | 89% | 5 ms |
 | 100, 3 coordinators | short | 18.6 | 100% | 43 ms |
 | 1,000, 20 coordinators | short | 8.2 | 86% | 5 ms |
+
+## One user's flood
+
+With slices, 64 scans no longer slowed another user's flagship on a node, but on saturated hosts it was still queued for 1.5 s or refused at its coordinator. By the code, two coordinators can
+each admit 32 scans at once, and a user whose last query ended under 250 ms ago does not count as new. Now at most 8 queries of each other user count, and a user with fewer passes the queue.
+The simulation shows the refusals before the change and none after it. The run on real processes was not repeated.

@@ -1,32 +1,56 @@
-# Thread priorities
+# Sharing a node: slices, users and two priorities
 
-**Problem.** The agent must yield to the host's services, yet a node that makes no progress for 700 ms is named as stalled.
+**Problem.** The agent must yield to the host's services, yet an incident's hosts are the saturated ones. In 0.2.0 all threads that read logs ran at nice 10, a scan
+kept one of 8 permits to its end, and only a finished read counted as progress. So eight scans blocked every other query, the flagship took 472 ms instead of 41 beside four busy loops, and a
+healthy node was named `stalled` while it listed files or waited for a core.
 
-The network threads keep the process's nice value, and all others get 10 more. The indexer at first added another 10, which put it at
-19. The demo's test then failed in one of four runs on two busy cores, with a healthy node named as stalled.
+**Method.** Two agents on one core each of a 32-core VM whose other load was 55 to 170, in a build without LTO: a payment node with 5 hours (7.1 GB) and a checkout node with
+22 minutes. Times are the CLI's, as the median of 12 flagships per run. Runs with and without scans alternate. The scans are a second user's raw regex over the whole retention.
 
-**Method.** 24 agents and 8 busy loops pinned to two cores of a machine that was itself overloaded, 229 MB of fresh logs, and the flagship as
-soon as `insitu local` is ready, while every agent is still indexing.
-
-| Query threads | Indexer | Complete nodes of 24, per run | Query time |
+| Flagship, ms | Alone | Beside 8 scans | Beside 64 |
 | --- | --- | --- | --- |
-| 10 | 19 | 13, 8, 8, 10, 8; again 7, 6, 2, 8 | 4.8 to 6.0 s |
-| 10 | 15 | 16, 23, 17, 21 | 6.4 to 7.2 s |
-| 10 | 13 | 24, 22, 24, 22 | 7.2 to 7.5 s |
-| 10 | 10 (chosen) | 24, 24, 24, 24 | 7.0 to 7.7 s |
-| 10 | No index | 24 in all 5 | 5.5 to 6.6 s |
-| 0 | 10 | 24 in all 5 | 1.7 to 2.1 s |
+| 0.2.0, one run | 41 | up to 59,086 | not run |
+| Now, three runs | 41, 53, 51 | 37, 46, 55 | 48, 53, 59 |
+| 0.2.0, four busy loops per core | 472 | not run | not run |
+| Now, the same, two runs | 95, 96 | 119, 95 | 1,509 with refusals, 164. See [admission](admission.md#one-users-flood) |
 
-So the query threads' own priority was not the cause. This is a priority inversion: the indexer shares locks with queries, such as the file
-catalog's, and a busy host leaves it unscheduled while it holds one. I did not trace which lock it was. The indexer now has the same priority as the
-query threads, and `index.backfill_per_second` is what keeps it from crowding them out.
+The agent had 28 MB when idle, and at most 101 MB with 64 scans. Beside the busy loops it took 18 to 23% of the core in the first seconds of the scans, which is the normal priority's initial balance.
 
-Nice 10 makes a query on a saturated host three to four times slower than nice 0. That is the purpose of the setting, and `limits.nice` changes it.
+## Options
 
-## A known limit, with an untraced cause
+| Option | Outcome |
+| --- | --- |
+| All at nice 10, indexer at 19 | 24 agents and 8 busy loops on two cores: 2 to 13 of 24 nodes complete. With the indexer at 15, 13 and 10: 16-23, 22-24 and 24. Queries waited for a lock of the indexer |
+| Queries at nice 0, indexer at 10 | 24 of 24, in 1.7-2.1 s instead of 7.0-7.7, but scans then compete with the host as equals |
+| Two rayon pools, and a query moves between tasks | Not built. One task can be a whole gzip file, and a task's cost under a regex is unknown, so a normal thread would keep scanning for seconds |
+| Demote the running thread, and let it join the low pool (chosen) | A thread can always lower its own priority. It needs no estimate, and the monitor can do it to a loop that never yields |
+| A report of progress in every long loop | Not enough: at nice 10 beside 8 loops, the gap between two reports is mostly the wait for a core |
+| CPU time and the thread's state count as progress (chosen) | With the priorities, 500 growing files beside 8 busy loops went from `stalled` in 8 of 10 queries to none, in 0.3 to 0.4 s. A loop that polls a hung thread would count too, hence `start_wait` |
 
-The test with ten paused nodes starts 36 agents. On two cores it named a node without a fault in 1 of 28 runs, and once in a full test run. The first failure was before
-any pause, while the agents were indexing and connecting; the stage of the other is unknown. A thread that gets no CPU, or waits for a lock of the indexer, looks like a hung
-disk, but I did not show that this was the cause, and the system is unchanged. That one test now waits for the index, and passed 112 of 112 runs.
+The gains of slices and of the normal priority were measured apart only as the table's columns and rows show them.
 
-I first put the wait into the fixture of all stall tests. An independent review rejected that: `busy_cores_make_no_node_missing` must query agents that are still indexing.
+- **The budget needs no test for a busy host.** On an idle host the low priority is as fast, so the 10% always apply.
+- **One bucket for the node would let one user drain it.** A user stops when its usage of the last 10 s equals the remaining balance, which leaves some for each lighter user.
+- **The first slice needs no slot,** so a call of under 3 ms never queues.
+- **Priority inversion.** The lock that mattered was the turn to list files, which is held through all its system calls. A thread now takes it over from one of lower priority, and is not
+  demoted while it lists, since otherwise each new query would discard the last one's listing. The two queues have separate locks. What remains shared are the locks of the caches, held for
+  a lookup and never across I/O, and the memory permits for long lines and for zstd and xz decoders.
+
+**Wrong guesses.** The indexer derived its interval from the wall time of a listing, which on a busy host stretched it to 30 s just when it fell behind; it now uses the number of files.
+A first measurement gave 1.5 s beside busy loops: its newest hour was gzip, each flagship took far more CPU time, and one user sent two a second. Such a load gets the low priority.
+
+## The log writer
+
+A writer appends a line each millisecond to a log of the payment agent, on the agent's core, for 4 s. The agent is either stopped or serves 8 scans and 8 clients that send flagships without a pause.
+
+| Host | p99 of `write` with and without the agent, µs | Longest `write` with the agent |
+| --- | --- | --- |
+| Idle | 26/25, 27/31, 25/30 | 1.9, 4.8, 0.5 ms |
+| Four busy loops | 20/25, 16/12, 19/10 | 0.05 ms |
+
+The baseline alone varies 2.5-fold on this machine, so these runs neither show nor refute a ratio of 1.1. The agent peaked at 163 MB.
+
+## A limit that was not traced
+
+The test with ten paused nodes starts 36 agents. On two cores, 0.2.0 named a node without a fault in 1 of 28 runs while the agents were indexing, so that test waits for the index. I first put the wait into the fixture of
+all stall tests. An independent review rejected that: `busy_cores_make_no_node_missing` must query agents that are still indexing.

@@ -26,6 +26,8 @@ const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(250);
 const QUEUE_CHECK_PERIOD: Duration = Duration::from_millis(100);
 /// While queries are being refused, the queue holds `max_queries` divided by this.
 const OVERLOADED_QUEUE_DIVISOR: usize = 4;
+/// One user's queries count against another user only up to `max_queries` divided by this.
+const USER_LOAD_DIVISOR: usize = 4;
 
 pub(crate) struct Sessions {
     limits: Limits,
@@ -95,7 +97,7 @@ impl Sessions {
         let queued_count = self.limits.max_queued_queries - self.queue_slots.available_permits();
         if let Some(user_share) = self
             .try_admit(user, &is_stalled)
-            .filter(|&share| queued_count == 0 || share == 0)
+            .filter(|&share| queued_count == 0 || (share as usize) < self.get_max_user_load())
         {
             return Some(user_share);
         }
@@ -128,16 +130,26 @@ impl Sessions {
             .or_else(|| self.try_admit(user, &is_stalled))
     }
 
-    /// A user without a running query may exceed the limit, so that one user cannot lock out the others.
+    /// The most queries of one user that count against another user.
+    fn get_max_user_load(&self) -> usize {
+        self.limits.max_queries.div_ceil(USER_LOAD_DIVISOR)
+    }
+
+    /// A user with many queries blocks only further ones of its own, and a user without a running query may exceed
+    /// the limit. So no user can lock out the others.
     fn try_admit(&self, user: &str, is_stalled: &impl Fn(NodeIndex) -> bool) -> Option<u32> {
         let table = self.table.lock();
-        let active = table
-            .entries
-            .values()
-            .filter(|entry| entry.is_active() && !is_stalled(entry.coordinator));
-        let user_share = active.clone().filter(|entry| entry.user == user).count();
+        let mut counts_by_user: BTreeMap<&str, usize> = BTreeMap::new();
+        for entry in table.entries.values() {
+            if entry.is_active() && !is_stalled(entry.coordinator) {
+                *counts_by_user.entry(&entry.user).or_default() += 1;
+            }
+        }
+        let user_share = counts_by_user.remove(user).unwrap_or(0);
+        let other_loads =
+            (counts_by_user.values()).map(|&count| count.min(self.get_max_user_load()));
         let max_count = self.limits.max_queries * if user_share == 0 { 2 } else { 1 };
-        (active.count() < max_count).then_some(user_share as u32)
+        (user_share + other_loads.sum::<usize>() < max_count).then_some(user_share as u32)
     }
 
     pub fn attach(&self, query_id: u64) -> Option<Attachment> {

@@ -69,6 +69,27 @@ fn overload_refuses_whole_queries_and_admits_a_new_user() {
 }
 
 #[test]
+fn user_with_a_flood_of_scans_delays_no_concurrent_queries_of_another() {
+    simulate(async {
+        let fleet = &Fleet::start(1, 6, 50).await;
+        let request = &build_traces_request(FLAGSHIP);
+        (0..6).for_each(|node| fleet.slow_down_scans(node, Duration::from_millis(200)));
+        let run_queries = |user, count, interval_ms| {
+            join_all((0..count).map(move |index: usize| async move {
+                sleep(Duration::from_millis(interval_ms * index as u64)).await;
+                let client = fleet.create_client(user, [index % 6]);
+                let answer = read_answer(client.run(request.clone())).await.unwrap();
+                answer.summary.status
+            }))
+        };
+        let (flood, others) =
+            tokio::join!(run_queries("alice", 1_000, 4), run_queries("bob", 16, 250));
+        assert!(flood.contains(&Status::Refused));
+        assert_eq!(others, [Status::Complete; 16]);
+    });
+}
+
+#[test]
 fn lasting_overload_refuses_at_once_and_keeps_answers_quick() {
     simulate(async {
         let (fleet, request) = (
