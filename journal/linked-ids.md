@@ -7,6 +7,7 @@
 | Question | Choice | Rejected |
 | --- | --- | --- |
 | Who rewrites a tuple without the key? | Its own node, which gets the links of its IDs. The semi-join, the batches and the join then see only traces | An owner that joins tuples with pairs. It saves the return trip, but the tuples lose their runs, which carry file order |
+| What if a required step is rare? | Its traces go to the nodes, which return their children. Without this, `duration` would link all IDs of three hours | A filter on the nodes with pairs, which cannot follow a chain |
 | When does a timeline learn its IDs? | In a round before the fetch, so that one fetch has all lines and one byte budget | A second fetch for the IDs that the first has shown, with two budgets and two sets of losses for one page |
 | How do `duration` and `--by first_error` get their events? | As one more step that no pattern needs. The semi-join reduces it like any other | A separate round after the join, which would need the IDs of all matches |
 | What does the index hold? | One column with the request ID of each event that also has a trace ID, and those IDs in the trace directory. A segment records which kinds of ID it has | The low half of each 128-bit ID. Fleets without 64-bit IDs would pay for it, so those pairs are read from the log |
@@ -23,14 +24,15 @@
 ## A broad step
 
 200 agents on one shared 32-core machine. 50 proxies log 5 million request IDs in an hour, and 150 backends log each beside its trace
-ID. 5,000 of those traces fail. No query reads a log before its fetch.
+ID. 5,000 of those traces fail. Linking all IDs reads no log, and linking only the failed traces reads their events.
 
 | Query | MB in all | MB into the busiest agent |
 | --- | --- | --- |
 | `{proxied}`, with `--no-link` | 105 | 1.5 |
 | `{proxied}` | 377 | 4.5 |
 | `{proxied}`, with `--margin 1m` | 543 | 6.4 |
-| `{proxied} and {failed}` | 275 | 3.5 |
+| `{proxied} and {failed}`, linking all IDs | 275 | 3.5 |
+| The same, linking only the failed traces | 24 | 0.8 |
 | `{failed}`, with 100 timelines | 1.3 | 0.1 |
 
 With a margin shorter than the window, each link carries its own times.
@@ -45,11 +47,9 @@ With a margin shorter than the window, each link carries its own times.
 | Flagship: time; log read; network | 9 ms; 1.07 MB, as in 0.2.0; 0.86 MB, as with `--no-link` | 10 ms; 1.21 MB; 0.91 MB |
 | `trace` with a trace ID: time; log read | 2 ms; 15 KB | 3 ms; 32 KB |
 | `trace` with a request ID | | 6 ms; 39 KB |
-| `{retrying} and duration>1s`, with 7,009 matches | 0.6 s; 412 MB of log | 1.6 s; 411 MB |
+| `{retrying} and duration>1s`, with 7,009 matches | 0.3 s; 125 MB of log | 0.6 s; 143 MB |
 
 ## Open
 
-- Links are resolved before the semi-join, so a rare step does not reduce a broad step without the key. Asking for the children of
-  the rare step's traces would. `duration` adds such a broad step.
 - `duration` parses every event of the traces that the other steps leave, since the index has no column for logged durations.
 - A shared line is written once, but crosses the network once for each trace.

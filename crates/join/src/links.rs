@@ -4,12 +4,15 @@
 //!
 //! - Before the join, a [`ParentSearch`] finds the links that lead from the IDs of tuples without a key to their
 //!   traces. Each node then rewrites its tuples with [`LinkGraph::resolve_run`], so the join sees only traces.
+//! - If a required step is rare, that search starts from its IDs alone, and a [`ChildSearch`] adds the links of the
+//!   other tuples of their traces.
 //! - Before the fetch, a [`MemberSearch`] finds the IDs that lead to the winners, and at which times.
 //!   [`visit_trace_lines`] then reads a node's lines of those.
 //!
-//! Both searches are state machines that yield one [`LinkRequest`] for each round. A node answers with
+//! The searches are state machines that yield one [`LinkRequest`] for each round. A node answers with
 //! [`answer_request`].
 
+mod children;
 mod collect;
 mod graph;
 mod keyless;
@@ -21,6 +24,7 @@ mod parents;
 mod sorted_list;
 mod time_set;
 
+pub use children::ChildSearch;
 pub use collect::MAX_PARENT_COUNT;
 pub use graph::LinkGraph;
 pub use keyless::{KeylessCollector, KeylessTuples};

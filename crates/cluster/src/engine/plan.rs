@@ -100,6 +100,11 @@ pub(super) enum Decision {
         node_count: usize,
         shuffle: Option<Shuffle>,
     },
+    /// Of `id_count` such IDs, only those in the traces of a rare step's `source_count` tuples are linked.
+    LinkFromSource {
+        id_count: u64,
+        source_count: u64,
+    },
     SemiJoin {
         kind: SemiJoin,
         filter_bytes: usize,
@@ -141,6 +146,13 @@ impl fmt::Display for Decision {
                 node_count,
             } => write!(formatter, "{tuple_count} tuples on {node_count} nodes"),
             Decision::NoJoin => write!(formatter, "a required step has none, so there is no join"),
+            Decision::LinkFromSource {
+                id_count,
+                source_count,
+            } => write!(
+                formatter,
+                "of {id_count} IDs, those in the traces of {source_count} tuples are linked"
+            ),
             Decision::Link {
                 id_count,
                 node_count,

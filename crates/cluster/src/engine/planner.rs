@@ -35,6 +35,8 @@ const MIN_TUPLES_FOR_SOURCE_CALL: u64 = 40_000;
 pub(super) const MAX_COORDINATOR_IDS: u64 = 250_000;
 /// The IDs that one owner links at a time.
 const MAX_OWNER_IDS: u64 = 250_000;
+/// Linking one trace from the log takes about as long as linking this many IDs from the index.
+const MIN_IDS_PER_LINK_SOURCE: u64 = 20;
 const FILTER_BYTES_PER_ID: f64 = 1.2;
 /// A filter must be this much smaller than a node's other tuples, which pays if at most a fifth of them pass.
 const MIN_SAVING_FACTOR: f64 = 1.25;
@@ -291,6 +293,25 @@ pub(super) fn plan_shuffle(
         owner_count: owner_count as u32,
         pass_count: pass_count as u32,
     })
+}
+
+/// Whether to link only the traces of `source_count` tuples, and not all `id_count` IDs. That sends those traces to
+/// `node_count` nodes, which read their events from the log. `is_over_limit` says that a node has too many IDs.
+pub(super) fn should_link_from_source(
+    overrides: &PlanOverrides,
+    source_count: u64,
+    id_count: u64,
+    node_count: usize,
+    is_over_limit: bool,
+) -> bool {
+    let ids_per_source = (node_count as u64 / 2).max(MIN_IDS_PER_LINK_SOURCE);
+    let is_cheaper = id_count > MAX_COORDINATOR_IDS && source_count <= id_count / ids_per_source;
+    source_count <= MAX_SOURCE_TUPLES
+        && match overrides.semi_join {
+            Some(SemiJoin::SortedSet) => true,
+            Some(SemiJoin::Off) => false,
+            _ => is_cheaper || is_over_limit,
+        }
 }
 
 /// `None` makes the coordinator link all `id_count` IDs.

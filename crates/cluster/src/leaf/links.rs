@@ -108,6 +108,10 @@ impl Leaf {
         let window = self.get_timeline_window();
         let around =
             snapshot.get_id_presence(self.get_link_context(window, range).get_pair_window());
+        // A chain of `--link` fields may pass through an ID that is primary only in the margin.
+        if !self.statement.fields.ids.is_default() {
+            return around;
+        }
         // Most nodes have only keys, which saves the second call.
         let primary_ranks = match around.primary_ranks & !(1 << KEY_RANK) {
             0 => 0,

@@ -26,6 +26,8 @@ pub(crate) const ENCODED_TUPLE_BYTES: u64 = 11;
 const MAX_HELD_TUPLES: u64 = 1 << 17;
 /// The same for a selection that took a read of the log, which the join would repeat.
 const MAX_COSTLY_TUPLES: u64 = 1 << 19;
+/// The durations of more events are read only after the semi-join, which usually leaves few of them.
+const MAX_UNFILTERED_DURATIONS: u64 = 1 << 12;
 /// The selections that a node keeps, with a filter and without. The coordinator uses only those of its last two passes,
 /// which have up to three without a filter, and the rest allows for calls that a replaced relay delivers late.
 const MAX_SELECTIONS: usize = 8;
@@ -211,7 +213,8 @@ impl Leaf {
         if self.find_held_source(selection).is_some() {
             return self.scan_tuples(selection, facts);
         }
-        let (steps, tuple_count) = match selection.filter.is_some() || selection.graph.is_some() {
+        let (mut steps, tuple_count) = match selection.filter.is_some() || selection.graph.is_some()
+        {
             true => self.scan_tuples(selection, &FactSpec::default()),
             false => {
                 let snapshot = self.get_snapshot();
@@ -230,8 +233,15 @@ impl Leaf {
                 (steps, tuple_count)
             }
         };
-        if !facts.is_empty() && (1..=MAX_HELD_TUPLES).contains(&tuple_count) {
-            return self.scan_tuples(selection, facts);
+        if !facts.is_empty() && tuple_count > 0 {
+            let max_count = match facts.needs_durations && selection.filter.is_none() {
+                true => MAX_UNFILTERED_DURATIONS,
+                false => MAX_HELD_TUPLES,
+            };
+            if tuple_count <= max_count {
+                return self.scan_tuples(selection, facts);
+            }
+            steps.runs = None;
         }
         (steps, tuple_count)
     }
@@ -243,7 +253,7 @@ impl Leaf {
             runs: Some(Vec::new()),
         };
         let totals = Mutex::new((steps, 0));
-        self.visit_runs(selection, facts, &|run| {
+        self.visit_runs(selection, StepMask::MAX, facts, &|run| {
             let (StepCounts { counts, runs }, tuple_count) = &mut *totals.lock();
             run.add_step_counts(counts);
             *tuple_count += run.tuples.len() as u64;
@@ -270,10 +280,11 @@ impl Leaf {
     }
 
     /// The only way by which runs pass from the snapshot to a filter or an encoder. Held runs have all their facts,
-    /// and others those of `facts`.
+    /// and others those of `facts`. A tuple without one of `steps` may be left out.
     fn visit_runs(
         &self,
         selection: &Selection,
+        steps: StepMask,
         facts: &FactSpec,
         visit: &(dyn Fn(&TupleRun) + Sync),
     ) {
@@ -289,9 +300,10 @@ impl Leaf {
                 None => visit(&selection.apply_filter(run)),
             };
         if let Some(source) = source {
-            return self.visit_runs(&source, facts, &visit_selected);
+            return self.visit_runs(&source, steps, facts, &visit_selected);
         }
-        let is_needed = |tuple: &Tuple| selection.may_keep(fields, tuple);
+        let is_needed =
+            |tuple: &Tuple| tuple.steps & steps != 0 && selection.may_keep(fields, tuple);
         self.get_snapshot()
             .read_fact_tuples(&selection.scans, facts, &is_needed, &|run| {
                 visit_selected(run);
@@ -315,7 +327,7 @@ impl Leaf {
     pub fn find_keyless_tuples<'a>(&self, selection: &'a Selection) -> &'a KeylessTuples {
         selection.keyless.get_or_init(|| {
             let collector = Mutex::new(KeylessCollector::default());
-            self.visit_runs(selection, &FactSpec::default(), &|run| {
+            self.visit_runs(selection, StepMask::MAX, &FactSpec::default(), &|run| {
                 collector.lock().add_run(run)
             });
             collector.into_inner().finish()
@@ -378,10 +390,15 @@ impl Leaf {
         };
         let partitions = partitions.start as usize..partitions.end as usize;
         let writer = BatchWriter::new(partition_count as usize, partitions, existence_steps, &emit);
-        self.visit_runs(selection, &self.statement.facts, &|run| match steps {
-            StepMask::MAX => writer.push_run(run),
-            _ => writer.push_run(&filter_run(run, |_, tuple| tuple.steps & steps != 0)),
-        });
+        self.visit_runs(
+            selection,
+            steps,
+            &self.statement.facts,
+            &|run| match steps {
+                StepMask::MAX => writer.push_run(run),
+                _ => writer.push_run(&filter_run(run, |_, tuple| tuple.steps & steps != 0)),
+            },
+        );
         writer.finish();
     }
 }

@@ -42,8 +42,8 @@ impl Operator for AddLinks {
     async fn run(self, call: NodeCall, encoded_links: Bytes) -> Result<Block, GapReason> {
         let add_links = move |operator: &Self, leaf: &Leaf, range| {
             let selection = leaf.get_selection(operator.key, range)?;
-            let ids = leaf.find_keyless_tuples(&selection).ids.as_ref();
-            let ids = operator.partition.select_ids(ids.ok_or(GapReason::Budget)?);
+            let ids = leaf.find_keyless_tuples(&selection).ids.as_deref();
+            let ids = operator.partition.select_ids(ids.unwrap_or_default());
             let links = decode_links(&encoded_links, &ids).map_err(|_| GapReason::Version)?;
             leaf.add_links(operator.link_set, range, operator.partition, links)?;
             let select = operator.select.as_ref();

@@ -1,24 +1,33 @@
 //! The rounds that give the tuples without the key their traces, between the count and the semi-join.
 //!
 //! The nodes list those tuples' IDs, and get back the links that lead from them to traces. Each then rewrites its own
-//! tuples, which keeps their file order. Few IDs go through the coordinator, and many through owners by hash.
+//! tuples, which keeps their file order. Few IDs go through the coordinator, and many through owners by hash. If a
+//! required step is rare, only the links of its traces are found.
 
 use super::selections::{Selections, build_operator};
 use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::Pass;
 use crate::engine::plan::{Decision, Shuffle};
-use crate::engine::planner::{MAX_COORDINATOR_IDS, plan_link_shuffle};
+use crate::engine::planner::{MAX_COORDINATOR_IDS, plan_link_shuffle, should_link_from_source};
 use crate::leaf::{IdPartition, SelectionKey};
 use crate::operators::add_links::AddLinks;
 use crate::operators::find_links::{FindLinks, decode_link_frames};
+use crate::operators::join_partition::borrow_batches;
 use crate::operators::link_partition::{LinkPartition, ListedIds};
 use crate::operators::list_keyless_ids::{KeylessIds, ListKeylessIds};
+use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::SelectTuples;
 use crate::protocol::NodeIndex;
-use insitu_join::links::{LinkGraph, LinkReply, LinkRequest, MAX_LINK_COUNT, ParentSearch};
+use bytes::Bytes;
+use insitu_join::links::{
+    ChildSearch, LinkGraph, LinkReply, LinkRequest, MAX_LINK_COUNT, ParentSearch, encode_links,
+};
+use insitu_join::read_fingerprints;
 use insitu_model::coverage::GapReason;
-use insitu_query::ids::{IdField, RankMask};
+use insitu_query::ids::{Id, IdField, KEY_RANK, RankMask};
+use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 /// What the link rounds of a pass have found.
@@ -32,12 +41,20 @@ pub(super) struct Links {
     pub sources: Vec<NodeIndex>,
     /// Empty if owners have found the links.
     pub graph: LinkGraph,
+    /// The links are only those of the traces that have a source step. No other trace can match.
+    pub is_from_source: bool,
     /// The most IDs of one node, if they are too many. No tuple is linked then.
     pub excess_id_count: Option<u64>,
 }
 
-/// Replaces the selections that have tuples without the key.
-pub(super) async fn link_tuples(pass: &mut Pass<'_>, selections: &mut Selections) {
+/// Replaces the selections that have tuples without the key. Each match has one of the `source_count` tuples of
+/// `source_steps`.
+pub(super) async fn link_tuples(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    source_steps: StepMask,
+    source_count: u64,
+) {
     let child_ranks = pass.manifest.get_id_presence().child_ranks;
     let fields = &pass.session.leaf.statement.fields.ids;
     // Unless some node has 128-bit IDs, those of 64 bits are keys.
@@ -49,22 +66,36 @@ pub(super) async fn link_tuples(pass: &mut Pass<'_>, selections: &mut Selections
     let lists = count_ids(pass, selections, child_ranks).await;
     let id_count = lists.iter().map(|list| list.count).sum();
     let max_count = lists.iter().map(|list| list.count).max();
-    selections.links.excess_id_count = max_count.filter(|&count| count > MAX_LINK_COUNT as u64);
-    if lists.is_empty() || selections.links.excess_id_count.is_some() {
+    let excess_id_count = max_count.filter(|&count| count > MAX_LINK_COUNT as u64);
+    if lists.is_empty() {
         return;
     }
     let nodes = Vec::from_iter(lists.iter().map(|list| list.node));
     let node_count = pass.manifest.list_live_nodes().len();
-    let shuffle = plan_link_shuffle(&pass.request.options.plan, id_count, node_count);
-    pass.summary.decisions.push(Decision::Link {
-        id_count,
-        node_count: nodes.len(),
-        shuffle,
-    });
-    let result = match shuffle {
-        None => link_on_coordinator(pass, selections, lists).await,
-        Some(shuffle) => link_on_owners(pass, selections, &lists, shuffle).await,
-    };
+    let overrides = &pass.request.options.plan;
+    let is_over_limit = excess_id_count.is_some();
+    let result =
+        if should_link_from_source(overrides, source_count, id_count, node_count, is_over_limit) {
+            pass.summary.decisions.push(Decision::LinkFromSource {
+                id_count,
+                source_count,
+            });
+            link_from_source(pass, selections, &nodes, source_steps).await
+        } else if is_over_limit {
+            selections.links.excess_id_count = excess_id_count;
+            return;
+        } else {
+            let shuffle = plan_link_shuffle(overrides, id_count, node_count);
+            pass.summary.decisions.push(Decision::Link {
+                id_count,
+                node_count: nodes.len(),
+                shuffle,
+            });
+            match shuffle {
+                None => link_on_coordinator(pass, selections, lists).await,
+                Some(shuffle) => link_on_owners(pass, selections, &lists, shuffle).await,
+            }
+        };
     if let Err(reason) = result {
         nodes
             .into_iter()
@@ -129,17 +160,85 @@ async fn link_on_coordinator(
     };
     lists.extend(pass.gather(operator, targets).await.output);
     let listed_ids = ListedIds::decode(&lists)?;
-    let child_ranks = pass.manifest.get_id_presence().child_ranks;
-    let mut search = ParentSearch::new(listed_ids.list_ids(), child_ranks);
+    let graph = find_parents(pass, selections, listed_ids.list_ids(), window).await?;
+    let runtime = &*pass.session.agent.runtime;
+    let (arguments, graph) = listed_ids.encode_links(runtime, graph).await?;
+    send_links(pass, selections, arguments, graph).await;
+    Ok(())
+}
+
+/// Gives each of `nodes` all links of the traces that have one of `source_steps`. A tuple of another trace may then
+/// keep its own ID or be dropped, which changes no match.
+async fn link_from_source(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    nodes: &[NodeIndex],
+    source_steps: StepMask,
+) -> Result<(), GapReason> {
+    let sources =
+        (selections.by_node.values()).filter(|tuples| tuples.count_step_tuples(source_steps) > 0);
+    let ranks = (sources.clone()).fold(1 << KEY_RANK, |ranks, tuples| ranks | tuples.keyless_ranks);
+    let remote = sources.filter(|tuples| !tuples.is_inline);
+    let targets = Vec::from_iter(remote.map(|tuples| (tuples.node, tuples.key)));
+    let operator = ReadTuples {
+        steps: source_steps,
+    };
+    let mut batches = pass.gather(operator, targets).await.frames;
+    batches.extend(selections.batches.iter().cloned());
+    let fingerprints = read_fingerprints(&borrow_batches(&batches), source_steps);
+    let fingerprints = fingerprints.map_err(|_| GapReason::Version)?;
+    // A batch does not keep the rank of a tuple. An ID of a wrong rank at most adds links that are not needed.
+    let all_ranks = pass.session.leaf.statement.fields.ids.list_ranks();
+    let list_ids = |rank| {
+        fingerprints
+            .iter()
+            .map(move |&fingerprint| Id { rank, fingerprint })
+    };
+    let ids = Vec::from_iter(
+        all_ranks
+            .filter(|rank| ranks >> rank & 1 == 1)
+            .flat_map(list_ids),
+    );
+    let window = pass.session.leaf.get_timeline_window();
+    let graph = find_parents(pass, selections, ids.clone(), window).await?;
+    let mut search = ChildSearch::new(ids, graph, pass.manifest.get_id_presence());
+    while let Some(request) = search.take_request() {
+        let (reply, sources) = find_links::<false>(pass, request, window).await?;
+        selections.links.sources.extend(sources);
+        search.add_reply(reply);
+    }
+    let graph = search.into_graph();
+    let encoded = Bytes::from(encode_links(graph.get_links().to_vec(), &[]));
+    let arguments = nodes.iter().map(|&node| (node, encoded.clone())).collect();
+    selections.links.is_from_source = true;
+    send_links(pass, selections, arguments, graph).await;
+    Ok(())
+}
+
+/// The links on all paths from `ids`, for the events in `window`.
+async fn find_parents(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    ids: Vec<Id>,
+    window: Window,
+) -> Result<LinkGraph, GapReason> {
+    let mut search = ParentSearch::new(ids, pass.manifest.get_id_presence().child_ranks);
     while let Some(request) = search.take_request() {
         let (reply, sources) = find_links::<false>(pass, request.compress(), window).await?;
         selections.links.sources.extend(sources);
         search.add_reply(reply);
     }
-    let runtime = &*pass.session.agent.runtime;
-    let (arguments, graph) = listed_ids
-        .encode_links(runtime, search.into_graph())
-        .await?;
+    Ok(search.into_graph())
+}
+
+/// Replaces the selections of the nodes in `arguments`, which has their share of `graph`.
+async fn send_links(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    arguments: BTreeMap<NodeIndex, Bytes>,
+    graph: LinkGraph,
+) {
+    let key = selections.key;
     let link_set = foldhash::quality::FixedState::default().hash_one((key, &arguments));
     selections.links.graph = graph;
     let select = assign_link_set(
@@ -156,7 +255,6 @@ async fn link_on_coordinator(
     };
     let reply = pass.gather(operator, arguments).await;
     selections.replace_linked(reply);
-    Ok(())
 }
 
 /// One round on the nodes that `request` is for. Also returns those that have sent links.

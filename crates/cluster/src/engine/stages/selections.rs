@@ -67,12 +67,14 @@ impl Selections {
         self.by_node.retain(|node, _| is_unchanged(node));
         self.batches
             .retain(|batch| is_unchanged(&batch.header.node));
-        self.step_counts.retain(|(node, _)| is_unchanged(node));
-        let counts = reply
-            .output
-            .iter()
-            .map(|tuples| (tuples.node, tuples.step_counts.clone()));
-        self.step_counts.extend(counts);
+        if !self.links.is_from_source {
+            self.step_counts.retain(|(node, _)| is_unchanged(node));
+            let counts = reply
+                .output
+                .iter()
+                .map(|tuples| (tuples.node, tuples.step_counts.clone()));
+            self.step_counts.extend(counts);
+        }
         self.add_reply(reply);
     }
 
@@ -205,8 +207,10 @@ async fn prepare_join(
         tuple_count: selections.count_tuples(),
         node_count: selections.by_node.len(),
     }];
-    if choose_source_steps(&pattern.root, &selections.count_steps(pattern)).1 > 0 {
-        link_tuples(pass, &mut selections).await;
+    let (source_steps, source_count) =
+        choose_source_steps(&pattern.root, &selections.count_steps(pattern));
+    if source_count > 0 {
+        link_tuples(pass, &mut selections, source_steps, source_count).await;
     }
     if selections.links.excess_id_count.is_none() {
         reduce_by_semi_join(pass, pattern, &mut selections).await;
