@@ -52,4 +52,5 @@ With a margin shorter than the window, each link carries its own times.
 ## Open
 
 - `duration` parses every event of the traces that the other steps leave, since the index has no column for logged durations.
+- The links of one query have a limit, but are not charged to a memory budget. A proxy with 2.5 million IDs peaked at 485 MB.
 - A shared line is written once, but crosses the network once for each trace.
