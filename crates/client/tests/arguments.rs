@@ -111,18 +111,18 @@ fn invalid_parameters_name_the_cause() {
 #[test]
 fn default_lookback_covers_the_pattern() {
     for (parameters, expected) in [
-        ("pattern={a} then {b}", MINUTE),
-        ("pattern={a} times 2 within 2s", MINUTE),
+        ("query={a} then {b}", MINUTE),
+        ("query={a} times 2 within 2s", MINUTE),
         (
-            "pattern=({a} times 2 within 2m) then {b} within 10m",
+            "query=({a} times 2 within 2m) then {b} within 10m",
             10 * MINUTE,
         ),
         (
-            "pattern=({a} times 2 within 2m) then ({b} times 2 within 3m)",
+            "query=({a} times 2 within 2m) then ({b} times 2 within 3m)",
             5 * MINUTE,
         ),
-        ("pattern={a} or ({a} then {b} within 1h)", HOUR),
-        ("pattern={a} then {b} within 1h&lookback=2m", 2 * MINUTE),
+        ("query={a} or ({a} then {b} within 1h)", HOUR),
+        ("query={a} then {b} within 1h&lookback=2m", 2 * MINUTE),
     ] {
         let options = parse::<TracesArguments>(parameters)
             .unwrap()
