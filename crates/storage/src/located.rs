@@ -69,13 +69,14 @@ impl LocatedReader {
                 && [NEXT_LINE_BYTES, rest_length].into_iter().all(lacks_line)
     }
 
-    /// Visits the events of `locators`, which ascend.
+    /// Visits the events of `locators`, which ascend, up to the first that cannot be read.
     pub fn read_events(
         &mut self,
         mut locators: &[Locator],
         mut visit: impl FnMut(LocatedEvent<'_, '_>),
     ) -> Result<(), ReadError> {
         while !locators.is_empty() {
+            let unread = locators;
             let (mut groups, mut ranges, mut byte_count) = (Vec::new(), Vec::new(), 0);
             while !locators.is_empty()
                 && byte_count < BATCH_BYTES
@@ -87,7 +88,17 @@ impl LocatedReader {
                 ranges.push(range);
                 groups.extend(locators.split_off(..count));
             }
-            let mut rest = self.reader.read_ranges(&ranges, &mut self.buffer)?;
+            let batch = &unread[..unread.len() - locators.len()];
+            let mut rest = match self.reader.read_ranges(&ranges, &mut self.buffer) {
+                // The copy that copytruncate has made may end within `batch`.
+                Err(ReadError::Gone) if batch.len() > 1 => {
+                    for half in batch.chunks(batch.len().div_ceil(2)) {
+                        self.read_events(half, &mut visit as &mut dyn FnMut(LocatedEvent<'_, '_>))?;
+                    }
+                    continue;
+                }
+                result => result?,
+            };
             for (group, range) in groups.into_iter().zip(ranges) {
                 let bytes;
                 (bytes, rest) = rest.split_at((range.end - range.start) as usize);

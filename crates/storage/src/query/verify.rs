@@ -14,6 +14,7 @@ use crate::located::{group_frames, parse_located_events};
 use insitu_formats::{EventReader, ReadState};
 use insitu_logfiles::ReadError;
 use insitu_model::store::Tuple;
+use std::collections::VecDeque;
 use std::ops::Range;
 
 /// With a prefiltered row per this many bytes, reading the whole block is cheaper than listing the rows.
@@ -94,9 +95,18 @@ impl Verifier {
         })?;
         self.pending.sort_by_key(|pending| pending.candidate.row);
         let match_count = matches.len();
-        for rows in self.list_reads(view) {
-            match self.verify_range(view, rows, matches, output) {
+        let mut reads = VecDeque::from(self.list_reads(view));
+        while let Some(rows) = reads.pop_front() {
+            match self.verify_range(view, rows.clone(), matches, output) {
                 Ok(()) => {}
+                // The copy that copytruncate has made may end within `rows`.
+                Err(Failure::Log(ReadError::Gone))
+                    if rows.len() > 1 && !view.block.has_shared_frames =>
+                {
+                    let middle = rows.start.midpoint(rows.end);
+                    reads.push_front(middle..rows.end);
+                    reads.push_front(rows.start..middle);
+                }
                 Err(Failure::Index(error)) => return Err(error),
                 Err(Failure::Log(error)) => {
                     view.snapshot.findings.lock().add_error(

@@ -79,3 +79,29 @@ fn a_checksum_error_is_a_gap_for_every_window_of_its_archive() {
         }
     }
 }
+
+#[test]
+fn copytruncate_during_a_query_loses_only_the_lines_that_it_destroys() {
+    let copied_count = 8990;
+    // The index decides the first filter. The second makes the search read the log.
+    for (is_indexed, filter) in [
+        (false, "login"),
+        (true, "login"),
+        (true, r#"~"n user=u\d+""#),
+    ] {
+        let mut node = Node::new(is_indexed);
+        let path = node.get_log_path("a.log");
+        append(&path, generate_lines(0..9000).as_bytes());
+        mark_idle(&path);
+        node.wait_until_indexed();
+        let snapshot = node.open_snapshot();
+        let copy = generate_lines(0..copied_count);
+        append(&node.get_log_path("a.log.1"), copy.as_bytes());
+        File::create(&path).unwrap();
+
+        let (_, lines) = search_lines(&*snapshot, filter, Window::ALL);
+        assert_eq!(lines.len() as i64, copied_count, "{is_indexed}, {filter}");
+        let gaps = list_gaps(&*snapshot);
+        assert!(!gaps.is_empty() && gaps.iter().all(|gap| gap.reason == GapReason::Gone));
+    }
+}
