@@ -24,7 +24,7 @@ struct Fixture {
     steps: Vec<StepScan>,
 }
 
-fn open(directory: &tempfile::TempDir, min_free_bytes: u64) -> Arc<dyn LogStore> {
+fn open(directory: &tempfile::TempDir) -> Arc<dyn LogStore> {
     let paths = SourcePaths::Directory(directory.path().join("logs"));
     let source = SourceConfig {
         group: None,
@@ -42,10 +42,10 @@ fn open(directory: &tempfile::TempDir, min_free_bytes: u64) -> Arc<dyn LogStore>
         index: Some(IndexConfig {
             directory,
             max_bytes: 1 << 30,
-            min_free_bytes,
+            min_free_bytes: 0,
             backfill_bytes_per_second: None,
         }),
-        scan_thread_count: 1,
+        scheduler: insitu_storage::Scheduler::new(1, 0).unwrap(),
     };
     open_store(config).unwrap()
 }
@@ -72,7 +72,7 @@ fn create_fixture() -> Fixture {
         .unwrap()
         .set_modified(UNIX_EPOCH + Duration::from_secs(1_700_000_100))
         .unwrap();
-    let store = open(&directory, 0);
+    let store = open(&directory);
     while store.get_status().index_lag_bytes > 0 {
         std::thread::sleep(Duration::from_millis(10));
     }
@@ -110,11 +110,14 @@ libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
     for &[low, high, byte] in edits.as_chunks().0 {
         edited[usize::from(u16::from_le_bytes([low, high])) % segment.len()] = byte;
     }
+    // The indexer may have replaced the previous input's segment.
+    let index_directory = segment_path.parent().unwrap();
+    fs::remove_dir_all(index_directory).unwrap();
+    fs::create_dir(index_directory).unwrap();
     fs::write(segment_path, edited).unwrap();
-    // No disk has this much free space, so the indexer writes no other segment.
-    let store = open(directory, u64::MAX / 2);
+    let store = open(directory);
     let snapshot = store.open_snapshot(Arc::default());
-    snapshot.count_steps(steps);
+    snapshot.count_steps(steps, 0);
     snapshot.read_tuples(steps, Some("order"), &|_| ControlFlow::Continue(()));
     let fingerprint = fingerprint_trace_id(1, b"0000000000000001").unwrap();
     snapshot.read_traces(&[fingerprint], Window::ALL, steps, &|_| {
