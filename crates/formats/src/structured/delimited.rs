@@ -65,7 +65,10 @@ impl Columns {
             let meaning = find_default_meaning(name.as_bytes());
             meaning.role == Role::Time && meaning.priority >= priority::FALLBACK
         };
-        let is_header = names.clone().count() >= MIN_COLUMN_COUNT
+        // Several tabs between two names align them, as in MariaDB's general log.
+        let is_aligned = line.trim_ascii().windows(2).any(|pair| pair == b"\t\t");
+        let is_header = !is_aligned
+            && names.clone().count() >= MIN_COLUMN_COUNT
             && names.clone().all(|name| name.is_empty() || is_name(name))
             && names.clone().any(is_time);
         is_header.then(|| Columns::new(separator, names))

@@ -344,3 +344,10 @@ fn a_report_header_or_a_tag_starts_an_event() {
         [1, 1]
     );
 }
+
+#[test]
+fn a_heading_that_is_aligned_with_tabs_names_no_columns() {
+    let log = "Time\t\t    Id Command\tArgument\n240305 10:00:00\t     8 Connect\tshop\n\
+               \t\t     8 Query\tSELECT 1 /*traceparent='00-TRACE_ID-SPAN_ID-01'*/\n";
+    assert_eq!(list_values(log, "trace_id"), ["-", "-", TRACE]);
+}
