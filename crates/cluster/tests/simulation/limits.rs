@@ -5,7 +5,7 @@ use crate::fleet::*;
 use futures::future::join_all;
 use insitu_cluster::Limits;
 use insitu_model::coverage::GapReason;
-use insitu_model::record::{Record, Status};
+use insitu_model::record::{Record, Status, Trace};
 use insitu_model::request::Operation;
 use insitu_query::time::SECOND;
 use std::sync::atomic::Ordering::Relaxed;
@@ -208,6 +208,28 @@ fn tuple_budget_moves_since_for_the_whole_fleet() {
         }
         assert!(answer.summary.returned > 0);
         check_answer(&fleet, &request, &answer);
+        // The oracle lets a truncated answer return fewer traces than it counts.
+        let limit = request.options.limit.unwrap_or(u64::MAX);
+        assert_eq!(
+            answer.summary.returned,
+            answer.summary.count.total.min(limit)
+        );
+        request.window = range;
+        let narrow_answer = fleet.run_query(0, &request).await;
+        assert_eq!(narrow_answer.summary.status, Status::Complete);
+        assert_eq!(
+            answer.summary.count.total,
+            narrow_answer.summary.count.total
+        );
+        let list_timelines = |answer: &Answer| {
+            let traces = answer.list_traces().into_iter();
+            // Only a timeline of the truncated answer can have lines in a gap.
+            Vec::from_iter(traces.map(|trace| Trace {
+                is_whole: false,
+                ..trace.clone()
+            }))
+        };
+        assert_eq!(list_timelines(&answer), list_timelines(&narrow_answer));
     });
 }
 

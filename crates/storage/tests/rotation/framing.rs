@@ -324,3 +324,25 @@ fn long_continuation_in_the_next_file_is_joined() {
         assert_one_event(&lines, [head, &continuation].concat().trim_end().as_bytes());
     }
 }
+
+#[test]
+fn only_the_last_event_of_a_plain_file_is_marked_as_last() {
+    let format_line = |second: u32| format!("ts={} msg=login\n", 1_700_000_000 + second);
+    for is_indexed in [false, true] {
+        let mut node = Node::new(is_indexed);
+        let path = node.get_log_path("a.log");
+        append(
+            &path,
+            String::from_iter((0..9000).map(format_line)).as_bytes(),
+        );
+        mark_idle(&path);
+        node.wait_until_indexed();
+        let snapshot = node.open_snapshot();
+        let list_marked_indexes = |until| {
+            let (_, lines) = search_lines(&*snapshot, "login", Window { since: 0, until });
+            Vec::from_iter((0..lines.len()).filter(|&index| lines[index].is_last_in_file))
+        };
+        assert_eq!(list_marked_indexes(i64::MAX), [8999]);
+        assert!(list_marked_indexes(1_700_008_999_000_000).is_empty());
+    }
+}

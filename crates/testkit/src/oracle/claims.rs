@@ -229,6 +229,8 @@ fn read_partial_claim(node: &NodeCoverage, event: &KnownEvent) -> (Inclusion, In
         true => gap.contains(time) && is_in_stream(event, gap),
         false => gap.contains(listed_time),
     });
+    // With a `detail`, an `inventory` gap is about other nodes, and this node has answered in full.
+    let gaps = gaps.filter(|gap| !(gap.has_reason("inventory") && gap.detail.is_some()));
     let claims = gaps.map(|gap| match gap.round.as_deref() {
         _ if is_unread(gap) => (Inclusion::Forbidden, Inclusion::Forbidden),
         Some("fetch") if is_in_range => (Inclusion::Required, Inclusion::Allowed),

@@ -4,7 +4,8 @@ use super::KnownEvent;
 use crate::answer::Trace;
 use crate::time::Micros;
 use anyhow::{Result, ensure};
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 /// `events[i]` is the event of `trace.events[i]`. With `has_shared_span`, a span may have started in an event that they lack.
 pub fn check_order(trace: &Trace, events: &[&KnownEvent], has_shared_span: bool) -> Result<()> {
@@ -37,17 +38,43 @@ pub fn check_order(trace: &Trace, events: &[&KnownEvent], has_shared_span: bool)
             }
         }
     }
+    let is_satisfiable = LazyCell::new(|| has_parent_first_order(trace, events));
     for (parent, child) in parent_edges {
         // A path from the child span back to the parent means that no order satisfies all constraints.
+        let has_cycle = || {
+            let mut starts = list_span_starts(child).into_iter();
+            starts.any(|index| has_path(&edges, index, parent))
+        };
         ensure!(
-            parent <= child
-                || list_span_starts(child)
-                    .into_iter()
-                    .any(|index| has_path(&edges, index, parent)),
+            parent <= child || (has_cycle() && !*is_satisfiable),
             "event {child} precedes event {parent}, the first of its parent span, although file order allows both"
         );
     }
     check_spans(trace)
+}
+
+/// Whether some order keeps each log's order and starts every span after its parents.
+fn has_parent_first_order(trace: &Trace, events: &[&KnownEvent]) -> bool {
+    let logged: HashSet<_> = trace.events.iter().map(|line| &line.span_id).collect();
+    let mut parents: HashMap<_, HashSet<_>> = HashMap::new();
+    let mut logs: HashMap<_, VecDeque<_>> = HashMap::new();
+    for (line, event) in trace.events.iter().zip(events) {
+        let (span, parent) = (&line.span_id, &line.parent_span_id);
+        if span.is_some() && parent.is_some() && parent != span && logged.contains(parent) {
+            parents.entry(span).or_default().insert(parent);
+        }
+        logs.entry(get_log(event)).or_default().push_back(span);
+    }
+    // Taking an event never blocks another, so any maximal sequence of choices decides.
+    let mut started = HashSet::new();
+    while let Some(span) = logs.values_mut().find_map(|spans| {
+        let span_parents = parents.get(spans.front()?);
+        let is_ready = span_parents.is_none_or(|parents| parents.is_subset(&started));
+        is_ready.then(|| spans.pop_front())?
+    }) {
+        started.insert(span);
+    }
+    logs.values().all(VecDeque::is_empty)
 }
 
 /// The node and the path that all rotations of a log share.
