@@ -1,7 +1,7 @@
 # Telling a stalled node from a slow one
 
-A log has one copy, so a node that stalls must be named, and one that is merely slow must not be. The code is in
-`crates/cluster/src/fanout`. Times marked "virtual" are from the simulation. The others are from real agents on one busy 32-core
+A log has one copy, so a node that stalls must be named, and one that is merely slow must not be. This entry describes 0.2.0.
+One detector in `crates/cluster/src/liveness` has since replaced its mechanisms: see [revisions.md](revisions.md). Times marked "virtual" are from the simulation. The others are from real agents on one busy 32-core
 machine (`cargo test --test end_to_end stalls -- --nocapture`, the slowest of 5 concurrent queries).
 
 ## Who may blame whom

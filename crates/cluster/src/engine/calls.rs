@@ -32,6 +32,8 @@ pub(super) struct Calls {
     call_count: u32,
     /// The finished passes.
     pass_count: u32,
+    /// The pending nodes of the last revision.
+    pub late_nodes: Vec<NodeIndex>,
     updates: SelectAll<BoxStream<'static, (u32, Update)>>,
     nodes: Vec<NodeRequests>,
     /// Whether a later pass may follow.
@@ -99,6 +101,7 @@ impl Calls {
             calls: BTreeMap::new(),
             call_count: 0,
             pass_count: 0,
+            late_nodes: Vec::new(),
             updates: SelectAll::new(),
             nodes: vec![NodeRequests::default(); session.get_nodes().len()],
             keeps_blocks,
@@ -212,7 +215,8 @@ impl Calls {
     }
 
     /// Drops the replies that the pass did not use.
-    pub fn finish_pass(&mut self) {
+    pub fn finish_pass(&mut self, pending_nodes: Vec<NodeIndex>) {
+        self.late_nodes = pending_nodes;
         self.pass_count += 1;
         for open in self.calls.values_mut() {
             if !std::mem::take(&mut open.is_used) {
@@ -328,9 +332,9 @@ impl Calls {
             .is_some_and(|wait| wait.liveness == Liveness::Silent)
     }
 
-    pub fn summarize_nodes(&self, pending_nodes: &[NodeIndex]) -> PendingNodes {
+    pub fn summarize_late_nodes(&self) -> PendingNodes {
         let mut state = PendingNodes::default();
-        for &node in pending_nodes {
+        for &node in &self.late_nodes {
             let is_pending = self.is_pending(node);
             let is_slow = self.is_known_slow(node);
             let has_news = self.nodes[node as usize].has_news;
@@ -341,6 +345,10 @@ impl Calls {
             state.has_news |= has_news;
         }
         state
+    }
+
+    pub fn has_news(&self, node: NodeIndex) -> bool {
+        self.nodes[node as usize].has_news
     }
 
     pub fn clear_news(&mut self, node: NodeIndex) {

@@ -10,14 +10,17 @@ use std::time::Duration;
 
 /// Until a query has this many revisions, the last late reply of a usually fast node starts a pass at once.
 const MAX_IMMEDIATE_REVISIONS: u32 = 3;
+/// From this many revisions on, a pass that starts with no pending node is final.
+const MAX_CUT_REVISIONS: u32 = 8;
 
 /// How long the rounds of one pass wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum CutRule {
     /// For the nodes that are expected to answer soon.
     Prompt,
-    /// The same in the first round, and then for every responsive node.
-    Responsive,
+    /// The same in the first round, and then for every responsive node, unless it delays a late node's data for long.
+    /// The pass started when its query was `query_age` old.
+    Responsive { query_age: Duration },
     /// For every node that has not stalled. Such a pass is final.
     Complete,
 }
@@ -39,6 +42,8 @@ pub(super) struct NodeWait {
 pub(super) struct RoundWait {
     pub is_first: bool,
     pub is_half_answered: bool,
+    /// A node that the last revision lacked has answered all its requests.
+    pub has_finished_late_node: bool,
 }
 
 /// What has happened to the pending nodes of the last revision. A *fast* node is one that is not known to be slow.
@@ -84,13 +89,15 @@ impl PendingNodes {
 
     /// The rule of a pass that starts when its query is `elapsed` old. A fast node that was late must not wait for the
     /// later rounds of a slow one.
-    pub fn choose_rule(self, elapsed: Duration) -> CutRule {
+    pub fn choose_rule(self, elapsed: Duration, revision_count: u32) -> CutRule {
         if elapsed < EARLY_REVISION_PERIOD
             || (self.has_finished_fast_node && self.has_pending_slow_node)
         {
             CutRule::Prompt
-        } else if self.has_pending_node {
-            CutRule::Responsive
+        } else if self.has_pending_node
+            || (self.has_finished_fast_node && revision_count < MAX_CUT_REVISIONS)
+        {
+            CutRule::Responsive { query_age: elapsed }
         } else {
             CutRule::Complete
         }
@@ -110,7 +117,12 @@ impl CutRule {
             CutRule::Complete => node.liveness != Liveness::Stalled,
             _ if node.liveness != Liveness::Responsive => false,
             _ if round.is_first => !node.has_frontier && node.duration < timeout,
-            CutRule::Responsive => true,
+            CutRule::Responsive { query_age } => {
+                // A later round of a node with a frontier may repeat its scan.
+                let allowance = query_age / if node.has_frontier { 1 } else { 2 };
+                node.duration < allowance.max(timeout)
+                    || !(round.is_half_answered && round.has_finished_late_node)
+            }
             CutRule::Prompt => {
                 node.duration < timeout || !(round.is_half_answered || node.is_known_slow)
             }
@@ -122,7 +134,13 @@ impl CutRule {
 mod tests {
     use super::*;
 
-    const RULES: [CutRule; 3] = [CutRule::Prompt, CutRule::Responsive, CutRule::Complete];
+    const RULES: [CutRule; 3] = [
+        CutRule::Prompt,
+        CutRule::Responsive {
+            query_age: Duration::ZERO,
+        },
+        CutRule::Complete,
+    ];
 
     fn list_waits(node: NodeWait, is_first: bool, is_half_answered: bool) -> [bool; 3] {
         RULES.map(|rule| {
@@ -131,6 +149,7 @@ mod tests {
                 RoundWait {
                     is_first,
                     is_half_answered,
+                    has_finished_late_node: false,
                 },
             )
         })

@@ -54,10 +54,9 @@ pub(crate) async fn run_query(
         if pending_nodes.is_empty() {
             break;
         }
-        calls.finish_pass();
+        calls.finish_pass(pending_nodes);
         let last = LastRevision {
             number: revision,
-            pending_nodes,
             was_mostly_empty,
         };
         rule = wait_for_next_pass(&context, &mut calls, &last).await;
@@ -68,7 +67,6 @@ pub(crate) async fn run_query(
 
 struct LastRevision {
     number: u32,
-    pending_nodes: Vec<NodeIndex>,
     was_mostly_empty: bool,
 }
 
@@ -78,19 +76,19 @@ async fn wait_for_next_pass(
     calls: &mut Calls,
     last: &LastRevision,
 ) -> CutRule {
-    let pending_nodes = &last.pending_nodes;
     let last_revision = context.started.elapsed();
     while !context.is_due() {
         let elapsed = context.started.elapsed();
         let state = PendingNodes {
             was_mostly_empty: last.was_mostly_empty,
-            ..calls.summarize_nodes(pending_nodes)
+            ..calls.summarize_late_nodes()
         };
         let next_time = state.get_next_pass_time(last_revision, last.number);
         if next_time.is_some_and(|time| time <= elapsed) {
-            return state.choose_rule(elapsed);
+            return state.choose_rule(elapsed, last.number);
         }
-        let waiting_for = pending_nodes
+        let waiting_for = calls
+            .late_nodes
             .iter()
             .copied()
             .filter(|&node| calls.is_pending(node));

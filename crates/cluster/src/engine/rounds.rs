@@ -162,7 +162,7 @@ impl Pass<'_> {
     fn get_unfinished_reason(&self) -> GapReason {
         match self.rule {
             CutRule::Complete => GapReason::Deadline,
-            CutRule::Prompt | CutRule::Responsive => GapReason::Pending,
+            CutRule::Prompt | CutRule::Responsive { .. } => GapReason::Pending,
         }
     }
 
@@ -189,14 +189,15 @@ impl Pass<'_> {
         }
         // The call that each node's reply is expected from.
         let mut expected = BTreeMap::new();
-        let get_round_wait = |unanswered_count: usize| RoundWait {
+        let get_round_wait = |pass: &Self, unanswered_count: usize| RoundWait {
             is_first,
             is_half_answered: 2 * unanswered_count <= target_count,
+            has_finished_late_node: pass.has_finished_late_node(),
         };
         self.request_replies(
             request,
             unanswered.values(),
-            get_round_wait(unanswered.len()),
+            get_round_wait(self, unanswered.len()),
             &mut expected,
         );
         let context = self.context;
@@ -208,7 +209,7 @@ impl Pass<'_> {
         });
         let mut last_probe = started;
         loop {
-            let round_wait = get_round_wait(unanswered.len());
+            let round_wait = get_round_wait(self, unanswered.len());
             if self.list_awaited(&expected, round_wait).next().is_none() {
                 break;
             }
@@ -267,6 +268,14 @@ impl Pass<'_> {
         outstanding
             .map(|entry| *entry.0)
             .filter(move |&node| self.is_awaited(node, round))
+    }
+
+    /// Whether this pass or the next can show all data of a node that the last revision lacked.
+    fn has_finished_late_node(&self) -> bool {
+        self.calls.late_nodes.iter().any(|&node| {
+            !self.calls.is_pending(node)
+                && (self.manifest.is_live(node) || self.calls.has_news(node))
+        })
     }
 
     fn is_awaited(&self, node: NodeIndex, round: RoundWait) -> bool {

@@ -295,6 +295,40 @@ fn known_slow_node_is_not_awaited_until_it_has_recovered() {
 }
 
 #[test]
+fn slow_later_round_of_one_node_does_not_delay_a_late_node() {
+    // Node 3 answers the first round before or during the pass in which node 5 is slow.
+    for pause_ms in [900, 1_500, 3_000] {
+        simulate(async {
+            let fleet = Fleet::start(3, 12, 300).await;
+            let mut request = list_requests()[0].clone();
+            request.options.stall_timeout = Some(60 * SECOND);
+            request.options.timeout = 120 * SECOND;
+            let faults = async {
+                for node in [3, 5, 7] {
+                    fleet.set_fault(node, Fault::Pause, true);
+                }
+                sleep(Duration::from_millis(900)).await;
+                fleet.set_fault(5, Fault::Pause, false);
+                sleep(Duration::from_millis(20)).await;
+                fleet.slow_down_scans(5, Duration::from_secs(20));
+                sleep(Duration::from_millis(pause_ms - 900)).await;
+                fleet.set_fault(3, Fault::Pause, false);
+                sleep(Duration::from_secs(30)).await;
+                fleet.set_fault(7, Fault::Pause, false);
+            };
+            let (revisions, ()) = join(run_with_revisions(&fleet, 0, &request), faults).await;
+            let useful_time = get_useful_time(&revisions, &[5, 7]);
+            assert!(
+                useful_time < Duration::from_millis(2 * pause_ms + 500) && revisions.len() <= 8,
+                "pause of {pause_ms} ms: {useful_time:?}, {} revisions",
+                revisions.len()
+            );
+            assert_eq!(revisions.last().unwrap().summary.status, Status::Complete);
+        });
+    }
+}
+
+#[test]
 fn timeout_and_interrupt_keep_each_finished_range() {
     for (mut request, is_interrupted) in list_requests()[..3]
         .iter()
