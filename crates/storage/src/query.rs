@@ -6,6 +6,7 @@ mod columns;
 mod constants;
 mod decide;
 mod duplicates;
+mod equal_shapes;
 mod groups;
 mod line_page;
 mod lines;

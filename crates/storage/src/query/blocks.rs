@@ -382,7 +382,8 @@ impl BlockView<'_> {
     /// Uses the row's column hits if the block's columns were tested.
     #[inline]
     pub fn decide_row(&mut self, row: usize, misses: PredicateMask) -> Verdict {
-        let (shape, hits) = (self.reader.rows.shapes[row], self.column_hits.get_hits(row));
+        let shape = self.plan.tables.first_shapes[self.reader.rows.shapes[row] as usize];
+        let hits = self.column_hits.get_hits(row);
         let facts = RowFacts {
             column_hits: self.task.needs_numbers.then_some(hits),
             misses,

@@ -3,7 +3,7 @@
 use super::constants::Constants;
 use super::predicates::{Outcome, Predicates};
 use super::prefilter::Prefilter;
-use super::spanning::{TemplateFacts, may_span_values};
+use super::spanning::{TemplateFacts, describe_spanning, may_span_values};
 use crate::index::dictionary::{Attributes, FieldKey, Shape};
 use crate::index::shape_table::ShapeTable;
 use insitu_query::filter::{Target, Test};
@@ -278,6 +278,26 @@ impl<'a> Decider<'a> {
         }
     }
 
+    /// Appends all that [`Self::decide_shape`] uses of `template`. Shapes with the same attributes and the same set
+    /// of descriptions have the same verdicts.
+    pub fn describe_template(&self, template: usize, description: &mut Vec<u64>) {
+        let kind = self.table.dictionary.templates[template].kind;
+        for (index, info) in self.predicates.infos.iter().enumerate() {
+            let target = &info.predicate.target;
+            if !self.may_have_templates(target)
+                || get_presence(target, Attributes::default()).is_some()
+            {
+                continue;
+            }
+            let code = self.get_code(index, self.get_codes(index), template).0;
+            let is_column = code & OutcomeCode::IS_UNKNOWN != 0 && kind.has_column_values();
+            description.push(u64::from(code) << 1 | u64::from(is_column));
+            if let Some(spanning) = info.predicate.get_spanning() {
+                description.extend(describe_spanning(spanning, &self.constants, template));
+            }
+        }
+    }
+
     /// By shape: whether its rows have a value in the column of `template`.
     pub fn get_column_shapes(&self, template: u32) -> &[bool] {
         self.column_shapes[template as usize].get_or_init(|| {
@@ -317,6 +337,7 @@ impl<'a> Decider<'a> {
         verdict
     }
 
+    /// What this reads of a template must be part of [`Self::describe_template`].
     fn decide_predicate(
         &self,
         index: usize,

@@ -82,6 +82,23 @@ pub fn may_span_values(
     probes & !found.in_probed_blocks == 0 && is_found(probes)
 }
 
+/// All that [`may_span_values`] uses of the template `id`.
+pub fn describe_spanning(spanning: &Spanning, constants: &Constants<'_>, id: usize) -> [u64; 3] {
+    let WordMasks {
+        in_any_block,
+        in_probed_blocks,
+    } = find_word_masks(spanning, constants, id);
+    let encode = |EdgeBlocks {
+                      is_in_any_block,
+                      probe_bits,
+                  }| u64::from(probe_bits) << 1 | u64::from(is_in_any_block);
+    [
+        encode(find_column_end(spanning, constants, id)),
+        encode(find_column_start(spanning, constants, id)),
+        u64::from(in_any_block) << u16::BITS | u64::from(in_probed_blocks),
+    ]
+}
+
 /// Whether the unknown names of `field` may have any word of the phrase.
 fn has_unknown_names(spanning: &Spanning, field: &FieldKey) -> bool {
     spanning.has_names && field.targets & FieldKey::ANONYMOUS != 0

@@ -1,6 +1,7 @@
 //! The verdicts of a segment's shapes, computed once for all blocks with the same facts.
 
 use super::decide::{BlockFacts, Decider, RowFacts, Verdict};
+use super::equal_shapes::find_equal_shapes;
 use super::predicates::Probe;
 use crate::index::codec::Result;
 use crate::index::directory::Entry;
@@ -38,6 +39,8 @@ impl VerdictTable {
 pub struct VerdictTables {
     tables: Vec<VerdictTable>,
     indexes: HashMap<BlockFacts, usize>,
+    /// By shape: the first shape with the same verdicts. Empty until the first table is added.
+    pub first_shapes: Vec<u32>,
 }
 
 impl Deref for VerdictTables {
@@ -63,11 +66,12 @@ impl VerdictTables {
             found_probes: None,
         };
         self.indexes.get(&facts).copied().unwrap_or_else(|| {
-            let verdicts = decider
-                .get_shapes()
-                .iter()
-                .map(|shape| decider.decide_shape(shape, &facts, RowFacts::default()))
-                .collect();
+            if self.first_shapes.is_empty() {
+                self.first_shapes = find_equal_shapes(decider);
+            }
+            let verdicts = map_shapes(&self.first_shapes, |id| {
+                decider.decide_shape(&decider.get_shapes()[id], &facts, RowFacts::default())
+            });
             self.add_table(facts, verdicts)
         })
     }
@@ -90,16 +94,16 @@ impl VerdictTables {
                 file_table
             }
             None => {
-                let refine = |(shape, verdict): (_, &Verdict)| match verdict.unknown {
-                    0 => *verdict,
-                    _ => decider.decide_shape(shape, &facts, RowFacts::default()),
-                };
-                let verdicts = decider
-                    .get_shapes()
-                    .iter()
-                    .zip(&general.verdicts)
-                    .map(refine)
-                    .collect();
+                let verdicts = map_shapes(&self.first_shapes, |id| {
+                    match general.verdicts[id].unknown {
+                        0 => general.verdicts[id],
+                        _ => decider.decide_shape(
+                            &decider.get_shapes()[id],
+                            &facts,
+                            RowFacts::default(),
+                        ),
+                    }
+                });
                 self.add_table(facts, verdicts)
             }
         }
@@ -124,7 +128,9 @@ impl VerdictTables {
         if !table.visited_steps.is_empty() {
             return;
         }
-        let get_steps = |(shape, verdict): (_, &Verdict)| {
+        let get_steps = |id: usize| {
+            let shape = &decider.get_shapes()[id];
+            let verdict = &table.verdicts[id];
             let get_possible = |row| {
                 decider
                     .decide_shape(shape, &table.facts, row)
@@ -154,13 +160,20 @@ impl VerdictTables {
                 (verdict.get_possible(), verdict.get_possible())
             }
         };
-        (table.visited_steps, table.steps_without_hits) = decider
-            .get_shapes()
-            .iter()
-            .zip(&table.verdicts)
-            .map(get_steps)
+        (table.visited_steps, table.steps_without_hits) = map_shapes(&self.first_shapes, get_steps)
+            .into_iter()
             .unzip();
     }
+}
+
+/// By shape, what `compute` gives for its entry of `first_shapes`.
+fn map_shapes<T: Copy>(first_shapes: &[u32], compute: impl Fn(usize) -> T) -> Vec<T> {
+    let mut results: Vec<T> = Vec::with_capacity(first_shapes.len());
+    for &first in first_shapes {
+        let known = results.get(first as usize).copied();
+        results.push(known.unwrap_or_else(|| compute(first as usize)));
+    }
+    results
 }
 
 /// For each block that a probe finds, those probes in ascending order.
