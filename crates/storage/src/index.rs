@@ -28,7 +28,7 @@ use insitu_model::store::Work;
 use lru::LruCache;
 use parking_lot::Mutex;
 use segment::{Extent, Segment};
-use shape_table::ShapeTable;
+use shape_table::{ShapeHead, ShapeTable};
 use std::any::{Any, TypeId};
 use std::ops::Deref;
 use std::sync::Arc;
@@ -142,7 +142,11 @@ impl Index {
             .iter()
             .filter(|old| set.segments.iter().all(|new| new.id != old.id))
         {
-            for type_id in [TypeId::of::<ShapeTable>(), TypeId::of::<Vec<Block>>()] {
+            for type_id in [
+                TypeId::of::<ShapeTable>(),
+                TypeId::of::<Vec<ShapeHead>>(),
+                TypeId::of::<Vec<Block>>(),
+            ] {
                 *size -= entries
                     .pop(&(removed.id, type_id))
                     .map_or(0, |entry| entry.1);
@@ -152,6 +156,10 @@ impl Index {
 
     pub fn load_shape_table(&self, segment: &Segment, work: &Work) -> Result<Arc<ShapeTable>> {
         self.load(segment, || segment.read_shape_table(work))
+    }
+
+    pub fn load_shape_heads(&self, segment: &Segment, work: &Work) -> Result<Arc<Vec<ShapeHead>>> {
+        self.load(segment, || segment.read_shape_heads(work))
     }
 
     pub fn load_block_table(&self, segment: &Segment, work: &Work) -> Result<Arc<Vec<Block>>> {

@@ -13,7 +13,7 @@ use super::dictionary::Dictionary;
 use super::directory::Directory;
 use super::postings::PostingsWriter;
 use super::section::{Section, SectionReader, SectionWriter};
-use super::shape_table::{ShapeTable, TableSections};
+use super::shape_table::{ShapeHead, ShapeTable, TableSections};
 use super::summary::Summary;
 use crate::scan_cache::{Chunk, Head};
 use insitu_model::store::Work;
@@ -26,7 +26,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Ends every segment. Its last byte is the format's version, and a file of another version counts as absent.
-const MAGIC: [u8; 8] = *b"insitu\0\x0d";
+const MAGIC: [u8; 8] = *b"insitu\0\x0e";
 /// The position of the header, and then [`MAGIC`].
 const FOOTER_BYTES: usize = 4 + MAGIC.len();
 
@@ -177,6 +177,15 @@ impl Segment {
     /// Also returns an estimate of its size in memory.
     pub fn read_shape_table(&self, work: &Work) -> Result<(ShapeTable, usize)> {
         ShapeTable::read(&self.reader, self.header.shape_table, work)
+    }
+
+    /// Also returns their size in memory.
+    pub fn read_shape_heads(&self, work: &Work) -> Result<(Vec<ShapeHead>, usize)> {
+        let heads: Vec<ShapeHead> = self
+            .reader
+            .read_value(self.header.shape_table.heads, work)?;
+        let size = size_of_val(heads.as_slice());
+        Ok((heads, size))
     }
 
     /// Also returns its size in memory.

@@ -26,12 +26,20 @@ pub struct ShapeTable {
     pub choice_lists: Vec<ChoiceList>,
 }
 
+/// What a lookup by ID needs of a shape. These are a section of their own, so that it loads no shape table.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShapeHead {
+    pub attributes: Attributes,
+    pub min_length: u32,
+}
+
 /// Where a segment's shape table is.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TableSections {
     /// A [`Preamble`], and then the columns of the templates and of the shapes.
     columns: Section,
     texts: Section,
+    pub heads: Section,
 }
 
 /// The lengths of the columns, and the distinct values to which some of them refer by index.
@@ -132,9 +140,14 @@ impl ShapeTable {
         let mut bytes = postcard::to_vec(&preamble).map_err(std::io::Error::other)?;
         bytes.append(&mut columns);
         let texts: Vec<&[u8]> = templates.map(|template| &*template.text).collect();
+        let heads = Vec::from_iter(dictionary.shapes.iter().map(|shape| ShapeHead {
+            attributes: shape.attributes,
+            min_length: shape.min_length,
+        }));
         let sections = TableSections {
             columns: writer.write_section(&compress(bytes)?)?,
             texts: writer.write_section(&encode_texts(&texts)?)?,
+            heads: writer.write_value(&heads)?,
         };
         Ok((sections, summary))
     }

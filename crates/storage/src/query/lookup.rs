@@ -6,7 +6,7 @@ use crate::index::block::Block;
 use crate::index::codec::Result;
 use crate::index::directory::{Entry, get_key};
 use crate::index::segment::Segment;
-use crate::index::shape_table::ShapeTable;
+use crate::index::shape_table::ShapeHead;
 use crate::index::trace_directory::group_by_directory;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{COMPRESSED_BLOCK_COST, Cost};
@@ -25,7 +25,7 @@ const GROUP_COST: Cost = 8 * BLOCK_COST;
 /// Blocks of one file that the trace directory names, in file order.
 pub struct BlockGroup<'a> {
     pub segment: &'a Segment,
-    pub table: Arc<ShapeTable>,
+    pub shapes: Arc<Vec<ShapeHead>>,
     pub file: &'a LogFile,
     pub blocks: Vec<Block>,
 }
@@ -137,7 +137,7 @@ impl NodeSnapshot {
     ) -> Result<Vec<BlockGroup<'a>>> {
         let segment = &*used.segment;
         let blocks = self.shared.index.load_block_table(segment, &self.work)?;
-        let table = self.shared.index.load_shape_table(segment, &self.work)?;
+        let shapes = self.shared.index.load_shape_heads(segment, &self.work)?;
         let mut groups: Vec<BlockGroup<'a>> = Vec::new();
         for &index in indexes {
             let position = used
@@ -169,7 +169,7 @@ impl NodeSnapshot {
                 Some(group) if has_capacity(group) => group.blocks.push(block.clone()),
                 _ => groups.push(BlockGroup {
                     segment,
-                    table: table.clone(),
+                    shapes: shapes.clone(),
                     file,
                     blocks: vec![block.clone()],
                 }),

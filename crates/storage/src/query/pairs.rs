@@ -5,7 +5,7 @@ use super::lookup::{BlockGroup, IdLookup};
 use super::scan::ScanTask;
 use super::tail::TailFilter;
 use crate::content::{LocatedEvent, TimeRange};
-use crate::index::block::{Block, BlockReader, Column, FingerprintSet};
+use crate::index::block::{Block, BlockReader, FingerprintSet};
 use crate::index::codec::Result;
 use crate::layout::LogFile;
 use crate::tail_cache::TailRow;
@@ -153,8 +153,9 @@ impl PairSearch<'_> {
         let mut reader = BlockReader::default();
         for block in &group.blocks {
             self.snapshot.report_progress()?;
-            // The column has only the first trace ID of each row.
+            // The column has only the first trace ID of each row, and a scan knows which rows continue the previous file.
             let is_read = !block.times.ids.has_any(IdKinds::SEVERAL_TRACES)
+                && block.start.offset >= group.file.visible_start
                 && (self.read_columns(group, block, &mut reader))
                     .inspect_err(|error| group.segment.mark_damaged(error))
                     .is_ok();
@@ -171,13 +172,13 @@ impl PairSearch<'_> {
         block: &Block,
         reader: &mut BlockReader,
     ) -> Result<()> {
-        let shapes = &group.table.dictionary.shapes;
-        let visible_start = group.file.visible_start.saturating_sub(block.start.offset);
-        let mut columns = vec![Column::Times, Column::Traces, Column::Requests];
-        columns.extend((visible_start > 0).then_some(Column::Starts));
-        reader.rows.clear();
-        let work = &self.snapshot.work;
-        reader.load_columns(&group.segment.reader, work, block, shapes, &columns)?;
+        let shapes = &group.shapes;
+        reader.load_id_columns(
+            &group.segment.reader,
+            &self.snapshot.work,
+            block,
+            shapes.len(),
+        )?;
         let rows = &reader.rows;
         let is_child = Vec::from_iter(
             rows.requests
@@ -185,8 +186,7 @@ impl PairSearch<'_> {
                 .iter()
                 .map(|&child| self.is_child(child)),
         );
-        let first_row = (rows.starts).partition_point(|&start| u64::from(start) < visible_start);
-        let requests = rows.requests.indexes.iter().enumerate().skip(first_row);
+        let requests = rows.requests.indexes.iter().enumerate();
         let found = requests.filter(|&(row, &index)| {
             index != 0 && is_child[index as usize] && self.window.contains(rows.times[row])
         });

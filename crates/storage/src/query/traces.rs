@@ -97,7 +97,7 @@ impl EventSearch<'_> {
             }
             match lookup.find_events(
                 (&group.segment.reader, work),
-                (block, &group.table.dictionary.shapes),
+                (block, &group.shapes),
                 (&self.fingerprints, self.kinds),
             ) {
                 Ok(mut locators) => {

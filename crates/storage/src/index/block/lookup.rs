@@ -5,8 +5,8 @@ use super::reader::are_all_below;
 use super::{Block, Column};
 use crate::content::Locator;
 use crate::index::codec::{Decoder, GROUP_LENGTH, Result, ensure};
-use crate::index::dictionary::Shape;
 use crate::index::section::SectionReader;
+use crate::index::shape_table::ShapeHead;
 use foldhash::HashSet;
 use insitu_model::store::Work;
 use multiversion::multiversion;
@@ -51,7 +51,7 @@ impl TraceLookup {
     pub fn find_events(
         &mut self,
         (reader, work): (&SectionReader, &Work),
-        (block, shapes): (&Block, &[Shape]),
+        (block, shapes): (&Block, &[ShapeHead]),
         (traces, kinds): (&FingerprintSet, u8),
     ) -> Result<Vec<Locator>> {
         let columns = [
@@ -144,7 +144,7 @@ fn mask_codes(codes: &[u32; MASK_LENGTH], min_code: u32) -> u32 {
 #[multiversion(targets("x86_64+avx2"))]
 fn locate_rows(
     [mut start_column, mut shape_column, mut time_column]: [Decoder<'_>; 3],
-    (block, shapes): (&Block, &[Shape]),
+    (block, shapes): (&Block, &[ShapeHead]),
     mut rows: &[usize],
     kinds: u8,
 ) -> Result<Vec<Locator>> {

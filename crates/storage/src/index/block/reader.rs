@@ -28,6 +28,31 @@ impl BlockReader {
         shapes: &[Shape],
         columns: &[Column],
     ) -> Result<()> {
+        self.decode_columns(reader, work, block, (shapes, shapes.len()), columns)
+    }
+
+    /// Replaces `rows` with the shapes, times, traces and requests of `block`, which need only the `shape_count`.
+    pub fn load_id_columns(
+        &mut self,
+        reader: &SectionReader,
+        work: &Work,
+        block: &Block,
+        shape_count: usize,
+    ) -> Result<()> {
+        self.rows.clear();
+        let columns = [Column::Times, Column::Traces, Column::Requests];
+        self.decode_columns(reader, work, block, (&[], shape_count), &columns)
+    }
+
+    /// Only starts and numbers use `shapes`.
+    fn decode_columns(
+        &mut self,
+        reader: &SectionReader,
+        work: &Work,
+        block: &Block,
+        (shapes, shape_count): (&[Shape], usize),
+        columns: &[Column],
+    ) -> Result<()> {
         let is_needed = |column: &Column| {
             (*column == Column::Shapes || columns.contains(column))
                 && !self.rows.has_column(*column)
@@ -48,7 +73,7 @@ impl BlockReader {
         for (column, range) in &self.payloads {
             let (decoder, rows) = (Decoder(&self.bytes[range.clone()]), &mut self.rows);
             match column {
-                Column::Shapes => decode_shapes(decoder, row_count, shapes, rows)?,
+                Column::Shapes => decode_shapes(decoder, row_count, shape_count, rows)?,
                 Column::Starts => decode_starts(decoder, block, shapes, rows)?,
                 Column::Times => decode_times(decoder, row_count, rows)?,
                 Column::Traces => decode_ids(decoder, row_count, &mut rows.traces)?,
@@ -89,11 +114,11 @@ pub(super) fn are_all_below(values: &[u32], limit: usize) -> bool {
 fn decode_shapes(
     mut decoder: Decoder<'_>,
     row_count: usize,
-    shapes: &[Shape],
+    shape_count: usize,
     rows: &mut Rows,
 ) -> Result<()> {
     decoder.read_column(row_count, &mut rows.shapes, truncate_value)?;
-    ensure(are_all_below(&rows.shapes, shapes.len()), "shape ID")
+    ensure(are_all_below(&rows.shapes, shape_count), "shape ID")
 }
 
 /// The column has the first start, and then each length minus the minimum of the row's shape.
