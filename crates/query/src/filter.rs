@@ -6,7 +6,7 @@ mod range;
 mod target;
 mod text;
 
-pub use line::Spanning;
+pub use line::{Spanning, has_closed_values};
 pub use literals::Alternatives;
 pub(crate) use range::Interval;
 pub use range::{Compare, Subnet};

@@ -10,6 +10,27 @@ use std::ops::Range;
 /// Only this many words of a phrase must occur in the event's values or names.
 pub const MAX_SPANNING_WORDS: usize = 16;
 
+/// What follows a value in JSON.
+const CLOSING_BYTES: [u8; 4] = *b"\",}]";
+
+/// Whether each value of `event` is a slice of its bytes that a quote, a comma, a closing bracket or the end follows.
+/// A phrase without those characters cannot go on after such a value.
+#[inline]
+pub fn has_closed_values(event: &Event<'_>) -> bool {
+    event.fields.iter().all(|field| {
+        let start = field
+            .value
+            .as_ptr()
+            .addr()
+            .wrapping_sub(event.raw.as_ptr().addr());
+        field.is_derived
+            || field.value.is_empty()
+            || start < event.raw.len()
+                && (event.raw.get(start + field.value.len()))
+                    .is_none_or(|byte| CLOSING_BYTES.contains(byte))
+    })
+}
+
 /// Whether `test` passes on the bytes of `event`, or on those without escapes and color codes. Neither has a final
 /// carriage return.
 pub(super) fn test_line(event: &Event<'_>, test: impl Fn(&[u8]) -> bool) -> bool {
@@ -40,6 +61,8 @@ pub struct Spanning {
     pub words: Vec<(usize, RequiredWord)>,
     /// The phrase has the punctuation of a key, so names count. Otherwise only values do.
     pub has_names: bool,
+    /// The phrase can occur in an event that [`has_closed_values`].
+    pub spans_closed_values: bool,
 }
 
 impl Spanning {
@@ -78,6 +101,8 @@ impl Spanning {
             column_starts: next_words.into_iter().collect(),
             words,
             has_names,
+            spans_closed_values: has_names
+                || phrase.iter().any(|byte| CLOSING_BYTES.contains(byte)),
         })
     }
 
@@ -104,7 +129,8 @@ impl Spanning {
                 .take_while(|_| self.has_names);
             event.fields().map(|field| field.value).chain(names)
         };
-        list_texts().any(|text| self.has_column_end(text))
+        (self.spans_closed_values || !has_closed_values(event))
+            && list_texts().any(|text| self.has_column_end(text))
             && list_texts().any(|text| self.has_column_start(text))
             && test_line(event, |line| phrase.matches(line))
             && self

@@ -1,4 +1,6 @@
-//! Numbers whose exact text a numeric column can restore.
+//! Numbers and IPv4 addresses whose exact text a numeric column can restore.
+
+use std::net::Ipv4Addr;
 
 /// The digits without the decimal point, above 1 bit for the sign and 4 for the number of decimals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -6,6 +8,8 @@ pub struct Decimal(pub u64);
 
 pub const FORMAT_BITS: u32 = 5;
 const NEGATIVE: u64 = 1 << 4;
+/// The format of an address, whose bits are the mantissa. No number has this many decimals.
+const ADDRESS_FORMAT: u64 = NEGATIVE - 1;
 const MAX_DIGITS: usize = 15;
 const POWERS_OF_TEN: [f64; 16] = [
     1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15,
@@ -33,7 +37,22 @@ impl Decimal {
         usize::try_from(self.0.rotate_right(FORMAT_BITS)).unwrap_or(usize::MAX)
     }
 
-    /// Equals the parsed text: the mantissa and the power of ten are exact, and their quotient is rounded once.
+    #[inline]
+    pub fn is_address(self) -> bool {
+        self.0 % (1 << FORMAT_BITS) == ADDRESS_FORMAT
+    }
+
+    /// `None` unless [`Decimal::format`] gives `text` back as an address.
+    #[inline]
+    pub fn parse_address(text: &[u8]) -> Option<Decimal> {
+        (text.len() <= MAX_DIGITS && text.first()?.is_ascii_digit()).then_some(())?;
+        let address: Ipv4Addr = str::from_utf8(text).ok()?.parse().ok()?;
+        Some(Decimal(
+            u64::from(address.to_bits()) << FORMAT_BITS | ADDRESS_FORMAT,
+        ))
+    }
+
+    /// For a number, it equals the parsed text: the mantissa and the power of ten are exact, and their quotient is rounded once.
     #[inline]
     pub fn to_f64(self) -> f64 {
         let magnitude =
@@ -75,6 +94,16 @@ impl Decimal {
             start -= 1;
             buffer[start] = byte;
         };
+        if self.is_address() {
+            for mut number in (mantissa as u32).to_le_bytes() {
+                for _ in 0..=number.checked_ilog10().unwrap_or(0) {
+                    prepend(b'0' + number % 10);
+                    number /= 10;
+                }
+                prepend(b'.');
+            }
+            return &buffer[start + 1..];
+        }
         let mut digit_count = 0;
         while mantissa > 0 || digit_count <= scale {
             if digit_count == scale && scale > 0 {
@@ -94,6 +123,17 @@ impl Decimal {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn accepts_only_addresses_that_it_restores() {
+        for text in ["0.0.0.0", "10.200.3.40", "255.255.255.255"] {
+            let address = Decimal::parse_address(text.as_bytes()).expect(text);
+            assert_eq!(address.format(&mut DecimalText::default()), text.as_bytes());
+        }
+        for text in ["", "1.2.3", "1.2.3.04", "1.2.3.256", "1.2.3.4:80"] {
+            assert_eq!(Decimal::parse_address(text.as_bytes()), None, "{text}");
+        }
+    }
 
     #[test]
     fn accepts_only_text_that_it_restores() {

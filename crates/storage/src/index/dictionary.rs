@@ -107,6 +107,8 @@ impl Attributes {
     /// The word directory has the event's span ID.
     pub const HAS_INDEXED_SPAN_ID: u16 = 256;
     pub const HAS_INDEXED_PARENT_SPAN_ID: u16 = 512;
+    /// See [`insitu_query::filter::has_closed_values`].
+    pub const HAS_CLOSED_VALUES: u16 = 1024;
     /// The raw bytes spell letters, digits and simple punctuation as the values do.
     pub const IS_VERBATIM: u16 = 64;
     /// Each value is a substring of the raw bytes.

@@ -210,6 +210,10 @@ impl Variables {
         (self.indexed.lengths | self.unindexed.lengths) & (1 << 16 | 1 << 32) != 0
     }
 
+    pub fn has_address(&self) -> bool {
+        self.indexed.has_address() || self.unindexed.has_address()
+    }
+
     /// Whether some word has a letter that is not ASCII and folds to `i`.
     pub fn has_non_ascii_i(&self) -> bool {
         (self.indexed.alphabet | self.unindexed.alphabet) & NON_ASCII_I != 0

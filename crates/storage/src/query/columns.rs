@@ -99,7 +99,7 @@ impl ColumnTest {
         }
         let is_number = kind == Kind::Number;
         let passes = |test: &Test| match test {
-            Test::Compare(compare) if is_number => {
+            Test::Compare(compare) if is_number && !value.is_address() => {
                 compare.matches_number(Number::Float(value.to_f64()))
             }
             _ => test.matches(decider.constants.get_text(

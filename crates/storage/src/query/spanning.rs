@@ -1,7 +1,9 @@
 //! Decides from a shape's templates whether a phrase can span its values, as [`Spanning`] defines that.
 
 use super::constants::Constants;
-use crate::index::dictionary::{FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER, Shape};
+use crate::index::dictionary::{
+    Attributes, FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER, Shape,
+};
 use crate::index::words::get_alphabet;
 use insitu_query::filter::{RequiredWord, Spanning};
 use insitu_query::words::{find_last_word, find_words};
@@ -41,6 +43,9 @@ pub fn may_span_values(
     cache: &[TemplateFacts],
     is_found: impl Fn(u16) -> bool,
 ) -> bool {
+    if shape.attributes.has(Attributes::HAS_CLOSED_VALUES) && !spanning.spans_closed_values {
+        return false;
+    }
     let ids = || shape.templates.iter().map(|&id| id as usize);
     let is_in_block = |blocks: EdgeBlocks| {
         let mut bits = (0..u16::BITS - blocks.probe_bits.leading_zeros()).map(|index| 1 << index);

@@ -8,7 +8,6 @@ use insitu_query::words::find_words;
 use rand::prelude::*;
 use regex::bytes::{Captures, Regex};
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
 pub const START_TIME: i64 = 1_700_000_000 * SECOND;
 const WORDS: [&str; 23] = [
@@ -130,6 +129,13 @@ impl LogGenerator {
                     )
                 }
                 1 => ("item_count".into(), self.draw_skewed(100_000).to_string()),
+                2 if self.random.random_bool(0.5) => {
+                    let [high, low]: [u8; 2] = self.random.random();
+                    let suffix = ["", "", "", "", "", "", ":80", "0"]
+                        .choose(&mut self.random)
+                        .unwrap();
+                    ("client".into(), format!("10.0.{high}.{low}{suffix}"))
+                }
                 2 => ("tenant".into(), format!("t-{}", self.draw_skewed(1_000))),
                 3 => (
                     "ratio".into(),
@@ -290,7 +296,7 @@ pub fn visit_events(content: &[u8], mut visit: impl FnMut(&insitu_formats::Event
     })
     .unwrap();
     EventReader::new(
-        Arc::new(format),
+        format.for_file(content),
         1_700_100_000 * SECOND,
         ReadState::default(),
     )
@@ -386,6 +392,8 @@ impl QueryGenerator {
             "item_count:7",
             "item_count:2.5",
             "item_count:10.0.0.0/22",
+            "client:10.0.64.0/18",
+            "client>9",
             "status:5xx",
             "izmir",
             r#"~"failed|\s\"""#,

@@ -32,7 +32,7 @@ fn create_log() -> String {
         };
         writeln!(
             log,
-            r#"{{"ts":"2023-11-15T01:{:02}:{:02}Z","level":"info","msg":"served {action} in {first} steps","trace_id":"{:032x}","span_id":"{span:016x}","parent_span_id":"{parent:016x}","peer":"from {first}.{second}.{third}.{fourth}:443","job":"{:08x}-{:04x}-4{:03x}-a{:03x}-{:012x}","url":"/{page}/{}?cause={cause}&n={second}","query":"SELECT * FROM {table} WHERE id = {}{lock} LIMIT 1","padding":"{}"}}"#,
+            r#"{{"ts":"2023-11-15T01:{:02}:{:02}Z","level":"info","msg":"served {action} in {first} steps","trace_id":"{:032x}","span_id":"{span:016x}","parent_span_id":"{parent:016x}","peer":"from {first}.{second}.{third}.{fourth}:443","client":"{fourth}.{third}.{second}.{first}","job":"{:08x}-{:04x}-4{:03x}-a{:03x}-{:012x}","url":"/{page}/{}?cause={cause}&n={second}","query":"SELECT * FROM {table} WHERE id = {}{lock} LIMIT 1","padding":"{}"}}"#,
             index / 600,
             index / 10 % 60,
             index / 8 + 1,
@@ -95,12 +95,13 @@ fn an_id_or_an_address_reads_one_block() {
 }
 
 #[test]
-fn constant_words_of_every_field_read_no_log() {
+fn constant_words_and_addresses_read_no_log() {
     let log = create_log();
     let (store, _root) = open_store(&log);
     let cases = [
         ("starvation", "starvation"),
         (r#""skip locked""#, "SKIP LOCKED"),
+        ("client:7.0.0.0/8", r#""client":"7."#),
         (r#"url:*"cause=starvation"*"#, "cause=starvation"),
         (r#"query:*"from gk where"*"#, "FROM gk WHERE"),
     ];
@@ -116,4 +117,31 @@ fn constant_words_of_every_field_read_no_log() {
     let (count, log_bytes) = count_matches(&*store, r#""n=7""#);
     assert_eq!(count, log.matches(r#"n=7""#).count() as u64);
     assert!(log_bytes > 0);
+}
+
+#[test]
+fn a_fixed_start_before_free_text_reads_no_log() {
+    let mut random = StdRng::seed_from_u64(6);
+    let mut log = String::new();
+    for index in 0..EVENT_COUNT {
+        let start = if index % 50 == 0 {
+            "rolling back batch:"
+        } else {
+            "note"
+        };
+        write!(log, "time=2023-11-15T01:00:00Z level=info msg=\"{start}").unwrap();
+        for _ in 0..8 {
+            let [first, second] = [(); 2].map(|()| random.random_range('m'..='z'));
+            write!(log, " {first}{second}andem").unwrap();
+        }
+        log.push_str(" of all backlogs\"\n");
+    }
+    let (store, _root) = open_store(&log);
+    for filter in ["rolling", r#""rolling back""#] {
+        assert_eq!(
+            count_matches(&*store, filter),
+            (EVENT_COUNT as u64 / 50, 0),
+            "{filter}"
+        );
+    }
 }

@@ -14,13 +14,14 @@ use super::variables::MAX_TOKENIZED_EVENT_BYTES;
 use crate::content::LocatedEvent;
 use crate::index::decimal::Decimal;
 use crate::index::dictionary::{Attributes, FieldKey, Kind};
-pub use fields::ANONYMOUS_FIELD;
-use fields::{Field, MAX_OCCURRENCE};
+use fields::MAX_OCCURRENCE;
+pub use fields::{ANONYMOUS_FIELD, Field};
 use foldhash::fast::FixedState;
 use further_ids::FurtherIds;
 use hashbrown::HashTable;
 use insitu_formats::scan::{mask_any, search_each};
 use insitu_formats::{Event, Micros, fingerprint_trace_id};
+use insitu_query::filter::has_closed_values;
 use insitu_query::ids::IdKinds;
 use layout::{Action, LayoutCache};
 use plan::PlanCache;
@@ -256,6 +257,7 @@ impl Collector {
                 Attributes::HAS_INDEXED_PARENT_SPAN_ID,
                 self.tokens.add_span_id(1, event.parent_span_id),
             ),
+            (Attributes::HAS_CLOSED_VALUES, has_closed_values(event)),
             (Attributes::HAS_TIME_FIELD, has_time_field),
             (
                 Attributes::IS_VERBATIM,

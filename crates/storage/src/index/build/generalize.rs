@@ -4,7 +4,7 @@ mod masked_choices;
 mod words;
 
 use super::collect::{
-    ANONYMOUS_FIELD, Collector, MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, split_prefix,
+    ANONYMOUS_FIELD, Collector, Field, MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, split_prefix,
 };
 use super::tokens::{Token, Tokens};
 use crate::index::addresses::find_addresses;
@@ -143,7 +143,7 @@ impl FieldPlan {
         let field = &collector.fields[index];
         let (mut row_count, mut number_count, mut number_bits) = (0, 0, field.number_bits);
         for value in value_ids.iter().map(|&id| &collector.values[id as usize]) {
-            let number = parse_exact_number(value);
+            let number = parse_exact_number(field, value);
             row_count += value.count;
             number_count += if value.kind == Kind::Number || number.is_some() {
                 value.count
@@ -224,14 +224,14 @@ impl FieldPlan {
         self.map_values(collector, detail, min_count, true);
     }
 
-    /// A template with fewer rows than `min_count` is replaced by plain words. With `restores_only_texts`, a masked
-    /// template whose rows all have one value becomes exact.
+    /// A template with fewer rows than `min_count` is replaced by plain words. If the templates are to be in shapes, a
+    /// masked one whose rows all have one value becomes exact, and a rare message keeps a start that it shares.
     fn map_values(
         &mut self,
         collector: &Collector,
         detail: Detail,
         min_count: u32,
-        restores_only_texts: bool,
+        is_in_shapes: bool,
     ) {
         (self.detail, self.mappings) = (detail, Vec::new());
         let values: Vec<&Value> = self
@@ -257,7 +257,13 @@ impl FieldPlan {
             words.count_rows(&values);
         }
         let map_value = |index: usize, detail, max_length| {
-            self.map_value(values[index], words.get_words(index), detail, max_length)
+            self.map_value(
+                &collector.fields[self.index],
+                values[index],
+                words.get_words(index),
+                detail,
+                max_length,
+            )
         };
         let mut mappings: Vec<Mapping> = (0..values.len())
             .map(|index| map_value(index, detail, usize::MAX))
@@ -284,15 +290,22 @@ impl FieldPlan {
                 }
             }
         }
+        let shared_lengths = match min_count > 0 && is_in_shapes && self.is_message {
+            true => words.find_shared_lengths(&values, min_count),
+            false => Vec::new(),
+        };
         for (index, (row_count, only_text)) in summarize_templates(&values, &mappings)
             .into_iter()
             .enumerate()
         {
             match (mappings[index].kind, only_text) {
                 (Kind::Exact | Kind::Masked | Kind::Prefix, _) if row_count < min_count => {
-                    mappings[index] = map_value(index, Detail::Words, usize::MAX);
+                    mappings[index] = match shared_lengths.get(index) {
+                        Some(&length @ 1..) => map_value(index, detail, length),
+                        _ => map_value(index, Detail::Words, usize::MAX),
+                    };
                 }
-                (Kind::Masked, Some(text)) if row_count > 1 && restores_only_texts => {
+                (Kind::Masked, Some(text)) if row_count > 1 && is_in_shapes => {
                     mappings[index] = self.create_mapping(Kind::Exact, text.to_vec())
                 }
                 _ => {}
@@ -357,6 +370,7 @@ impl FieldPlan {
 
     fn map_value(
         &self,
+        field: &Field,
         value: &Value,
         words: &[Word],
         detail: Detail,
@@ -370,7 +384,7 @@ impl FieldPlan {
             ..self.create_mapping(Kind::Text, Vec::new())
         };
         let has_column = self.column_bytes > 0 && !self.has_choices && detail < Detail::Words;
-        mapping.number = parse_exact_number(value).filter(|_| has_column);
+        mapping.number = parse_exact_number(field, value).filter(|_| has_column);
         let (text, rest) = match value.text.len() > max_length {
             true => split_prefix(&value.text, max_length),
             false => (&*value.text, &[][..]),
@@ -455,9 +469,9 @@ fn summarize_templates<'a>(
         .collect()
 }
 
-fn parse_exact_number(value: &Value) -> Option<Decimal> {
+fn parse_exact_number(field: &Field, value: &Value) -> Option<Decimal> {
     if value.kind == Kind::Exact {
-        Decimal::parse(&value.text)
+        field.parse_number(&value.text)
     } else {
         None
     }

@@ -27,7 +27,13 @@ impl Shapes {
     pub fn assign(collector: &Collector, budget: &Budget) -> Shapes {
         let row_count = collector.rows.len();
         let mut plans = FieldPlan::create_all(collector);
-        let mut free_column_bytes = limit_columns(&mut plans, budget.column_bytes);
+        let address_column_bytes: u64 = (plans.iter())
+            .filter(|plan| collector.fields[plan.index].has_addresses)
+            .map(|plan| plan.column_bytes)
+            .sum();
+        let column_bytes =
+            budget.column_bytes + address_column_bytes.min(budget.address_column_bytes);
+        let mut free_column_bytes = limit_columns(&mut plans, column_bytes);
         for plan in &mut plans {
             let max_count = MAX_FIELD_TEMPLATES + if plan.is_message { row_count / 16 } else { 0 };
             let mut try_masked_choices = |plan: &mut FieldPlan| {

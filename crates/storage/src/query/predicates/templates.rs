@@ -45,7 +45,11 @@ impl PredicateInfo<'_> {
             (_, Kind::Choice) => (constants.get_choices(id as u32))
                 .map_or(Outcome::Unknown(0), |choices| self.decide_choices(choices)),
             (_, Kind::MaskedChoice) => self.decide_masked_choices(constants, id),
-            (Test::Subnet(_), Kind::Number) => Outcome::False,
+            (Test::Subnet(_), Kind::Number)
+                if !constants.get_dictionary().variables[id].has_address() =>
+            {
+                Outcome::False
+            }
             (_, kind) => self.decide_text(constants, id, kind, || &template.text),
         }
     }

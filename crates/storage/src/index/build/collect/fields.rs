@@ -24,6 +24,8 @@ pub struct Field {
     pub has_overflowed: bool,
     /// The union of the bits of the field's numbers.
     pub number_bits: u64,
+    /// Some of those numbers are addresses.
+    pub has_addresses: bool,
     pub(super) value_ids: HashTable<u32>,
     pub(super) text_id: u32,
     pub(super) number_id: u32,
@@ -109,6 +111,7 @@ impl Collector {
             template_bytes: 0,
             has_overflowed: false,
             number_bits: 0,
+            has_addresses: false,
             value_ids: HashTable::new(),
             text_id,
             number_id,

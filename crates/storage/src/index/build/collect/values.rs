@@ -20,6 +20,9 @@ const MAX_CHOICES: u32 = 6_000;
 const MAX_CHOICE_BYTES: usize = 128;
 /// If this many values of a field include no more than a few repeats, they are unique IDs.
 const UNIQUE_SAMPLE_COUNT: u32 = 512;
+/// So are those of a longer list that occur less than twice on average. In the word directory they take a third of
+/// the size, and no query or merge has to load them.
+const LONG_LIST_BYTES: usize = 64 << 10;
 /// The template of a longer value is a prefix.
 const MAX_TEMPLATE_BYTES: usize = 1 << 10;
 /// The same for values that hardly repeat.
@@ -31,6 +34,13 @@ impl Field {
     /// Whether filters can name the field, and a column of choices would serve them.
     pub fn allows_choices(&self) -> bool {
         !self.key.name.is_empty() && self.key.targets & FieldKey::MESSAGE == 0
+    }
+
+    /// The number for `text` in a numeric column of the field. Addresses get one only if they are too many to be choices.
+    #[inline]
+    pub fn parse_number(&self, text: &[u8]) -> Option<Decimal> {
+        let allows_addresses = self.has_overflowed && self.allows_choices();
+        Decimal::parse(text).or_else(|| allows_addresses.then(|| Decimal::parse_address(text))?)
     }
 
     fn get_max_template_bytes(&self) -> usize {
@@ -45,7 +55,8 @@ impl Field {
 
     fn accepts_choice(&self, text: &[u8]) -> bool {
         let is_unique = self.exact_count >= UNIQUE_SAMPLE_COUNT
-            && self.row_count - self.exact_count < self.exact_count / 64;
+            && self.row_count - self.exact_count < self.exact_count / 64
+            || self.template_bytes > LONG_LIST_BYTES && self.row_count < 2 * self.exact_count;
         self.allows_choices()
             && !is_unique
             && self.exact_count < MAX_CHOICES
@@ -174,7 +185,11 @@ impl Collector {
             && let Some(id) = self.add_exact_value(index, text)
         {
             id
-        } else if let Some(number) = Decimal::parse(text) {
+        } else if let Some(number) = self.fields[index].parse_number(text) {
+            if number.is_address() {
+                self.fields[index].has_addresses = true;
+                self.add_addresses(index, self.fields[index].number_id, text, event);
+            }
             self.add_number(index, number, padded, event)
         } else {
             self.add_masked_value(index, padded, event)

@@ -1,9 +1,14 @@
 //! The words of a field's values, found and counted once for all the details that are tried.
 
-use crate::index::build::collect::Value;
+use crate::index::build::collect::{SHORT_TEMPLATE_BYTES, Value};
 use crate::index::words::{DIGITS, visit_words};
 use foldhash::HashMap;
+use foldhash::fast::FixedState;
+use std::hash::BuildHasher;
 use std::ops::Range;
+
+/// A start that fewer rows share is not worth a template.
+const MIN_SHARED_ROWS: u32 = 6;
 
 #[derive(Clone, Copy)]
 pub struct Word {
@@ -51,6 +56,39 @@ impl FieldWords {
 
     pub fn get_words(&self, value_index: usize) -> &[Word] {
         &self.words[self.starts[value_index] as usize..self.starts[value_index + 1] as usize]
+    }
+
+    /// For each of `values`, the length of its longest start that ends in a constant word, and that at least
+    /// `min_count` rows have. Words with a lower count are variables. Call it after [`FieldWords::count_rows`].
+    ///
+    /// Messages are often a fixed text and then any error. As plain words, one of them would put the fixed text in the
+    /// word directory, and a search for that would read the whole block.
+    pub fn find_shared_lengths(&self, values: &[&Value], min_count: u32) -> Vec<usize> {
+        let list_starts = |index: usize| {
+            let mut hash = 0;
+            let words = self.get_words(index).iter();
+            words
+                .take_while(|word| usize::from(word.end) <= SHORT_TEMPLATE_BYTES)
+                .filter_map(move |word| {
+                    let constant =
+                        (word.count >= min_count).then(|| &values[index].text[word.get_range()]);
+                    hash = FixedState::with_seed(hash).hash_one(constant);
+                    constant.map(|_| (hash, usize::from(word.end)))
+                })
+        };
+        let mut row_counts: HashMap<u64, u32> = HashMap::default();
+        for (index, value) in values.iter().enumerate() {
+            for (hash, _) in list_starts(index) {
+                *row_counts.entry(hash).or_default() += value.count;
+            }
+        }
+        let find_length = |index| {
+            list_starts(index)
+                .take_while(|(hash, _)| row_counts[hash] >= min_count.max(MIN_SHARED_ROWS))
+                .last()
+                .map_or(0, |(_, length)| length)
+        };
+        (0..values.len()).map(find_length).collect()
     }
 
     /// `values` are those of [`FieldWords::new`].
