@@ -235,8 +235,11 @@ fn spawn_logged(command: &mut Command, directory: &Path) -> Result<Child> {
         .with_context(|| format!("cannot run {command:?}"))
 }
 
+/// The main thread is a zombie as soon as it has ended, but the sockets stay open until the last thread has.
 fn is_running(pid: Pid) -> bool {
-    read_process_state(pid).is_some_and(|state| state != 'Z')
+    let threads = fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()));
+    threads.is_ok_and(|threads| threads.count() > 1)
+        || read_process_state(pid).is_some_and(|state| state != 'Z')
 }
 
 /// The state letter of proc_pid_stat(5), or `None` if there is no such process.
