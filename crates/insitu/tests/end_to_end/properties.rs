@@ -63,7 +63,6 @@ fn random_revisions_are_right_for_their_coverage() {
 }
 
 #[test]
-#[ignore = "a lookup with --link can return lines of a node that it names as pending"]
 fn random_linked_revisions_are_right_for_their_coverage() {
     check_seeds(|seed, directory| check_revisions(seed, directory, LINKED));
 }
