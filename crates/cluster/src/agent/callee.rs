@@ -4,7 +4,7 @@ use super::services::describe_incomplete_nodes;
 use super::session::{Refusal, Session, VerifiedQuery};
 use super::sessions::Attachment;
 use super::{Agent, find_node};
-use crate::fanout::{Tree, merge_updates};
+use crate::fanout::{RelayKind, Tree, merge_updates};
 use crate::leaf::{LocalEvent, run_call_with_early_frames};
 use crate::liveness::Contact;
 use crate::operators::decode_task;
@@ -203,9 +203,13 @@ impl Callee<'_> {
             .relay_tree
             .get_or_insert_with(|| session.get_relay_tree());
         let merger = operator.into_merger(session.inventory.clone());
-        let is_gateway = call.is_regional;
+        let kind = match (call.is_regional, session.is_far_from_coordinator()) {
+            (true, _) => RelayKind::Gateway,
+            (false, true) => RelayKind::Far,
+            (false, false) => RelayKind::Near,
+        };
         let updates = tree.call(call, &self.contact);
-        let updates = merge_updates(updates, targets.clone(), merger, is_gateway);
+        let updates = merge_updates(updates, targets.clone(), merger, kind);
         let updates = describe_incomplete_nodes(session.clone(), updates, targets);
         Some(
             updates

@@ -175,6 +175,15 @@ impl Session {
             .get_topology(&self.inventory, self.get_nodes().len())
     }
 
+    /// Whether this node is in another region than the coordinator.
+    pub fn is_far_from_coordinator(&self) -> bool {
+        let parameters = self.start.parameters;
+        parameters.coordinator < parameters.node_count
+            && !self
+                .get_topology()
+                .share_region(self.own_node, parameters.coordinator)
+    }
+
     pub fn get_rank(&self) -> Rank {
         let parameters = self.start.parameters;
         Rank {

@@ -172,6 +172,17 @@ pub(super) fn plan_inline_tuples(
     )
 }
 
+/// The tuples that each of the other regions than the coordinator's may send with its counts. If a region's fit, it takes
+/// no part in the semi-join's two rounds.
+pub(super) fn plan_region_tuples(max_inline_tuples: u64, region_count: usize) -> u64 {
+    match max_inline_tuples {
+        0 => 0,
+        _ => MAX_COORDINATOR_TUPLES
+            .checked_div(region_count as u64 - 1)
+            .unwrap_or(0),
+    }
+}
+
 /// Sends the IDs of the `source_count` tuples of `source_steps` to the nodes where that saves more bytes than it costs.
 pub(super) fn plan_semi_join(
     overrides: &PlanOverrides,

@@ -22,7 +22,7 @@ mod routes;
 mod topology;
 mod tree;
 
-pub(crate) use relay::{Merger, merge_updates};
+pub(crate) use relay::{Merger, RelayKind, merge_updates};
 pub(crate) use routes::{RouteChecker, Routes};
 pub(crate) use topology::{Topology, get_region_label};
 pub(crate) use tree::Tree;

@@ -13,12 +13,23 @@ use tokio::time::{Instant, sleep_until};
 /// A relay sends what it holds once the replies in it add up to this size.
 const MAX_HELD_BYTES: usize = 8 << 20;
 
+/// Where a relay is, as seen from the coordinator.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RelayKind {
+    /// It relays for a group of the coordinator's region.
+    Near,
+    /// It relays for a group of another region.
+    Far,
+    /// It relays for a whole region.
+    Gateway,
+}
+
 /// Merges the replies of one operator.
 pub(crate) trait Merger: Send {
     fn add_reply(&mut self, output: &[u8], frames: Vec<Frame>) -> Result<(), WireError>;
 
     /// Shrinks the replies to a relay's share of its caller's budget.
-    fn reduce_reply(&mut self);
+    fn reduce_reply(&mut self, relay: RelayKind);
 
     /// The encoded output and the frames of all replies since the last call of this method.
     fn take_reply(&mut self) -> (Bytes, Vec<Frame>);
@@ -27,8 +38,7 @@ pub(crate) trait Merger: Send {
 struct Relay {
     updates: stream::Fuse<Updates>,
     merger: Box<dyn Merger>,
-    /// A gateway's replies are within the shares of the relays and leaves of its region already.
-    is_gateway: bool,
+    kind: RelayKind,
     started: Instant,
     /// The unfinished targets that are responsive and have not announced a long scan.
     awaited: BTreeSet<NodeIndex>,
@@ -41,12 +51,12 @@ pub(crate) fn merge_updates(
     updates: Updates,
     targets: BTreeSet<NodeIndex>,
     merger: Box<dyn Merger>,
-    is_gateway: bool,
+    kind: RelayKind,
 ) -> Updates {
     let relay = Relay {
         updates: updates.fuse(),
         merger,
-        is_gateway,
+        kind,
         started: Instant::now(),
         awaited: targets,
         held: Update::default(),
@@ -76,9 +86,7 @@ impl Relay {
         self.held_bytes = 0;
         let mut merged = std::mem::take(&mut self.held);
         if let Some(block) = &mut merged.block {
-            if !self.is_gateway {
-                self.merger.reduce_reply();
-            }
+            self.merger.reduce_reply(self.kind);
             (block.output, block.frames) = self.merger.take_reply();
         }
         merged.usage.sum_received_bytes();

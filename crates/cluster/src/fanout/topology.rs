@@ -89,7 +89,11 @@ impl Topology {
         regions.map(|region| region.grid.get_fan_in()).sum()
     }
 
-    pub(super) fn share_region(&self, first: NodeIndex, second: NodeIndex) -> bool {
+    pub fn get_region_count(&self) -> usize {
+        self.regions.len()
+    }
+
+    pub fn share_region(&self, first: NodeIndex, second: NodeIndex) -> bool {
         self.cells[first as usize].region == self.cells[second as usize].region
     }
 

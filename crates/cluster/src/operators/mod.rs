@@ -27,7 +27,7 @@ pub(crate) mod read_tuples;
 pub(crate) mod sample_trace;
 pub(crate) mod select_tuples;
 
-use crate::fanout::Merger;
+use crate::fanout::{Merger, RelayKind};
 use crate::leaf::{Leaf, NodeCall};
 use crate::protocol::{Block, FeatureLevel, Frame, Task, Value, WireError, decode, encode};
 use bytes::Bytes;
@@ -70,6 +70,14 @@ pub(crate) trait Operator: Value + Clone + Send + Sync + 'static {
 
     /// Lets a relay shrink a merged `reply` before it sends it.
     fn reduce(&self, _reply: &mut Reply<Self::Output>) {}
+
+    /// What a relay of `kind` does before it sends each `reply` of one call. By default a gateway does nothing, since
+    /// its region's relays have kept to their shares.
+    fn reduce_on_relay(&mut self, reply: &mut Reply<Self::Output>, kind: RelayKind) {
+        if kind != RelayKind::Gateway {
+            self.reduce(reply);
+        }
+    }
 
     /// The range whose gaps affect the reply.
     fn get_window(&self, leaf: &Leaf) -> Window {
@@ -222,8 +230,8 @@ impl<O: Operator> Merger for ReplyMerger<O> {
         Ok(())
     }
 
-    fn reduce_reply(&mut self) {
-        self.operator.reduce(&mut self.reply);
+    fn reduce_reply(&mut self, relay: RelayKind) {
+        self.operator.reduce_on_relay(&mut self.reply, relay);
     }
 
     fn take_reply(&mut self) -> (Bytes, Vec<Frame>) {

@@ -2,6 +2,7 @@
 
 use super::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use super::{Operator, Reply};
+use crate::fanout::RelayKind;
 use crate::leaf::{IdPartition, Leaf, NodeCall, SelectionKey, Slicing};
 use crate::protocol::{Block, NodeIndex, tag_struct};
 use bytes::Bytes;
@@ -14,6 +15,8 @@ use insitu_trust::{Inventory, Node};
 
 /// This many IDs without the key come with inline tuples, which saves a round if they are linked.
 const MAX_INLINE_IDS: u64 = 2_048;
+/// One node may use `max_region_tuples` divided by this.
+const NODES_PER_REGION_BUDGET: u64 = 4;
 
 #[derive(Clone)]
 pub(crate) struct SelectTuples {
@@ -26,6 +29,8 @@ pub(crate) struct SelectTuples {
     pub max_inline_tuples: u64,
     /// A relay forwards at most this many tuples with its reply.
     pub max_relayed_tuples: u64,
+    /// Each other region than the coordinator's may send this many, since a further round costs more there than bytes.
+    pub max_region_tuples: u64,
 }
 tag_struct!(SelectTuples {
     1: key,
@@ -33,6 +38,7 @@ tag_struct!(SelectTuples {
     3: filter,
     4: max_inline_tuples,
     5: max_relayed_tuples,
+    6: max_region_tuples,
 });
 
 /// Drops the tuples without one of `source_steps` whose trace is not in `encoded_ids`.
@@ -92,6 +98,7 @@ impl SelectTuples {
         filter: Option<SemiJoinFilter>,
         max_inline_tuples: u64,
         max_relayed_tuples: u64,
+        max_region_tuples: u64,
     ) -> Self {
         let hash_filter = |filter: &SemiJoinFilter| {
             let hasher = foldhash::quality::FixedState::default();
@@ -107,6 +114,7 @@ impl SelectTuples {
             filter,
             max_inline_tuples,
             max_relayed_tuples,
+            max_region_tuples,
         }
     }
 }
@@ -122,7 +130,11 @@ impl Operator for SelectTuples {
         matches!(operation, Operation::Traces { .. })
     }
 
-    async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+    async fn run(mut self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
+        if self.max_region_tuples > 0 && call.session.is_far_from_coordinator() {
+            let share = self.max_region_tuples / NODES_PER_REGION_BUDGET;
+            self.max_inline_tuples = self.max_inline_tuples.max(share);
+        }
         call.scan(self, Slicing::Growing, select_tuples).await
     }
 
@@ -137,19 +149,40 @@ impl Operator for SelectTuples {
         }
     }
 
-    /// Keeps the tuples of the nodes with the fewest, which are the likeliest sources of a semi-join.
     fn reduce(&self, reply: &mut Reply<Self::Output>) {
-        reply.output.sort_by_key(|tuples| tuples.tuple_count);
-        let mut relayed_count = 0;
-        for tuples in reply.output.iter_mut().filter(|tuples| tuples.is_inline) {
-            relayed_count += tuples.tuple_count;
-            if relayed_count > self.max_relayed_tuples {
-                tuples.is_inline = false;
-                tuples.keyless_ids = None;
-                reply
-                    .frames
-                    .retain(|frame| frame.header.node != tuples.node);
+        limit_inline_tuples(reply, self.max_relayed_tuples);
+    }
+
+    fn reduce_on_relay(&mut self, reply: &mut Reply<Self::Output>, kind: RelayKind) {
+        match kind {
+            RelayKind::Near => self.reduce(reply),
+            RelayKind::Far | RelayKind::Gateway => {
+                let inline = reply.output.iter().filter(|tuples| tuples.is_inline);
+                let inline_count: u64 = inline.map(|tuples| tuples.tuple_count).sum();
+                // Past the budget a further round follows in any case, so only likely sources are worth their bytes.
+                let limit = match inline_count <= self.max_region_tuples {
+                    true => inline_count,
+                    false => self.max_relayed_tuples,
+                };
+                limit_inline_tuples(reply, limit);
+                self.max_region_tuples = self.max_region_tuples.saturating_sub(inline_count);
             }
+        }
+    }
+}
+
+/// Keeps the tuples of the nodes with the fewest, which are the likeliest sources of a semi-join.
+fn limit_inline_tuples(reply: &mut Reply<Vec<NodeTuples>>, max_count: u64) {
+    reply.output.sort_by_key(|tuples| tuples.tuple_count);
+    let mut relayed_count = 0;
+    for tuples in reply.output.iter_mut().filter(|tuples| tuples.is_inline) {
+        relayed_count += tuples.tuple_count;
+        if relayed_count > max_count {
+            tuples.is_inline = false;
+            tuples.keyless_ids = None;
+            reply
+                .frames
+                .retain(|frame| frame.header.node != tuples.node);
         }
     }
 }

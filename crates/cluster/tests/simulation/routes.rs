@@ -4,6 +4,7 @@ use crate::fleet::*;
 use crate::network::{CLIENT, LinkFault};
 use crate::random_faults::{PrintOnPanic, choose, draw_request, run_seeds};
 use crate::revisions::{read_revisions, run_with_revisions, with_revisions};
+use crate::store::Event;
 use futures::future::{BoxFuture, join, join_all};
 use insitu_cluster::{Client, ClientInventory, Limits};
 use insitu_model::coverage::GapReason;
@@ -30,7 +31,10 @@ fn build_flagship() -> Request {
 
 /// Node `i` is in region `i % 3`. Returns once the pings have measured the round trips.
 async fn start_regions(seed: u64, node_count: usize, has_labels: bool) -> Fleet {
-    let events = generate_events(seed, node_count, 300);
+    start_regions_with(seed, generate_events(seed, node_count, 300), has_labels).await
+}
+
+async fn start_regions_with(seed: u64, events: Vec<Vec<Event>>, has_labels: bool) -> Fleet {
     let fleet = Fleet::new(seed, events, Limits::default());
     let mut inventory = Inventory::clone(&fleet.nodes[0].trust.get_inventory());
     for (index, node) in inventory.nodes.iter_mut().enumerate() {
@@ -209,6 +213,45 @@ fn round_crosses_to_each_region_once() {
             }
         });
     }
+}
+
+/// Six nodes have `retry_count` retries each, and three others a tenth as many errors.
+async fn run_busy_flagship(node_count: usize, retry_count: u32) -> Answer {
+    let mut events = vec![Vec::new(); node_count];
+    for (node, word, offset) in (0..9).map(|node| match node {
+        0..6 => (node, "retry", node as i64 / 3),
+        _ => (node, "error", 3),
+    }) {
+        let count = if word == "retry" {
+            retry_count
+        } else {
+            retry_count / 10
+        };
+        events[node + 9].extend((0..count).map(|index| Event {
+            time: WINDOW.since + i64::from(index) * 10_000 + offset * 1_000_000,
+            trace: 3 * index + node as u32 % 3,
+            word,
+        }));
+    }
+    let fleet = start_regions_with(7, events, true).await;
+    let mut request = build_flagship();
+    request.options.explain = true;
+    run_to_final(&fleet, 0, &request).await
+}
+
+#[test]
+fn far_region_sends_its_tuples_with_its_counts_within_a_budget() {
+    for node_count in [30, 240] {
+        let answer = simulate(run_busy_flagship(node_count, 9_000));
+        assert_eq!(answer.summary.count.total, 2_700);
+        assert!(answer.elapsed.as_millis() < 3 * 80, "{:?}", answer.elapsed);
+    }
+    let answer = simulate(run_busy_flagship(30, 40_000));
+    let count_round = &answer.summary.plan.unwrap().rounds[0];
+    assert!(
+        count_round.stats.coordinator_bytes < 200_000,
+        "{count_round:?}"
+    );
 }
 
 #[test]

@@ -5,7 +5,7 @@ use crate::engine::budget::BudgetSearch;
 use crate::engine::manifest::Manifest;
 use crate::engine::pass::Pass;
 use crate::engine::plan::{Decision, SemiJoinPlan};
-use crate::engine::planner::{plan_inline_tuples, plan_semi_join};
+use crate::engine::planner::{plan_inline_tuples, plan_region_tuples, plan_semi_join};
 use crate::leaf::SelectionKey;
 use crate::operators::Reply;
 use crate::operators::join_partition::borrow_batches;
@@ -230,11 +230,8 @@ pub(super) fn build_operator(
         link_set: links.set,
         ..key
     };
-    let relay_count = pass
-        .session
-        .get_topology()
-        .get_fan_in()
-        .min(node_count.max(1) as u32);
+    let topology = pass.session.get_topology();
+    let relay_count = topology.get_fan_in().min(node_count.max(1) as u32);
     let (max_inline_tuples, max_relayed_tuples) =
         plan_inline_tuples(&pass.request.options.plan, node_count, relay_count);
     SelectTuples::new(
@@ -243,6 +240,7 @@ pub(super) fn build_operator(
         filter,
         max_inline_tuples,
         max_relayed_tuples,
+        plan_region_tuples(max_inline_tuples, topology.get_region_count()),
     )
 }
 
