@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
@@ -48,6 +49,7 @@ impl ChannelAcceptor for NoChannels {
 #[derive(Clone)]
 pub(crate) struct Connection {
     is_loopback: bool,
+    received_bytes: Arc<AtomicU64>,
     pub multiplexer: Arc<Mutex<Multiplexer>>,
 }
 
@@ -55,6 +57,7 @@ impl Connection {
     pub(crate) fn new(socket: &Socket) -> Connection {
         Connection {
             is_loopback: socket.is_loopback(),
+            received_bytes: socket.received_bytes.clone(),
             multiplexer: Arc::default(),
         }
     }
@@ -215,6 +218,10 @@ struct ChannelReceiver {
 
 #[async_trait]
 impl Receiver for ChannelReceiver {
+    fn count_connection_bytes(&self) -> u64 {
+        self.connection.received_bytes.load(Ordering::Relaxed)
+    }
+
     async fn receive(&mut self) -> Result<Option<Bytes>, TransportError> {
         while let Some(fragment) = poll_fn(|context| {
             self.connection

@@ -78,6 +78,10 @@ pub trait Sender: Send {
 
 #[async_trait]
 pub trait Receiver: Send {
+    /// The bytes that have arrived on the channel's connection, for any channel and in whole messages or not. While
+    /// this grows the peer is alive, even if its answer waits behind other data.
+    fn count_connection_bytes(&self) -> u64;
+
     /// `None` once the peer has dropped its sender. Safe to cancel.
     async fn receive(&mut self) -> Result<Option<Bytes>, TransportError>;
 }

@@ -29,6 +29,8 @@ pub(crate) struct Socket {
     stream: TcpStream,
     read_buffer: BytesMut,
     counters: Arc<TrafficCounters>,
+    /// Of this socket alone.
+    pub received_bytes: Arc<AtomicU64>,
 }
 
 impl Socket {
@@ -48,6 +50,7 @@ impl Socket {
             stream,
             read_buffer: BytesMut::new(),
             counters,
+            received_bytes: Arc::default(),
         })
     }
 
@@ -81,10 +84,9 @@ impl AsyncRead for Socket {
                 context,
                 &mut buffer
             ))?;
-            socket
-                .counters
-                .received_bytes
-                .fetch_add(length as u64, Ordering::Relaxed);
+            for counter in [&socket.counters.received_bytes, &socket.received_bytes] {
+                counter.fetch_add(length as u64, Ordering::Relaxed);
+            }
             socket.read_buffer = buffer;
         }
         let length = output.remaining().min(socket.read_buffer.len());

@@ -68,7 +68,7 @@ struct NodeRequests {
 struct Request {
     call_number: u32,
     is_first_round: bool,
-    /// When the reply would arrive from a node that answers at once, so that distance does not count as waiting.
+    /// When the reply would arrive from a node that answers at once, so that its region's distance does not count as waiting.
     due: Instant,
     liveness: Liveness,
     has_frontier: bool,
@@ -133,7 +133,7 @@ impl Calls {
             has_frontier: false,
         };
         for target in &targets {
-            request.due = sent + self.tree.estimate_round_trip(target.node);
+            request.due = sent + self.tree.estimate_region_round_trip(target.node);
             self.nodes[target.node as usize].outstanding.push(request);
         }
         let call = Call {

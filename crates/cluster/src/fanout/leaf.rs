@@ -229,8 +229,8 @@ impl Leaf {
     fn use_route(&mut self, Detour { route, round_trip }: Detour) {
         self.route = Some(route);
         self.signals = call_route(&self.tree, route, self.call.clone());
-        self.round_trip = round_trip;
-        self.detector = Detector::new(self.tree.host.get_stall_timeout(), round_trip);
+        self.round_trip = round_trip * self.call.count_round_trips();
+        self.detector = Detector::new(self.tree.host.get_stall_timeout(), self.round_trip);
         self.disk_liveness = Liveness::Responsive;
     }
 

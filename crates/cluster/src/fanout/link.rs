@@ -1,13 +1,17 @@
 //! The calling end of a channel to another agent's session.
 
 use super::{Host, Route, Tree};
+use crate::liveness::timeouts::MIN_POLL_PERIOD;
 use crate::liveness::{Signal, watch};
-use crate::protocol::{Call, Frame, NodeIndex, ToCallee, ToCaller, Update, Wire, WireError};
+use crate::protocol::{
+    Call, Frame, FrameHeader, NodeIndex, ToCallee, ToCaller, Update, Wire, WireError,
+};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use insitu_model::coverage::GapReason;
 use std::sync::Arc;
 use tokio::sync::Notify;
+use tokio::time::sleep;
 
 /// It ends after an error, or once the updates have accounted for each target.
 pub(super) type Signals = BoxStream<'static, Signal<Result<Update, GapReason>>>;
@@ -30,7 +34,14 @@ struct Exchange {
     outstanding: Vec<NodeIndex>,
     /// The frames of the next block.
     frames: Vec<Frame>,
+    /// Announces the frame that comes next.
+    frame_header: Option<FrameHeader>,
     poll_due: Arc<Notify>,
+}
+
+enum Part {
+    Message(ToCaller),
+    Frame(Frame),
 }
 
 /// Makes `call` on an idle link for `route`, or else on a new one.
@@ -43,6 +54,7 @@ pub(super) fn call_route(tree: &Arc<Tree>, route: Route, call: Call) -> Signals 
         call: Some(call),
         link: None,
         frames: Vec::new(),
+        frame_header: None,
         poll_due: poll_due.clone(),
     };
     let messages = stream::unfold(Some(exchange), async |exchange| {
@@ -68,19 +80,26 @@ impl Exchange {
         }
         let host = &self.tree.host;
         let wire = self.link.as_mut().ok_or(GapReason::Failed)?.get_wire();
-        let message = receive_part(wire, &self.poll_due).await?;
+        let is_direct = self.route.forwarder.is_none();
+        let part = receive_part(wire, self.frame_header, &self.poll_due, is_direct).await?;
         host.get_peers()
             .record_answer(self.route.get_first_hop(), self.route.node);
+        let message = match part {
+            Some(Part::Message(message)) => Some(message),
+            Some(Part::Frame(frame)) => {
+                self.frame_header = None;
+                self.frames.push(frame);
+                None
+            }
+            None => None,
+        };
         match message {
             None | Some(ToCaller::Heartbeat) => {}
             Some(ToCaller::NeedInventory) => {
                 let message = ToCallee::Inventory(host.export_inventory());
                 wire.writer.send(&message).await?;
             }
-            Some(ToCaller::Frame(header)) => {
-                self.frames
-                    .push(Frame::receive(header, &mut wire.reader).await?);
-            }
+            Some(ToCaller::Frame(header)) => self.frame_header = Some(header),
             Some(ToCaller::Refusal(reason)) => return Err(reason),
             Some(ToCaller::Update(mut update)) => {
                 let sent_bytes = std::mem::take(&mut wire.writer.byte_count);
@@ -133,13 +152,36 @@ impl Exchange {
     }
 }
 
-async fn receive_part(wire: &mut Wire, poll_due: &Notify) -> Result<Option<ToCaller>, WireError> {
+/// Receives the next message, or the frame of `frame_header`, and sends the polls that fall due. `None` is a sign of
+/// life: a chunk of a message, or, if `is_direct`, any bytes on the connection while a poll is unanswered. On a long or
+/// slow link, the heartbeat can wait behind other data for several round trips.
+async fn receive_part(
+    wire: &mut Wire,
+    frame_header: Option<FrameHeader>,
+    poll_due: &Notify,
+    is_direct: bool,
+) -> Result<Option<Part>, WireError> {
+    let mut bytes_at_poll = None;
     loop {
-        tokio::select! {
+        let receive = async {
+            Ok(match frame_header {
+                Some(header) => Some(Part::Frame(Frame::receive(header, &mut wire.reader).await?)),
+                None => wire.reader.receive_part().await?.map(Part::Message),
+            })
+        };
+        let is_poll_due = tokio::select! {
             biased;
-            message = wire.reader.receive_part() => return message,
+            part = receive => return part,
+            () = poll_due.notified() => true,
+            () = sleep(MIN_POLL_PERIOD), if is_direct && bytes_at_poll.is_some() => false,
+        };
+        let byte_count = wire.reader.count_connection_bytes();
+        if is_poll_due {
+            bytes_at_poll = Some(byte_count);
             // A callee that has closed the channel may have sent its reply before, so an error is ignored.
-            () = poll_due.notified() => drop(wire.writer.send(&ToCallee::Poll).await),
+            wire.writer.send(&ToCallee::Poll).await.ok();
+        } else if bytes_at_poll != Some(byte_count) {
+            return Ok(None);
         }
     }
 }

@@ -209,7 +209,7 @@ impl Tree {
     }
 
     /// The measured round trip to `node`, or else one that follows from those to peers. Zero if none has answered a ping.
-    pub fn estimate_round_trip(&self, node: NodeIndex) -> Duration {
+    pub(super) fn estimate_round_trip(&self, node: NodeIndex) -> Duration {
         let own_node = self.host.get_own_node();
         let peers = self.host.get_peers();
         if self.topology.are_peers(own_node, node) {
@@ -222,6 +222,23 @@ impl Tree {
             true => round_trips.sum(),
             false => round_trips.max().unwrap_or_default(),
         }
+    }
+
+    /// The round trip to the region of `node`: that of its nearest gateway, or zero for this node's own region. A
+    /// single node's slow link does not count, since a revision should not wait for it.
+    pub fn estimate_region_round_trip(&self, node: NodeIndex) -> Duration {
+        let own_node = self.host.get_own_node();
+        if self.topology.share_region(own_node, node) {
+            return Duration::ZERO;
+        }
+        let gateways = self.topology.list_forwarders(own_node, node).into_iter();
+        let round_trips = gateways
+            .chain([node])
+            .map(|it| self.host.get_peers().get_round_trip(it));
+        round_trips
+            .filter(|it| !it.is_zero())
+            .min()
+            .unwrap_or_default()
     }
 
     fn is_eligible(&self, node: NodeIndex) -> bool {

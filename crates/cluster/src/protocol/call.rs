@@ -178,6 +178,18 @@ tag_struct!(Usage {
 });
 
 impl Call {
+    /// The round trips until the callee has this call and has answered, on a connection in TCP's slow start.
+    pub fn count_round_trips(&self) -> u32 {
+        const INITIAL_WINDOW_BYTES: usize = 14_000;
+        let argument_bytes: usize = self
+            .targets
+            .iter()
+            .map(|target| target.argument.len())
+            .sum();
+        let window_count = (self.task.parameters.len() + argument_bytes) / INITIAL_WINDOW_BYTES;
+        1 + (window_count + 1).ilog2()
+    }
+
     /// The same call for other `targets`.
     pub fn with_targets(&self, targets: Vec<Target>) -> Call {
         Call {

@@ -179,6 +179,11 @@ impl WireReader {
         Ok(None)
     }
 
+    /// See [`Receiver::count_connection_bytes`].
+    pub fn count_connection_bytes(&self) -> u64 {
+        self.receiver.count_connection_bytes()
+    }
+
     /// Copies frames to `writer` until this channel ends.
     pub async fn copy_to(&mut self, writer: &mut WireWriter) {
         while let Ok(frame) = self.receive_frame().await {

@@ -37,6 +37,8 @@ pub struct SwitchState {
     link_faults: BTreeMap<(usize, usize), LinkFault>,
     /// While it is present, each message to a client is added.
     pub client_messages: Option<Vec<Bytes>>,
+    /// The rate of each channel between agents, if it is limited.
+    pub bytes_per_ms: Option<u64>,
     /// Of the messages between agents.
     pub message_count: u64,
     pub received_bytes: BTreeMap<usize, u64>,
@@ -97,6 +99,7 @@ impl Switch {
             far_channel_count: 0,
             link_faults: BTreeMap::new(),
             client_messages: None,
+            bytes_per_ms: None,
             message_count: 0,
             received_bytes: BTreeMap::new(),
             cuts: BTreeSet::new(),
@@ -224,6 +227,9 @@ impl Pipe {
         let length = message.as_ref().map_or(0, Bytes::len);
         if message.is_some() && self.route.0 != CLIENT && self.route.1 != CLIENT {
             switch.message_count += 1;
+            if let Some(rate) = switch.bytes_per_ms {
+                arrival += Duration::from_millis(length as u64 / rate);
+            }
             *switch.received_bytes.entry(self.route.1).or_default() +=
                 length as u64 + FRAME_OVERHEAD_BYTES;
         }
@@ -262,6 +268,17 @@ impl Sender for PipeSender {
 
 #[async_trait]
 impl Receiver for PipeReceiver {
+    /// Only the bytes of a slow message that is on its way.
+    fn count_connection_bytes(&self) -> u64 {
+        let state = self.0.state.lock();
+        let arrival = state.queue.front().map(|entry| entry.0);
+        let is_slow = self.0.switch.state.lock().bytes_per_ms.is_some();
+        match arrival.filter(|_| is_slow && !self.0.is_cut()) {
+            Some(arrival) => u64::MAX - (arrival - Instant::now()).as_millis() as u64,
+            None => 0,
+        }
+    }
+
     async fn receive(&mut self) -> Result<Option<Bytes>, TransportError> {
         let pipe = &self.0;
         loop {

@@ -255,6 +255,25 @@ fn far_region_sends_its_tuples_with_its_counts_within_a_budget() {
 }
 
 #[test]
+fn reply_that_arrives_slowly_is_no_silence() {
+    simulate(async {
+        // Each node's tuples take longer than the stall timeout, in one message.
+        let fleet = Fleet::start(10, 9, 2_000).await;
+        let mut request = build_search_request("error", Some(0));
+        request.operation = build_flagship().operation;
+        request.options.plan.flat_fan_out = Some(false);
+        fleet.switch.state.lock().bytes_per_ms = Some(8);
+        let answer = run_to_final(&fleet, 0, &request).await;
+        assert!(
+            answer.elapsed > Duration::from_secs(1),
+            "{:?}",
+            answer.elapsed
+        );
+        assert_eq!(answer.list_losses(), []);
+    });
+}
+
+#[test]
 fn paused_gateway_or_cut_off_region_loses_no_other_node() {
     simulate(async {
         let (fleet, request) = (start_regions(8, 100, true).await, build_flagship());
