@@ -71,12 +71,25 @@ impl Leaf {
     /// breaks.
     pub fn fold_trace_lines<State: Send>(
         &self,
-        (traces, members): (&TraceSet, &[Member]),
+        traces: (&TraceSet, &[Member]),
         range: Window,
         initial: State,
         add_line: impl Fn(&mut State, u64, Line) -> ControlFlow<()> + Sync,
     ) -> State {
         let state = Mutex::new(initial);
+        self.visit_trace_lines(traces, range, &|fingerprint, line| {
+            add_line(&mut state.lock(), fingerprint, line)
+        });
+        state.into_inner()
+    }
+
+    /// Like [`Self::fold_trace_lines`], but calls `visit` from several threads at once.
+    pub fn visit_trace_lines(
+        &self,
+        (traces, members): (&TraceSet, &[Member]),
+        range: Window,
+        visit: &(dyn Fn(u64, Line) -> ControlFlow<()> + Sync),
+    ) {
         let scans = self.get_step_scans(traces.since, range);
         let window = narrow_window(self.get_timeline_window(), range);
         visit_trace_lines(
@@ -84,8 +97,7 @@ impl Leaf {
             &self.statement.fields.ids,
             (&traces.list_fingerprints(), members),
             (window, &scans),
-            &|fingerprint, line| add_line(&mut state.lock(), fingerprint, line),
+            visit,
         );
-        state.into_inner()
     }
 }

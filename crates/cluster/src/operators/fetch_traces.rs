@@ -9,6 +9,7 @@ use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
+use parking_lot::Mutex;
 use std::ops::ControlFlow;
 
 #[derive(Clone)]
@@ -101,21 +102,20 @@ fn fetch_lines(
     range: Window,
 ) -> Result<Reply<FetchedLines>, GapReason> {
     let max_bytes = operator.max_branch_bytes;
-    let initial = (FetchedLines::default(), LineWriter::new(leaf.node));
-    let (output, writer) = leaf.fold_trace_lines(
-        (&operator.traces, members),
-        range,
-        initial,
-        |(output, writer), fingerprint, line| {
-            output.byte_count += measure_line(&line);
-            if output.byte_count > max_bytes {
-                return ControlFlow::Break(());
-            }
-            output.add_extent(Window::at(line.key.time));
-            writer.add_line(fingerprint, &line);
-            ControlFlow::Continue(())
-        },
-    );
+    let state = Mutex::new((FetchedLines::default(), LineWriter::new(leaf.node)));
+    leaf.visit_trace_lines((&operator.traces, members), range, &|fingerprint, line| {
+        let bytes = LineWriter::encode_line(leaf.node, fingerprint, &line);
+        let byte_count = measure_line(&line);
+        let (output, writer) = &mut *state.lock();
+        output.byte_count += byte_count;
+        if output.byte_count > max_bytes {
+            return ControlFlow::Break(());
+        }
+        output.add_extent(Window::at(line.key.time));
+        writer.add_encoded(&bytes);
+        ControlFlow::Continue(())
+    });
+    let (output, writer) = state.into_inner();
     let frames = writer.into_frames();
     let mut reply = Reply { output, frames };
     limit_lines(&mut reply, max_bytes);
