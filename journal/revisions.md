@@ -16,14 +16,16 @@ A query must give a useful answer within 500 ms while some nodes are paused, slo
 | The same, after routes and regions were added | 298 | 375 | 390 | 561 |
 | Passes start on a geometric schedule | 305 | 405 | 517 | 880 |
 | A later pass cuts a slow round if a late node has finished. With other changes to `cluster` since the last row | 305 | 561 | 633 | 735 |
+| After the first revision, a probe announces each node that took over 250 ms | 297 | 460 | 945 | 3,254 |
+| It announces only those that are still pending | 299 | 386 | 460 | 691 |
 
 - The 12.7 s had two causes: a coordinator behind a lossy link, and a later pass that waited for slow disks.
 - A wrong guess about row 2: that too few nodes were remembered as slow. Raising the cap from 10% to 25% changed nothing. Abandoned queries reported
   slow nodes as recovered, because their count was quick.
-- In the last row, each query above 450 ms was useful in its first revision, which that rule does not touch. They are in 5 of the 8 seeds. The likely cause
-  is that each round waits anew for a lossy node or relay. So **the simulation meets 500 ms at the median, and not at p90**.
+- In row 6, each query above 450 ms was useful in its first revision, which that row's rule does not touch. The likely cause is that each round waits anew for a
+  lossy node or relay. Row 7 probably marked the healthy nodes behind such a relay as slow. **The simulation meets 500 ms at p95, and not at the maximum.**
 - The schedule costs time in the simulation, and was kept for real agents: with a pass for each late reply, a loaded host gave 11 revisions in 700 ms.
-- The simulation missed what the last row fixes, because its slow disks are equally slow in every round. In a rehearsal with real agents, one node answered the
+- The simulation missed what row 6 fixes, because its slow disks are equally slow in every round. In a rehearsal with real agents, one node answered the
   count in 2 s and the fetch in 27 s, and 8 of 80 queries showed healthy late nodes only after 17 to 41 s.
 - An incident query sends about three times the bytes of a healthy one. Fetching only the new winners saved little here (2.9 to 2.7), as the simulated lines are short.
 
@@ -39,6 +41,11 @@ A query must give a useful answer within 500 ms while some nodes are paused, slo
 
 A healthy flagship query costs the agents 15 to 20% more CPU than in 0.2.0 (47 to 50 ms against 35 to 42 ms), but that compares a `quick` build with a release build.
 
+On 100 real machines with all incident faults (8306d3e), the useful answer took p50 633 ms and p99 1,843 ms. The simulation had hidden two causes:
+
+- Slow nodes were announced only by a query's `End`, and these queries ran for 60 s. So about 80% waited 300 ms in the count. A probe now announces them after the first revision.
+- Healthy nodes behind a replaced relay dropped their snapshots after 10 s, between two passes. With revisions they now keep them for the query's timeout.
+
 ## Rejected
 
 - **Cutting a round when a share of the nodes has answered.** The few nodes with matches have the most work, so they would be the ones left out.
@@ -53,4 +60,4 @@ A healthy flagship query costs the agents 15 to 20% more CPU than in 0.2.0 (47 t
 
 - The client gets all lines again with each revision.
 - A round on owners waits without limit for a responsive sender.
-- Agents learn of a slow node only when a query ends, so the first queries of an incident each wait 300 ms for it.
+- The first queries of an incident each wait 300 ms for a slow node, and so does one every 30 s. A node could announce that itself.

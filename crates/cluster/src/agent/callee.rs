@@ -23,6 +23,8 @@ use tokio::time::{sleep, timeout};
 
 /// How long a session outlives a link that closed without an end, so that a new relay finds the snapshot.
 const LINGER_DURATION: Duration = Duration::from_secs(10);
+/// A query with revisions may call a node again at any time before its timeout, so its sessions linger up to this long.
+const MAX_LINGER_DURATION: Duration = Duration::from_secs(120);
 /// How long a link outlives its query's timeout, which covers the rounds that follow the deadline.
 const IDLE_MARGIN: Duration = Duration::from_secs(5);
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -133,7 +135,12 @@ async fn serve_session(attachment: Attachment, caller: &str, first_call: Call, w
     drop((callee, attachment));
     if has_replied && !session.ended.is_cancelled() {
         session.agent.sessions.mark_used(&session);
-        run_until(session.ended.cancelled(), sleep(LINGER_DURATION)).await;
+        let options = &session.get_request().options;
+        let duration = match options.revisions {
+            true => to_duration(options.timeout).clamp(LINGER_DURATION, MAX_LINGER_DURATION),
+            false => LINGER_DURATION,
+        };
+        run_until(session.ended.cancelled(), sleep(duration)).await;
     }
 }
 
@@ -185,6 +192,7 @@ impl Callee<'_> {
     async fn start_call(&mut self, call: Call) -> Option<Fuse<BoxStream<'static, LocalEvent>>> {
         let session = self.session;
         self.contact.renew();
+        session.agent.peers.add_slow_nodes(&call.slow_nodes);
         let targets = BTreeSet::from_iter(call.targets.iter().map(|target| target.node));
         if targets.iter().eq([&session.own_node]) {
             return Some(

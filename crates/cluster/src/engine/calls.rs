@@ -34,6 +34,8 @@ pub(super) struct Calls {
     pass_count: u32,
     /// The pending nodes of the last revision.
     pub late_nodes: Vec<NodeIndex>,
+    /// The next call carries these.
+    unannounced_slow_nodes: Vec<NodeIndex>,
     updates: SelectAll<BoxStream<'static, (u32, Update)>>,
     nodes: Vec<NodeRequests>,
     /// Whether a later pass may follow.
@@ -60,6 +62,8 @@ struct NodeRequests {
     outstanding: Vec<Request>,
     /// It has answered or advanced since [`Calls::clear_news`].
     has_news: bool,
+    /// This query has announced it as slow, and still shows its replies as promptly as a fast node's.
+    is_newly_slow: bool,
     /// By [`Round`], the time that its first reply took.
     response_times: [Option<Duration>; 3],
 }
@@ -102,6 +106,7 @@ impl Calls {
             call_count: 0,
             pass_count: 0,
             late_nodes: Vec::new(),
+            unannounced_slow_nodes: Vec::new(),
             updates: SelectAll::new(),
             nodes: vec![NodeRequests::default(); session.get_nodes().len()],
             keeps_blocks,
@@ -142,6 +147,7 @@ impl Calls {
             task,
             targets,
             is_regional: false,
+            slow_nodes: std::mem::take(&mut self.unannounced_slow_nodes),
         };
         let updates = self.tree.call(call.clone(), &self.contact);
         self.updates
@@ -165,6 +171,7 @@ impl Calls {
             task,
             targets: vec![Target::new(self.session.own_node)],
             is_regional: false,
+            slow_nodes: Vec::new(),
         };
         self.tree.call_owner(candidates, call, &self.contact)
     }
@@ -315,8 +322,9 @@ impl Calls {
 
     /// A quick count says little about a slow disk's fetch, so only a later pass takes it for a recovery.
     fn is_known_slow(&self, node: NodeIndex) -> bool {
-        let has_recovered = self.pass_count > 0 && self.nodes[node as usize].is_fast();
-        !has_recovered && self.session.agent.peers.is_slow(node)
+        let state = &self.nodes[node as usize];
+        let has_recovered = self.pass_count > 0 && state.is_fast();
+        !has_recovered && !state.is_newly_slow && self.session.agent.peers.is_slow(node)
     }
 
     /// Whether `node` owes a reply, and the query still waits for it.
@@ -366,6 +374,25 @@ impl Calls {
                 && state.is_fast()
                 && node != self.session.own_node
                 && peers.is_slow(node))
+    }
+
+    /// Returns whether this query has found a slow node that this agent did not know of. The next call then names all
+    /// slow nodes, since the end of a query that waits for them comes too late for other coordinators.
+    pub fn record_slow_nodes(&mut self) -> bool {
+        let peers = &self.session.agent.peers;
+        let mut slow_nodes = self.build_end().slow;
+        // One that has answered may only have had a slow relay. A silent node costs a query only `SILENCE_TIMEOUT`.
+        slow_nodes.retain(|&node| self.is_pending(node) && !self.is_silent(node));
+        let mut has_new_node = false;
+        for &node in slow_nodes.iter().filter(|&&node| !peers.is_slow(node)) {
+            self.nodes[node as usize].is_newly_slow = true;
+            has_new_node = true;
+        }
+        if has_new_node {
+            peers.add_slow_nodes(&slow_nodes);
+            self.unannounced_slow_nodes = slow_nodes;
+        }
+        has_new_node
     }
 
     fn build_end(&self) -> End {

@@ -42,8 +42,8 @@ pub(super) struct NodeWait {
 pub(super) struct RoundWait {
     pub is_first: bool,
     pub is_half_answered: bool,
-    /// A node that the last revision lacked has answered all its requests.
-    pub has_finished_late_node: bool,
+    /// A node that the last revision lacked has answered all its requests, and a cut would cost little coverage.
+    pub is_delaying_late_node: bool,
 }
 
 /// What has happened to the pending nodes of the last revision. A *fast* node is one that is not known to be slow.
@@ -121,7 +121,7 @@ impl CutRule {
                 // A later round of a node with a frontier may repeat its scan.
                 let allowance = query_age / if node.has_frontier { 1 } else { 2 };
                 node.duration < allowance.max(timeout)
-                    || !(round.is_half_answered && round.has_finished_late_node)
+                    || !(round.is_half_answered && round.is_delaying_late_node)
             }
             CutRule::Prompt => {
                 node.duration < timeout || !(round.is_half_answered || node.is_known_slow)
@@ -149,7 +149,7 @@ mod tests {
                 RoundWait {
                     is_first,
                     is_half_answered,
-                    has_finished_late_node: false,
+                    is_delaying_late_node: false,
                 },
             )
         })

@@ -49,6 +49,9 @@ pub(crate) async fn run_query(
         run_stage(&mut pass, &plan.stage).await;
         let pending_nodes = pass.manifest.list_pending_nodes();
         let was_mostly_empty = pass.manifest.is_mostly_empty();
+        if revision == 1 && !pending_nodes.is_empty() {
+            pass.announce_slow_nodes();
+        }
         let summary = Record::Summary(Box::new(pass.into_summary(revision)));
         context.send(ToClient::Records(vec![summary])).await;
         if pending_nodes.is_empty() {

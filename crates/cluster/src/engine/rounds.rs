@@ -12,6 +12,9 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use tokio::time::{Instant, sleep};
 
+/// A node that misses a round before the fetch leaves the count, so a later pass cuts at most one in this many there.
+const NODES_PER_CUT_NODE: usize = 10;
+
 /// What a round asks, apart from its targets.
 struct RoundRequest {
     round: Round,
@@ -192,7 +195,9 @@ impl Pass<'_> {
         let get_round_wait = |pass: &Self, unanswered_count: usize| RoundWait {
             is_first,
             is_half_answered: 2 * unanswered_count <= target_count,
-            has_finished_late_node: pass.has_finished_late_node(),
+            is_delaying_late_node: pass.has_finished_late_node()
+                && (request.round == Round::Fetch
+                    || NODES_PER_CUT_NODE * unanswered_count <= pass.session.get_nodes().len()),
         };
         self.request_replies(
             request,
@@ -330,6 +335,13 @@ impl Pass<'_> {
                     .manifest
                     .add_first_report(node, report, self.get_unfinished_reason()),
             }
+        }
+    }
+
+    /// Tells the other agents of newly found slow nodes, with a probe.
+    pub(super) fn announce_slow_nodes(&mut self) {
+        if self.calls.record_slow_nodes() {
+            self.probe_idle_nodes();
         }
     }
 

@@ -53,6 +53,7 @@ impl NodeCall {
             task: encode_task(&operator, self.feature_level),
             targets: senders.targets,
             is_regional: false,
+            slow_nodes: Vec::new(),
         };
         let mut merger = ReplyMerger::new(operator, session.inventory.clone());
         let mut output = OwnerOutput::default();

@@ -183,6 +183,11 @@ impl Peers {
         !self.get_silence(node).is_zero()
     }
 
+    pub fn add_slow_nodes(&self, nodes: &[NodeIndex]) {
+        let entries = nodes.iter().map(|&node| (node, Instant::now()));
+        self.slow_nodes.lock().extend(entries);
+    }
+
     pub fn is_slow(&self, node: NodeIndex) -> bool {
         let slow_nodes = self.slow_nodes.lock();
         slow_nodes

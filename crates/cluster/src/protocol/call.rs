@@ -19,13 +19,16 @@ pub(crate) struct Call {
     pub targets: Vec<Target>,
     /// The callee is the gateway of its region, and may use relays itself.
     pub is_regional: bool,
+    /// The nodes that the coordinator has found slow in this query so far.
+    pub slow_nodes: Vec<NodeIndex>,
 }
 tag_struct!(Call {
     1: number,
     2: mode,
     3: task,
     4: targets,
-    5: is_regional
+    5: is_regional,
+    6: slow_nodes
 });
 
 /// An encoded operator.
@@ -198,6 +201,7 @@ impl Call {
             task: self.task.clone(),
             targets,
             is_regional: false,
+            slow_nodes: self.slow_nodes.clone(),
         }
     }
 }

@@ -105,6 +105,12 @@ pub async fn run_with_revisions(
     read_revisions(fleet, request, response).await
 }
 
+/// With revisions, a session whose link has closed without an end lingers for the query's timeout.
+pub async fn wait_for_lingering_sessions() {
+    let timeout = Duration::from_micros(list_requests()[0].options.timeout as u64);
+    sleep(timeout + Duration::from_secs(12)).await;
+}
+
 pub fn list_incomplete_nodes(answer: &Answer) -> Vec<usize> {
     let nodes = answer.summary.coverage.nodes.iter().enumerate();
     nodes
@@ -197,7 +203,7 @@ async fn run_seed(seed: u64) {
         }
     });
     join(join_all(queries), faults).await;
-    sleep(Duration::from_secs(12)).await;
+    wait_for_lingering_sessions().await;
     fleet.assert_idle();
 }
 
@@ -291,6 +297,41 @@ fn known_slow_node_is_not_awaited_until_it_has_recovered() {
         fleet.slow_down_scans(43, Duration::from_millis(40));
         get_first_time(21).await;
         assert!(matches!(get_first_time(5).await, (_, 1)));
+    });
+}
+
+#[test]
+fn other_coordinators_know_a_slow_node_before_the_query_ends() {
+    simulate(async {
+        let fleet = Fleet::start(3, 70, 100).await;
+        let request = &list_requests()[0];
+        make_sick(&fleet, 43, Sickness::SlowDisk);
+        let second_query = async {
+            sleep(Duration::from_millis(500)).await;
+            run_with_revisions(&fleet, 21, request).await
+        };
+        let (_, revisions) = join(run_with_revisions(&fleet, 0, request), second_query).await;
+        let useful_time = get_useful_time(&revisions, &[43]);
+        assert!(useful_time < Duration::from_millis(100), "{useful_time:?}");
+    });
+}
+
+#[test]
+fn nodes_of_a_crashed_relay_keep_their_snapshots_between_passes() {
+    simulate(async {
+        let fleet = Fleet::start(1, 70, 300).await;
+        let mut request = list_requests()[0].clone();
+        request.options.stall_timeout = Some(60 * SECOND);
+        request.options.timeout = 60 * SECOND;
+        let faults = async {
+            fleet.set_fault(20, Fault::Pause, true);
+            sleep(Duration::from_secs(1)).await;
+            fleet.set_fault(3, Fault::Crash, true);
+            sleep(Duration::from_secs(20)).await;
+            fleet.set_fault(20, Fault::Pause, false);
+        };
+        let (revisions, ()) = join(run_with_revisions(&fleet, 0, &request), faults).await;
+        assert_eq!(list_incomplete_nodes(revisions.last().unwrap()), [3]);
     });
 }
 
