@@ -9,7 +9,7 @@ use insitu_query::{Micros, Resolution};
 use serde::{Deserialize, Serialize};
 
 /// What the evaluator knows of an event.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TraceEvent {
     pub time: Micros,
     /// An index into [`Clocks::offsets`].
@@ -35,7 +35,7 @@ impl TraceEvent {
 }
 
 /// A node's clock minus the query's reference clock, over time.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClockOffset {
     /// Disjoint, and in ascending order. There is no measurement for the times between them.
     pub periods: Vec<OffsetPeriod>,
@@ -74,7 +74,7 @@ impl OffsetPeriod {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Clocks {
     /// The bound on the difference between two nodes' clocks.
     pub skew: Micros,

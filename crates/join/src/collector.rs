@@ -11,14 +11,13 @@ use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use multiversion::multiversion;
-use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
 /// The traces that are evaluated together, whose tuples stay in the L1 cache from one loop to the next.
 pub(crate) const MAX_MATCHES: usize = 256;
 const MAX_TIME_COUNTS: usize = 1 << 12;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Winner {
     pub match_time: Micros,
     pub fingerprint: u64,
@@ -26,7 +25,7 @@ pub struct Winner {
 }
 
 /// The result of one partition, or of several after [`JoinResult::merge`].
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct JoinResult {
     /// The number of matches by [`Verdict`].
     pub match_counts: [u64; 3],

@@ -8,10 +8,9 @@ use insitu_model::record::Certainty;
 use insitu_query::Micros;
 use insitu_query::pattern::{Expression, Group, Pattern, Sequence, StepMask};
 use insitu_query::time::Window;
-use serde::{Deserialize, Serialize};
 
 /// In increasing order of certainty.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verdict {
     Possible,
     /// The match rests on an absence or on an unpaired request ID, and only the coordinator knows whether every node was searched.
@@ -45,7 +44,7 @@ pub struct MatchContext<'a> {
     pub clocks: &'a Clocks,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Match {
     pub verdict: Verdict,
     pub match_time: Micros,

@@ -39,10 +39,9 @@ use insitu_model::links::IdPresence;
 use insitu_query::Micros;
 use insitu_query::ids::{Id, IdFields, Rank, RankMask};
 use insitu_query::time::{HOUR, Window};
-use serde::{Deserialize, Serialize};
 
 /// An event at one of `times` whose primary ID is `child` is in the traces that `parent` leads to at that time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Link {
     pub child: Id,
     pub parent: Id,
@@ -87,7 +86,7 @@ pub fn get_partition(id: Id, partition_count: u32) -> u32 {
 }
 
 /// What one round asks of the nodes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LinkRequest {
     /// The links of these children, which have `rank`.
     Parents { rank: Rank, children: Vec<u64> },
@@ -147,7 +146,7 @@ impl LinkRequest {
 }
 
 /// The reply of one node to a [`LinkRequest`], or of several after [`LinkReply::merge`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LinkReply {
     pub links: Vec<Link>,
     /// The requested parents that are the primary ID of an event, each with a spelling.

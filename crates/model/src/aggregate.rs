@@ -33,7 +33,7 @@ const CELL_OVERHEAD_BYTES: usize = 56;
 /// Stands in a key for the length of an absent value.
 const ABSENT_LENGTH: u16 = u16::MAX;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct AggregateSpec {
     pub by: GroupBy,
     /// The width of a time bucket. Buckets start at multiples of it since the Unix epoch, in local time.
@@ -51,7 +51,7 @@ pub struct AggregateSpec {
     pub hash_ranges: Vec<(u64, u64)>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub enum GroupBy {
     #[default]
     Nothing,

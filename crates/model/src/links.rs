@@ -9,14 +9,13 @@ use insitu_query::extract::Extracts;
 use insitu_query::filter::{SourceFields, Target};
 use insitu_query::ids::{Id, IdFields, LoggedId, Rank, RankMask};
 use insitu_query::time::Window;
-use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 const MAX_COLUMNS: usize = 64;
 
 /// The options that define fields, and how events form traces.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FieldOptions {
     /// The field whose values name traces. `None` is the trace ID.
     pub key: Option<String>,
@@ -121,7 +120,7 @@ pub trait LinkSnapshot {
 }
 
 /// The ranks that occur in a set of events.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct IdPresence {
     /// Those of primary IDs.
     pub primary_ranks: RankMask,

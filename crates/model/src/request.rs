@@ -6,16 +6,15 @@ use crate::links::FieldOptions;
 use crate::record::LineKey;
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Request {
     pub operation: Operation,
     pub window: Window,
     pub options: Options,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Operation {
     /// `context` is the number of events to return before and after each line.
     Search {
@@ -65,7 +64,7 @@ impl Operation {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Options {
     /// `None` streams every result.
     pub limit: Option<u64>,
@@ -120,7 +119,7 @@ impl Default for Options {
 }
 
 /// `None` leaves the choice to the planner. No choice changes the answer.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct PlanOverrides {
     pub owner_count: Option<u32>,
     pub semi_join: Option<SemiJoin>,
@@ -130,7 +129,7 @@ pub struct PlanOverrides {
     pub direct_shuffle: Option<bool>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SemiJoin {
     Off,
     SortedSet,

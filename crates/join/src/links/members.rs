@@ -6,14 +6,13 @@ use foldhash::HashMap;
 use insitu_model::links::IdPresence;
 use insitu_query::ids::{Id, IdFields, KEY_RANK, Rank, RankMask};
 use insitu_query::time::Window;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// An event at one of `times` that has the primary ID `id` is in `trace`.
 ///
 /// A trace's own fingerprint is a member at all times, in each rank that can name a trace, unless a `Member`
 /// says otherwise.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
     pub id: Id,
     pub trace: u64,

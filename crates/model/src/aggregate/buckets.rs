@@ -4,13 +4,12 @@ use super::AggregateSpec;
 use insitu_query::Micros;
 use insitu_query::time::{DAY, SECOND, Window, to_timestamp};
 use jiff::tz::TimeZone;
-use serde::{Deserialize, Serialize};
 
 /// How far past the present a window without an end follows the changes of its zone.
 const FUTURE_SPAN: Micros = 366 * DAY;
 
 /// A zone's offset from UTC, from `since` to the next entry of a list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UtcOffset {
     pub since: Micros,
     pub offset: Micros,
