@@ -7,7 +7,7 @@ use super::routes::{Detour, Search, list_first_routes, search_route};
 use super::topology::Subtree;
 use super::{Host, Route, Topology, Updates};
 use crate::liveness::Contact;
-use crate::liveness::timeouts::MIN_POLL_PERIOD;
+use crate::liveness::timeouts::{DISTANT_ROUND_TRIP, MIN_POLL_PERIOD};
 use crate::protocol::{Call, NodeIndex, RouteFailure, Target};
 use crate::runtime::to_micros;
 use futures::StreamExt;
@@ -241,9 +241,32 @@ impl Tree {
             .unwrap_or_default()
     }
 
+    /// Whether most peers of this node's region are far away, as in a fleet that spans data centres without labels.
+    fn has_distant_peers(&self) -> bool {
+        let own_node = self.host.get_own_node();
+        let peers = self.host.get_peers();
+        let mut nodes = peers.list_responsive_peers();
+        nodes.retain(|&node| {
+            (node as usize) < self.topology.get_node_count()
+                && self.topology.share_region(own_node, node)
+        });
+        let distant = nodes
+            .iter()
+            .filter(|&&node| peers.get_round_trip(node) >= DISTANT_ROUND_TRIP);
+        2 * distant.count() > nodes.len()
+    }
+
     fn is_eligible(&self, node: NodeIndex) -> bool {
+        let peers = self.host.get_peers();
+        // Among distant peers, a node is slow for its distance, and its replacement would be a further long hop away.
+        let is_only_distant = || {
+            peers.is_slow(node)
+                && !peers.is_suspect(node)
+                && !peers.is_stalled(node)
+                && self.has_distant_peers()
+        };
         self.host.get_nodes()[node as usize].retired.is_none()
-            && self.host.get_peers().is_eligible(node)
+            && (peers.is_eligible(node) || is_only_distant())
             && !self.has_detour(node)
             && !self.ineligible_nodes.lock().contains(&node)
     }

@@ -46,6 +46,8 @@ pub const REFUSAL_TIMEOUT: Duration = from_millis(400);
 pub const ROUTE_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least time between two searches that check all peers as forwarders to one node, without success.
 pub const WIDE_SEARCH_PERIOD: Duration = Duration::from_secs(10);
+/// A peer with this round trip is in another data centre.
+pub const DISTANT_ROUND_TRIP: Duration = from_millis(30);
 /// After this long, the usual route is tried again.
 pub const DETOUR_EXPIRY: Duration = Duration::from_secs(60);
 

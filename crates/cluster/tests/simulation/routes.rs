@@ -276,6 +276,23 @@ fn reply_that_arrives_slowly_is_no_silence() {
 }
 
 #[test]
+fn slow_relay_among_distant_peers_is_not_replaced_by_a_longer_path() {
+    simulate(async {
+        let (fleet, request) = (start_regions(11, 100, false).await, build_flagship());
+        let healthy_time = run_to_final(&fleet, 0, &request).await.elapsed;
+        fleet.slow_down_scans(1, Duration::from_secs(2));
+        run_to_final(&fleet, 0, &request).await;
+        fleet.slow_down_scans(1, Duration::ZERO);
+        let last = run_to_final(&fleet, 0, &build_traces_request(FLAGSHIP)).await;
+        assert!(
+            last.elapsed <= healthy_time + Duration::from_millis(20),
+            "{:?} after {healthy_time:?}",
+            last.elapsed
+        );
+    });
+}
+
+#[test]
 fn paused_gateway_or_cut_off_region_loses_no_other_node() {
     simulate(async {
         let (fleet, request) = (start_regions(8, 100, true).await, build_flagship());
