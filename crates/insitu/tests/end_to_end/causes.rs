@@ -134,6 +134,25 @@ fn templates_merge_across_indexed_and_scanned_nodes() {
 }
 
 #[test]
+fn free_text_at_the_end_of_a_message_is_one_template() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let events = (0..26).map(|index| {
+        let letter = char::from(b'a' + index as u8);
+        (
+            index,
+            json!({"msg": format!("the server said: x{letter} y{letter} z{letter}")}),
+        )
+    });
+    write_log(logs.path(), "a", "api", events);
+    let cluster = start_cluster(logs.path());
+    assert_eq!(
+        list_templates(&cluster.client, &[]),
+        [("the server said: <*>".to_owned(), 26)]
+    );
+}
+
+#[test]
 fn a_missing_node_or_a_short_log_makes_no_template_new() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
@@ -210,6 +229,9 @@ fn a_trace_counts_once_for_a_field_of_any_of_its_nodes() {
     assert_eq!(rows[0]["baseline_share"], 0.0);
     assert_eq!(rows[0]["sample_size"], 50);
     assert_eq!(rows[0]["baseline_sample_size"], 50);
+    let (rows, _) = run_command(&cluster.client, &["compare", "{status:200}", "--sample=80"]);
+    assert_eq!(rows[0]["filter"], "region=north");
+    assert_eq!(rows[0]["baseline_sample_size"], 80);
 }
 
 #[test]
@@ -284,7 +306,7 @@ fn the_real_stacks_incidents_lead_to_their_causes() {
     let _machine = share_machine();
     let cluster = start_cluster(&sample);
     let client = &cluster.client;
-    let templates = list_templates(client, &["--new-since=2027-01-08T11:44:00Z"]);
+    let templates = list_templates(client, &["level:error", "--new-since=2027-01-08T11:44:00Z"]);
     assert!(
         templates[0].0.contains("KeyError") && templates[0].1 == 229,
         "{templates:?}"

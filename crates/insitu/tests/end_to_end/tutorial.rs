@@ -9,9 +9,10 @@ use std::process::{Child, Command, Stdio};
 const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
 
 /// What the tutorial's text relies on in the output of each command.
-const EXPECTED_OUTPUTS: [&str; 12] = [
+const EXPECTED_OUTPUTS: [&str; 13] = [
+    "index stock_by_depot not found",
     "retrying charge",
-    "share\nnorthbank",
+    "score\nprovider ",
     "connection pool exhausted",
     "showing 1 of 1 event,",
     "dangerous goods declaration",
@@ -19,7 +20,7 @@ const EXPECTED_OUTPUTS: [&str; 12] = [
     "dangerous goods declaration",
     "duration_ms",
     "\ninventory",
-    "2.4.0",
+    "score\nversion  2.4.0",
     "dropped index",
     "nearest: payment",
 ];

@@ -2,7 +2,7 @@
 
 mod field_kinds;
 
-use super::features::{Features, FieldValues, count_distinct_items};
+use super::features::{Features, FieldValues, NODE_FIELD, count_distinct_items};
 use field_kinds::{Restatements, has_meaningful_order, is_symptom};
 use foldhash::HashMap;
 use insitu_query::filter::Filter;
@@ -81,7 +81,11 @@ impl FieldComparison<'_> {
     /// A value must also differ among the items that have the field. Otherwise only the field's presence differs.
     fn compute_score(&self, counts: Pair, deviations: f64) -> f64 {
         let overall = bound_difference(counts, self.totals, deviations);
-        let conditional = bound_difference(counts, self.present_counts, deviations);
+        // Once it is significant, few items with the field are no reason to rank a large difference low.
+        let conditional = match bound_difference(counts, self.present_counts, deviations) {
+            ..=0.0 => 0.0,
+            _ => bound_difference(counts, self.present_counts, 0.0),
+        };
         let [presence, baseline_presence] =
             [0, 1].map(|side| self.present_counts[side] as f64 / self.totals[side] as f64);
         let is_rare_in_baseline = baseline_presence < presence / 4.0;
@@ -179,6 +183,17 @@ fn list_extremes(values: &FieldValues, sign: f64) -> Vec<(f64, &str)> {
     extremes
 }
 
+/// A field such as `host` that repeats a row of `node` adds nothing to it.
+fn lower_node_aliases(rows: &mut [Difference]) {
+    let nodes = rows.iter().filter(|row| row.field == NODE_FIELD);
+    let scores = HashMap::from_iter(nodes.map(|row| (row.value.clone(), row.score)));
+    for row in rows.iter_mut().filter(|row| row.field != NODE_FIELD) {
+        if scores.get(&row.value) == Some(&row.score) {
+            row.score *= SYMPTOM_WEIGHT;
+        }
+    }
+}
+
 /// The values that are significantly more frequent in `matches` than in `baseline`, best first. Those that restate
 /// `filters`, which are parsed from `query`, are left out.
 pub fn rank_differences(
@@ -209,6 +224,7 @@ pub fn rank_differences(
         };
         rows.extend(comparison.list_rows(&restatements));
     }
+    lower_node_aliases(&mut rows);
     rows.retain(|row| row.score >= MIN_SCORE);
     rows.sort_unstable_by(|left, right| {
         (right.score.total_cmp(&left.score)).then_with(|| left.filter.cmp(&right.filter))

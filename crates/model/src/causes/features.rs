@@ -8,7 +8,7 @@ use insitu_query::extract::Extracts;
 use insitu_query::filter::CANONICAL_FIELDS;
 
 /// Every event has this field.
-const NODE_FIELD: &str = "node";
+pub(super) const NODE_FIELD: &str = "node";
 /// A longer name or value is text, and no category.
 const MAX_TEXT_BYTES: usize = 200;
 const MAX_FIELDS_PER_EVENT: usize = 256;

@@ -2,7 +2,7 @@
 //! all nodes give the same, with or without an index.
 
 use crate::display::split_context;
-use insitu_formats::{Event, Role};
+use insitu_formats::{Event, LineFormat, Role};
 
 pub const WILDCARD: &str = "<*>";
 /// Separates a message's first line from the exception of its stack trace.
@@ -25,7 +25,22 @@ pub fn write_template(event: &Event<'_>, template: &mut String) {
         names.dedup();
         return mask_line(&(names.join("=0 ") + "=0"), template);
     }
-    mask_message(&String::from_utf8_lossy(event.message), template);
+    let message = String::from_utf8_lossy(event.message);
+    match split_request(&message).filter(|_| event.format == LineFormat::Access) {
+        Some((request, status)) => {
+            mask_line(request, template);
+            template.extend([" ", status]);
+        }
+        None => mask_message(&message, template),
+    }
+}
+
+/// The request line and the status at the start of an access log's message. The client chooses most of the rest.
+fn split_request(message: &str) -> Option<(&str, &str)> {
+    let (request, rest) = message.strip_prefix('"')?.split_once("\" ")?;
+    let status = rest.split(' ').next()?;
+    let is_status = status.len() == 3 && status.bytes().all(|byte| byte.is_ascii_digit());
+    is_status.then_some((request.split(" HTTP/").next()?, status))
 }
 
 fn mask_message(message: &str, template: &mut String) {
@@ -110,6 +125,22 @@ fn is_variable(word: &str) -> bool {
     (word.bytes()).any(|byte| byte.is_ascii_digit() || byte == b'@')
         || word.len() > MAX_WORD_BYTES
         || (word.len() >= MIN_HEX_ID_BYTES && word.bytes().all(|byte| byte.is_ascii_hexdigit()))
+        || is_host_name(word)
+        || has_random_case(word)
+}
+
+/// Three labels or more, without the upper case of a class's name.
+fn is_host_name(word: &str) -> bool {
+    let word = word.trim_matches('.');
+    word.bytes().filter(|&byte| byte == b'.').count() >= 2 && !word.contains(char::is_uppercase)
+}
+
+/// The case changes more often than between the words of an identifier.
+fn has_random_case(word: &str) -> bool {
+    let is_change = |pair: &&[u8]| pair[0].is_ascii_lowercase() && pair[1].is_ascii_uppercase();
+    let change_count = word.as_bytes().windows(2).filter(is_change).count();
+    let upper_count = word.bytes().filter(u8::is_ascii_uppercase).count();
+    change_count >= 3 && 3 * upper_count >= word.len()
 }
 
 /// A list of values is one wildcard, whatever its length.
@@ -132,6 +163,8 @@ mod tests {
             ("dial 10.0.0.1:5432: refused", "dial <*>: refused"),
             ("GET /users/42/cart", "GET /users/<*>/cart"),
             ("sent to a@b.org as 'ann'", "sent to <*> as '<*>'"),
+            ("db.eu.example.org lost shp_WzWbkKbIdSeK", "<*> lost <*>"),
+            ("no getUserById in a.b.Users", "no getUserById in a.b.Users"),
             ("can't find deadbeef", "can't find <*>"),
             ("ids [1, 2, 3] lost", "ids [<*>] lost"),
             ("done user=ann note=\"a b\" ok", "done user=<*> note=<*> ok"),
@@ -150,6 +183,13 @@ mod tests {
             mask_message(message, &mut template);
             assert_eq!(template, expected);
         }
+    }
+
+    #[test]
+    fn an_access_line_keeps_its_request_and_status() {
+        let message = "\"GET /a?b=1 HTTP/1.1\" 502 17 \"-\" \"curl\"";
+        assert_eq!(split_request(message), Some(("GET /a?b=1", "502")));
+        assert_eq!(split_request("\"GET /a\" failed"), None);
     }
 
     #[test]

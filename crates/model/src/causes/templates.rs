@@ -11,8 +11,8 @@ use insitu_query::{Level, Micros};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// The limit on the templates of one node or subtree, which take about 30 MB.
-const MAX_TEMPLATES: usize = 60_000;
+/// The limit on the templates of one node or subtree, which take about 50 MB.
+const MAX_TEMPLATES: usize = 100_000;
 /// A template lists the first of its services in alphabetical order.
 const MAX_SERVICES: usize = 16;
 const MAX_SERVICE_BYTES: usize = 128;
@@ -127,11 +127,13 @@ impl Templates {
         }
     }
 
-    /// Leaves at most half of [`MAX_TEMPLATES`]. Merging variants loses no event, so it is tried first.
+    /// Leaves at most three quarters of [`MAX_TEMPLATES`]. Merging variants loses no event, so it is tried first.
     fn evict_rarest(&mut self) {
         self.entries = merge_variants(std::mem::take(&mut self.entries));
+        // Another node may still send a variant whose events from this one are now in a merged template.
+        self.count_error = self.count_error.max(1);
         let mut counts = Vec::from_iter(self.entries.values().map(|stats| stats.count));
-        if let Some(index) = counts.len().checked_sub(MAX_TEMPLATES / 2 + 1) {
+        if let Some(index) = counts.len().checked_sub(MAX_TEMPLATES / 4 * 3 + 1) {
             let max_evicted_count = *counts.select_nth_unstable(index).1;
             (self.entries).retain(|_, stats| stats.count > max_evicted_count);
             self.count_error += max_evicted_count;

@@ -19,8 +19,9 @@ use insitu_query::Micros;
 use insitu_query::ids::Id;
 use std::collections::BTreeSet;
 
-/// The IDs that are drawn for the baseline, as a multiple of the sample's size, since those of matches are dropped.
-const MAX_OVERSAMPLING: usize = 4;
+/// The IDs of matches are dropped from the baseline, so this many times more are drawn while too few are left.
+const OVERSAMPLING_STEP: usize = 8;
+const MAX_DRAWN_IDS: usize = 100_000;
 
 pub(super) async fn compare_events(pass: &mut Pass<'_>, sample_size: u32) {
     let counted = pass
@@ -34,17 +35,24 @@ pub(super) async fn compare_events(pass: &mut Pass<'_>, sample_size: u32) {
     if pass.summary.count.total == 0 || pass.get_remaining_count() == 0 {
         return;
     }
-    let matches = sample_events(pass, Side::Matches, &counted, sample_size).await;
-    let rows = (counted.services).into_rows(&build_service_spec(), &pass.manifest.build_coverage());
+    let rows = (counted.services.clone())
+        .into_rows(&build_service_spec(), &pass.manifest.build_coverage());
     let mut services = Vec::from_iter(rows.into_iter().filter_map(|mut row| row.group.pop()?));
     services.sort_unstable();
     let side = Side::Baseline { services };
-    let counted = pass
+    let counted_baseline = pass
         .gather_from_all(CountSide { side: side.clone() })
         .await
         .output;
-    let baseline = sample_events(pass, side, &counted, sample_size).await;
-    emit_differences(pass, matches, baseline).await;
+    loop {
+        let nodes = pass.manifest.list_live_nodes();
+        let matches = sample_events(pass, Side::Matches, &counted, sample_size).await;
+        let baseline = sample_events(pass, side.clone(), &counted_baseline, sample_size).await;
+        // A node that only one sample has would itself be a difference.
+        if nodes == pass.manifest.list_live_nodes() {
+            return emit_differences(pass, matches, baseline).await;
+        }
+    }
 }
 
 async fn sample_events(
@@ -79,23 +87,47 @@ pub(super) async fn compare_traces(pass: &mut Pass<'_>, sample_size: u32) {
     }
     let matching = BTreeSet::from_iter(winners.iter().map(|winner| winner.fingerprint));
     let sampled = Vec::from_iter(matching.iter().copied().take(sample_size));
-    let matches = read_features(pass, &sampled, &joined.selections.links.graph).await;
+    loop {
+        let nodes = pass.manifest.list_live_nodes();
+        let matches = read_features(pass, &sampled, &joined.selections.links.graph).await;
+        let operator = SampleIds {
+            baseline: Side::Baseline {
+                services: matches.services.into_iter().collect(),
+            },
+            since,
+            limit: (2 * sample_size) as u32,
+        };
+        let (others, graph) = draw_baseline(pass, operator, &matching, sample_size).await;
+        let baseline = read_features(pass, &others, &graph).await;
+        // A node that only one sample has would itself be a difference.
+        if nodes == pass.manifest.list_live_nodes() {
+            return emit_differences(pass, matches.features, baseline.features).await;
+        }
+    }
+}
 
-    let operator = SampleIds {
-        baseline: Side::Baseline {
-            services: matches.services.into_iter().collect(),
-        },
-        since,
-        limit: (sample_size + matching.len()).min(MAX_OVERSAMPLING * sample_size) as u32,
-    };
-    let ids = pass.gather_from_all(operator).await.output.into_iter();
-    let ids = ids.map(|((fingerprint, rank), time)| (Id { rank, fingerprint }, time));
-    let (mut others, graph) = resolve_ids(pass, ids.collect()).await;
-    let mut known = matching;
-    others.retain(|&trace| known.insert(trace));
-    others.truncate(sample_size);
-    let baseline = read_features(pass, &others, &graph).await;
-    emit_differences(pass, matches.features, baseline.features).await;
+/// Up to `sample_size` traces of the baseline that are not `matching`, and the links that lead to them.
+async fn draw_baseline(
+    pass: &mut Pass<'_>,
+    mut operator: SampleIds,
+    matching: &BTreeSet<u64>,
+    sample_size: usize,
+) -> (Vec<u64>, LinkGraph) {
+    loop {
+        let ids = pass.gather_from_all(operator.clone()).await.output;
+        let limit = operator.limit as usize;
+        let is_last = ids.len() < limit || limit >= MAX_DRAWN_IDS;
+        let ids =
+            (ids.into_iter()).map(|((fingerprint, rank), time)| (Id { rank, fingerprint }, time));
+        let (mut traces, graph) = resolve_ids(pass, ids.collect()).await;
+        let mut known = BTreeSet::new();
+        traces.retain(|trace| !matching.contains(trace) && known.insert(*trace));
+        if is_last || traces.len() >= sample_size {
+            traces.truncate(sample_size);
+            return (traces, graph);
+        }
+        operator.limit = (limit * OVERSAMPLING_STEP).min(MAX_DRAWN_IDS) as u32;
+    }
 }
 
 async fn read_features(pass: &mut Pass<'_>, traces: &[u64], graph: &LinkGraph) -> TraceFeatures {

@@ -17,6 +17,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 const ROWS_PER_PAGE: usize = 500;
+/// After an eviction, a template is listed as new if it has this many times more events than it can have lost.
+const MIN_ERROR_RATIO: u64 = 10;
 
 type Ranked = Vec<(String, TemplateStats)>;
 
@@ -47,9 +49,13 @@ pub(super) async fn list_templates(
         until,
         ..pass.request.window
     });
-    let doubt = before.and_then(|before| find_common_doubt(&coverage, before, count_error));
+    let doubt = before.and_then(|before| find_common_doubt(&coverage, before));
     let is_possibly_old = |stats: &TemplateStats| {
-        before.is_some_and(|before| doubt.is_some() || !stats.is_absence_shown(before))
+        before.is_some_and(|before| {
+            doubt.is_some()
+                || !stats.is_absence_shown(before)
+                || stats.count <= MIN_ERROR_RATIO * count_error
+        })
     };
     if let Some(before) = before {
         ranked.retain(|(_, stats)| stats.first_seen >= before.until);
@@ -58,9 +64,10 @@ pub(super) async fn list_templates(
             .filter(|(_, stats)| is_possibly_old(stats))
             .count();
         if doubtful_count > 0 {
-            let cause = doubt
-                .as_deref()
-                .unwrap_or("their logs do not reach back far enough");
+            let cause = doubt.as_deref().unwrap_or(match count_error {
+                0 => "their logs do not reach back far enough",
+                _ => "rare templates were dropped",
+            });
             let treatment = match includes_possible {
                 true => "marked",
                 false => "left out; --possible lists them",
@@ -85,7 +92,7 @@ pub(super) async fn list_templates(
                 services: stats.services.iter().cloned().collect(),
                 series: stats.histogram.build_series(extent),
                 example: examples.remove(&stats.newest),
-                is_possibly_old: is_possibly_old(stats),
+                is_possibly_old: is_possibly_old(stats) || (before.is_some() && count_error > 0),
             }))
         };
         pass.emit(Vec::from_iter(page.iter().map(build_row))).await;
@@ -111,13 +118,12 @@ fn report_count_error(pass: &mut Pass<'_>, count_error: u64, ranked: &Ranked, ne
 }
 
 /// Why any template may have occurred in `before` without being counted.
-fn find_common_doubt(coverage: &Coverage, before: Window, count_error: u64) -> Option<String> {
+fn find_common_doubt(coverage: &Coverage, before: Window) -> Option<String> {
     let incomplete = coverage.list_failed_nodes().into_iter().find(|node| {
         (node.gaps.iter())
             .any(|gap| gap.reason != GapReason::BeforeOldestLog && gap.window.overlaps(before))
     });
-    let cause = incomplete.map(|node| format!("the earlier logs of {} are not covered", node.node));
-    cause.or_else(|| (count_error > 0).then(|| "rare templates were dropped".to_owned()))
+    incomplete.map(|node| format!("the earlier logs of {} are not covered", node.node))
 }
 
 async fn read_examples(
