@@ -39,6 +39,8 @@ A query must give a useful answer within 500 ms while some nodes are paused, slo
 | One paused node | p50 176 ms, max 220 ms. The final revision comes after about 790 ms |
 | Beside 8 and 64 full scans | 182 and 218 ms |
 
+A long scan (8 agents on 4 cores, 2.6 GB) has matches from at least 7 nodes after 500 to 620 ms. With `--timeout 1s`, all 8 have a range.
+
 A healthy flagship query costs the agents 15 to 20% more CPU than in 0.2.0 (47 to 50 ms against 35 to 42 ms), but that compares a `quick` build with a release build.
 
 On 100 real machines with all incident faults (8306d3e), the useful answer took p50 633 ms and p99 1,843 ms. The simulation had hidden two causes:
