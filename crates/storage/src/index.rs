@@ -17,6 +17,7 @@ pub mod shape_table;
 pub mod shared_slice;
 pub mod stored_rows;
 pub mod summary;
+pub mod table_cache;
 pub mod text;
 pub mod trace_directory;
 pub mod words;
@@ -25,13 +26,14 @@ use block::Block;
 use codec::Result;
 use foldhash::HashMap;
 use insitu_model::store::Work;
-use lru::LruCache;
 use parking_lot::Mutex;
 use segment::{Extent, Segment};
 use shape_table::{ShapeHead, ShapeTable};
 use std::any::{Any, TypeId};
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Instant;
+use table_cache::TableCache;
 use trace_directory::TraceDirectory;
 
 /// The memory for decoded shape and block tables.
@@ -104,26 +106,17 @@ impl SegmentSet {
     }
 }
 
-/// Decoded tables with their sizes, by segment ID and type.
-struct Cache {
-    entries: LruCache<(u64, TypeId), (Arc<dyn Any + Send + Sync>, usize)>,
-    size: usize,
-}
-
 /// No lock is held during a read.
 pub struct Index {
     segments: Mutex<Arc<SegmentSet>>,
-    cache: Mutex<Cache>,
+    cache: Mutex<TableCache>,
 }
 
 impl Default for Index {
     fn default() -> Index {
         Index {
             segments: Mutex::default(),
-            cache: Mutex::new(Cache {
-                entries: LruCache::unbounded(),
-                size: 0,
-            }),
+            cache: Mutex::new(TableCache::new(CACHE_BYTES)),
         }
     }
 }
@@ -136,7 +129,7 @@ impl Index {
     pub fn publish(&self, segments: Vec<Arc<Segment>>) {
         let set = Arc::new(SegmentSet::new(segments));
         let previous = std::mem::replace(&mut *self.segments.lock(), set.clone());
-        let Cache { entries, size } = &mut *self.cache.lock();
+        let mut cache = self.cache.lock();
         for removed in previous
             .segments
             .iter()
@@ -147,9 +140,7 @@ impl Index {
                 TypeId::of::<Vec<ShapeHead>>(),
                 TypeId::of::<Vec<Block>>(),
             ] {
-                *size -= entries
-                    .pop(&(removed.id, type_id))
-                    .map_or(0, |entry| entry.1);
+                cache.remove(removed.id, type_id);
             }
         }
     }
@@ -171,28 +162,12 @@ impl Index {
         segment: &Segment,
         read: impl FnOnce() -> Result<(T, usize)>,
     ) -> Result<Arc<T>> {
-        let key = (segment.id, TypeId::of::<T>());
-        let cached = self
-            .cache
-            .lock()
-            .entries
-            .get(&key)
-            .and_then(|entry| entry.0.clone().downcast().ok());
-        if let Some(value) = cached {
+        if let Some(value) = self.cache.lock().get(segment.id, Instant::now()) {
             return Ok(value);
         }
-        let (value, value_size) = read()?;
+        let (value, size) = read()?;
         let value = Arc::new(value);
-        let Cache { entries, size } = &mut *self.cache.lock();
-        *size += value_size;
-        *size -= entries
-            .put(key, (value.clone(), value_size))
-            .map_or(0, |entry| entry.1);
-        while *size > CACHE_BYTES
-            && let Some((_, entry)) = entries.pop_lru()
-        {
-            *size -= entry.1;
-        }
+        (self.cache.lock()).insert(segment.id, value.clone(), size, Instant::now());
         Ok(value)
     }
 }

@@ -49,6 +49,8 @@ struct Preamble {
     shape_count: usize,
     /// The length of all shapes' lists of templates together.
     id_count: usize,
+    /// The distinct lists of templates that have a column, which are few.
+    number_lists: Vec<Vec<u32>>,
     fields: Vec<(FieldKey, Kind)>,
     variables: Vec<Variables>,
     attributes: Vec<Attributes>,
@@ -75,11 +77,11 @@ fn write_indexes<T: Copy + Eq + Hash>(
 }
 
 /// Reads `count` indexes that [`write_indexes`] wrote, and returns the values of `distinct` that they stand for.
-fn read_indexes<'a, T>(
+fn read_indexes<'a, 'b, T>(
     decoder: &mut Decoder<'a>,
     count: usize,
-    distinct: &'a [T],
-) -> Result<impl Iterator<Item = &'a T> + use<'a, T>> {
+    distinct: &'b [T],
+) -> Result<impl Iterator<Item = &'b T> + use<'a, 'b, T>> {
     let column = decoder.read_fixed_column(count)?;
     let is_valid = |index| index < distinct.len() as u64;
     ensure(column.list_values(count).all(is_valid), "table index")?;
@@ -109,9 +111,10 @@ impl ShapeTable {
         let fields = write_indexes(&mut columns, fields).into_iter();
         let variables = write_indexes(&mut columns, dictionary.variables.iter().copied());
         let attributes = write_indexes(&mut columns, shapes.clone().map(|shape| shape.attributes));
-        let shape_columns: [fn(&Shape) -> u64; 5] = [
+        let number_lists = shapes.clone().map(|shape| &*shape.number_templates);
+        let number_lists = write_indexes(&mut columns, number_lists);
+        let shape_columns: [fn(&Shape) -> u64; 4] = [
             |shape| shape.templates.len() as u64,
-            |shape| shape.number_templates.len() as u64,
             |shape| shape.row_count,
             |shape| shape.min_length.into(),
             |shape| shape.stored_list.map_or(0, |list| u64::from(list) + 1),
@@ -125,12 +128,13 @@ impl ShapeTable {
             &mut columns,
             postings.map(|list| (list.end - list.start).into()),
         );
-        let ids = shapes.flat_map(|shape| shape.templates.iter().chain(&shape.number_templates));
+        let ids = shapes.flat_map(|shape| shape.templates.iter());
         write_fixed_column(&mut columns, ids.clone().map(|&id| id.into()));
         let preamble = Preamble {
             template_count: templates.len(),
             shape_count: dictionary.shapes.len(),
             id_count: ids.count(),
+            number_lists: number_lists.into_iter().map(<[u32]>::to_vec).collect(),
             fields: fields.map(|(field, kind)| (field.clone(), kind)).collect(),
             variables,
             attributes,
@@ -190,7 +194,8 @@ impl ShapeTable {
             + text_bytes.len()
             + templates.len() * (size_of::<Template>() + size_of::<Variables>())
             + shapes.len() * (size_of::<Shape>() + size_of::<Section>())
-            + preamble.id_count * size_of::<u32>();
+            + (preamble.id_count + preamble.number_lists.iter().map(Vec::len).sum::<usize>())
+                * size_of::<u32>();
         let table = ShapeTable {
             dictionary: Dictionary {
                 templates,
@@ -226,35 +231,42 @@ fn decode_shapes<'a>(
 ) -> Result<(Vec<Shape>, Vec<Section>)> {
     let count = preamble.shape_count;
     let attributes = read_indexes(decoder, count, &preamble.attributes)?;
+    let number_lists = preamble.number_lists.iter();
+    let number_lists =
+        Vec::from_iter(number_lists.map(|ids| SharedSlice::from_iter(ids.iter().copied())));
+    let number_templates = read_indexes(decoder, count, &number_lists)?;
     let template_counts = decoder.read_fixed_column(count)?;
-    let number_counts = decoder.read_fixed_column(count)?;
     let row_counts = decoder.read_fixed_column(count)?;
     let min_lengths = decoder.read_fixed_column(count)?;
     let stored_lists = decoder.read_fixed_column(count)?;
     let starts = decoder.read_fixed_column(count)?.list_values(count);
     let lengths = decoder.read_fixed_column(count)?.list_values(count);
     let mut ids: SharedSlice<u32> = decoder.read_fixed_u32s(preamble.id_count)?;
-    let max_id = ids.iter().fold(0, |max_id, &id| max_id.max(id));
+    let get_max_id = |ids: &SharedSlice<u32>| ids.iter().copied().max();
+    let max_id = number_lists
+        .iter()
+        .chain([&ids])
+        .filter_map(get_max_id)
+        .max();
     ensure(
-        ids.is_empty() || (max_id as usize) < preamble.template_count,
+        max_id.is_none_or(|id| (id as usize) < preamble.template_count),
         "template ID",
     )?;
     let mut shapes = Vec::with_capacity(count);
-    for (index, &attributes) in attributes.enumerate() {
+    for (index, (&attributes, number_templates)) in attributes.zip(number_templates).enumerate() {
         let templates = ids.split_off_start(template_counts.get(index));
-        let number_templates = ids.split_off_start(number_counts.get(index));
         let stored_list = stored_lists.get(index);
         ensure(
             stored_list <= preamble.stored_lists.len() as u64,
             "stored list",
         )?;
-        let (Some(templates), Some(number_templates)) = (templates, number_templates) else {
+        let Some(templates) = templates else {
             return Err(IndexError::Corrupt("shape"));
         };
         shapes.push(Shape {
             attributes,
             templates,
-            number_templates,
+            number_templates: number_templates.clone(),
             row_count: row_counts.get(index),
             min_length: min_lengths.get(index) as u32,
             stored_list: (stored_list as u32).checked_sub(1),
