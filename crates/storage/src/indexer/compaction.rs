@@ -111,9 +111,10 @@ fn choose_merge_inputs(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<
             .filter(|used| tiers.contains(&get_tier(used)))
             .collect();
         let count_fitting = |run: &[&SegmentUse]| count_fitting(run, quota);
-        let run = match min_count {
-            BACKFILL_FAN_IN => find_backfill_run(&candidates, |used| used.window, count_fitting),
-            _ => find_run(&candidates, min_count, count_fitting),
+        // The first tier has the seconds of live files, between which a quiet log has gaps.
+        let run = match phase == Phase::Backfill && tiers.start > 0 {
+            true => find_backfill_run(&candidates, min_count, |used| used.window, count_fitting),
+            false => find_run(&candidates, min_count, count_fitting),
         };
         run.map(<[_]>::to_vec)
     })
@@ -123,6 +124,7 @@ fn choose_merge_inputs(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<
 /// which are oldest first, has no gap that is longer than the segments on its two sides.
 fn find_backfill_run<T>(
     candidates: &[T],
+    min_count: usize,
     get_window: impl Fn(&T) -> Window,
     count_fitting: impl Fn(&[T]) -> usize,
 ) -> Option<&[T]> {
@@ -133,8 +135,7 @@ fn find_backfill_run<T>(
         newer.since.saturating_sub(older.until)
             <= get_length(older).saturating_add(get_length(newer))
     };
-    (candidates.chunk_by(are_adjacent))
-        .find_map(|run| find_run(run, BACKFILL_FAN_IN, &count_fitting))
+    (candidates.chunk_by(are_adjacent)).find_map(|run| find_run(run, min_count, &count_fitting))
 }
 
 /// The first run of `candidates` that is worth a merge. `count_fitting` limits the length of a run.
@@ -272,7 +273,8 @@ mod tests {
         let find = |counts: [i64; 3]| {
             let days = (0..).zip(counts);
             let windows = Vec::from_iter(days.flat_map(|(day, count)| list_windows(day, count)));
-            find_backfill_run(&windows, |window| *window, |run| run.len().min(4)).map(<[_]>::to_vec)
+            find_backfill_run(&windows, FAN_IN, |window| *window, |run| run.len().min(4))
+                .map(<[_]>::to_vec)
         };
         assert_eq!(find([3, 2, 3]), None);
         assert_eq!(find([3, 5, 3]), Some(list_windows(1, 4).collect()));
