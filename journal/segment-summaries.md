@@ -22,6 +22,8 @@ doubles CPU times and makes wall times vary by 2x. Bytes are exact.
 | Costly tuples are kept, up to 524,288 | `{"FOR UPDATE"} and {level:error}`: log read | 5.5 GB | 1.8 GB |
 | The live tail in memory | Flagship on 4 live nodes at 27 queries a second: log read, against 0.2.0 | 2.6 MB | 0.6 MB |
 | Lookups by ID load 8 bytes per shape | Per segment with a hit, on a cache miss | about 50 KB read, 240 KB decompressed | 4.5 KB, 17 KB |
+| Large tables evict only idle ones, and shapes share their lists of column templates | `{service:payment retrying} times 2` on 1.5 GB of generated wide events in 23 segments: CPU; index read | 151-156 ms; 3.5 MB | 58-72 ms; 1.5 MB |
+| A backfill merges only segments that are adjacent in time | One of four daily gzip files: segments with that day; index read | 15 of 17; 4.4 MB | 3 of 16; 0.5 MB |
 
 The summary, the constant directory and the split into sections added 0 to 5% to the index, and 8% on the nodes with wide events, whose
 lists of choices no longer share one zstd frame. In the live test parsing fell to about 1% of the profile, but a query still cost each node
@@ -41,9 +43,13 @@ lists of choices no longer share one zstd frame. In the live test parsing fell t
   the shapes by what the selection can see of their templates took it out of the profile.
 - **The tail as a segment in memory** would cost a build, which is several parses, for a single query. A row with level, service and IDs adds
   little to the one parse that the first query needs anyway, and a literal search of the raw bytes stands in for templates.
+- **Adjacency only for the backfill's large merges** was my first fix, and changed nothing. Builds of wide events fill their memory after about
+  8 MB of log, so the days were mixed in the second tier.
 
 ## What is left
 
 The flagship's count round takes 5 ms of its 25 at best. The rest fetches 100 traces: two link rounds of 5 ms together, and 7,000 lines that
 are located, read, parsed and encoded. Its profile is flat, with no function over 5%. Choices still count towards the 4 MiB that stop a merge,
 so nodes with long lists have a segment per 35-55 MB of log, and each segment that may match costs about a millisecond.
+Generated wide events have 7,000 shapes of 45 templates per 70 MB, so the 23 tables above do not all fit the cache, and a rare word still visits
+every shape. A list of shapes for each template, with the shapes' templates in pages like their texts, would remove both costs. It is not built.
