@@ -331,6 +331,34 @@ pub struct Stats {
 pub struct Plan {
     pub description: String,
     pub rounds: Vec<RoundStats>,
+    /// The most bytes first.
+    #[serde(default)]
+    pub log_read_causes: Vec<LogReadCause>,
+}
+
+/// Why a query read parts of the logs that are indexed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogReadCause {
+    /// Names the filter or the fields, and says what the index lacks for them.
+    pub cause: String,
+    pub bytes: u64,
+}
+
+impl LogReadCause {
+    /// Causes with fewer bytes than this many others are left out.
+    const MAX_COUNT: usize = 8;
+
+    /// Adds `others` to `causes`, which has each cause once and the most bytes first.
+    pub fn merge(causes: &mut Vec<LogReadCause>, others: Vec<LogReadCause>) {
+        for other in others {
+            match causes.iter_mut().find(|known| known.cause == other.cause) {
+                Some(known) => known.bytes = known.bytes.saturating_add(other.bytes),
+                None => causes.push(other),
+            }
+        }
+        causes.sort_by_key(|known| std::cmp::Reverse(known.bytes));
+        causes.truncate(Self::MAX_COUNT);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Filters: what one event must satisfy.
 
+mod display;
 mod line;
 mod literals;
 mod range;

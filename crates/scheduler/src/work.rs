@@ -1,6 +1,8 @@
 //! The unit of scheduling: one query on one node, or the indexer.
 
 use crate::runner::end_expired_slice;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -20,6 +22,9 @@ pub struct Work {
     pub progress: AtomicU64,
     pub log_bytes_read: AtomicU64,
     pub index_bytes_read: AtomicU64,
+    /// The part of `log_bytes_read` that filters and projections needed despite the index, by a description of the
+    /// cause. The query takes the entries when it reports them.
+    pub log_read_causes: Mutex<BTreeMap<String, u64>>,
     pub(crate) user: String,
     cpu_nanos: AtomicU64,
     is_demoted: AtomicBool,

@@ -19,6 +19,7 @@ mod predicates;
 mod prefilter;
 mod projector;
 mod pruning;
+mod read_causes;
 mod report;
 mod scan;
 mod search;

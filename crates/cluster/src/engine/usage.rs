@@ -2,13 +2,15 @@
 
 use crate::protocol::{self, NodeIndex};
 use insitu_model::coverage::Round;
-use insitu_model::record::{RoundStats, Stats};
+use insitu_model::record::{LogReadCause, RoundStats, Stats};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(super) struct QueryUsage {
     coordinator: NodeIndex,
     rounds: Vec<(Round, Usage)>,
+    /// Of all rounds.
+    pub log_read_causes: Vec<LogReadCause>,
 }
 
 #[derive(Default)]
@@ -24,10 +26,12 @@ impl QueryUsage {
         QueryUsage {
             coordinator,
             rounds: Vec::new(),
+            log_read_causes: Vec::new(),
         }
     }
 
     pub fn add_usage(&mut self, round: Round, usage: protocol::Usage) {
+        LogReadCause::merge(&mut self.log_read_causes, usage.log_read_causes);
         self.get_round(round).add_bytes(
             usage.received_bytes,
             usage.log_bytes_read,

@@ -33,6 +33,7 @@ use crate::protocol::{Block, CallMode, LeafReport, NodeIndex, Start, Usage, Valu
 use crate::statement::{Statement, get_timeline_window};
 use insitu_join::get_step_scans;
 use insitu_model::coverage::GapReason;
+use insitu_model::record::LogReadCause;
 use insitu_model::request::Request;
 use insitu_model::store::{LogStore, Snapshot, SnapshotReport, StepScan, Work};
 use insitu_query::Micros;
@@ -216,6 +217,10 @@ impl Leaf {
             received_bytes: Vec::new(),
             log_bytes_read: totals.0 - previous.0,
             index_bytes_read: totals.1 - previous.1,
+            log_read_causes: std::mem::take(&mut *self.work.log_read_causes.lock())
+                .into_iter()
+                .map(|(cause, bytes)| LogReadCause { cause, bytes })
+                .collect(),
         };
         let metrics = &self.agent.config.metrics;
         metrics

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use insitu_join::ClockOffset;
 use insitu_model::coverage::GapReason;
 use insitu_model::links::IdPresence;
+use insitu_model::record::LogReadCause;
 use insitu_model::store::SnapshotReport;
 use insitu_query::Micros;
 
@@ -173,11 +174,14 @@ pub(crate) struct Usage {
     pub received_bytes: Vec<(NodeIndex, u64)>,
     pub log_bytes_read: u64,
     pub index_bytes_read: u64,
+    /// See [`insitu_model::store::Work::log_read_causes`]. A cause occurs once.
+    pub log_read_causes: Vec<LogReadCause>,
 }
 tag_struct!(Usage {
     1: received_bytes,
     2: log_bytes_read,
-    3: index_bytes_read
+    3: index_bytes_read,
+    4: log_read_causes
 });
 
 impl Call {
@@ -250,6 +254,7 @@ impl Usage {
         self.received_bytes.extend(other.received_bytes);
         self.log_bytes_read += other.log_bytes_read;
         self.index_bytes_read += other.index_bytes_read;
+        LogReadCause::merge(&mut self.log_read_causes, other.log_read_causes);
     }
 
     /// Leaves one entry per node in `received_bytes`.

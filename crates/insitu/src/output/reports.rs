@@ -8,7 +8,7 @@ use super::table::Align::{Left, Right};
 use super::table::Table;
 use insitu_model::coverage::Coverage;
 use insitu_model::problems::EXPIRY_WARNING;
-use insitu_model::record::{NodeReport, Plan, RunningQuery};
+use insitu_model::record::{LogReadCause, NodeReport, Plan, RunningQuery};
 use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, get_current_time};
 use jiff::tz::TimeZone;
@@ -134,9 +134,17 @@ pub fn format_plan(plan: &Plan) -> String {
         width: None,
         zone: TimeZone::UTC,
     };
+    let format_cause = |LogReadCause { cause, bytes }: &LogReadCause| {
+        format!(
+            "read {} of indexed logs for {}\n",
+            format_bytes(*bytes),
+            escape_text(cause)
+        )
+    };
     format!(
-        "plan: {}\n{}",
+        "plan: {}\n{}{}",
         escape_lines(plan.description.as_bytes()),
-        table.format(&plain)
+        table.format(&plain),
+        String::from_iter(plan.log_read_causes.iter().map(format_cause))
     )
 }

@@ -350,7 +350,13 @@ impl Equals {
 /// The case-folded value, with `*` for each wildcard.
 impl std::fmt::Display for Equals {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let segments: Vec<&[u8]> = self.segments.iter().collect();
+        self.segments.fmt(formatter)
+    }
+}
+
+impl std::fmt::Display for Segments {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let segments: Vec<&[u8]> = self.iter().collect();
         formatter.write_str(&String::from_utf8_lossy(&segments.join(&b'*')))
     }
 }

@@ -131,6 +131,9 @@ impl NodeSnapshot {
         if counts.iter().any(|&count| count > 0) {
             first.file.has_matches.store(true, Ordering::Relaxed);
         }
+        verifier
+            .read_causes
+            .report(plan.decider.predicates, &self.work);
         sink.add_counts(&counts);
         output.flush_groups();
         output.batch.flush(first.file, sink)

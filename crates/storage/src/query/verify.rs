@@ -6,6 +6,7 @@
 use super::blocks::{BlockView, RowMatch, select_rows};
 use super::decide::PredicateMask;
 use super::output::Output;
+use super::read_causes::ReadCauses;
 use super::select::Value;
 use crate::content::{Locator, Reader};
 use crate::index::block::Column;
@@ -45,6 +46,7 @@ pub struct Verifier {
     hits: Vec<Hit>,
     log: Option<(Reader, EventReader)>,
     buffer: Vec<u8>,
+    pub read_causes: ReadCauses,
     /// The rows that matched when they were parsed, in file order, and their tuples with their projected values.
     pub parsed_matches: Vec<RowMatch>,
     pub parsed_tuples: Vec<Tuple>,
@@ -187,6 +189,7 @@ impl Verifier {
             [range.start, range.end - 1].map(|row| view.get_rows().get_frames(row, block));
         let bytes = reader.read_range(first.start..last.end, &mut self.buffer)?;
         let predicates = self.open_predicates | view.task.prefiltered_predicates;
+        self.read_causes.add_read(view, predicates, bytes.len());
         let searched = find_hits(view, range.clone(), bytes, predicates, &mut self.hits);
         let pending = [range.start, range.end].map(|row| {
             self.pending

@@ -4,8 +4,8 @@ use crate::protocol::{tag_enum, tag_struct};
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use insitu_model::record::{
     Certainty, ClockCorrection, Count, Estimate, EventId, Line, LineContent, LineIds, LineKey,
-    NodeHealth, NodeReport, Part, Placement, Plan, Progress, Record, RoundStats, RunningQuery,
-    Span, Stats, Status, Summary, Trace,
+    LogReadCause, NodeHealth, NodeReport, Part, Placement, Plan, Progress, Record, RoundStats,
+    RunningQuery, Span, Stats, Status, Summary, Trace,
 };
 use insitu_model::store::{SnapshotReport, StoreStatus};
 use insitu_model::timeline::LoggedDuration;
@@ -163,8 +163,10 @@ tag_struct!(Stats {
 });
 tag_struct!(Plan {
     1: description,
-    2: rounds
+    2: rounds,
+    3: log_read_causes
 });
+tag_struct!(LogReadCause { 1: cause, 2: bytes });
 tag_struct!(RoundStats { 1: round, 2: stats });
 tag_struct!(LineContent { 1: 0 });
 tag_struct!(Coverage {
