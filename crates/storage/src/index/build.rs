@@ -253,8 +253,8 @@ impl SegmentBuilder {
             if let Some(template_id) = template_id {
                 let has_dropped_words = writer.dictionary.variables[template_id as usize]
                     .unindex(dropped_lengths[value.field]);
-                if has_dropped_words {
-                    let template = &mut writer.dictionary.templates[template_id as usize];
+                let template = &mut writer.dictionary.templates[template_id as usize];
+                if has_dropped_words && !template.kind.has_column_values() {
                     Arc::make_mut(&mut template.field).targets |= FieldKey::PARTLY_INDEXED;
                 }
             }

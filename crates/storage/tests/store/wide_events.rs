@@ -1,10 +1,12 @@
 //! Filters on events with many varied fields read few of the log's bytes.
 
-use crate::support::{count_matches, create_index_config, open_indexed, write_log};
-use insitu_model::store::LogStore;
+use crate::support::{count_matches, create_index_config, find_lines, open_indexed, write_log};
+use insitu_model::store::{LogStore, Work};
+use insitu_query::time::Window;
 use rand::prelude::*;
 use std::fmt::Write;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use tempfile::TempDir;
 
 const EVENT_COUNT: usize = 20_000;
@@ -144,4 +146,31 @@ fn a_fixed_start_before_free_text_reads_no_log() {
             "{filter}"
         );
     }
+}
+
+#[test]
+fn a_filter_that_reads_the_log_reports_its_cause() {
+    let (store, _root) = open_store(&create_log());
+    let list_causes = |filter: &str| {
+        let work = Arc::new(Work::default());
+        find_lines(&*store.open_snapshot(work.clone()), filter, Window::ALL, 0);
+        let causes = std::mem::take(&mut *work.log_read_causes.lock());
+        assert_eq!(
+            causes.values().sum::<u64>(),
+            work.log_bytes_read.load(Ordering::Relaxed),
+            "{filter}"
+        );
+        Vec::from_iter(causes.into_keys())
+    };
+    assert!(list_causes("starvation").is_empty());
+    assert_eq!(
+        list_causes("level:info job:*abc*"),
+        [
+            r#"job:"*abc*": a wildcard can match inside variable words, which the index has only as hashes"#
+        ]
+    );
+    assert_eq!(
+        list_causes(r#"~"a\d{9}""#),
+        [r#"~"a\d{9}": the index does not have this text"#]
+    );
 }

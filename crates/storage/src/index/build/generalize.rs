@@ -210,9 +210,13 @@ impl FieldPlan {
         }
     }
 
+    pub fn allows_choice_column(&self) -> bool {
+        self.has_choices && self.column_bytes > 0
+    }
+
     /// Maps the field's values with `detail`.
     pub fn apply(&mut self, collector: &Collector, detail: Detail) {
-        let detail = if detail == Detail::Choice && !(self.has_choices && self.column_bytes > 0) {
+        let detail = if detail == Detail::Choice && !self.allows_choice_column() {
             detail.reduce()
         } else {
             detail
@@ -253,7 +257,7 @@ impl FieldPlan {
             .words
             .take()
             .unwrap_or_else(|| FieldWords::new(&values));
-        if min_count > 0 {
+        if matches!(detail, Detail::Frequent(_)) {
             words.count_rows(&values);
         }
         let map_value = |index: usize, detail, max_length| {

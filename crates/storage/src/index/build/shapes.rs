@@ -9,6 +9,9 @@ use hashbrown::HashTable;
 use std::cmp::Reverse;
 
 const ANONYMOUS_TEMPLATE: u32 = 0;
+/// With more shapes than this and two per message, fields multiply them. Every query then pays for each combination,
+/// and a merged segment has ever more.
+const PREFERRED_SHAPE_COUNT: usize = 256;
 const MAX_PATTERN_SLOTS: usize = 1 << 13;
 
 pub struct Shapes {
@@ -59,6 +62,7 @@ impl Shapes {
             shapes: Vec::new(),
             shape_ids: Vec::new(),
         };
+        let mut is_first_attempt = true;
         loop {
             let message_count: usize = shapes
                 .plans
@@ -68,6 +72,14 @@ impl Shapes {
                 .sum();
             let max_count = 512 + (4 * message_count).min(row_count / 12);
             shapes.number_templates(collector);
+            if std::mem::take(&mut is_first_attempt) {
+                let preferred_count = PREFERRED_SHAPE_COUNT + 2 * message_count;
+                if shapes.group_rows(collector, max_count.min(preferred_count)) {
+                    break;
+                }
+                shapes.move_to_columns(collector);
+                continue;
+            }
             if shapes.group_rows(collector, max_count) {
                 break;
             }
@@ -139,6 +151,19 @@ impl Shapes {
         }
         self.shapes = table.shapes;
         true
+    }
+
+    /// Gives a column of choices to each ordinary field with several exact templates that can have one. No detail is lost.
+    fn move_to_columns(&mut self, collector: &Collector) {
+        for plan in &mut self.plans {
+            if plan.is_ordinary
+                && plan.detail == Detail::Exact
+                && plan.template_count > 1
+                && plan.allows_choice_column()
+            {
+                plan.apply(collector, Detail::Choice);
+            }
+        }
     }
 
     /// Drops, in this order: the variety of ordinary fields, the names of rare fields, and the variety of

@@ -13,6 +13,8 @@ use insitu_formats::scan::is_lowercase_hex;
 const MAX_COMMON_NUMBER_LENGTH: usize = 3;
 /// Words up to this length are in so many blocks that their entries exclude little.
 const MAX_SHORT_WORD_LENGTH: u32 = 4;
+/// Longer numbers are usually IDs, which filters search for. Shorter ones in a column are mostly compared.
+const MAX_MEASURE_LENGTH: u32 = 6;
 const BLOCK_BITS: u32 = 14;
 pub const MAX_BLOCK_COUNT: usize = 1 << BLOCK_BITS;
 const LENGTH_BITS: u32 = 6;
@@ -226,7 +228,7 @@ impl Tokens {
 fn get_cost_factor(class: u32, has_columns: &[bool]) -> u64 {
     match class % (1 << LENGTH_BITS) {
         ADDRESS_CLASS => 1,
-        _ if has_columns[(class >> LENGTH_BITS) as usize] => 64,
+        ..=MAX_MEASURE_LENGTH if has_columns[(class >> LENGTH_BITS) as usize] => 64,
         1..=MAX_SHORT_WORD_LENGTH => 32,
         length_class if length_class == SPAN_ID_CLASSES[1] => 32,
         length_class if length_class == SPAN_ID_CLASSES[0] => 6,

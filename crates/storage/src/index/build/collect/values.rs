@@ -22,7 +22,7 @@ const MAX_CHOICE_BYTES: usize = 128;
 const UNIQUE_SAMPLE_COUNT: u32 = 512;
 /// So are those of a longer list that occur less than twice on average. In the word directory they take a third of
 /// the size, and no query or merge has to load them.
-const LONG_LIST_BYTES: usize = 64 << 10;
+const LONG_LIST_BYTES: usize = 40 << 10;
 /// The template of a longer value is a prefix.
 const MAX_TEMPLATE_BYTES: usize = 1 << 10;
 /// The same for values that hardly repeat.

@@ -1,7 +1,7 @@
 //! Moves the templates of a field from its rows' shapes to a column. The shapes would otherwise be the combinations
 //! of all fields' templates, and a limit on those would turn the constant words of most fields into variables.
 
-use super::{Detail, FieldPlan, MAX_FIELD_TEMPLATES};
+use super::{Detail, FieldPlan, MAX_FIELD_TEMPLATES, summarize_templates};
 use crate::index::build::collect::Collector;
 use crate::index::decimal::Decimal;
 use crate::index::dictionary::{Kind, PREFIX_END};
@@ -12,10 +12,11 @@ const MAX_CHOICE_COUNT: usize = 1 << 10;
 const MIN_CHOICE_COUNT: usize = 4;
 /// Past [`MAX_FIELD_TEMPLATES`], a choice needs this many rows on average.
 const ROWS_PER_CHOICE: usize = 8;
-/// Rarer templates are replaced by plain words once rare words are variables.
+/// Rarer templates are replaced by plain words only if the choices do not fit otherwise. Each puts the field's common
+/// words in the word directory, after which a search for them reads its block.
 const MIN_TEMPLATE_ROWS: u32 = 2;
-/// More words become variables while over one row in this many has no template.
-const TEXT_ROW_DIVISOR: u32 = 32;
+/// More words become variables while over one row in this many has a template of its own.
+const SINGLE_ROW_DIVISOR: usize = 32;
 
 impl FieldPlan {
     /// Gives the field one template of [`Kind::MaskedChoice`], and subtracts the size of its column from
@@ -46,21 +47,21 @@ impl FieldPlan {
             .get_first_detail(collector, max_count)
             .max(Detail::Masked);
         while detail < Detail::Words {
-            let min_count = if detail == Detail::Masked {
-                0
-            } else {
-                MIN_TEMPLATE_ROWS
-            };
-            self.map_values(collector, detail, min_count, false);
-            detail = detail.reduce();
+            self.map_values(collector, detail, 0, false);
             if self.template_count < MIN_CHOICE_COUNT {
                 break;
             }
-            if self.template_count <= max_count
-                && self.template_bytes as u64 <= max_template_bytes
-                && (detail == Detail::Words
-                    || self.count_text_rows(collector) <= row_count / TEXT_ROW_DIVISOR)
-            {
+            let fits = |plan: &FieldPlan| {
+                plan.template_count <= max_count && plan.template_bytes as u64 <= max_template_bytes
+            };
+            let is_accepted = detail == Detail::Masked && fits(self)
+                || detail.reduce() == Detail::Words
+                || self.count_single_rows(collector) <= row_count as usize / SINGLE_ROW_DIVISOR;
+            if is_accepted && !fits(self) {
+                self.map_values(collector, detail, MIN_TEMPLATE_ROWS, false);
+            }
+            detail = detail.reduce();
+            if is_accepted && fits(self) {
                 *free_column_bytes =
                     free_column_bytes.saturating_sub(get_column_bytes(self.template_count));
                 self.convert_to_choices();
@@ -71,11 +72,18 @@ impl FieldPlan {
         false
     }
 
-    fn count_text_rows(&self, collector: &Collector) -> u32 {
-        (self.mappings.iter().zip(&self.value_ids))
-            .filter(|(mapping, _)| mapping.kind == Kind::Text)
-            .map(|(_, &id)| collector.values[id as usize].count)
-            .sum()
+    /// The number of rows that share their template with no other.
+    fn count_single_rows(&self, collector: &Collector) -> usize {
+        let values = Vec::from_iter(
+            self.value_ids
+                .iter()
+                .map(|&id| &collector.values[id as usize]),
+        );
+        let summaries = summarize_templates(&values, &self.mappings);
+        summaries
+            .iter()
+            .filter(|(row_count, _)| *row_count == 1)
+            .count()
     }
 
     /// Numbers the choices in the order of their first values. The field has no numeric column, so no mapping is of
