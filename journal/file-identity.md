@@ -58,6 +58,9 @@ under load. The price is that a reader must find its content again by listing, a
   name order. The key is now the median and the latest time of the first 8 KiB, then the modification time if it is within a minute of those.
 - **An overwrite in a growing file** cannot be told from an append without reading the whole file again. So only what a search returns is checked
   against its filter, and a mismatch discards the file's index.
+- **Reads of many lines at once** lost copied lines together with those that `copytruncate` had destroyed. The logrotate test once lacked 43 lines that
+  were on disk. The first guess was a race in the listing, but their offsets were at no boundary of the copy's buffer. With a copy that lacks the last 10 of
+  9,000 listed lines, a search returned 8,684 and a `gone` gap. A read that fails as `gone` is now halved until it is one line, and the search returns 8,990.
 
 ## A short count that was never reproduced
 
