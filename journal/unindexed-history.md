@@ -24,6 +24,11 @@ The two changes were not timed apart.
 - An archive's length is unknown in a snapshot from before its first read. Without refreshing it, the last frame would stay unindexed, and cost a zstd file a whole pass in each round.
 - Only the end of a file is assumed. Its start could be bounded in the same way, but late lines with old timestamps are common.
 
+## On a busy host
+
+On real one-core machines, 60% busy and beside eight regex scans, two agents without an index gave no range within the timeout. Locally, the same setting gave ranges, but showed two costs. The indexer had
+only half of the spare time, as one user beside the scans' user; it now gets one more share for each waiting query. And each query stopped waiting at 32 MiB, and then read 29 to 56 MB itself; it now waits until 2 MiB are left.
+
 ## A burst
 
 A live tail of over 8 MiB used to count as backlog, at the backfill's rate. Now everything that was written since the agent started is live. A first version exempted only the open tail, and a test

@@ -2,6 +2,7 @@
 
 use crate::work::Work;
 use foldhash::HashMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 /// The CPU time that one work gets at normal priority.
@@ -62,7 +63,10 @@ impl Budget {
     /// The work with the lower rank runs first.
     pub fn get_rank(&self, work: &Work) -> (u64, Duration) {
         let user_nanos = self.get_usage(work).ranking_seconds * 1e9;
-        (user_nanos as u64, work.get_cpu_time())
+        (
+            user_nanos as u64 / (1 + work.waiter_count.load(Relaxed)),
+            work.get_cpu_time(),
+        )
     }
 
     fn get_usage(&self, work: &Work) -> Usage {
@@ -144,5 +148,7 @@ mod tests {
             budget.charge_work(work, QUERY_TIME * factor, now);
         }
         assert!(works.is_sorted_by_key(|work| budget.get_rank(work)));
+        works[2].waiter_count.store(1, Relaxed);
+        assert!(budget.get_rank(&works[2]) < budget.get_rank(&works[0]));
     }
 }

@@ -28,6 +28,8 @@ pub struct Work {
     pub(crate) user: String,
     cpu_nanos: AtomicU64,
     is_demoted: AtomicBool,
+    /// The number of queries that wait for this work. It gets one more user's share for each.
+    pub waiter_count: AtomicU64,
 }
 
 impl Work {

@@ -115,6 +115,7 @@ impl Control {
             state.pass_count
         };
         self.woken.notify_one();
+        self.work.waiter_count.fetch_add(1, Relaxed);
         while let Some(next_count) = self.wait_for_pass(pass_count, work) {
             pass_count = next_count;
             let is_closed = demand.is_closed.load(Relaxed);
@@ -122,6 +123,7 @@ impl Control {
                 break;
             }
         }
+        self.work.waiter_count.fetch_sub(1, Relaxed);
         demand.is_closed.store(true, Relaxed);
     }
 

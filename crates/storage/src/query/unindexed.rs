@@ -13,6 +13,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// A query scans fewer unindexed bytes itself, which its CPU time at normal priority allows.
 const MIN_SHARED_BYTES: u64 = 32 << 20;
+/// A query that waits does so until less is left. It would scan that rest in each round, and so would all that waited with it.
+const MAX_REMAINING_BYTES: u64 = 2 << 20;
 /// If all unindexed content before the window is smaller, it is read, and nothing is assumed.
 const MIN_ASSUMED_BYTES: u64 = 16 << 20;
 /// How much later than its rotation a file's timestamps may be, as when the clock is set back.
@@ -76,11 +78,11 @@ impl NodeSnapshot {
         needed_tasks
     }
 
-    /// The files to wait for, unless a scan of `window` is short without them.
-    fn list_shared_files(&self, window: Window) -> Option<Vec<&LogFile>> {
+    /// The files to wait for, unless a scan of `window` has to parse less than `min_bytes` of them.
+    fn list_shared_files(&self, window: Window, min_bytes: u64) -> Option<Vec<&LogFile>> {
         let lengths = self.files.iter().map(LogFile::estimate_unindexed_length);
         let control = self.shared.indexer.as_ref()?;
-        if lengths.sum::<u64>() < MIN_SHARED_BYTES {
+        if lengths.sum::<u64>() < min_bytes {
             return None;
         }
         let mut tasks = Vec::from_iter(
@@ -96,7 +98,7 @@ impl NodeSnapshot {
         });
         drop(report);
         let byte_count: u64 = tasks.iter().map(ScanTask::get_length).sum();
-        (byte_count >= MIN_SHARED_BYTES).then(|| tasks.iter().map(|task| task.file).collect())
+        (byte_count >= min_bytes).then(|| tasks.iter().map(|task| task.file).collect())
     }
 
     /// See [`insitu_model::store::Snapshot::wait_for_index`].
@@ -105,20 +107,22 @@ impl NodeSnapshot {
             let generation = &file.content.generation;
             (generation.id, generation.length.unwrap_or(u64::MAX))
         };
-        self.list_shared_files(window)?;
+        self.list_shared_files(window, MIN_SHARED_BYTES)?;
         let mut snapshot = self.apply_current_index();
-        let Some(files) = snapshot.list_shared_files(window) else {
+        let Some(files) = snapshot.list_shared_files(window, MIN_SHARED_BYTES) else {
             return Some(snapshot);
         };
         let lengths: HashMap<u64, u64> = files.iter().map(get_length).collect();
         // A later merge may join an extent with one that ends past this snapshot, so each is taken when it is new.
         let is_satisfied = || {
             snapshot = snapshot.apply_current_index();
-            snapshot.list_shared_files(window).is_none()
+            snapshot
+                .list_shared_files(window, MAX_REMAINING_BYTES)
+                .is_none()
         };
         let control = self.shared.indexer.as_ref()?;
         control.wait_for_content(lengths, &self.work, is_satisfied);
-        if let Some(files) = snapshot.list_shared_files(window) {
+        if let Some(files) = snapshot.list_shared_files(window, MIN_SHARED_BYTES) {
             files
                 .iter()
                 .for_each(|file| file.has_waited.store(true, Relaxed));
