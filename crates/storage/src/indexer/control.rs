@@ -12,7 +12,8 @@ const INDEXER_USER: &str = "the indexer";
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(50);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(15);
 /// If the indexer is blocked for this long, as by a hung index disk, a query reads the logs itself.
-const BLOCKED_TIMEOUT: Duration = Duration::from_secs(1);
+/// An `fsync` on a busy disk takes seconds, and must not make all waiting queries scan.
+const BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the indexer's last pass has found.
 #[derive(Default)]
