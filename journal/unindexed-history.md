@@ -26,8 +26,11 @@ The two changes were not timed apart.
 
 ## On a busy host
 
-On real one-core machines, 60% busy and beside eight regex scans, two agents without an index gave no range within the timeout. Locally, the same setting gave ranges, but showed two costs. The indexer had
-only half of the spare time, as one user beside the scans' user; it now gets one more share for each waiting query. And each query stopped waiting at 32 MiB, and then read 29 to 56 MB itself; it now waits until 2 MiB are left.
+This is not solved. On real one-core machines, 60% busy and beside eight regex scans, two agents without an index gave no range within the timeout. Locally, in the same setting with a live file of 1.3 GB,
+12 queries all had ranges after 25 s. Of 24, those that ended first had none in four of five runs. The live file must be indexed whole before the first range, and then all waiting queries run at once at low priority.
+
+Three changes followed, and the runs were too noisy to show a gain of any: the indexer gets up to three users' shares while queries wait, instead of one; a query waits until 2 MiB are left, instead of 32; and it waits
+10 s for a blocked indexer, instead of 1 s. A wrong guess was that a slow `fsync` made queries scan: an index on tmpfs gave the same result.
 
 ## A burst
 

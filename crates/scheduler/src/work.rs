@@ -28,7 +28,7 @@ pub struct Work {
     pub(crate) user: String,
     cpu_nanos: AtomicU64,
     is_demoted: AtomicBool,
-    /// The number of queries that wait for this work. It gets one more user's share for each.
+    /// The number of queries that wait for this work. It gets one more user's share for each of the first two.
     pub waiter_count: AtomicU64,
 }
 
