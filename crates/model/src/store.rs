@@ -285,5 +285,7 @@ pub struct StoreStatus {
     pub index_bytes: u64,
     pub oldest_time: Option<Micros>,
     pub newest_time: Option<Micros>,
+    /// Those that the sources and file names give.
+    pub services: Vec<String>,
     pub notices: Vec<String>,
 }

@@ -141,6 +141,9 @@ test("Jaeger's tags match on any lines of one span", async () => {
     JSON.parse((await call(`/api/traces?service=payment&start=0&${tags}`)).body).data.length;
   assert.equal(await countTraces("tag=bank:north&tag=hold:h7&tag=error:true"), 1);
   assert.equal(await countTraces("tag=bank:north&tag=auditor:a1"), 0);
+  assert.equal(await countTraces("minDuration=90ms&maxDuration=0.1s"), 1);
+  assert.equal(await countTraces("minDuration=91ms"), 0);
+  assert.equal(await countTraces("maxDuration=89ms"), 0);
 });
 
 test("version 3 of Jaeger's API has the same traces as OTLP, and an alias for another kind of ID", async () => {

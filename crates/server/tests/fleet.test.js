@@ -102,5 +102,5 @@ test("a missing node is named in a banner, the count, the histogram and the flee
   await ui.waitForText("#fleet header", "1 with problems");
   const rows = await ui.page.locator("#fleet .list .row").allTextContents();
   assert.match(rows[0], /^paymentunreachable/);
-  assert.match(rows[1], /^checkoutok.*2026-03-01 10:00:00 to 2026-03-01 10:39:00/);
+  assert.match(rows[1], /^checkoutokcheckout.*2026-03-01 10:00:00 to 2026-03-01 10:39:00/);
 });

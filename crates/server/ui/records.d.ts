@@ -118,7 +118,20 @@ export interface RunningQuery {
   text: string;
 }
 
-type DataRecord = Line | Trace | Row | NodeStatus | RunningQuery;
+export interface Pattern {
+  type: "pattern";
+  template: string;
+  count: number;
+}
+
+export interface Difference {
+  type: "difference";
+  filter: string;
+  share: number;
+  baseline_share: number;
+}
+
+type DataRecord = Pattern | Difference | Line | Trace | Row | NodeStatus | RunningQuery;
 export type ResultRecord = DataRecord | Summary | Progress;
 
 /** One revision: its records by type, and its summary. */

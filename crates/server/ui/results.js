@@ -148,13 +148,15 @@ export class ResultPage {
    * @param {Summary} summary
    * @param {TimeWindow} window
    */
-  #updateCharts({ final, status }, window) {
+  #updateCharts({ final, status, count }, window) {
     if (this.#chartedStatus === "complete" || (this.#chartedStatus && !final)) return;
     this.#chartedStatus = status;
     this.#charts.abort();
     this.#charts = new AbortController();
     const signal = AbortSignal.any([this.#signal, this.#charts.signal]);
-    showCharts(this.#command, { ...this.#query, ...window, limit: "" }, signal).catch(showError);
+    showCharts(this.#command, { ...this.#query, ...window, limit: "" }, count.total > 0, signal).catch(
+      showError,
+    );
   }
 
   /**

@@ -160,6 +160,12 @@ impl LogStore for Store {
         let problems = layout.listing.problems.iter();
         let mut status = StoreStatus {
             file_count: layout.files.len() as u64,
+            services: Vec::from_iter(BTreeSet::from_iter(
+                layout
+                    .files
+                    .iter()
+                    .map(|file| file.get_fields().service.clone()),
+            )),
             log_bytes: layout
                 .files
                 .iter()

@@ -107,6 +107,8 @@ struct JsonHealth {
     index_bytes: u64,
     oldest_time: Option<JsonTime>,
     newest_time: Option<JsonTime>,
+    #[serde(default)]
+    services: Vec<String>,
     notices: Vec<String>,
 }
 
@@ -127,6 +129,7 @@ impl From<NodeReport> for JsonNode {
             index_bytes: health.store.index_bytes,
             oldest_time: health.store.oldest_time.map(JsonTime),
             newest_time: health.store.newest_time.map(JsonTime),
+            services: health.store.services,
             notices: health.store.notices,
         });
         JsonNode {
@@ -155,6 +158,7 @@ impl From<JsonNode> for NodeReport {
                 index_bytes: health.index_bytes,
                 oldest_time: health.oldest_time.map(|time| time.0),
                 newest_time: health.newest_time.map(|time| time.0),
+                services: health.services,
                 notices: health.notices,
             },
         });

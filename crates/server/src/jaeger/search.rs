@@ -2,6 +2,7 @@
 
 use crate::error::ApiError;
 use insitu_query::Micros;
+use insitu_query::duration::parse_nanoseconds;
 use insitu_query::syntax::{parse_pattern, quote_value};
 use insitu_query::time::{DAY, Window};
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ impl Search {
         let mut trace_ids = Vec::new();
         let mut service = "*".to_owned();
         let mut terms = Vec::new();
+        let mut conditions = String::new();
         let mut limit = 0;
         let mut window = Window {
             since: now - DEFAULT_LOOKBACK,
@@ -63,7 +65,12 @@ impl Search {
                 }
                 "limit" => limit = value.parse().map_err(|error| reject(&error))?,
                 "minDuration" | "maxDuration" => {
-                    return Err(reject(&"logs state no span durations"));
+                    let nanoseconds = parse_nanoseconds(value.trim());
+                    let nanoseconds =
+                        nanoseconds.ok_or_else(|| reject(&"expected a duration such as 1.2s"))?;
+                    let operator = if name == "minDuration" { ">=" } else { "<=" };
+                    conditions +=
+                        &format!(" and duration{operator}{}us", nanoseconds as i64 / 1_000);
                 }
                 _ => {}
             }
@@ -85,7 +92,7 @@ impl Search {
             terms.push("*".to_owned());
         }
         let steps = Vec::from_iter(terms.iter().map(|term| format!("{{{service} {term}}}")));
-        let pattern = steps.join(" and ");
+        let pattern = steps.join(" and ") + &conditions;
         parse_pattern(&pattern).map_err(|error| ApiError::bad_request(error.render(&pattern)))?;
         Ok(Search::ByPattern {
             pattern,

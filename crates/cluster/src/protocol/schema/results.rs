@@ -236,6 +236,7 @@ tag_struct!(StoreStatus {
     5: oldest_time,
     6: newest_time,
     7: notices,
+    8: services
 });
 tag_struct!(LoggedDuration {
     1: length,
