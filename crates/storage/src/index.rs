@@ -36,8 +36,8 @@ use std::time::Instant;
 use table_cache::TableCache;
 use trace_directory::TraceDirectory;
 
-/// The memory for decoded shape and block tables.
-const CACHE_BYTES: usize = 24 << 20;
+/// The memory for decoded shape and block tables. It holds those of a full-size hour of wide events.
+const CACHE_BYTES: usize = 64 << 20;
 
 #[derive(Clone)]
 pub struct ExtentRef {
@@ -143,6 +143,10 @@ impl Index {
                 cache.remove(removed.id, type_id);
             }
         }
+    }
+
+    pub fn release_expired_tables(&self) {
+        self.cache.lock().remove_expired(Instant::now());
     }
 
     pub fn load_shape_table(&self, segment: &Segment, work: &Work) -> Result<Arc<ShapeTable>> {

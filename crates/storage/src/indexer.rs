@@ -145,6 +145,7 @@ impl Indexer {
     fn run_pass(&mut self, demands: &[Arc<Demand>]) -> Duration {
         self.disk.close_deleted_segments();
         self.disk.yield_space();
+        self.shared.index.release_expired_tables();
         let layout = Layout::create(&self.shared, None, &self.control.work);
         self.disk.update_cache(&layout.listing);
         let interval =

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 /// evicting the least recently used table would leave no hit at all.
 const LARGE_TABLE_BYTES: usize = 128 << 10;
 const IDLE_TIME: Duration = Duration::from_secs(30);
+/// An agent without queries frees a table after this time.
+const EXPIRY_TIME: Duration = Duration::from_secs(600);
 
 struct Entry {
     table: Arc<dyn Any + Send + Sync>,
@@ -66,6 +68,14 @@ impl TableCache {
         self.entries.put((segment_id, TypeId::of::<T>()), entry);
     }
 
+    pub fn remove_expired(&mut self, now: Instant) {
+        while let Some((&(segment_id, type_id), oldest)) = self.entries.peek_lru()
+            && now.duration_since(oldest.last_use) >= EXPIRY_TIME
+        {
+            self.remove(segment_id, type_id);
+        }
+    }
+
     pub fn remove(&mut self, segment_id: u64, type_id: TypeId) {
         let entry = self.entries.pop(&(segment_id, type_id));
         self.size -= entry.map_or(0, |entry| entry.size);
@@ -98,5 +108,7 @@ mod tests {
         assert_eq!(count_hits(&mut cache, 10..13, start + IDLE_TIME), 0);
         assert_eq!(count_hits(&mut cache, 10..13, start + IDLE_TIME), 3);
         assert_eq!(cache.size, cache.max_size);
+        cache.remove_expired(start + EXPIRY_TIME);
+        assert_eq!(cache.size, 3 * LARGE_TABLE_BYTES);
     }
 }
