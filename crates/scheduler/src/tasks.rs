@@ -74,9 +74,10 @@ impl Scheduler {
             sender: Some(sender),
             panics,
         };
+        // Helpers take tasks and end while others are started, so each start needs the current count.
+        let count_remaining_tasks = || tasks.len().saturating_sub(next_index.load(Relaxed));
         loop {
-            let remaining_count = tasks.len().saturating_sub(next_index.load(Relaxed));
-            while thread_count.load(Relaxed) < max_thread_count.min(remaining_count)
+            while thread_count.load(Relaxed) < max_thread_count.min(count_remaining_tasks())
                 && lock_queue().count_idle_slots() > 0
                 && let Some(sender) = helpers.sender.clone()
             {

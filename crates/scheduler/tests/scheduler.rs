@@ -236,3 +236,16 @@ fn job_that_waits_for_a_saturated_core_makes_progress() {
         assert!((cpu_times.len() as u64) < TICK_COUNT / 2, "{cpu_times:?}");
     });
 }
+
+#[test]
+fn helpers_that_end_at_once_are_not_replaced_after_the_last_task() {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let scheduler = Scheduler::new(32, 0).unwrap();
+        for _ in 0..200 {
+            let _ = scheduler.run_tasks(&[(); 32], 32, |()| std::ops::ControlFlow::Continue(()));
+        }
+        sender.send(()).unwrap();
+    });
+    receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+}
