@@ -14,7 +14,7 @@ use nodes::{bind_sockets, build_node_settings};
 use rustix::process::{Signal, WaitOptions, kill_process};
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -36,6 +36,7 @@ pub struct LocalCluster {
     node_directories: BTreeMap<String, PathBuf>,
     /// Each task owns one child process, and kills it when it is dropped.
     children: JoinSet<()>,
+    port_reservations: Vec<UdpSocket>,
     _lock: File,
 }
 
@@ -75,7 +76,7 @@ impl LocalCluster {
             nodes.push(build_node_settings(
                 name,
                 log_directory,
-                &sockets[name],
+                &sockets[name].listener,
                 (index, log_directories.len()),
             )?);
         }
@@ -111,12 +112,14 @@ impl LocalCluster {
                 .map(|name| (name.clone(), deployment.get_node_directory(name)))
                 .collect(),
             children: JoinSet::new(),
+            port_reservations: Vec::new(),
             _lock: lock,
         };
         let mut outputs = Vec::new();
-        while let Some((name, socket)) = sockets.pop_first() {
+        while let Some((name, port)) = sockets.pop_first() {
+            cluster.port_reservations.push(port.reservation);
             let output = cluster
-                .spawn_agent(&name, socket)
+                .spawn_agent(&name, port.listener)
                 .with_context(|| format!("cannot start agent {name}"))?;
             outputs.push((name, output));
         }

@@ -6,7 +6,7 @@ use crate::deployment::{Deployment, NodeSettings};
 use crate::host;
 use anyhow::{Context, bail, ensure};
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -14,11 +14,24 @@ use std::path::{Path, PathBuf};
 const PORTS: Range<u16> = 10_000..32_768;
 const MAX_PORT_ATTEMPTS: usize = 1000;
 
+pub struct BoundPort {
+    pub listener: TcpListener,
+    /// The UDP port of the same number. It outlives the agent, so that no other local cluster takes the port of one that is down.
+    pub reservation: UdpSocket,
+}
+
+fn bind_port(address: SocketAddr) -> std::io::Result<BoundPort> {
+    Ok(BoundPort {
+        reservation: UdpSocket::bind(address)?,
+        listener: TcpListener::bind(address)?,
+    })
+}
+
 /// Binds each node's previous port if it is free, or else a random one.
 pub fn bind_sockets(
     deployment: &Deployment,
     nodes: &BTreeMap<String, PathBuf>,
-) -> anyhow::Result<BTreeMap<String, TcpListener>> {
+) -> anyhow::Result<BTreeMap<String, BoundPort>> {
     let mut sockets = BTreeMap::new();
     for node in &deployment.inventory.nodes {
         if let Some(pid) = find_running_agent(&deployment.get_node_directory(&node.name)) {
@@ -30,11 +43,11 @@ pub fn bind_sockets(
         }
         let address = node
             .address
-            .parse::<std::net::SocketAddr>()
+            .parse::<SocketAddr>()
             .ok()
             .filter(|address| address.ip().is_loopback());
         if nodes.contains_key(&node.name)
-            && let Some(socket) = address.and_then(|address| TcpListener::bind(address).ok())
+            && let Some(socket) = address.and_then(|address| bind_port(address).ok())
         {
             sockets.insert(node.name.clone(), socket);
         }
@@ -47,9 +60,9 @@ pub fn bind_sockets(
     Ok(sockets)
 }
 
-fn bind_random_port() -> anyhow::Result<TcpListener> {
+fn bind_random_port() -> anyhow::Result<BoundPort> {
     for _ in 0..MAX_PORT_ATTEMPTS {
-        match TcpListener::bind((Ipv4Addr::LOCALHOST, rand::random_range(PORTS))) {
+        match bind_port((Ipv4Addr::LOCALHOST, rand::random_range(PORTS)).into()) {
             Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {}
             result => return result.context("cannot listen on a loopback port"),
         }
