@@ -122,3 +122,9 @@ A trace by ID takes 1.1 to 1.3 ms, of which the index and the logs are about 0.2
 and seven sends. Reading on the network thread would save two wake-ups, but a hung disk would then silence the agent as a relay too.
 
 The CLI adds about 14 ms: 4 to start the process, 3 to 4 in page faults for its buffers, and 4 to 5 to write 1.4 MB of JSON.
+
+## After revisions and corrected timelines
+
+The flagship went from 11 to 14 ms on an open connection, and from 28 to 37 ms in the CLI, while its rounds still add up to 8.3 ms. So the time is probably in
+the client, which now nests and corrects each timeline and writes more fields. Its profile is flat: copies 6%, JSON escaping 5%, page faults about 15%,
+`stitch_timeline` 1.2%. It is not fixed.

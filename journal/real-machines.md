@@ -89,3 +89,23 @@ node should be, for up to 56 s, and its queries filled the fleet's limit.
 With the limit on repeated scans, 200 machines ran 16 concurrent exports three times, twice forced onto 48 owners. The highest peak was 173 MB, on a sender. I did not run the
 earlier build there, so the run shows neither that 200 machines can reach 341 MB, nor that 1,000 no longer do. The 40 flagship queries before it, in the first 20 s after indexing,
 were right, with a p50 of 205 ms. Ten of the first 15 took over 340 ms, up to 808, and the last 25 at most 349.
+
+## Faults before revisions
+
+Release 0.2.0 on 1,000 machines, with the load on three coordinators. Each fault was injected once for 20 s, and then 3 to 6 times for about 2.5 s, since only the
+queries at its start wait. The target is a p99 of 1.5 s.
+
+| Fault | Queries | p50 during 20 s | Slowest |
+| --- | --- | --- | --- |
+| A payment node is paused | 66 | 208 ms | 1,019 ms |
+| Ten nodes are paused at once | 86 | 216 ms | 1,492 ms |
+| The same, with random coordinators | 90 | 158 ms | 897 ms |
+| A relay is paused | 63 | 169 ms | 987 ms |
+| A coordinator is paused | 66 | 193 ms | 1,123 ms |
+| Four nodes are paused, in a join that is forced onto 250 owners | 74 | 321 ms | 1,378 ms |
+| A payment node's disk hangs (a stopped FUSE mount) | 62 | 190 ms | 989 ms |
+| A payment node loses power at 35 queries a second, on random coordinators | 420 | 287 ms | 1,143 ms |
+
+The answers named exactly the faulty nodes, with one exception: in the third row, five answers within one second also named a node with no
+injected fault. The cause is unknown. The slowest query of the second row waited 717 ms for the paused nodes, and took four times its usual time for
+the rest, probably because the queries that had waited all continued at once on three cores.

@@ -31,7 +31,7 @@ lists of choices no longer share one zstd frame. In the live test parsing fell t
 
 ## Options
 
-- **A larger cache** gave 32 ms, for 80 MB of memory per 0.9 GB of log. Rejected.
+- **A larger cache** gave 32 ms, for 80 MB of memory per 0.9 GB of log. Rejected for the old tables; [incident.md](incident.md) has the later increase.
 - **A Bloom filter of words per segment** only rules out whole segments. A payment node has the word, and would still test 4,900 templates.
   The directory of constants names the templates, so only their text pages are decompressed. It reuses the word directory's format.
 - **Words with digits in that directory** would cost about 1 MB per 60 MB of wide events (estimated), for the choices' IDs. A list instead has
