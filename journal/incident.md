@@ -8,7 +8,7 @@
 | Tidy, healthy | The same | p50 99, p99 170 ms |
 | Tidy, incident | The same | p50 633, p99 1,843 ms, slowest 24.5 s. 80% of count rounds waited their full 300 ms, since coordinators did not know the slow nodes |
 | Realistic, healthy | Segment summaries; templates for a fixed text with a free error | p50 421 and 517, p99 1,154 and 1,236 ms |
-| Realistic, healthy | Fewer shapes per segment; the table cache keeps hits, and has 64 MiB instead of 24 | p50 234, p99 394 ms. With 40 users during a reindex: p50 0.6 to 1.9 s, p99 6 s |
+| Realistic, healthy | Fewer shapes per segment; the table cache keeps hits, and has 64 MiB instead of 24 | p50 234, p99 394 ms. With up to 40 users, right after a reindex: p50 0.6 to 1.9 s, p99 6 s |
 | Realistic, incident | The same, and slow nodes are announced after the first revision | 62 of 100 useful, p50 61 s |
 | Realistic, incident | `limits.nice = 0` | 21 of 80 useful |
 

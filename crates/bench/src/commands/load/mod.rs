@@ -200,12 +200,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     let mut driver = runtime.block_on(Driver::connect(&arguments, &model))?;
     if let Some(start) = arguments.start_at {
-        std::thread::sleep(
-            start
-                .duration_since(Timestamp::now())
-                .try_into()
-                .unwrap_or_default(),
-        );
+        let Ok(delay) = start.duration_since(Timestamp::now()).try_into() else {
+            anyhow::bail!("the warm-up ended after --start-at {start}");
+        };
+        std::thread::sleep(delay);
     }
     let mut stages = Vec::new();
     for &user_count in &arguments.users {
