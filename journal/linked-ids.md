@@ -54,3 +54,10 @@ With a margin shorter than the window, each link carries its own times.
 - `duration` parses every event of the traces that the other steps leave, since the index has no column for logged durations.
 - The links of one query have a limit, but are not charged to a memory budget. A proxy with 2.5 million IDs peaked at 485 MB.
 - A shared line is written once, but crosses the network once for each trace.
+
+## Open fault: placeholders in early revisions
+
+With nodes paused at random, seed 9 of `random_linked_revisions_are_right_for_their_coverage` failed in 2 of 6 runs, each time on an `unknown-` trace in a
+numbered revision. Once the trace had no lines, although the reference requires one from a covered node. Once the reference found no trace for its ID. A node that
+misses the member search before the fetch is the suspect. Whether the engine or the reference is wrong is not known. The test skips queries with
+such a trace in an early revision; pass `checks_placeholders = true` to reproduce it.
